@@ -1,0 +1,37 @@
+cmake_minimum_required(VERSION 3.25)
+project(reelfs VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(REELFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty for none")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers
+                    -Wno-missing-field-initializers -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+add_link_options(-fuse-ld=lld-19)
+if(REELFS_SANITIZERS)
+  add_compile_options(-fsanitize=${REELFS_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${REELFS_SANITIZERS})
+endif()
+
+find_package(absl REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(GTest REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+
+enable_testing()
+include(cmake/modules.cmake)
+
+# Lowest layer first. A module may depend only on modules that precede it.
+foreach(directory
+    src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
+    src/metadata src/controller src/gateway src/nfs src/server src/client src/admin src/fuse
+    tools/checker tools/bench src/cli tests/simulation tests/cluster)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

@@ -1,0 +1,25 @@
+# Defines the library reelfs_<name> from the sources below the current directory, and the test
+# executable <name>_test from the sources below tests/unit/<name>.
+function(add_reelfs_module name)
+  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(reelfs_${name} STATIC ${sources})
+  target_include_directories(reelfs_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
+  target_link_libraries(reelfs_${name} PUBLIC ${ARG_DEPENDS})
+
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/${name}/*.cpp)
+  if(test_sources)
+    add_reelfs_test(${name}_test SOURCES ${test_sources} DEPENDS reelfs_${name} ${ARG_TEST_DEPENDS})
+  endif()
+endfunction()
+
+# Defines a GoogleTest executable in the build directory's tests/ and registers it with CTest.
+function(add_reelfs_test name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_include_directories(${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  add_test(NAME ${name} COMMAND ${name})
+endfunction()

@@ -1,0 +1,67 @@
+// Strongly typed identifiers that several layers share.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <compare>
+#include <cstdint>
+#include <utility>
+
+namespace reelfs {
+
+// An integer that does not convert to or from other integers implicitly.
+template <typename Tag, typename Integer>
+struct StrongId {
+  using ValueType = Integer;
+
+  constexpr StrongId() = default;
+  constexpr explicit StrongId(Integer initial_value) : value(initial_value) {}
+
+  [[nodiscard]] constexpr StrongId get_next() const { return StrongId(value + 1); }
+  friend constexpr auto operator<=>(StrongId, StrongId) = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, StrongId id) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), id.value);
+  }
+
+  Integer value = 0;
+};
+
+using NodeId = StrongId<struct NodeIdTag, uint32_t>;
+// Index of an event loop within a node.
+using LaneIndex = StrongId<struct LaneIndexTag, uint16_t>;
+// Random identity of a data directory. An emptied directory gets a new one.
+using DiskId = StrongId<struct DiskIdTag, uint64_t>;
+using ShardId = StrongId<struct ShardIdTag, uint32_t>;
+using Term = StrongId<struct TermTag, uint64_t>;
+using LogIndex = StrongId<struct LogIndexTag, uint64_t>;
+using ChunkGroupId = StrongId<struct ChunkGroupIdTag, uint32_t>;
+using WriteEpoch = StrongId<struct WriteEpochTag, uint64_t>;
+// The top 20 bits of an InodeId or SessionId name the shard that stores it.
+using InodeId = StrongId<struct InodeIdTag, uint64_t>;
+using SessionId = StrongId<struct SessionIdTag, uint64_t>;
+
+inline constexpr int kIdCounterBits = 44;
+inline constexpr ShardId kRootShard{0};
+inline constexpr ShardId kControllerShard{(1U << (64 - kIdCounterBits)) - 1};
+inline constexpr InodeId kRootInode{1};
+
+template <typename Id>
+constexpr Id make_shard_scoped_id(ShardId shard, uint64_t counter) {
+  return Id((uint64_t{shard.value} << kIdCounterBits) | counter);
+}
+constexpr ShardId get_home_shard(InodeId inode) { return ShardId(inode.value >> kIdCounterBits); }
+constexpr ShardId get_home_shard(SessionId session) {
+  return ShardId(session.value >> kIdCounterBits);
+}
+
+}  // namespace reelfs
+
+template <typename Tag, typename Integer>
+struct fmt::formatter<reelfs::StrongId<Tag, Integer>> : fmt::formatter<uint64_t> {
+  template <typename Context>
+  auto format(reelfs::StrongId<Tag, Integer> id, Context& context) const {
+    return fmt::formatter<uint64_t>::format(id.value, context);
+  }
+};

@@ -1,0 +1,57 @@
+// Local files, real or simulated. Calls block and are thread-safe; run them on a WorkerPool, or
+// during startup. A full disk gives kNoSpace, a missing file kNotFound, other failures kIoError.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace reelfs {
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  virtual Result<Bytes> read_at(uint64_t offset, size_t length) = 0;
+  // Writes the concatenation of `buffers`.
+  virtual Status write_at(uint64_t offset, std::span<const std::string_view> buffers) = 0;
+  // fdatasync. After a failure, the content written since the last success is undefined.
+  virtual Status sync_data() = 0;
+  // Reserves disk space and extends the file with zeros to at least `size` bytes.
+  virtual Status allocate_space(uint64_t size) = 0;
+  virtual Status set_size(uint64_t size) = 0;
+  virtual Result<uint64_t> get_size() = 0;
+};
+
+struct DiskUsage {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing };
+
+// A directory tree. Paths are relative to its root, which is "". Creating, renaming or removing a
+// file is durable after sync_directory of its parent.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
+  virtual Status remove_file(const std::string& path) = 0;
+  virtual Status rename_file(const std::string& source, const std::string& destination) = 0;
+  // Succeeds if the directory exists.
+  virtual Status create_directory(const std::string& path) = 0;
+  virtual Status sync_directory(const std::string& path) = 0;
+  // Returns the sorted names in the directory.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Result<DiskUsage> get_usage() = 0;
+};
+
+}  // namespace reelfs
