@@ -91,7 +91,7 @@ class Encoder {
       if (value.has_value()) write_value(*value);
     } else if constexpr (kIsInstance<T, std::variant>) {
       write_varint(value.index());
-      std::visit([this](const auto& alternative) { write_value(alternative); }, value);
+      std::visit([&](const auto& alternative) { write_value(alternative); }, value);
     } else if constexpr (kIsInstance<T, tl::expected>) {
       write_value(value.has_value());
       if (!value.has_value()) {

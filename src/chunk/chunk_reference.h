@@ -1,0 +1,33 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace reelfs::chunk {
+
+struct ChunkId {
+  InodeId inode;
+  // The inode's shard refuses to commit a chunk whose epoch is below its minimum (I10).
+  WriteEpoch epoch;
+  // Random.
+  uint64_t nonce = 0;
+
+  friend auto operator<=>(const ChunkId&, const ChunkId&) = default;
+};
+
+enum class ChunkEncoding : uint8_t { kReplicated };
+
+// What an extent stores to find its data.
+struct ChunkReference {
+  ChunkId id;
+  ChunkGroupId group;
+  uint32_t size = 0;
+  ChunkEncoding encoding = ChunkEncoding::kReplicated;
+
+  friend auto operator<=>(const ChunkReference&, const ChunkReference&) = default;
+};
+
+}  // namespace reelfs::chunk

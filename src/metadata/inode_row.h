@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+
+#include "metadata/keys.h"
+#include "protocol/permissions.h"
+#include "protocol/types.h"
+#include "storage/view.h"
+
+namespace reelfs::metadata {
+
+struct InodeRow {
+  FileType type = FileType::kRegular;
+  Permissions permissions;
+  // 1 for a directory, whose reported count, times and change counter come from its partitions.
+  uint32_t link_count = 1;
+  WallTime access_time;
+  WallTime modification_time;
+  WallTime change_time;
+  uint64_t change_counter = 1;
+  uint64_t size = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t device_number = 0;
+  InodeId parent;
+  std::string symlink_target;
+  // The number of links ever made after the first, which is the LinkId of the newest one.
+  LinkId last_link;
+};
+
+inline Key make_inode_key(InodeId inode) { return {Table::kInode, inode.value}; }
+
+// Returns kStaleInode if the inode does not exist.
+Result<InodeRow> load_inode(storage::View& view, InodeId inode);
+// Advances change_time and change_counter.
+void record_inode_change(InodeRow& row, WallTime now);
+// Returns the attributes as stored in `row`, which are complete for all types but directories.
+[[nodiscard]] Attributes make_attributes(InodeId inode, const InodeRow& row);
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,66 @@
+// The keys of a metadata shard's rows: one table byte and up to two big-endian integers.
+#pragma once
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+
+namespace reelfs::metadata {
+
+// The values are stored. The comments give the key's integers and the row type.
+enum class Table : uint8_t {
+  kInodeCounter = 1,       // none: uint64_t
+  kInode = 2,              // inode: InodeRow
+  kBucket = 3,             // directory, name hash: BucketRow
+  kPartition = 4,          // directory: PartitionRow
+  kPartitionCounters = 5,  // directory: PartitionCounters
+  kLayout = 6,             // directory: LayoutRow
+  kRequestRecord = 7,      // session, slot: RequestRecord
+  kIntent = 8,             // token: IntentRow
+  kCommitRecord = 9,       // term, counter: CommitRecord
+  kAdoptionCounter = 10,   // none: AdoptionNumber
+  kActivePartition = 11,   // directory: rpc::Empty
+  kOrphan = 12,            // inode: rpc::Empty
+  // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.
+};
+
+class Key {
+ public:
+  explicit Key(Table table) { bytes_[0] = static_cast<unsigned char>(table); }
+  Key(Table table, uint64_t first) : Key(table) { append_integer(first); }
+  Key(Table table, uint64_t first, uint64_t second) : Key(table, first) { append_integer(second); }
+
+  // NOLINTNEXTLINE(google-explicit-constructor): a Key stands for its bytes.
+  operator std::string_view() const {
+    return {reinterpret_cast<const char*>(bytes_.data()), size_};
+  }
+
+  // Returns the smallest key above all keys that start with this one.
+  [[nodiscard]] Key get_prefix_end() const {
+    Key end = *this;
+    while (++end.bytes_[end.size_ - 1] == 0) --end.size_;
+    return end;
+  }
+
+  // Returns integer `index` (0 or 1) of the stored `key`.
+  static uint64_t parse_integer(std::string_view key, size_t index) {
+    return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()) + 1 +
+                                       index * sizeof(uint64_t));
+  }
+
+ private:
+  void append_integer(uint64_t value) {
+    boost::endian::store_big_u64(bytes_.data() + size_, value);
+    size_ += sizeof(value);
+  }
+
+  std::array<unsigned char, 1 + 2 * sizeof(uint64_t)> bytes_{};
+  uint8_t size_ = 1;
+};
+
+// A scan limit for tables that are small by construction.
+inline constexpr size_t kNoRowLimit = std::numeric_limits<size_t>::max();
+
+}  // namespace reelfs::metadata

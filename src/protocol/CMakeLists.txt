@@ -1,0 +1,1 @@
+add_reelfs_module(protocol DEPENDS reelfs_base)

@@ -1,0 +1,101 @@
+// Operations on the attributes of an inode. A reclaimed inode gives kStaleInode.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/types.h"
+#include "rpc/method.h"
+
+namespace reelfs {
+
+struct GetAttributesRequest {
+  static constexpr MethodId kMethod{310};
+  using Response = Attributes;
+
+  InodeId inode;
+};
+
+struct TimeUpdate {
+  // Absent for the server's current time, which needs only write permission.
+  std::optional<WallTime> time;
+};
+
+struct SetAttributesRequest {
+  static constexpr MethodId kMethod{311};
+  using Response = Attributes;
+
+  RequestId id;
+  Credentials credentials;
+  InodeId inode;
+  // Set for ftruncate.
+  std::optional<OpenToken> token;
+  std::optional<uint16_t> mode;
+  std::optional<UserId> user;
+  std::optional<GroupId> group;
+  std::optional<uint64_t> size;
+  std::optional<TimeUpdate> access_time;
+  std::optional<TimeUpdate> modification_time;
+};
+
+struct CheckAccessRequest {
+  static constexpr MethodId kMethod{312};
+  using Response = rpc::Empty;
+
+  Credentials credentials;
+  InodeId inode;
+  uint8_t access_mask = 0;
+};
+
+struct ReadSymlinkRequest {
+  static constexpr MethodId kMethod{313};
+  using Response = std::string;
+
+  InodeId inode;
+};
+
+struct GetExtendedAttributeRequest {
+  static constexpr MethodId kMethod{314};
+  using Response = std::string;
+
+  Credentials credentials;
+  InodeId inode;
+  std::string name;
+};
+
+struct ListExtendedAttributesRequest {
+  static constexpr MethodId kMethod{315};
+  using Response = std::vector<std::string>;
+
+  Credentials credentials;
+  InodeId inode;
+};
+
+enum class ExtendedAttributeMode : uint8_t { kSet, kCreate, kReplace, kRemove };
+
+struct SetExtendedAttributeRequest {
+  static constexpr MethodId kMethod{316};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  Credentials credentials;
+  InodeId inode;
+  std::string name;
+  std::string value;
+  ExtendedAttributeMode mode = ExtendedAttributeMode::kSet;
+};
+
+struct FileSystemUsage {
+  // Usable capacity, after replication.
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t inode_count = 0;
+};
+
+struct GetUsageRequest {
+  static constexpr MethodId kMethod{317};
+  using Response = FileSystemUsage;
+};
+
+}  // namespace reelfs

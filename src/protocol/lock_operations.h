@@ -1,0 +1,52 @@
+// Advisory locks. They are replicated on the inode's shard and last until they are released or
+// their session ends.
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "protocol/types.h"
+#include "rpc/method.h"
+
+namespace reelfs {
+
+using LockOwnerId = StrongId<struct LockOwnerIdTag, uint64_t>;
+
+enum class LockType : uint8_t { kUnlock, kShared, kExclusive };
+// As on Linux, byte-range locks (POSIX and OFD) and flock locks do not conflict with each other.
+enum class LockFamily : uint8_t { kByteRange, kFlock };
+
+struct FileLock {
+  SessionId session;
+  LockOwnerId owner;
+  LockFamily family = LockFamily::kByteRange;
+  LockType type = LockType::kUnlock;
+  uint64_t first_byte = 0;
+  uint64_t last_byte = std::numeric_limits<uint64_t>::max();
+  // Reported to F_GETLK.
+  uint32_t process_id = 0;
+};
+
+// Replaces the owner's locks in the range. Returns a conflicting lock, in which case nothing
+// changed. lock.session must equal id.session.
+struct SetLockRequest {
+  static constexpr MethodId kMethod{330};
+  using Response = std::optional<FileLock>;
+
+  RequestId id;
+  InodeId inode;
+  FileLock lock;
+};
+
+// Returns a lock that conflicts with `lock`. While there is one, the reply is delayed for up to
+// wait_timeout (at most 1 s). A blocking lock alternates this request with SetLockRequest.
+struct TestLockRequest {
+  static constexpr MethodId kMethod{331};
+  using Response = std::optional<FileLock>;
+
+  InodeId inode;
+  FileLock lock;
+  Duration wait_timeout{};
+};
+
+}  // namespace reelfs

@@ -1,0 +1,122 @@
+// Operations on directory entries. Any lane of any node accepts them. A request with a RequestId is
+// a mutation and is applied exactly once. An operation on a removed directory gets kStaleInode.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/types.h"
+#include "rpc/method.h"
+
+namespace reelfs {
+
+struct EntryName {
+  InodeId directory;
+  std::string name;
+};
+
+struct LookupRequest {
+  static constexpr MethodId kMethod{300};
+  using Response = Attributes;
+
+  Credentials credentials;
+  EntryName entry;
+};
+
+struct CreateResponse {
+  Attributes attributes;
+  // False if a request without is_exclusive found an existing entry, which may have any type. The
+  // caller then opens it with OpenRequest.
+  bool was_created = true;
+  // Set if the request created a regular file and had an open_access_mask.
+  std::optional<OpenToken> token;
+};
+
+// Creates a file, directory, symbolic link or special file.
+struct CreateRequest {
+  static constexpr MethodId kMethod{301};
+  using Response = CreateResponse;
+
+  RequestId id;
+  Credentials credentials;
+  EntryName entry;
+  FileType type = FileType::kRegular;
+  // The umask is already applied.
+  uint16_t mode = 0;
+  bool is_exclusive = true;
+  uint8_t open_access_mask = 0;
+  uint64_t device_number = 0;
+  std::string symlink_target;
+  // Default: the current time.
+  std::optional<WallTime> access_time;
+  std::optional<WallTime> modification_time;
+};
+
+struct LinkRequest {
+  static constexpr MethodId kMethod{302};
+  using Response = Attributes;
+
+  RequestId id;
+  Credentials credentials;
+  EntryName entry;
+  InodeId inode;
+};
+
+enum class RemoveKind : uint8_t { kFile, kDirectory, kAny };
+
+struct RemoveRequest {
+  static constexpr MethodId kMethod{303};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  Credentials credentials;
+  EntryName entry;
+  RemoveKind kind = RemoveKind::kFile;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+struct RenameRequest {
+  static constexpr MethodId kMethod{304};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  Credentials credentials;
+  // The destination.
+  EntryName entry;
+  EntryName source;
+  RenameMode mode = RenameMode::kReplace;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode;
+  FileType type = FileType::kRegular;
+  LinkId link;
+  DirectoryCookie cookie;
+  // Absent if not requested, if the caller may not search the directory, or if the inode was
+  // removed or unavailable.
+  std::optional<Attributes> attributes;
+};
+
+struct ReadDirectoryResponse {
+  // Not empty unless is_last_page. "." and ".." are not included.
+  std::vector<DirectoryEntry> entries;
+  bool is_last_page = false;
+};
+
+// Returns the entries after `cookie`. An entry that exists during a whole listing appears once.
+struct ReadDirectoryRequest {
+  static constexpr MethodId kMethod{305};
+  static constexpr uint32_t kMaximumEntryCount = 1024;
+  using Response = ReadDirectoryResponse;
+
+  Credentials credentials;
+  InodeId directory;
+  DirectoryCookie cookie;
+  uint32_t entry_limit = kMaximumEntryCount;
+  bool with_attributes = false;
+};
+
+}  // namespace reelfs

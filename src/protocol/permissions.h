@@ -1,0 +1,35 @@
+// POSIX permission checks.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/result.h"
+#include "protocol/types.h"
+
+namespace reelfs {
+
+inline constexpr uint16_t kModeMask = 07777;
+
+struct Permissions {
+  uint16_t mode = 0;
+  UserId user;
+  GroupId group;
+};
+
+inline Permissions get_permissions(const Attributes& attributes) {
+  return {attributes.mode, attributes.user, attributes.group};
+}
+
+[[nodiscard]] bool is_group_member(const Credentials& credentials, GroupId group);
+// True for the owner and for root.
+[[nodiscard]] bool has_owner_rights(const Credentials& credentials, UserId owner);
+// Returns kAccessDenied unless `credentials` have every right in `access_mask`.
+Status check_access(const Credentials& credentials, const Permissions& permissions, FileType type,
+                    uint8_t access_mask);
+// Accepts any 1 to 255 bytes without '/' and NUL, other than "." and "..".
+Status check_name(std::string_view name);
+
+}  // namespace reelfs

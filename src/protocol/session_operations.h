@@ -1,0 +1,61 @@
+// The life cycle of a session.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/types.h"
+#include "rpc/method.h"
+
+namespace reelfs {
+
+using ReportRound = StrongId<struct ReportRoundTag, uint64_t>;
+
+struct CreateSessionResponse {
+  SessionId session;
+  Duration keep_alive_interval{};
+};
+
+struct CreateSessionRequest {
+  static constexpr MethodId kMethod{340};
+  using Response = CreateSessionResponse;
+
+  // Shown to administrators.
+  std::string client_name;
+};
+
+// Renews the session and reports the inodes that it holds open. The response is the home shard's
+// current round. A session that sends round R asserts that held_inodes contains every inode that
+// it has opened, or may open by a request that it first sent before it received R. An unlinked
+// inode is reclaimed when every session has reported, without it, a round begun after the unlink.
+struct KeepAliveRequest {
+  static constexpr MethodId kMethod{341};
+  using Response = ReportRound;
+
+  SessionId session;
+  // ReportRound() asserts nothing.
+  ReportRound round;
+  std::vector<InodeId> held_inodes;
+};
+
+// Ends the session and releases its locks. Succeeds if it has already ended.
+struct CloseSessionRequest {
+  static constexpr MethodId kMethod{342};
+  using Response = rpc::Empty;
+
+  SessionId session;
+};
+
+struct NodeDirectory {
+  std::vector<std::string> addresses;
+  uint16_t metadata_lane_count = 1;
+  uint16_t data_lane_count = 1;
+};
+
+// Returns what a client needs to connect to any lane. Lane 0 always exists.
+struct ListNodesRequest {
+  static constexpr MethodId kMethod{343};
+  using Response = NodeDirectory;
+};
+
+}  // namespace reelfs

@@ -1,0 +1,94 @@
+// The values that file system operations exchange.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace reelfs {
+
+inline constexpr size_t kMaximumNameLength = 255;
+inline constexpr size_t kMaximumSymlinkLength = 4095;
+inline constexpr size_t kMaximumGroupCount = 1024;
+inline constexpr uint32_t kMaximumLinkCount = 65000;
+inline constexpr uint32_t kMaximumTransferSize = 1U << 20;
+inline constexpr uint64_t kMaximumFileSize = (uint64_t{1} << 63) - 1;
+inline constexpr uint32_t kMaximumSlotCount = 256;
+
+using UserId = StrongId<struct UserIdTag, uint32_t>;
+using GroupId = StrongId<struct GroupIdTag, uint32_t>;
+using SlotIndex = StrongId<struct SlotIndexTag, uint32_t>;
+using SequenceNumber = StrongId<struct SequenceNumberTag, uint64_t>;
+// A position in a directory, valid on every node and after its entry is gone. 0 is the start.
+// Cookies of entries are at least 3 and below 2^63.
+using DirectoryCookie = StrongId<struct DirectoryCookieTag, uint64_t>;
+// Distinguishes the links to one inode. A rename preserves it.
+using LinkId = StrongId<struct LinkIdTag, uint64_t>;
+
+inline constexpr UserId kRootUser{0};
+
+// The identity of a mutation. A slot has one request outstanding, which is resent with the same
+// identity until it gets a reply that is not transient. The next request of the slot has a higher
+// sequence. Sequences start at 1.
+struct RequestId {
+  SessionId session;
+  SlotIndex slot;
+  SequenceNumber sequence;
+};
+
+struct Credentials {
+  UserId user;
+  GroupId group;
+  std::vector<GroupId> supplementary_groups;
+};
+
+enum class FileType : uint8_t {
+  kRegular,
+  kDirectory,
+  kSymlink,
+  kFifo,
+  kSocket,
+  kCharacterDevice,
+  kBlockDevice,
+};
+
+// Bits of an access mask, with the values of R_OK, W_OK and X_OK.
+inline constexpr uint8_t kAccessRead = 4;
+inline constexpr uint8_t kAccessWrite = 2;
+inline constexpr uint8_t kAccessExecute = 1;
+
+struct Attributes {
+  InodeId inode;
+  FileType type = FileType::kRegular;
+  // The permission, setuid, setgid and sticky bits.
+  uint16_t mode = 0;
+  UserId user;
+  GroupId group;
+  uint32_t link_count = 0;
+  uint64_t size = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t device_number = 0;
+  WallTime access_time;
+  WallTime modification_time;
+  WallTime change_time;
+  // Rises with every change of the content or the attributes.
+  uint64_t change_counter = 0;
+  // Directories only. The root is its own parent.
+  InodeId parent;
+  // Set for a directory with several partitions if the times and change_counter cover only one.
+  // GetAttributesRequest always returns complete attributes.
+  bool has_partial_times = false;
+};
+
+// Proof that a session passed the permission check of an open. It stays valid after a chmod.
+struct OpenToken {
+  SessionId session;
+  uint8_t access_mask = 0;
+  uint64_t signature = 0;
+};
+
+}  // namespace reelfs
