@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/group.h"
+#include "raft/log/shared_log.h"
+#include "raft/state_machine.h"
+#include "rpc/endpoint.h"
+
+namespace reelfs::raft {
+
+struct HostOptions {
+  NodeId node;
+  LaneIndex lane;
+  // The host owns the shards whose id modulo `lane_count` is `lane`.
+  uint32_t lane_count = 1;
+  // Returns the address of a node, or nullopt if it is unknown. A host also learns the addresses
+  // of the nodes that send to it, so a node that has no cluster map yet can answer.
+  std::function<std::optional<std::string>(NodeId)> resolve_address;
+  // The address on which this node listens.
+  std::string own_address;
+  // The unit of all timeouts. A leader is replaced after 10 ticks of silence.
+  Duration tick_interval = 50ms;
+};
+
+// The Raft groups of one lane. It exchanges messages with the same lane of other nodes.
+//
+// A replica is created by bootstrap_group or by a message of its group, and destroys itself when
+// the leader reports that its removal has committed. Callers never create or remove replicas to
+// move a group; they call Group::set_target_nodes at the leader.
+class Host {
+ public:
+  // Called on the lane. Opens the lane's recovered groups. The arguments outlive the host.
+  static std::unique_ptr<Host> create_host(HostOptions options, rpc::Endpoint& endpoint,
+                                           SharedLog& log, StateMachineFactory& factory);
+
+  virtual ~Host() = default;
+
+  // Starts a new group. One call on any voter suffices, and that voter becomes the first leader
+  // once all `voters` are reachable. Every call for `shard` must pass the same `voters`. It has no
+  // effect if this disk has or had a replica, and is safe to repeat on a disk that was rolled back,
+  // provided that there are at least two voters.
+  virtual Status bootstrap_group(ShardId shard, std::vector<Member> voters) = 0;
+  // Destroys the replica of a group whose members have all changed while it was unreachable, so
+  // that nobody reports its removal. `committed_position` is an entry at which this member is known
+  // not to belong to the group. Has no effect if the replica's log is more up to date than that.
+  virtual void remove_group(ShardId shard, LogPosition committed_position) = 0;
+
+  // Returns nullptr if the lane has no replica of `shard`.
+  [[nodiscard]] virtual Group* find_group(ShardId shard) = 0;
+  // Ordered by shard.
+  [[nodiscard]] virtual std::vector<GroupStatus> get_group_statuses() const = 0;
+  // True while a log write has been outstanding for so long that the host gives up its leaderships.
+  [[nodiscard]] virtual bool is_disk_stalled() const = 0;
+};
+
+}  // namespace reelfs::raft
