@@ -1,44 +1,22 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 
-#include "base/codec.h"
+#include "rpc/channel.h"
 #include "rpc/method.h"
-#include "runtime/network.h"
-#include "runtime/task.h"
+#include "rpc/server.h"
 
 namespace reelfs::rpc {
 
 // Each class has its own connection to a destination, so that it never queues behind another.
 enum class TrafficClass : uint8_t { kConsensus, kMetadata, kBulk };
 
-struct CallContext {
-  // Valid for the whole call.
-  const PeerIdentity* identity = nullptr;
-};
-
-// A lazily connected, automatically reconnected path to one lane of one node. While calls are
-// outstanding it probes the peer, and fails them with kUnavailable when the connection closes or
-// stays silent for the endpoint's silence timeout. A slow handler is therefore not a failure.
-class Channel {
- public:
-  // Sends `request` at most once. Transport failures are kUnavailable and kTimeout. A channel to
-  // the endpoint's own lane calls the handler without encoding. Safe to cancel; the handler
-  // continues.
-  template <typename Request>
-  Task<Result<typename Request::Response>> call(Request request, Duration timeout);
-  // Sends a one-way message, or drops it if the send buffer is full.
-  template <typename Message>
-  void send_message(const Message& message);
-  // False from a failure until the peer next answers. A channel that failed is probed in the
-  // background while callers keep asking. A new channel is healthy.
-  [[nodiscard]] bool is_healthy();
-};
-
-// The RPC client and server of one event loop.
+// The RPC client and server of one event loop. It is constructed on that loop.
 class Endpoint {
  public:
   struct Options {
@@ -46,9 +24,13 @@ class Endpoint {
     std::optional<LaneIndex> lane;
     std::string own_address;
     Duration silence_timeout = 400ms;
+    ConnectionLimits limits;
   };
 
   Endpoint(Network& network, Options options);
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+  ~Endpoint();
 
   // The reference is valid for the life of the endpoint.
   Channel& get_channel(const std::string& address, LaneIndex lane, TrafficClass traffic_class);
@@ -57,14 +39,34 @@ class Endpoint {
   template <typename Request>
   void register_handler(
       PeerRole minimum_role,
-      std::function<Task<Result<typename Request::Response>>(Request, CallContext)> handler);
+      std::function<Task<Result<typename Request::Response>>(Request, CallContext)> handler) {
+    server_->add_handler(Request::kMethod, std::make_unique<RequestHandler<Request>>(
+                                               minimum_role, std::move(handler)));
+  }
   template <typename Message>
   void register_message_handler(PeerRole minimum_role,
-                                std::function<void(Message, CallContext)> handler);
+                                std::function<void(Message, CallContext)> handler) {
+    server_->add_handler(Message::kMethod, std::make_unique<MessageHandler<Message>>(
+                                               minimum_role, std::move(handler)));
+  }
+  // Destroys the running handlers without answering them. An owner calls this at shutdown, before
+  // it destroys the services that the handlers use.
+  void cancel_handlers() { server_->get_handler_scope().cancel_tasks(); }
 
   // Hybrid logical clock: strictly increasing, at least the wall clock, and later than the clock of
   // every node whose frames this endpoint has received.
-  WallTime get_hybrid_time();
+  WallTime get_hybrid_time() { return clock_.get_time(); }
+  [[nodiscard]] size_t get_accepted_connection_count() const {
+    return server_->get_connection_count();
+  }
+
+ private:
+  Options options_;
+  HybridClock clock_;
+  ChannelEnvironment channel_environment_;
+  // Shared so that the network's accept handler can detect that the endpoint is gone.
+  std::shared_ptr<Server> server_;
+  std::map<std::tuple<TrafficClass, LaneIndex, std::string>, Channel, std::less<>> channels_;
 };
 
 }  // namespace reelfs::rpc

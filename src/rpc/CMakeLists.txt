@@ -1,0 +1,1 @@
+add_reelfs_module(rpc DEPENDS reelfs_runtime)

@@ -1,0 +1,167 @@
+#include "rpc/channel.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::rpc {
+namespace {
+
+// Silence is counted in timer ticks, not in elapsed time, so a pause of this process adds nothing.
+constexpr int kTicksPerSilenceTimeout = 6;
+// A silent connection is kept at first, because a paused peer resumes it without a handshake. It is
+// replaced later, because TCP retransmits slowly after a long partition.
+constexpr int kSilenceTimeoutsPerConnection = 4;
+constexpr Duration kMinimumReconnectDelay = 5ms;
+constexpr Duration kMaximumReconnectDelay = 250ms;
+// One-way messages have no responses that would prove that their connection works.
+constexpr Duration kMessageProbeInterval = 1s;
+constexpr Duration kBackgroundProbeDuration = 2s;
+
+}  // namespace
+
+Channel::Channel(const ChannelEnvironment& environment, std::string address, LaneIndex lane,
+                 Server* local_server)
+    : environment_(environment),
+      address_(std::move(address)),
+      lane_(lane),
+      local_server_(local_server),
+      calls_(environment.loop) {}
+
+Channel::~Channel() { environment_.loop.cancel_timer(tick_timer_); }
+
+bool Channel::is_healthy() {
+  if (!failure_) return true;
+  background_probe_end_time_ = environment_.loop.get_time() + kBackgroundProbeDuration;
+  start_monitoring();
+  return false;
+}
+
+Status Channel::send_request(MethodId method, CallId call, std::string frame) {
+  RETURN_IF_ERROR(send_frame({FrameKind::kRequest, method, call}, std::move(frame)));
+  expect_answer();
+  return {};
+}
+
+void Channel::send_message_frame(MethodId method, std::string frame) {
+  static_cast<void>(send_frame({FrameKind::kMessage, method}, std::move(frame)));
+  const TimePoint now = environment_.loop.get_time();
+  if (!connection_ || local_server_ != nullptr || now < next_message_probe_time_) return;
+  next_message_probe_time_ = now + kMessageProbeInterval;
+  expect_answer();
+}
+
+Status Channel::send_frame(FrameHeader header, std::string frame) {
+  if (frame.size() > kMaximumFrameSize) {
+    return make_error(ErrorCode::kValueTooLarge,
+                      "the request for method {} has {} bytes; the limit is {}", header.method,
+                      frame.size(), kMaximumFrameSize);
+  }
+  if (!connection_) {
+    if (failure_ && environment_.loop.get_time() < next_connect_time_) return make_error(*failure_);
+    connection_ = environment_.network.connect_to(address_, lane_);
+    connection_->start_receiving(
+        {.on_frame = [this](const Bytes& received) { receive_frame(received); },
+         .on_close = [this](const Error& cause) { handle_close(cause); }});
+  }
+  if (connection_->get_unsent_byte_count() >= environment_.maximum_unsent_bytes) {
+    return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
+  }
+  header.hybrid_time = environment_.clock.get_time();
+  write_frame_header(header, frame);
+  connection_->send_frame(std::move(frame));
+  return {};
+}
+
+void Channel::receive_frame(const Bytes& frame) {
+  const Result<FrameHeader> header = read_frame_header(frame.get_view());
+  if (!header.has_value()) {
+    // Transient, because the outcome of the calls is unknown and another node may serve them.
+    drop_connection({ErrorCode::kUnavailable,
+                     fmt::format("connection to {}: {}", address_, header.error().message)});
+    return;
+  }
+  failure_.reset();
+  reconnect_delay_ = {};
+  is_answer_expected_ = false;
+  silence_timeout_count_ = 0;
+  environment_.clock.observe_time(header->hybrid_time);
+  if (header->kind != FrameKind::kResponse) return;
+  if (PendingCall* call = calls_.find_call(header->call)) {
+    call->complete_call(frame.get_slice(kFrameHeaderSize));
+  }
+}
+
+void Channel::handle_close(const Error& cause) {
+  drop_connection({ErrorCode::kUnavailable,
+                   fmt::format("connection to {} failed: {}", address_, describe_error(cause))});
+  if (close_handler_) close_handler_();
+}
+
+void Channel::drop_connection(const Error& error) {
+  connection_.reset();
+  received_byte_count_ = 0;
+  silent_tick_count_ = 0;
+  silence_timeout_count_ = 0;
+  is_answer_expected_ = false;
+  next_message_probe_time_ = {};
+  // The delay is zero after a connection that worked, and jittered so that clients spread out.
+  const Duration jitter(environment_.loop.generate_random() % (reconnect_delay_.count() / 2 + 1));
+  next_connect_time_ = environment_.loop.get_time() + reconnect_delay_ - jitter;
+  reconnect_delay_ =
+      std::clamp(2 * reconnect_delay_, kMinimumReconnectDelay, kMaximumReconnectDelay);
+  if (local_server_ != nullptr) return;
+  failure_ = error;
+  calls_.fail_calls(error);
+}
+
+void Channel::expect_answer() {
+  is_answer_expected_ = true;
+  start_monitoring();
+}
+
+void Channel::start_monitoring() {
+  if (tick_timer_ != TimerId()) return;
+  silent_tick_count_ = 0;
+  if (connection_) received_byte_count_ = connection_->get_received_byte_count();
+  schedule_tick();
+}
+
+void Channel::schedule_tick() {
+  const Duration interval = environment_.silence_timeout / kTicksPerSilenceTimeout;
+  tick_due_time_ = environment_.loop.get_time() + interval;
+  tick_timer_ = environment_.loop.start_timer(interval, [this] { handle_tick(); });
+}
+
+void Channel::handle_tick() {
+  tick_timer_ = TimerId();
+  const TimePoint now = environment_.loop.get_time();
+  const bool is_probed_in_background = failure_ && now < background_probe_end_time_;
+  if (calls_.is_empty() && !is_answer_expected_ && !is_probed_in_background) return;
+
+  if (connection_ && connection_->get_received_byte_count() != received_byte_count_) {
+    received_byte_count_ = connection_->get_received_byte_count();
+    silent_tick_count_ = 0;
+  } else {
+    // After a late tick the peer's answer may be waiting unread in the socket.
+    const bool is_late =
+        now - tick_due_time_ > environment_.silence_timeout / kTicksPerSilenceTimeout;
+    if (connection_ && !is_late) count_silent_tick();
+    static_cast<void>(send_frame({FrameKind::kProbe}, allocate_frame()));
+  }
+  schedule_tick();
+}
+
+void Channel::count_silent_tick() {
+  if (++silent_tick_count_ < kTicksPerSilenceTimeout) return;
+  record_coverage("rpc.silent_peer");
+  silent_tick_count_ = 0;
+  is_answer_expected_ = false;
+  const Error error{ErrorCode::kUnavailable, fmt::format("{} has not answered for {} ms", address_,
+                                                         environment_.silence_timeout / 1ms)};
+  failure_ = error;
+  calls_.fail_calls(error);
+  if (++silence_timeout_count_ >= kSilenceTimeoutsPerConnection) drop_connection(error);
+}
+
+}  // namespace reelfs::rpc

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "rpc/call_table.h"
+#include "rpc/server.h"
+
+namespace reelfs::rpc {
+
+// What the channels of one endpoint share.
+struct ChannelEnvironment {
+  EventLoop& loop;
+  Network& network;
+  HybridClock& clock;
+  Duration silence_timeout;
+  size_t maximum_unsent_bytes;
+};
+
+// A lazily connected, automatically reconnected path to one lane of one node. While calls are
+// outstanding it probes the peer, and fails them with kUnavailable when the connection closes or
+// stays silent for the endpoint's silence timeout. A slow handler is therefore not a failure.
+class Channel {
+ public:
+  // `local_server` is set if the destination is the endpoint's own lane.
+  Channel(const ChannelEnvironment& environment, std::string address, LaneIndex lane,
+          Server* local_server);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel();
+
+  // Sends `request` at most once. Transport failures are kUnavailable and kTimeout; between a
+  // failed connection attempt and the next, calls fail at once. A channel to the endpoint's own
+  // lane calls the handler without encoding. Safe to cancel; the handler continues.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(Request request, Duration timeout) {
+    if (local_server_ != nullptr) return call_local(std::move(request), timeout);
+    return call_remote<typename Request::Response>(Request::kMethod, encode_frame(request),
+                                                   timeout);
+  }
+  // Sends a one-way message, or drops it if the send buffer is full. The handler must tolerate
+  // loss, duplication and reordering.
+  template <typename Message>
+  void send_message(const Message& message) {
+    send_message_frame(Message::kMethod, encode_frame(message));
+  }
+  // False from a failure until the peer next answers. A channel that failed is probed in the
+  // background while callers keep asking. A new channel is healthy.
+  [[nodiscard]] bool is_healthy();
+  // `handler` is called as soon as the connection is closed by the peer, reset or refused. Silence
+  // does not call it. Pass nullptr to remove it.
+  void set_close_handler(std::function<void()> handler) { close_handler_ = std::move(handler); }
+
+ private:
+  template <typename Response>
+  struct LocalCall : PendingCall {
+    using PendingCall::PendingCall;
+    std::optional<Result<Response>> result;
+  };
+
+  template <typename Response>
+  Task<Result<Response>> call_remote(MethodId method, std::string frame, Duration timeout) {
+    PendingCall call(calls_, timeout);
+    if (Status status = send_request(method, call.get_id(), std::move(frame)); !status) {
+      // Suspending keeps a caller that retries from monopolizing the event loop.
+      co_await sleep_for(kRejectionDelay);
+      co_return make_error(std::move(status.error()));
+    }
+    co_await call.wait_for_completion();
+    CO_ASSIGN_OR_RETURN(const Bytes payload, std::move(call.get_outcome()));
+    CO_ASSIGN_OR_RETURN(Result<Response> result, decode_value<Result<Response>>(payload));
+    co_return result;
+  }
+
+  template <typename Request, typename Response = typename Request::Response>
+  Task<Result<Response>> call_local(Request request, Duration timeout) {
+    Handler* handler = local_server_->find_handler(Request::kMethod, FrameKind::kRequest);
+    if (handler == nullptr) co_return make_error(make_unknown_method_error(Request::kMethod));
+    // A method id belongs to one request type.
+    const auto& function = static_cast<RequestHandler<Request>*>(handler)->get_function();
+    LocalCall<Response> call(calls_, timeout);
+    local_server_->get_handler_scope().spawn_task(deliver_local_result(
+        function(std::move(request), {&local_identity_, &address_}), call.get_id()));
+    if (!call.is_complete()) co_await call.wait_for_completion();
+    if (!call.result) co_return make_error(std::move(call.get_outcome().error()));
+    co_return std::move(*call.result);
+  }
+
+  template <typename Response>
+  Task<> deliver_local_result(Task<Result<Response>> task, CallId id) {
+    Result<Response> result = co_await task;
+    if (auto* call = static_cast<LocalCall<Response>*>(calls_.find_call(id))) {
+      call->result.emplace(std::move(result));
+      call->complete_call(Bytes());
+    }
+  }
+
+  static constexpr Duration kRejectionDelay = 1ms;
+
+  Status send_request(MethodId method, CallId call, std::string frame);
+  void send_message_frame(MethodId method, std::string frame);
+  Status send_frame(FrameHeader header, std::string frame);
+  void receive_frame(const Bytes& frame);
+  void handle_close(const Error& cause);
+  void drop_connection(const Error& error);
+  void expect_answer();
+  void start_monitoring();
+  void schedule_tick();
+  void handle_tick();
+  void count_silent_tick();
+
+  const ChannelEnvironment& environment_;
+  std::string address_;
+  LaneIndex lane_;
+  Server* local_server_;
+  PeerIdentity local_identity_{.role = PeerRole::kNode};
+  CallTable calls_;
+  std::function<void()> close_handler_;
+
+  std::unique_ptr<Connection> connection_;
+  // The latest failure, until the peer next answers.
+  std::optional<Error> failure_;
+  Duration reconnect_delay_{};
+  TimePoint next_connect_time_;
+
+  TimerId tick_timer_;
+  TimePoint tick_due_time_;
+  uint64_t received_byte_count_ = 0;
+  int silent_tick_count_ = 0;
+  int silence_timeout_count_ = 0;
+  bool is_answer_expected_ = false;
+  TimePoint next_message_probe_time_;
+  TimePoint background_probe_end_time_;
+};
+
+}  // namespace reelfs::rpc

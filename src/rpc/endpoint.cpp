@@ -1,0 +1,39 @@
+#include "rpc/endpoint.h"
+
+#include <string_view>
+
+namespace reelfs::rpc {
+namespace {
+
+constexpr int kHeartbeatsPerSilenceTimeout = 4;
+
+}  // namespace
+
+Endpoint::Endpoint(Network& network, Options options)
+    : options_(std::move(options)),
+      clock_(get_loop()),
+      channel_environment_{get_loop(), network, clock_, options_.silence_timeout,
+                           options_.limits.maximum_unsent_bytes},
+      server_(std::make_shared<Server>(clock_, options_.limits,
+                                       options_.silence_timeout / kHeartbeatsPerSilenceTimeout)) {
+  if (!options_.lane) return;
+  network.accept_connections(
+      *options_.lane, [weak_server = std::weak_ptr(server_)](std::unique_ptr<Connection> accepted) {
+        if (const auto server = weak_server.lock()) server->add_connection(std::move(accepted));
+      });
+}
+
+Endpoint::~Endpoint() { cancel_handlers(); }
+
+Channel& Endpoint::get_channel(const std::string& address, LaneIndex lane,
+                               TrafficClass traffic_class) {
+  const auto found = channels_.find(std::tuple(traffic_class, lane, std::string_view(address)));
+  if (found != channels_.end()) return found->second;
+  const bool is_local = lane == options_.lane && address == options_.own_address;
+  return channels_
+      .try_emplace({traffic_class, lane, address}, channel_environment_, address, lane,
+                   is_local ? server_.get() : nullptr)
+      .first->second;
+}
+
+}  // namespace reelfs::rpc

@@ -1,0 +1,99 @@
+// The typed adapters between frames and registered handlers.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "rpc/frame.h"
+#include "runtime/network.h"
+#include "runtime/task_scope.h"
+
+namespace reelfs::rpc {
+
+// The pointers are valid for the whole call.
+struct CallContext {
+  const PeerIdentity* identity = nullptr;
+  const std::string* peer_address = nullptr;
+};
+
+class ServerConnection;
+
+// A received request or message. It keeps its CallContext valid.
+struct IncomingCall {
+  [[nodiscard]] CallContext get_context() const;
+  // One of these is called exactly once for a request. They have no effect for a message.
+  void send_response(std::string frame) const;
+  void send_error(Error error) const;
+  void reject_malformed_payload() const;
+
+  std::shared_ptr<ServerConnection> connection;
+  FrameHeader header;
+  size_t frame_size = 0;
+};
+
+class Handler {
+ public:
+  Handler(FrameKind kind, PeerRole minimum_role) : kind_(kind), minimum_role_(minimum_role) {}
+  virtual ~Handler() = default;
+
+  virtual void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& scope) = 0;
+  [[nodiscard]] FrameKind get_kind() const { return kind_; }
+  [[nodiscard]] PeerRole get_minimum_role() const { return minimum_role_; }
+
+ private:
+  FrameKind kind_;
+  PeerRole minimum_role_;
+};
+
+template <typename Request>
+class RequestHandler final : public Handler {
+ public:
+  using Function = std::function<Task<Result<typename Request::Response>>(Request, CallContext)>;
+
+  RequestHandler(PeerRole minimum_role, Function function)
+      : Handler(FrameKind::kRequest, minimum_role), function_(std::move(function)) {}
+
+  [[nodiscard]] const Function& get_function() const { return function_; }
+
+  void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& scope) override {
+    Result<Request> request = decode_value<Request>(payload);
+    if (!request.has_value()) {
+      call.reject_malformed_payload();
+      return;
+    }
+    auto task = function_(std::move(*request), call.get_context());
+    scope.spawn_task(send_result(std::move(task), std::move(call)));
+  }
+
+ private:
+  static Task<> send_result(Task<Result<typename Request::Response>> task, IncomingCall call) {
+    call.send_response(encode_frame(co_await task));
+  }
+
+  Function function_;
+};
+
+template <typename Message>
+class MessageHandler final : public Handler {
+ public:
+  using Function = std::function<void(Message, CallContext)>;
+
+  MessageHandler(PeerRole minimum_role, Function function)
+      : Handler(FrameKind::kMessage, minimum_role), function_(std::move(function)) {}
+
+  void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& /*scope*/) override {
+    Result<Message> message = decode_value<Message>(payload);
+    if (!message.has_value()) {
+      call.reject_malformed_payload();
+      return;
+    }
+    function_(std::move(*message), call.get_context());
+  }
+
+ private:
+  Function function_;
+};
+
+}  // namespace reelfs::rpc

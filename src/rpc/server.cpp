@@ -1,0 +1,194 @@
+#include "rpc/server.h"
+
+#include "base/check.h"
+#include "rpc/duplicate_filter.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::rpc {
+
+// An accepted connection. Running handlers keep it allocated after it has closed.
+class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
+ public:
+  using Position = std::list<std::shared_ptr<ServerConnection>>::iterator;
+
+  ServerConnection(Server& server, std::unique_ptr<Connection> connection)
+      : server_(server),
+        identity_(connection->get_peer_identity()),
+        peer_address_(connection->get_peer_address()),
+        connection_(std::move(connection)) {}
+
+  void start_receiving(Position position) {
+    position_ = position;
+    connection_->start_receiving({.on_frame = [this](const Bytes& frame) { receive_frame(frame); },
+                                  .on_close = [this](const Error&) { close_connection(); }});
+  }
+
+  // May destroy this object.
+  void close_connection() {
+    server_.loop_.cancel_timer(pause_timer_);
+    connection_.reset();
+    server_.connections_.erase(position_);
+  }
+
+  [[nodiscard]] CallContext get_context() const { return {&identity_, &peer_address_}; }
+
+  void finish_request(const IncomingCall& call, std::string response) {
+    --request_count_;
+    request_bytes_ -= call.frame_size;
+    if (!connection_) return;
+    send_frame({FrameKind::kResponse, call.header.method, call.header.call}, std::move(response));
+    update_flow_control();
+  }
+
+ private:
+  // The transport does not report that its send buffer has drained, so a paused connection polls.
+  static constexpr Duration kPausePollInterval = 2ms;
+
+  void receive_frame(const Bytes& frame) {
+    const Result<FrameHeader> header = read_frame_header(frame.get_view());
+    if (has_error(header, ErrorCode::kCorruptData)) {
+      close_connection();
+      return;
+    }
+    // The header of the reply tells a caller of another version which version this server uses.
+    if (!header.has_value() || header->kind == FrameKind::kProbe) {
+      send_frame({FrameKind::kProbeReply}, allocate_frame());
+    } else {
+      if (identity_.role == PeerRole::kNode) server_.clock_.observe_time(header->hybrid_time);
+      if (header->kind == FrameKind::kRequest && !admit_request(header->call, frame.size())) return;
+      dispatch_call({shared_from_this(), *header, frame.size()}, frame.get_slice(kFrameHeaderSize));
+    }
+    update_flow_control();
+  }
+
+  bool admit_request(CallId call, size_t frame_size) {
+    if (!duplicate_filter_.insert_call(call)) {
+      record_coverage("rpc.duplicate_request");
+      return false;
+    }
+    if (request_count_ == 0) {
+      silence_start_time_ = server_.loop_.get_time();
+    } else {
+      send_heartbeat_if_due();
+    }
+    ++request_count_;
+    request_bytes_ += frame_size;
+    return true;
+  }
+
+  void dispatch_call(IncomingCall call, const Bytes& payload) {
+    Handler* handler = server_.find_handler(call.header.method, call.header.kind);
+    if (handler == nullptr) {
+      call.send_error(make_unknown_method_error(call.header.method));
+    } else if (identity_.role < handler->get_minimum_role()) {
+      call.send_error({ErrorCode::kUnauthenticated,
+                       fmt::format("the role of credential '{}' does not allow method {}",
+                                   identity_.name, call.header.method)});
+    } else {
+      handler->handle_payload(payload, std::move(call), server_.handler_scope_);
+    }
+  }
+
+  void send_frame(FrameHeader header, std::string frame) {
+    header.hybrid_time = server_.clock_.get_time();
+    write_frame_header(header, frame);
+    connection_->send_frame(std::move(frame));
+    silence_start_time_.reset();
+  }
+
+  // The caller's probes wait behind its requests, so a backlog must not look like silence.
+  void send_heartbeat_if_due() {
+    const TimePoint now = server_.loop_.get_time();
+    if (!silence_start_time_) {
+      silence_start_time_ = now;
+    } else if (now - *silence_start_time_ >= server_.heartbeat_interval_ &&
+               connection_->get_unsent_byte_count() == 0) {
+      send_frame({FrameKind::kProbeReply}, allocate_frame());
+    }
+  }
+
+  void update_flow_control() {
+    const ConnectionLimits& limits = server_.limits_;
+    const bool is_at_limit = request_count_ >= limits.maximum_request_count ||
+                             request_bytes_ >= limits.maximum_request_bytes ||
+                             connection_->get_unsent_byte_count() >= limits.maximum_unsent_bytes;
+    if (is_at_limit != is_paused_) {
+      is_paused_ = is_at_limit;
+      connection_->set_receiving_paused(is_paused_);
+    }
+    if (!is_paused_ || pause_timer_ != TimerId()) return;
+    record_coverage("rpc.reception_paused");
+    pause_timer_ = server_.loop_.start_timer(kPausePollInterval, [this] {
+      pause_timer_ = TimerId();
+      send_heartbeat_if_due();
+      update_flow_control();
+    });
+  }
+
+  Server& server_;
+  Position position_;
+  PeerIdentity identity_;
+  std::string peer_address_;
+  // Null after the connection has closed.
+  std::unique_ptr<Connection> connection_;
+  DuplicateFilter duplicate_filter_;
+  size_t request_count_ = 0;
+  size_t request_bytes_ = 0;
+  // A time since which the caller has been waiting and nothing was sent.
+  std::optional<TimePoint> silence_start_time_;
+  bool is_paused_ = false;
+  TimerId pause_timer_;
+};
+
+CallContext IncomingCall::get_context() const { return connection->get_context(); }
+
+void IncomingCall::send_response(std::string frame) const {
+  if (header.kind != FrameKind::kRequest) return;
+  if (frame.size() > kMaximumFrameSize) {
+    frame = encode_frame(Status(make_error(
+        ErrorCode::kValueTooLarge, "the response to method {} has {} bytes; the limit is {}",
+        header.method, frame.size(), kMaximumFrameSize)));
+  }
+  connection->finish_request(*this, std::move(frame));
+}
+
+// A failed Status has the same encoding as any failed Result.
+void IncomingCall::send_error(Error error) const {
+  send_response(encode_frame(Status(make_error(std::move(error)))));
+}
+
+void IncomingCall::reject_malformed_payload() const {
+  send_error(
+      {ErrorCode::kCorruptData,
+       fmt::format("the request for method {} is malformed or has a newer format", header.method)});
+}
+
+Server::Server(HybridClock& clock, const ConnectionLimits& limits, Duration heartbeat_interval)
+    : loop_(get_loop()), clock_(clock), limits_(limits), heartbeat_interval_(heartbeat_interval) {}
+
+Server::~Server() {
+  handler_scope_.cancel_tasks();
+  while (!connections_.empty()) connections_.front()->close_connection();
+}
+
+void Server::add_handler(MethodId method, std::unique_ptr<Handler> handler) {
+  if (method.value >= handlers_.size()) handlers_.resize(method.value + 1);
+  REELFS_CHECK(!handlers_[method.value], "method {} already has a handler", method);
+  handlers_[method.value] = std::move(handler);
+}
+
+Handler* Server::find_handler(MethodId method, FrameKind kind) const {
+  Handler* handler = method.value < handlers_.size() ? handlers_[method.value].get() : nullptr;
+  return handler != nullptr && handler->get_kind() == kind ? handler : nullptr;
+}
+
+void Server::add_connection(std::unique_ptr<Connection> connection) {
+  connections_.push_front(std::make_shared<ServerConnection>(*this, std::move(connection)));
+  connections_.front()->start_receiving(connections_.begin());
+}
+
+Error make_unknown_method_error(MethodId method) {
+  return {ErrorCode::kNotSupported, fmt::format("the server has no handler for method {}", method)};
+}
+
+}  // namespace reelfs::rpc

@@ -1,0 +1,52 @@
+// The serving half of an endpoint.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "rpc/handler.h"
+#include "rpc/hybrid_clock.h"
+
+namespace reelfs::rpc {
+
+// Limits of one connection. A server at a limit pauses reception; a caller at the send limit fails
+// the call with kUnavailable, or drops the message.
+struct ConnectionLimits {
+  size_t maximum_request_count = 16384;
+  size_t maximum_request_bytes = size_t{64} << 20;
+  size_t maximum_unsent_bytes = size_t{64} << 20;
+};
+
+class Server {
+ public:
+  // A connection with unanswered requests sends a frame at least every `heartbeat_interval` while
+  // the caller's probes cannot get through.
+  Server(HybridClock& clock, const ConnectionLimits& limits, Duration heartbeat_interval);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
+
+  void add_handler(MethodId method, std::unique_ptr<Handler> handler);
+  // Returns nullptr if `method` has no handler of that kind.
+  [[nodiscard]] Handler* find_handler(MethodId method, FrameKind kind) const;
+  void add_connection(std::unique_ptr<Connection> connection);
+  [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
+  TaskScope& get_handler_scope() { return handler_scope_; }
+
+ private:
+  friend class ServerConnection;
+
+  EventLoop& loop_;
+  HybridClock& clock_;
+  ConnectionLimits limits_;
+  Duration heartbeat_interval_;
+  // Indexed by MethodId.
+  std::vector<std::unique_ptr<Handler>> handlers_;
+  std::list<std::shared_ptr<ServerConnection>> connections_;
+  TaskScope handler_scope_;
+};
+
+Error make_unknown_method_error(MethodId method);
+
+}  // namespace reelfs::rpc
