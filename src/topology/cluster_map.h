@@ -12,11 +12,27 @@
 namespace reelfs {
 
 using MapVersion = StrongId<struct MapVersionTag, uint64_t>;
+// Random identity of a cluster.
+using ClusterId = StrongId<struct ClusterIdTag, uint64_t>;
+
+// The values are stored.
+enum class NodeState : uint8_t {
+  kActive,
+  // The administrator asked that its replicas and chunks move to other nodes.
+  kDraining,
+  // Silent for so long that its replicas and chunks are rebuilt. It becomes active if it returns.
+  kDead,
+  // It holds nothing and never returns. Its id is not reused.
+  kRemoved,
+};
 
 struct NodeInfo {
   NodeId id;
   std::string address;
   std::string failure_domain;
+  NodeState state = NodeState::kActive;
+
+  friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
 
 struct ShardInfo {
@@ -24,11 +40,19 @@ struct ShardInfo {
   // The first replica is the preferred leader.
   std::vector<NodeId> replicas;
   bool accepts_directories = true;
+  // The disks of `replicas` while the shard is being created; empty once it has had a leader.
+  std::vector<DiskId> initial_disks;
+  // The former replicas while the shard moves to `replicas`.
+  std::vector<NodeId> leaving_replicas;
+
+  friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
 };
 
 struct ChunkGroupInfo {
   ChunkGroupId id;
   std::vector<NodeId> members;
+
+  friend bool operator==(const ChunkGroupInfo&, const ChunkGroupInfo&) = default;
 };
 
 struct ClusterMap {
@@ -45,11 +69,20 @@ struct ClusterMap {
   std::vector<ShardInfo> shards;
   std::vector<ChunkGroupInfo> chunk_groups;
   ShardInfo controller;
+  ClusterId cluster_id;
+  uint16_t replica_count = 3;
+  // The number of shards and chunk groups that the controller maintains per active node.
+  uint32_t shards_per_node = 1;
+  uint32_t chunk_groups_per_node = 1;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {
     if (shard == kControllerShard) return &controller;
     return shard.value < shards.size() ? &shards[shard.value] : nullptr;
+  }
+  // Returns nullptr for an unknown node.
+  [[nodiscard]] const NodeInfo* find_node(NodeId node) const {
+    return node.value < nodes.size() ? &nodes[node.value] : nullptr;
   }
   [[nodiscard]] LaneIndex get_lane(ShardId shard) const {
     return LaneIndex(shard.value % metadata_lane_count);
@@ -62,6 +95,7 @@ class ClusterMapHolder {
   explicit ClusterMapHolder(std::shared_ptr<const ClusterMap> map) : map_(std::move(map)) {}
 
   [[nodiscard]] const ClusterMap& get_map() const { return *map_; }
+  [[nodiscard]] std::shared_ptr<const ClusterMap> share_map() const { return map_; }
   void set_map(std::shared_ptr<const ClusterMap> map) { map_ = std::move(map); }
 
  private:

@@ -1,6 +1,13 @@
 #pragma once
 
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
 #include "rpc/endpoint.h"
+#include "runtime/task_scope.h"
+#include "runtime/wait_list.h"
 #include "topology/cluster_map.h"
 
 namespace reelfs {
@@ -15,10 +22,32 @@ struct ShardRequest {
   Request request;
 };
 
+// Succeeds as soon as the receiver is the confirmed leader of `shard`. Fails with kNotLeader, and
+// the receiver's leader hint, if that does not happen within `wait_time`.
+struct AwaitLeadershipRequest {
+  static constexpr MethodId kMethod{100};
+  using Response = rpc::Empty;
+
+  ShardId shard;
+  Duration wait_time{};
+};
+
+// Asks the controller shard for the number of shards in the newest map.
+struct GetShardCountRequest {
+  static constexpr MethodId kMethod{101};
+  using Response = uint32_t;
+};
+
 // Short enough that a node without quorum refuses a request within 5 s.
 inline constexpr Duration kDefaultShardTimeout = 3s;
+// The `own_node` of a router that does not run in a server.
+inline constexpr NodeId kNoNode{std::numeric_limits<uint32_t>::max()};
 
 // Finds shard leaders and sends requests to them, from one lane.
+//
+// When a call fails, one search per shard leaves an AwaitLeadershipRequest at every replica, and
+// all calls to that shard wait for it. The winner of the election answers at once, so failover
+// needs no polling, and its cost does not depend on the number of waiting calls.
 class ShardRouter {
  public:
   ShardRouter(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node);
@@ -28,12 +57,76 @@ class ShardRouter {
   // `timeout`, and kStaleInode for a shard that does not exist.
   template <typename Request>
   Task<Result<typename Request::Response>> call_leader(ShardId shard, Request request,
-                                                       Duration timeout = kDefaultShardTimeout);
+                                                       Duration timeout = kDefaultShardTimeout) {
+    Call call{.shard = shard, .deadline = get_loop().get_time() + timeout, .remaining = timeout};
+    while (true) {
+      if (!select_channel(call)) CO_RETURN_IF_ERROR(co_await wait_for_channel(call));
+      auto response =
+          co_await call.channel->call(ShardRequest<Request>{shard, request}, call.remaining);
+      if (response.has_value() || !is_routing_failure(response.error().code)) co_return response;
+      record_failure(call, std::move(response.error()));
+    }
+  }
 
-  [[nodiscard]] const ClusterMap& get_map() const;
-  [[nodiscard]] rpc::Endpoint& get_endpoint() const;
+  [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
+  [[nodiscard]] rpc::Endpoint& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] NodeId get_own_node() const { return own_node_; }
   // False if the recent calls to `shard` found no leader. A hint for placement.
   [[nodiscard]] bool is_shard_reachable(ShardId shard) const;
+  // Directs the following and the waiting calls for `shard` to `leader`.
+  void set_leader(ShardId shard, NodeId leader);
+
+ private:
+  struct Route {
+    ShardId shard;
+    // The channel to the presumed leader, or nullptr if a search must find one.
+    rpc::Channel* channel = nullptr;
+    // Counts assignments of `channel`, so that a late failure does not discard a newer leader.
+    uint64_t generation = 0;
+    // A probable leader that the map may not list as a replica.
+    std::optional<NodeId> hinted_leader;
+    bool is_searching = false;
+    TimePoint last_failure_time;
+    WaitList waiting_calls;
+    WaitList search;
+  };
+
+  // The state of one call_leader, kept outside the template.
+  struct Call {
+    ShardId shard;
+    TimePoint deadline;
+    Duration remaining{};
+    Route* route = nullptr;
+    rpc::Channel* channel = nullptr;
+    uint64_t generation = 0;
+    uint32_t failure_count = 0;
+    std::string last_failure;
+  };
+
+  static constexpr bool is_routing_failure(ErrorCode code) {
+    return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable ||
+           code == ErrorCode::kTimeout;
+  }
+
+  // Sets call.channel and returns true if a first attempt can be sent without waiting.
+  bool select_channel(Call& call);
+  Task<Status> wait_for_channel(Call& call);
+  Task<Status> wait_for_shard_in_map(Call& call);
+  static void record_failure(Call& call, Error error);
+
+  // Returns nullptr for a shard that is not in the map.
+  Route* find_route(ShardId shard);
+  rpc::Channel* find_channel(ShardId shard, NodeId node);
+  void discard_unhealthy_channel(Route& route);
+  Task<> search_leader(Route& route);
+  Task<> poll_replica(Route& route, NodeId node);
+
+  rpc::Endpoint& endpoint_;
+  const ClusterMapHolder& map_holder_;
+  NodeId own_node_;
+  // Index 0 is the controller, and index 1 + id a metadata shard. Filled on first use.
+  std::vector<std::unique_ptr<Route>> routes_;
+  TaskScope searches_;
 };
 
 }  // namespace reelfs

@@ -1,0 +1,1 @@
+add_reelfs_module(topology DEPENDS reelfs_rpc)

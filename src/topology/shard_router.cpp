@@ -1,0 +1,180 @@
+#include "topology/shard_router.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs {
+namespace {
+
+// How long a replica holds an AwaitLeadershipRequest, and so the period of a search.
+constexpr Duration kLeadershipWaitTime = 500ms;
+constexpr Duration kReplicaRetryDelay = 20ms;
+constexpr Duration kMapPollInterval = 20ms;
+constexpr Duration kInitialBackoff = 1ms;
+constexpr uint32_t kMaximumBackoffDoublings = 7;
+// After this time without a failure, placement tries a shard again.
+constexpr Duration kUnreachableHintLifetime = 2s;
+
+size_t get_route_index(ShardId shard) {
+  return shard == kControllerShard ? 0 : size_t{shard.value} + 1;
+}
+
+// The first failure usually means a new leader and is retried at once. Further failures mean that
+// the leader itself refuses, for example under overload.
+Duration choose_backoff(uint32_t failure_count) {
+  const Duration limit =
+      kInitialBackoff * (1U << std::min(failure_count - 2, kMaximumBackoffDoublings));
+  return limit / 2 + Duration(get_loop().generate_random() % (limit.count() / 2));
+}
+
+}  // namespace
+
+ShardRouter::ShardRouter(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder,
+                         NodeId own_node)
+    : endpoint_(endpoint), map_holder_(map_holder), own_node_(own_node) {}
+
+bool ShardRouter::is_shard_reachable(ShardId shard) const {
+  const size_t index = get_route_index(shard);
+  if (index >= routes_.size() || routes_[index] == nullptr) return true;
+  const Route& route = *routes_[index];
+  if (route.channel != nullptr) return route.channel->is_healthy();
+  return !route.is_searching &&
+         get_loop().get_time() - route.last_failure_time > kUnreachableHintLifetime;
+}
+
+void ShardRouter::set_leader(ShardId shard, NodeId leader) {
+  Route* route = find_route(shard);
+  if (route == nullptr) return;
+  route->channel = find_channel(shard, leader);
+  ++route->generation;
+  route->waiting_calls.notify_all();
+  route->search.notify_all();
+}
+
+bool ShardRouter::select_channel(Call& call) {
+  if (call.failure_count > 0) return false;
+  call.route = find_route(call.shard);
+  if (call.route == nullptr) return false;
+  call.channel = call.route->channel;
+  call.generation = call.route->generation;
+  return call.channel != nullptr && call.channel->is_healthy();
+}
+
+Task<Status> ShardRouter::wait_for_channel(Call& call) {
+  if (call.route == nullptr) CO_RETURN_IF_ERROR(co_await wait_for_shard_in_map(call));
+  Route& route = *call.route;
+  if (call.failure_count > 1) co_await sleep_for(choose_backoff(call.failure_count));
+  discard_unhealthy_channel(route);
+  while ((call.remaining = call.deadline - get_loop().get_time()) > Duration::zero()) {
+    if (route.channel != nullptr) {
+      call.channel = route.channel;
+      call.generation = route.generation;
+      co_return Status();
+    }
+    if (!route.is_searching) searches_.spawn_task(search_leader(route));
+    if (route.channel == nullptr) co_await route.waiting_calls.wait_for(call.remaining);
+  }
+  record_coverage("topology.shard_timeout");
+  co_return make_error(ErrorCode::kUnavailable, "shard {} has no leader that answers{}{}",
+                       call.shard, call.last_failure.empty() ? "" : ": ", call.last_failure);
+}
+
+// The local map may be older than the shard, so only the controller can tell that it is absent.
+Task<Status> ShardRouter::wait_for_shard_in_map(Call& call) {
+  record_coverage("topology.unknown_shard");
+  const Result<uint32_t> shard_count =
+      co_await call_leader(kControllerShard, GetShardCountRequest{}, call.remaining);
+  if (shard_count.has_value() && call.shard.value >= *shard_count) {
+    co_return make_error(ErrorCode::kStaleInode, "shard {} does not exist", call.shard);
+  }
+  while ((call.route = find_route(call.shard)) == nullptr) {
+    if (get_loop().get_time() >= call.deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "shard {} is not in cluster map version {}",
+                           call.shard, get_map().version);
+    }
+    co_await sleep_for(kMapPollInterval);
+  }
+  co_return Status();
+}
+
+void ShardRouter::record_failure(Call& call, Error error) {
+  ++call.failure_count;
+  Route& route = *call.route;
+  if (route.generation == call.generation) {
+    route.channel = nullptr;
+    route.last_failure_time = get_loop().get_time();
+    if (error.code == ErrorCode::kNotLeader && error.detail != 0) {
+      route.hinted_leader = NodeId(error.detail - 1);
+    }
+  }
+  call.last_failure = std::move(error.message);
+}
+
+ShardRouter::Route* ShardRouter::find_route(ShardId shard) {
+  const size_t index = get_route_index(shard);
+  if (index < routes_.size() && routes_[index] != nullptr) [[likely]] {
+    return routes_[index].get();
+  }
+  const ShardInfo* info = get_map().find_shard(shard);
+  if (info == nullptr) return nullptr;
+  if (index >= routes_.size()) routes_.resize(index + 1);
+  routes_[index] = std::make_unique<Route>();
+  routes_[index]->shard = shard;
+  routes_[index]->channel = find_channel(shard, info->replicas.front());
+  return routes_[index].get();
+}
+
+rpc::Channel* ShardRouter::find_channel(ShardId shard, NodeId node) {
+  const NodeInfo* info = get_map().find_node(node);
+  if (info == nullptr) return nullptr;
+  return &endpoint_.get_channel(info->address, get_map().get_lane(shard),
+                                rpc::TrafficClass::kMetadata);
+}
+
+void ShardRouter::discard_unhealthy_channel(Route& route) {
+  if (route.channel == nullptr || route.channel->is_healthy()) return;
+  route.channel = nullptr;
+  route.last_failure_time = get_loop().get_time();
+}
+
+// Runs until a leader is known or no call waits for one.
+Task<> ShardRouter::search_leader(Route& route) {
+  route.is_searching = true;
+  do {
+    const ShardInfo& info = *get_map().find_shard(route.shard);
+    std::vector<NodeId> candidates = info.replicas;
+    candidates.insert(candidates.end(), info.leaving_replicas.begin(), info.leaving_replicas.end());
+    if (route.hinted_leader && std::ranges::count(candidates, *route.hinted_leader) == 0) {
+      candidates.push_back(*route.hinted_leader);
+    }
+    TaskScope polls;
+    for (const NodeId node : candidates) polls.spawn_task(poll_replica(route, node));
+    if (route.channel == nullptr) co_await route.search.wait_for(2 * kLeadershipWaitTime);
+  } while (route.channel == nullptr && !route.waiting_calls.is_empty());
+  route.is_searching = false;
+  if (route.channel == nullptr) route.last_failure_time = get_loop().get_time();
+}
+
+Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
+  rpc::Channel* channel = find_channel(route.shard, node);
+  while (channel != nullptr) {
+    const TimePoint start_time = get_loop().get_time();
+    if (channel->is_healthy()) {
+      const Result<rpc::Empty> answer = co_await channel->call(
+          AwaitLeadershipRequest{route.shard, kLeadershipWaitTime}, 2 * kLeadershipWaitTime);
+      if (answer.has_value()) {
+        set_leader(route.shard, node);
+        co_return;
+      }
+      if (answer.error().code == ErrorCode::kNotLeader && answer.error().detail != 0) {
+        route.hinted_leader = NodeId(answer.error().detail - 1);
+      }
+    }
+    if (get_loop().get_time() - start_time < kReplicaRetryDelay) {
+      co_await sleep_for(kReplicaRetryDelay);
+    }
+  }
+}
+
+}  // namespace reelfs
