@@ -8,6 +8,8 @@
 
 namespace reelfs::chunk {
 
+inline constexpr uint32_t kMaximumChunkSize = 1U << 20;
+
 struct ChunkId {
   InodeId inode;
   // The inode's shard refuses to commit a chunk whose epoch is below its minimum (I10).

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "chunk/chunk_cache.h"
+#include "chunk/chunk_reference.h"
+#include "chunk/options.h"
+#include "rpc/endpoint.h"
+#include "runtime/task.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::chunk {
+
+// Writes and reads replicated chunks from one lane, metadata or data. Calls are safe to cancel.
+class ChunkClient {
+ public:
+  // `cache` is shared by the lanes of the node.
+  ChunkClient(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node,
+              LaneIndex own_lane, ChunkCache& cache, const ClientOptions& options = {});
+  ~ChunkClient();
+
+  // Stores 1 to kMaximumChunkSize bytes durably on every member of some chunk group, or on a
+  // majority if no group is complete. Fails with kNoSpace if every group has a full member, and
+  // otherwise with kUnavailable. A failed or cancelled write leaves only garbage.
+  Task<Result<ChunkReference>> write_chunk(InodeId inode, WriteEpoch epoch, Bytes data);
+
+  // Returns exactly `length` bytes. Requires offset + length <= chunk.size. Fails with kNotFound
+  // if no member has the chunk, so that the caller refetches the extents; with kCorruptData if
+  // every copy is damaged; and with kUnavailable if a member that may have it does not answer.
+  Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
+
+  // Tells the holders of `chunks` that they have probably become unreferenced. Best effort; a wrong
+  // hint is harmless, because the holders ask the shard before they delete.
+  void send_garbage_hints(std::span<const ChunkReference> chunks);
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "chunk/chunk_store.h"
+#include "chunk/messages.h"
+#include "rpc/endpoint.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::chunk {
+
+// Serves a node's chunk store on one data lane. The constructor registers the handlers.
+class ChunkService {
+ public:
+  ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node,
+               ChunkStore& store);
+
+ private:
+  Task<Result<uint64_t>> write_chunk(WriteChunkRequest request);
+  Task<Result<Bytes>> read_chunk(ReadChunkRequest request);
+  Task<Result<std::vector<Digest>>> get_group_digests(GetGroupDigestsRequest request);
+  Task<Result<BucketDigests>> get_bucket_digests(GetBucketDigestsRequest request);
+  Task<Result<std::vector<ChunkReference>>> list_chunks(ListChunksRequest request);
+  Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
+  Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);
+
+  const ClusterMapHolder& map_holder_;
+  const NodeId own_node_;
+  ChunkStore& store_;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,38 @@
+// Checks of the chunk servers for status and fsck. They need the administrator or the node role.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "chunk/messages.h"
+#include "rpc/endpoint.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::chunk {
+
+inline constexpr Duration kDefaultInspectionTimeout = 20s;
+
+struct DegradedGroup {
+  ChunkGroupId group;
+  std::vector<NodeId> unreachable_members;
+  // Members that lack a referenced chunk, or could not compare themselves with a reachable member.
+  std::vector<NodeId> incomplete_members;
+};
+
+// Makes every node compare its chunks with those of its groups' members, and returns the groups
+// that are not fully replicated. Writes in progress and garbage do not count as differences.
+Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
+                                                      Duration timeout = kDefaultInspectionTimeout);
+
+struct CopyReport {
+  NodeId node;
+  CopyState state = CopyState::kUnreachable;
+};
+
+// Reads every copy of `chunks` at its node and verifies its checksums. Returns, for each chunk in
+// order, one report per member of its group; none if the group does not exist.
+Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(
+    rpc::Endpoint& endpoint, ClusterMap map, std::vector<ChunkReference> chunks,
+    Duration timeout = kDefaultInspectionTimeout);
+
+}  // namespace reelfs::chunk

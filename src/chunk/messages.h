@@ -1,0 +1,122 @@
+// The RPC methods of chunk servers.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "chunk/chunk_reference.h"
+#include "chunk/chunk_usage.h"
+#include "chunk/digest.h"
+#include "rpc/method.h"
+
+namespace reelfs::chunk {
+
+// Limits the chunks and groups that one request may name.
+inline constexpr size_t kMaximumListLength = 16384;
+
+// Methods of every data lane.
+
+// Durable when answered. Safe to repeat.
+struct WriteChunkRequest {
+  static constexpr MethodId kMethod{200};
+  // The node's available bytes.
+  using Response = uint64_t;
+
+  ChunkReference chunk;
+  // The group according to the writer. A server that knows other members returns kConflict.
+  std::vector<NodeId> members;
+  Bytes data;
+};
+
+// Fails with kNotFound for a missing copy and kCorruptData for a damaged one.
+struct ReadChunkRequest {
+  static constexpr MethodId kMethod{201};
+  using Response = Bytes;
+
+  ChunkReference chunk;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+struct GetGroupDigestsRequest {
+  static constexpr MethodId kMethod{202};
+  using Response = std::vector<Digest>;
+
+  std::vector<ChunkGroupId> groups;
+};
+
+struct GetBucketDigestsRequest {
+  static constexpr MethodId kMethod{203};
+  using Response = BucketDigests;
+
+  ChunkGroupId group;
+};
+
+// Selects chunks of one group, in the order of (nonce, inode, epoch).
+struct ChunkRange {
+  ChunkGroupId group;
+  BucketIndex first_bucket = 0;
+  BucketIndex last_bucket = kBucketCount - 1;
+  // If set, the range starts after this chunk.
+  std::optional<ChunkId> cursor;
+};
+
+// An answer with fewer than `limit` chunks is the end of the range.
+struct ListChunksRequest {
+  static constexpr MethodId kMethod{204};
+  using Response = std::vector<ChunkReference>;
+
+  ChunkRange range;
+  uint32_t limit = 0;
+};
+
+enum class CopyState : uint8_t { kIntact, kMissing, kCorrupt, kUnreachable };
+
+struct VerifyChunksRequest {
+  static constexpr MethodId kMethod{205};
+  using Response = std::vector<CopyState>;
+
+  std::vector<ChunkReference> chunks;
+};
+
+struct GetChunkUsageRequest {
+  static constexpr MethodId kMethod{206};
+  using Response = ChunkUsage;
+};
+
+// Methods of the maintenance lane.
+
+// The chunks have probably become unreferenced.
+struct GarbageHintMessage {
+  static constexpr MethodId kMethod{220};
+
+  std::vector<ChunkReference> chunks;
+};
+
+// The receiver's copy is probably missing or corrupt.
+struct RepairHintMessage {
+  static constexpr MethodId kMethod{221};
+
+  ChunkReference chunk;
+};
+
+// The receiver has missed writes. Answered before the repair starts.
+struct ScheduleRepairRequest {
+  static constexpr MethodId kMethod{222};
+  using Response = rpc::Empty;
+};
+
+// Returns the receiver's groups in which it lacks a referenced chunk.
+struct FindIncompleteGroupsRequest {
+  static constexpr MethodId kMethod{223};
+  using Response = std::vector<ChunkGroupId>;
+
+  // The groups of which the caller believes the receiver to be a member.
+  std::vector<ChunkGroupId> groups;
+  // Nodes that the receiver does not compare itself with.
+  std::vector<NodeId> unreachable_nodes;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,77 @@
+// Sizes and periods of the chunk layer. The defaults are for production.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace reelfs::chunk {
+
+struct StoreOptions {
+  uint64_t segment_bytes = uint64_t{256} << 20;
+  // At most writer_count batches are unsynced at a time. Their total size bounds the delay that
+  // file data adds to an fdatasync of the metadata log; see journal/chunk-store.md.
+  size_t batch_bytes = size_t{2} << 20;
+  size_t writer_count = 3;
+  size_t reader_count = 8;
+  // Writes beyond this backlog get kUnavailable.
+  size_t queue_bytes = size_t{256} << 20;
+  // Disk space that is left to the metadata log and the key-value store. At most an eighth of the
+  // disk is reserved.
+  uint64_t reserve_bytes = uint64_t{4} << 30;
+  // The index is flushed after this many new chunks, which bounds the work of recovery.
+  size_t checkpoint_chunk_count = 100'000;
+  // A segment is compacted when at most this percentage of it is live.
+  uint32_t compaction_live_percent = 50;
+};
+
+struct ClientOptions {
+  // No further chunk group is tried after this time.
+  Duration write_timeout = 3s;
+  Duration call_timeout = 4s;
+  // The shortest wait for the other members after a majority has stored a chunk.
+  Duration straggler_timeout = 200ms;
+  // How long a node that was slow or full is avoided.
+  Duration avoidance_period = 1s;
+  // The wait for one copy before the next is read as well.
+  Duration hedge_delay = 100ms;
+  // Further writes of the lane wait.
+  size_t outstanding_write_bytes = size_t{16} << 20;
+};
+
+struct MaintenanceOptions {
+  // The resolution of the periods below.
+  Duration poll_period = 1s;
+  Duration call_timeout = 4s;
+  // The number of chunks in one listing or query.
+  size_t page_chunk_count = 1024;
+
+  // Digests are also compared at startup, after a map change and after an incomplete write.
+  Duration repair_period = 30s;
+  Duration repair_retry_delay = 2s;
+  uint64_t repair_bytes_per_second = uint64_t{256} << 20;
+
+  // The pause between two passes.
+  Duration scrub_period = std::chrono::hours(24);
+  uint64_t scrub_bytes_per_second = uint64_t{32} << 20;
+
+  // A chunk that is not committed within this time may be collected, and must then be rewritten.
+  Duration abandoned_write_delay = 30s;
+  Duration garbage_retry_delay = 10s;
+  // The pause between two passes.
+  Duration sweep_period = 10min;
+  uint64_t sweep_chunks_per_second = 2000;
+
+  Duration compaction_period = 15s;
+  uint64_t compaction_bytes_per_second = uint64_t{128} << 20;
+};
+
+struct ChunkOptions {
+  StoreOptions store;
+  ClientOptions client;
+  MaintenanceOptions maintenance;
+  size_t cache_bytes = size_t{512} << 20;
+};
+
+}  // namespace reelfs::chunk
