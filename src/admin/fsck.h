@@ -1,0 +1,71 @@
+// The online check of a file system. It changes nothing.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "admin/cluster_connection.h"
+
+namespace reelfs::admin {
+
+enum class DamageKind : uint8_t {
+  kMalformedRow,
+  kDirectoryLoop,
+  kOrphanInode,
+  kDanglingEntry,
+  kWrongEntryType,
+  kWrongLinkCount,
+  kWrongParent,
+  kWrongPartitionRanges,
+  kWrongPartitionCounters,
+  kMisplacedEntry,
+  kUnresolvedIntent,
+  kDivergentReplica,
+  kUnreadableChunk,
+  // Not damage by itself: a shard or a node did not answer, so the check is incomplete.
+  kUnchecked,
+};
+
+struct Finding {
+  DamageKind kind = DamageKind::kUnchecked;
+  std::string description;
+};
+
+struct FsckOptions {
+  // A suspect is reported if it is still inconsistent, and unchanged, after this time.
+  Duration recheck_delay = 2s;
+  // How long an intent may exist before it counts as unresolved.
+  Duration intent_timeout = 20s;
+  // The number of shards that are scanned at a time.
+  size_t parallel_shard_count = 16;
+  size_t maximum_finding_count = 1000;
+  // Receives one line of text at a time, about once per second.
+  std::function<void(const std::string&)> report_progress;
+};
+
+struct FsckReport {
+  [[nodiscard]] bool is_clean() const { return findings.empty(); }
+
+  std::vector<Finding> findings;
+  // Findings beyond FsckOptions::maximum_finding_count.
+  uint64_t omitted_finding_count = 0;
+  uint64_t inode_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t entry_count = 0;
+  uint64_t chunk_count = 0;
+  uint64_t replica_count = 0;
+};
+
+// Checks the tree, that the replicas of each shard agree, and that every copy of every extent is
+// readable. Clients may be active meanwhile.
+Task<FsckReport> run_fsck(ClusterConnection& connection, FsckOptions options = {});
+
+[[nodiscard]] std::string_view get_damage_name(DamageKind kind);
+// Each result ends with a newline.
+[[nodiscard]] std::string format_fsck_text(const FsckReport& report);
+[[nodiscard]] std::string format_fsck_json(const FsckReport& report);
+
+}  // namespace reelfs::admin

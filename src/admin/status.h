@@ -1,0 +1,70 @@
+// The health of a cluster, derived from what its nodes say about themselves.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/cluster_connection.h"
+#include "controller/node_status.h"
+
+namespace reelfs::admin {
+
+// Ordered by severity.
+enum class Health : uint8_t {
+  // Every shard and chunk group is fully replicated and verified.
+  kHealthy,
+  // Everything is served, with less redundancy than configured or while replicas move.
+  kDegraded,
+  // Some shard has no leader, or some chunk group no complete copy.
+  kUnavailable,
+};
+
+struct Problem {
+  Health severity = Health::kDegraded;
+  std::string cause;
+  std::string remedy;
+  std::vector<ShardId> shards;
+  std::vector<ChunkGroupId> chunk_groups;
+};
+
+struct ShardHealth {
+  ShardId shard;
+  std::optional<NodeId> leader;
+  // The voters that answer, are verified and keep up with the leader.
+  std::vector<NodeId> current_replicas;
+  // Without a leader: the nodes whose return would end the wait.
+  std::vector<NodeId> awaited_nodes;
+  uint64_t byte_count = 0;
+};
+
+struct ChunkGroupHealth {
+  ChunkGroupId group;
+  // The nodes that answer and have every chunk.
+  std::vector<NodeId> complete_copies;
+};
+
+struct ClusterStatus {
+  Health health = Health::kHealthy;
+  // The most severe first.
+  std::vector<Problem> problems;
+  std::shared_ptr<const ClusterMap> map;
+  // Indexed by NodeId. The error says why a node did not answer.
+  std::vector<Result<controller::NodeStatus>> nodes;
+  // Indexed by ShardId, and followed by the controller shard.
+  std::vector<ShardHealth> shards;
+  std::vector<ChunkGroupHealth> chunk_groups;
+};
+
+// Asks every node, in parallel.
+Task<ClusterStatus> collect_status(ClusterConnection& connection);
+// The part of collect_status that has no I/O.
+[[nodiscard]] ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
+                                            std::vector<Result<controller::NodeStatus>> nodes);
+
+// Each result ends with a newline.
+[[nodiscard]] std::string format_status_text(const ClusterStatus& status);
+[[nodiscard]] std::string format_status_json(const ClusterStatus& status);
+
+}  // namespace reelfs::admin

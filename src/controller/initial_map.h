@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::controller {
+
+inline constexpr uint32_t kMaximumNodeCount = 4096;
+inline constexpr uint32_t kMaximumSessionShardCount = 16;
+
+struct NodeSpecification {
+  // "host:port", as the other nodes and the clients reach it.
+  std::string address;
+  // Nodes that can fail together, such as those of a rack. Empty: the node is its own domain.
+  std::string failure_domain;
+};
+
+// What an administrator decides when creating a cluster.
+struct ClusterSpecification {
+  // From Process::generate_secret. The cluster's identity and keys derive from it.
+  HashKey secret{};
+  // The index is the NodeId.
+  std::vector<NodeSpecification> nodes;
+  // 1, 3 or 5, and at most the number of nodes.
+  uint16_t replica_count = 3;
+  uint16_t metadata_lane_count = 2;
+  uint16_t data_lane_count = 1;
+  // The number of shards that each node leads.
+  uint32_t shards_per_node = 8;
+  // The cluster has this many chunk groups for each node.
+  uint32_t chunk_groups_per_node = 8;
+};
+
+// Returns the first map of a cluster, or kInvalidArgument naming the field. The result depends only
+// on `specification`, so each machine can compute it for itself.
+Result<ClusterMap> create_initial_map(const ClusterSpecification& specification);
+
+}  // namespace reelfs::controller

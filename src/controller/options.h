@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace reelfs::controller {
+
+struct ControllerOptions {
+  // The period of node reports and of the controller's planning.
+  Duration report_interval = 1s;
+  // A node that is silent for this long has its replicas and chunks rebuilt on other nodes.
+  Duration dead_node_timeout = 5min;
+  // The number of shards, and of chunk groups, that one node may receive at a time.
+  uint32_t maximum_moves_per_node = 2;
+  // A larger shard gets no new directories, and a new shard is added in its stead.
+  uint64_t maximum_shard_bytes = uint64_t{16} << 30;
+};
+
+}  // namespace reelfs::controller

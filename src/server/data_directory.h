@@ -1,0 +1,32 @@
+// The manifest of a data directory: its format version, its owner and the newest cluster map.
+#pragma once
+
+#include <optional>
+
+#include "base/result.h"
+#include "runtime/disk.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::server {
+
+inline constexpr uint32_t kDataDirectoryFormatVersion = 1;
+
+struct Manifest {
+  NodeId node;
+  // The identity that the log gets if it is new. Set from formatting until the first start.
+  DiskId initial_disk;
+  ClusterMap map;
+};
+
+// Makes `disk` the data directory of `node` in a new cluster, whose map is `initial_map`. Fails
+// with kAlreadyExists unless the directory is empty. Only the founding nodes are formatted: a node
+// that is added later, or whose disk is replaced, starts on an empty directory.
+Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId node);
+
+// Returns nullopt for an empty directory. Fails for a newer format, a damaged manifest, a directory
+// that is not a reelfs data directory, and one that belongs to another `cluster` or `node`.
+Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, NodeId node);
+// Replaces the manifest atomically and durably.
+Status store_manifest(Disk& disk, const Manifest& manifest);
+
+}  // namespace reelfs::server

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "controller/node_status.h"
+#include "rpc/endpoint.h"
+#include "runtime/process.h"
+#include "server/node_options.h"
+
+namespace reelfs::server {
+
+// One server: its lanes and every service on them, on a real or a simulated process.
+//
+// Stop the process's loops and pools before destroying the node, and destroy the process after it.
+// Any instant is safe; it is equivalent to a crash. The methods are thread-safe.
+class Node {
+ public:
+  // Checks `options` and the data directory, and continues to start on the process's loops. A node
+  // with an empty data directory waits there for a seed. Later failures end the process through
+  // Process::exit_with_error. Does not need a current event loop.
+  static Result<std::unique_ptr<Node>> start_node(Process& process, NodeOptions options);
+
+  virtual ~Node() = default;
+
+  // True once the node accepts connections. Its shards may still lack leaders.
+  [[nodiscard]] virtual bool is_listening() const = 0;
+  // At most one report interval old.
+  [[nodiscard]] virtual controller::NodeStatus get_statistics() const = 0;
+  // Returns nullptr until a node with an empty data directory has fetched the map.
+  [[nodiscard]] virtual std::shared_ptr<const ClusterMap> get_map() const = 0;
+  // Passes the node's leaderships to other replicas, so that stopping it stalls no request. Calls
+  // `on_finished` from one of the node's loops when none is left, or after two seconds.
+  virtual void hand_over_leaderships(Callback on_finished) = 0;
+};
+
+}  // namespace reelfs::server
