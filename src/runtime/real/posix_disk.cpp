@@ -1,0 +1,171 @@
+#include "runtime/real/posix_disk.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "runtime/real/file_descriptor.h"
+
+namespace reelfs {
+namespace {
+
+// Reduces `error_number` to the three codes of the Disk interface.
+tl::unexpected<Error> make_disk_error(std::string_view action, std::string_view path,
+                                      int error_number = errno) {
+  tl::unexpected<Error> error = make_system_error(action, path, error_number);
+  if (error_number == ENOSPC || error_number == EDQUOT) {
+    error.value().code = ErrorCode::kNoSpace;
+  } else if (error_number != ENOENT) {
+    error.value().code = ErrorCode::kIoError;
+  }
+  return error;
+}
+
+Status check_disk_call(int result, std::string_view action, std::string_view path) {
+  if (result < 0) return make_disk_error(action, path);
+  return {};
+}
+
+// Returns `vectors` without their first `byte_count` bytes.
+std::span<iovec> skip_written_bytes(std::span<iovec> vectors, size_t byte_count) {
+  while (!vectors.empty() && byte_count >= vectors.front().iov_len) {
+    byte_count -= vectors.front().iov_len;
+    vectors = vectors.subspan(1);
+  }
+  if (!vectors.empty()) {
+    vectors.front().iov_base = static_cast<char*>(vectors.front().iov_base) + byte_count;
+    vectors.front().iov_len -= byte_count;
+  }
+  return vectors;
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<Bytes> read_at(uint64_t offset, size_t length) override {
+    if (length == 0) return Bytes();
+    auto buffer = std::make_shared_for_overwrite<char[]>(length);
+    size_t total = 0;
+    while (total < length) {
+      const ssize_t count = pread(descriptor_.get_value(), buffer.get() + total, length - total,
+                                  static_cast<off_t>(offset + total));
+      if (count == 0) break;
+      if (count < 0 && errno != EINTR) return make_disk_error("read", path_);
+      total += std::max<ssize_t>(count, 0);
+    }
+    const std::string_view view(buffer.get(), total);
+    return Bytes(std::move(buffer), view);
+  }
+
+  Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
+    absl::InlinedVector<iovec, 16> vectors;
+    for (const std::string_view buffer : buffers) {
+      vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+    }
+    std::span<iovec> remaining(vectors);
+    while (!remaining.empty()) {
+      const auto vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
+      const ssize_t count = pwritev(descriptor_.get_value(), remaining.data(), vector_count,
+                                    static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_disk_error("write", path_);
+      offset += count;
+      remaining = skip_written_bytes(remaining, count);
+    }
+    return {};
+  }
+
+  Status sync_data() override {
+    return check_disk_call(fdatasync(descriptor_.get_value()), "sync", path_);
+  }
+
+  Status allocate_space(uint64_t size) override {
+    if (size == 0) return {};
+    int error_number = EINTR;
+    while (error_number == EINTR) {
+      error_number = posix_fallocate(descriptor_.get_value(), 0, static_cast<off_t>(size));
+    }
+    if (error_number != 0) return make_disk_error("allocate space for", path_, error_number);
+    return {};
+  }
+
+  Status set_size(uint64_t size) override {
+    return check_disk_call(ftruncate(descriptor_.get_value(), static_cast<off_t>(size)), "truncate",
+                           path_);
+  }
+
+  Result<uint64_t> get_size() override {
+    struct stat attributes{};
+    RETURN_IF_ERROR(check_disk_call(fstat(descriptor_.get_value(), &attributes), "stat", path_));
+    return attributes.st_size;
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<File>> PosixDisk::open_file(const std::string& path, OpenMode mode) {
+  std::string full_path = resolve_path(path);
+  const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kCreateIfMissing ? O_CREAT : 0);
+  FileDescriptor descriptor(open(full_path.c_str(), flags, S_IRUSR | S_IWUSR));
+  if (!descriptor.is_open()) return make_disk_error("open", full_path);
+  return std::make_shared<PosixFile>(std::move(descriptor), std::move(full_path));
+}
+
+Status PosixDisk::remove_file(const std::string& path) {
+  const std::string full_path = resolve_path(path);
+  return check_disk_call(unlink(full_path.c_str()), "remove", full_path);
+}
+
+Status PosixDisk::rename_file(const std::string& source, const std::string& destination) {
+  const std::string source_path = resolve_path(source);
+  const std::string destination_path = resolve_path(destination);
+  return check_disk_call(rename(source_path.c_str(), destination_path.c_str()), "rename",
+                         source_path);
+}
+
+Status PosixDisk::create_directory(const std::string& path) {
+  const std::string full_path = resolve_path(path);
+  if (mkdir(full_path.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
+  return make_disk_error("create directory", full_path);
+}
+
+Status PosixDisk::sync_directory(const std::string& path) {
+  const std::string full_path = resolve_path(path);
+  const FileDescriptor descriptor(open(full_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_disk_error("open directory", full_path);
+  return check_disk_call(fsync(descriptor.get_value()), "sync directory", full_path);
+}
+
+Result<std::vector<std::string>> PosixDisk::list_directory(const std::string& path) {
+  const std::string full_path = resolve_path(path);
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(full_path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_disk_error("list directory", full_path, error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<DiskUsage> PosixDisk::get_usage() {
+  struct statvfs usage{};
+  RETURN_IF_ERROR(
+      check_disk_call(statvfs(root_.c_str(), &usage), "read the usage of", root_.native()));
+  return DiskUsage{.total_bytes = usage.f_blocks * usage.f_frsize,
+                   .available_bytes = usage.f_bavail * usage.f_frsize};
+}
+
+}  // namespace reelfs

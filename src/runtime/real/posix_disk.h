@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/disk.h"
+
+namespace reelfs {
+
+// The directory tree below `root`, which must exist. New files are private to their owner.
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(std::filesystem::path root) : root_(std::move(root)) {}
+
+  Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Status remove_file(const std::string& path) override;
+  Status rename_file(const std::string& source, const std::string& destination) override;
+  Status create_directory(const std::string& path) override;
+  Status sync_directory(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<DiskUsage> get_usage() override;
+
+ private:
+  [[nodiscard]] std::string resolve_path(const std::string& path) const { return root_ / path; }
+
+  std::filesystem::path root_;
+};
+
+}  // namespace reelfs

@@ -1,0 +1,66 @@
+// The runtime on real threads, sockets and files.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/process.h"
+#include "runtime/real/credentials.h"
+
+namespace reelfs {
+
+class RealEventLoop;
+class ThreadPool;
+
+struct NetworkOptions {
+  // If set, listen_on binds this address, and its argument is only the one that peers use.
+  std::string bind_address;
+  // 0 chooses a count from the number of cores.
+  size_t handshake_thread_count = 0;
+  Duration handshake_timeout = 10s;
+};
+
+struct RealProcessOptions {
+  // Required by get_network.
+  std::optional<Credentials> credentials;
+  NetworkOptions network;
+  // Existing directories, required by get_data_disk and get_volatile_disk.
+  std::filesystem::path data_directory;
+  std::filesystem::path volatile_directory;
+};
+
+// To shut down, call stop_threads, destroy the objects that use the process, then destroy it.
+class RealProcess final : public Process {
+ public:
+  // Also ignores SIGPIPE and raises the limit on open files. Threads do not survive fork, so a
+  // daemon forks first.
+  static Result<std::unique_ptr<RealProcess>> create(const RealProcessOptions& options);
+  ~RealProcess() override;
+
+  EventLoop& create_loop(const std::string& name) override;
+  WorkerPool& create_worker_pool(const std::string& name, size_t thread_count) override;
+  Network& get_network() override;
+  Disk& get_data_disk() override;
+  Disk& get_volatile_disk() override;
+  HashKey generate_secret() override;
+  void exit_with_error(const std::string& message) override;
+
+  // Joins every loop and pool. Not to be called from one of them.
+  void stop_threads();
+
+ private:
+  RealProcess();
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<RealEventLoop>> loops_;
+  std::vector<std::unique_ptr<ThreadPool>> pools_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Disk> data_disk_;
+  std::unique_ptr<Disk> volatile_disk_;
+};
+
+}  // namespace reelfs

@@ -1,0 +1,159 @@
+#include "runtime/real/tcp_socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <random>
+
+namespace reelfs {
+namespace {
+
+constexpr int kListenBacklog = 16384;
+// An idle connection to a machine that lost power closes after about a minute.
+constexpr int kKeepAliveIdleSeconds = 30;
+constexpr int kKeepAliveIntervalSeconds = 10;
+constexpr int kKeepAliveProbeCount = 3;
+
+void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get_value(), level, name, &value, sizeof(value));
+}
+
+// Accepted sockets inherit the options of their listener.
+Result<FileDescriptor> open_tcp_socket(const SocketAddress& address) {
+  FileDescriptor descriptor(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open()) return make_system_error("create", "a socket");
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbeCount);
+  return descriptor;
+}
+
+const sockaddr* get_generic_address(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr*>(&address.storage);
+}
+
+Result<SocketAddress> look_up_address(const std::string& address, int flags) {
+  ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(address));
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* matches = nullptr;
+  const int error =
+      getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &matches);
+  if (error != 0) {
+    return make_error(ErrorCode::kUnavailable, "cannot resolve host \"{}\": {}", parts.host,
+                      gai_strerror(error));
+  }
+  SocketAddress result{.length = matches->ai_addrlen};
+  std::memcpy(&result.storage, matches->ai_addr, matches->ai_addrlen);
+  freeaddrinfo(matches);
+  return result;
+}
+
+std::string format_socket_address(const SocketAddress& address) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  getnameinfo(get_generic_address(address), address.length, host.data(), host.size(), port.data(),
+              port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  if (address.storage.ss_family == AF_INET6) {
+    return fmt::format("[{}]:{}", host.data(), port.data());
+  }
+  return fmt::format("{}:{}", host.data(), port.data());
+}
+
+bool are_ports_free(size_t first_port, size_t port_count) {
+  for (size_t port = first_port; port < first_port + port_count; ++port) {
+    if (!open_listening_socket(fmt::format("127.0.0.1:{}", port))) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<HostAndPort> parse_address(const std::string& address) {
+  const size_t separator = address.rfind(':');
+  if (separator == std::string::npos || separator == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "address \"{}\" is not of the form host:port",
+                      address);
+  }
+  HostAndPort result{.host = address.substr(0, separator)};
+  if (result.host.starts_with('[') && result.host.ends_with(']')) {
+    result.host = result.host.substr(1, result.host.size() - 2);
+  }
+  const char* const end = address.data() + address.size();
+  const auto [parsed_end, error] = std::from_chars(&address[separator + 1], end, result.port);
+  if (error != std::errc() || parsed_end != end || result.port == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the port of address \"{}\" is not a number from 1 to 65535", address);
+  }
+  return result;
+}
+
+Result<SocketAddress> resolve_numeric_address(const std::string& address) {
+  return look_up_address(address, AI_NUMERICHOST);
+}
+
+Result<SocketAddress> resolve_address(const std::string& address) {
+  return look_up_address(address, 0);
+}
+
+Result<FileDescriptor> open_listening_socket(const std::string& address) {
+  ASSIGN_OR_RETURN(const SocketAddress resolved, resolve_address(address));
+  ASSIGN_OR_RETURN(FileDescriptor listener, open_tcp_socket(resolved));
+  set_socket_option(listener, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (bind(listener.get_value(), get_generic_address(resolved), resolved.length) < 0 ||
+      listen(listener.get_value(), kListenBacklog) < 0) {
+    return make_system_error("listen on", address);
+  }
+  return listener;
+}
+
+Result<AcceptedSocket> accept_socket(const FileDescriptor& listener) {
+  SocketAddress peer;
+  FileDescriptor descriptor(accept4(listener.get_value(),
+                                    reinterpret_cast<sockaddr*>(&peer.storage), &peer.length,
+                                    SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (descriptor.is_open()) {
+    return AcceptedSocket{std::move(descriptor), format_socket_address(peer)};
+  }
+  if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return AcceptedSocket{};
+  return make_system_error("accept", "a connection");
+}
+
+Result<FileDescriptor> start_connecting(const SocketAddress& address) {
+  ASSIGN_OR_RETURN(FileDescriptor socket, open_tcp_socket(address));
+  if (connect(socket.get_value(), get_generic_address(address), address.length) < 0 &&
+      errno != EINPROGRESS) {
+    return make_system_error("open", "a connection");
+  }
+  return socket;
+}
+
+Status get_connect_status(const FileDescriptor& socket) {
+  int error_number = 0;
+  socklen_t length = sizeof(error_number);
+  getsockopt(socket.get_value(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+  if (error_number != 0) return make_system_error("open", "a connection", error_number);
+  return {};
+}
+
+Result<uint16_t> find_free_ports(size_t port_count) {
+  constexpr size_t kFirstPort = 2100;
+  constexpr size_t kLastPort = 15999;
+  constexpr int kAttemptCount = 100;
+  std::random_device random_device;
+  for (int attempt = 0; attempt < kAttemptCount && kFirstPort + port_count < kLastPort; ++attempt) {
+    const size_t first_port =
+        std::uniform_int_distribution(kFirstPort, kLastPort - port_count)(random_device);
+    if (are_ports_free(first_port, port_count)) return first_port;
+  }
+  return make_error(ErrorCode::kUnavailable, "found no {} consecutive free ports from {} to {}",
+                    port_count, kFirstPort, kLastPort);
+}
+
+}  // namespace reelfs

@@ -1,0 +1,47 @@
+// Non-blocking TCP sockets.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+#include "runtime/real/file_descriptor.h"
+
+namespace reelfs {
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t length = sizeof(storage);
+};
+
+struct AcceptedSocket {
+  FileDescriptor descriptor;
+  std::string peer_address;
+};
+
+// Parses "host:port" or "[IPv6 address]:port".
+Result<HostAndPort> parse_address(const std::string& address);
+// Fails without blocking if the host is not an IP address.
+Result<SocketAddress> resolve_numeric_address(const std::string& address);
+// May block on DNS.
+Result<SocketAddress> resolve_address(const std::string& address);
+
+Result<FileDescriptor> open_listening_socket(const std::string& address);
+// Returns a closed descriptor if no connection is pending.
+Result<AcceptedSocket> accept_socket(const FileDescriptor& listener);
+// The socket becomes writable when the attempt ends; get_connect_status then has the outcome.
+Result<FileDescriptor> start_connecting(const SocketAddress& address);
+Status get_connect_status(const FileDescriptor& socket);
+
+// Returns the first of `port_count` consecutive loopback ports that are unused now. They are below
+// the ephemeral range, so no outgoing connection takes one while its server restarts.
+Result<uint16_t> find_free_ports(size_t port_count);
+
+}  // namespace reelfs

@@ -1,0 +1,35 @@
+// Connection setup. It runs on loops of its own, because a handshake costs as much CPU as dozens of
+// requests and thousands of them arrive together when a node fails.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/time.h"
+#include "runtime/real/tcp_socket.h"
+#include "runtime/real/tls_context.h"
+#include "runtime/task.h"
+
+namespace reelfs {
+
+// A connection whose handshake is complete. It may be moved to another thread.
+struct AuthenticatedSocket {
+  FileDescriptor descriptor;
+  OpenSslPointer<SSL> session;
+  PeerIdentity peer_identity;
+  LaneIndex lane;
+};
+
+// Set by any thread to stop work on a handshake whose result is no longer needed.
+using CancellationFlag = std::shared_ptr<std::atomic<bool>>;
+
+// Fails with kUnauthenticated unless the peer is a node of the same cluster.
+Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& context,
+                                                           SocketAddress address, LaneIndex lane,
+                                                           Duration timeout,
+                                                           CancellationFlag is_cancelled);
+Task<Result<AuthenticatedSocket>> authenticate_accepted_socket(const TlsContext& context,
+                                                               FileDescriptor descriptor,
+                                                               Duration timeout);
+
+}  // namespace reelfs

@@ -1,0 +1,162 @@
+#include "runtime/real/tls_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "runtime/real/pipe_transport.h"
+#include "runtime/real/real_event_loop.h"
+
+namespace reelfs {
+namespace {
+
+// Bounds the memory that unauthenticated peers can hold. Further peers wait in the listen backlog.
+constexpr size_t kMaximumIncomingHandshakeCount = 4096;
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr size_t kAcceptBatchSize = 64;
+constexpr size_t kResolverThreadCount = 2;
+
+size_t choose_handshake_thread_count(const NetworkOptions& options) {
+  constexpr size_t kCoresPerThread = 4;
+  constexpr size_t kMaximumThreadCount = 8;
+  if (options.handshake_thread_count > 0) return options.handshake_thread_count;
+  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
+                            kMaximumThreadCount);
+}
+
+}  // namespace
+
+TlsNetwork::TlsNetwork(Process& process, TlsContext context, NetworkOptions options)
+    : context_(std::move(context)),
+      options_(std::move(options)),
+      resolver_pool_(process.create_worker_pool("resolver", kResolverThreadCount)) {
+  std::generate_n(
+      std::back_inserter(handshake_loops_), choose_handshake_thread_count(options_),
+      [&] { return std::make_unique<HandshakeLoop>(process.create_loop("handshake")); });
+}
+
+std::unique_ptr<Connection> TlsNetwork::connect_to(const std::string& address, LaneIndex lane) {
+  if (LaneAcceptor* const acceptor = find_local_acceptor(address, lane)) {
+    return PipeTransport::connect_loops(*acceptor->loop, address, context_.get_own_identity(),
+                                        std::ref(acceptor->handler));
+  }
+  auto transport = std::make_shared<TlsTransport>(get_loop(), address);
+  spawn_on_handshake_loop(complete_outgoing_connection(
+      {address, lane, &get_loop(), transport, transport->create_cancellation_flag()}));
+  return Transport::create_connection(std::move(transport));
+}
+
+Status TlsNetwork::listen_on(const std::string& address) {
+  ASSIGN_OR_RETURN(
+      FileDescriptor listener,
+      open_listening_socket(options_.bind_address.empty() ? address : options_.bind_address));
+  {
+    const std::scoped_lock lock(mutex_);
+    own_address_ = address;
+  }
+  spawn_on_handshake_loop(accept_sockets(std::move(listener)));
+  return {};
+}
+
+void TlsNetwork::accept_connections(LaneIndex lane, AcceptHandler handler) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_new =
+      acceptors_.try_emplace(lane, LaneAcceptor{&get_loop(), std::move(handler)}).second;
+  REELFS_CHECK(is_new, "lane {} already accepts connections", lane);
+}
+
+TlsNetwork::LaneAcceptor* TlsNetwork::find_acceptor(LaneIndex lane) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = acceptors_.find(lane);
+  return entry == acceptors_.end() ? nullptr : &entry->second;
+}
+
+TlsNetwork::LaneAcceptor* TlsNetwork::find_local_acceptor(const std::string& address,
+                                                          LaneIndex lane) {
+  if (const std::scoped_lock lock(mutex_); address != own_address_) return nullptr;
+  return find_acceptor(lane);
+}
+
+void TlsNetwork::spawn_on_handshake_loop(Task<> task) {
+  HandshakeLoop& target = *handshake_loops_[next_handshake_loop_++ % handshake_loops_.size()];
+  target.loop.post_from_any_thread(
+      [&target, task = std::move(task)]() mutable { target.tasks.spawn_task(std::move(task)); });
+}
+
+Task<> TlsNetwork::complete_outgoing_connection(ConnectRequest request) {
+  Result<AuthenticatedSocket> socket = co_await open_socket(request);
+  request.loop->post_from_any_thread(
+      [weak_transport = request.transport, socket = std::move(socket)]() mutable {
+        const std::shared_ptr<TlsTransport> transport = weak_transport.lock();
+        if (!transport) return;
+        if (socket) {
+          transport->attach_socket(std::move(*socket));
+        } else {
+          transport->close_with_error(std::move(socket.error()));
+        }
+      });
+}
+
+Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const ConnectRequest& request) {
+  Result<SocketAddress> address = resolve_numeric_address(request.address);
+  if (!address) {
+    address = co_await run_blocking(resolver_pool_, [request]() -> Result<SocketAddress> {
+      if (*request.is_cancelled) return make_error(ErrorCode::kInterrupted);
+      return resolve_address(request.address);
+    });
+  }
+  if (!address) co_return make_error(std::move(address.error()));
+  co_return co_await connect_and_authenticate(context_, *address, request.lane,
+                                              options_.handshake_timeout, request.is_cancelled);
+}
+
+Task<> TlsNetwork::accept_sockets(FileDescriptor listener) {
+  DescriptorWatcher watcher(RealEventLoop::get_current().get_poller(), listener.get_value());
+  WaitList readiness;
+  while (true) {
+    watcher.wait_until_readable([&readiness] { readiness.notify_all(); });
+    co_await readiness.wait();
+    for (size_t count = 0; count < kAcceptBatchSize; ++count) {
+      while (incoming_handshake_count_ >= kMaximumIncomingHandshakeCount) {
+        co_await sleep_for(kAcceptRetryDelay);
+      }
+      Result<AcceptedSocket> accepted = accept_socket(listener);
+      if (!accepted) {
+        spdlog::warn("{}", describe_error(accepted.error()));
+        co_await sleep_for(kAcceptRetryDelay);
+      }
+      if (!accepted || !accepted->descriptor.is_open()) break;
+      ++incoming_handshake_count_;
+      spawn_on_handshake_loop(complete_incoming_connection(std::move(*accepted)));
+    }
+  }
+}
+
+Task<> TlsNetwork::complete_incoming_connection(AcceptedSocket accepted) {
+  Result<AuthenticatedSocket> socket = co_await authenticate_accepted_socket(
+      context_, std::move(accepted.descriptor), options_.handshake_timeout);
+  --incoming_handshake_count_;
+  if (!socket) {
+    const bool is_refused = has_error(socket, ErrorCode::kUnauthenticated);
+    spdlog::log(is_refused ? spdlog::level::warn : spdlog::level::debug,
+                "closed the connection from {}: {}", accepted.peer_address,
+                describe_error(socket.error()));
+    co_return;
+  }
+  LaneAcceptor* const acceptor = find_acceptor(socket->lane);
+  if (acceptor == nullptr) {
+    spdlog::debug("closed the connection from {}: lane {} does not exist", accepted.peer_address,
+                  socket->lane);
+    co_return;
+  }
+  acceptor->loop->post_from_any_thread([acceptor, socket = std::move(*socket),
+                                        address = std::move(accepted.peer_address)]() mutable {
+    auto transport = std::make_shared<TlsTransport>(get_loop(), std::move(address));
+    transport->attach_socket(std::move(socket));
+    acceptor->handler(Transport::create_connection(std::move(transport)));
+  });
+}
+
+}  // namespace reelfs

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "runtime/network.h"
+#include "runtime/process.h"
+#include "runtime/real/real_process.h"
+#include "runtime/real/tls_transport.h"
+#include "runtime/task_scope.h"
+
+namespace reelfs {
+
+// Destroyed after the threads of its process have stopped, and before their loops are destroyed.
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(Process& process, TlsContext context, NetworkOptions options);
+
+  std::unique_ptr<Connection> connect_to(const std::string& address, LaneIndex lane) override;
+  Status listen_on(const std::string& address) override;
+  void accept_connections(LaneIndex lane, AcceptHandler handler) override;
+
+ private:
+  struct LaneAcceptor {
+    EventLoop* loop = nullptr;
+    AcceptHandler handler;
+  };
+  struct HandshakeLoop {
+    explicit HandshakeLoop(EventLoop& owner) : loop(owner) {}
+
+    EventLoop& loop;
+    TaskScope tasks;
+  };
+  struct ConnectRequest {
+    std::string address;
+    LaneIndex lane;
+    EventLoop* loop = nullptr;
+    // Locked only on `loop`.
+    std::weak_ptr<TlsTransport> transport;
+    CancellationFlag is_cancelled;
+  };
+
+  // Both return null for a lane that does not accept connections.
+  LaneAcceptor* find_acceptor(LaneIndex lane);
+  LaneAcceptor* find_local_acceptor(const std::string& address, LaneIndex lane);
+
+  void spawn_on_handshake_loop(Task<> task);
+  Task<> complete_outgoing_connection(ConnectRequest request);
+  Task<Result<AuthenticatedSocket>> open_socket(const ConnectRequest& request);
+  Task<> accept_sockets(FileDescriptor listener);
+  Task<> complete_incoming_connection(AcceptedSocket accepted);
+
+  const TlsContext context_;
+  const NetworkOptions options_;
+  WorkerPool& resolver_pool_;
+
+  std::mutex mutex_;
+  std::string own_address_;
+  std::map<LaneIndex, LaneAcceptor> acceptors_;
+
+  std::atomic<size_t> incoming_handshake_count_ = 0;
+  std::atomic<size_t> next_handshake_loop_ = 0;
+  std::vector<std::unique_ptr<HandshakeLoop>> handshake_loops_;
+};
+
+}  // namespace reelfs

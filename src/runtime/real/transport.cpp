@@ -1,0 +1,103 @@
+#include "runtime/real/transport.h"
+
+#include <utility>
+
+namespace reelfs {
+
+class Transport::Handle final : public Connection {
+ public:
+  explicit Handle(std::shared_ptr<Transport> transport) : transport_(std::move(transport)) {}
+  ~Handle() override { transport_->detach_handle(); }
+
+  void start_receiving(Handlers handlers) override {
+    transport_->handlers_ = std::move(handlers);
+    transport_->schedule_delivery();
+  }
+  void send_frame(std::string frame) override { transport_->queue_frame(std::move(frame)); }
+  [[nodiscard]] size_t get_unsent_byte_count() const override {
+    return transport_->get_unsent_byte_count();
+  }
+  [[nodiscard]] uint64_t get_received_byte_count() const override {
+    return transport_->received_byte_count_;
+  }
+  void set_receiving_paused(bool is_paused) override {
+    const bool was_paused = std::exchange(transport_->is_paused_, is_paused);
+    if (was_paused && !is_paused) transport_->schedule_delivery();
+  }
+  [[nodiscard]] const PeerIdentity& get_peer_identity() const override {
+    return transport_->peer_identity_;
+  }
+  [[nodiscard]] const std::string& get_peer_address() const override {
+    return transport_->peer_address_;
+  }
+
+ private:
+  std::shared_ptr<Transport> transport_;
+};
+
+std::unique_ptr<Connection> Transport::create_connection(std::shared_ptr<Transport> transport) {
+  return std::make_unique<Handle>(std::move(transport));
+}
+
+void Transport::close_with_error(Error cause) {
+  if (is_closed_) return;
+  if (cause.code != ErrorCode::kUnauthenticated) cause.code = ErrorCode::kUnavailable;
+  cause.message = fmt::format("{}: {}", peer_address_, describe_error(cause));
+  close_cause_ = std::move(cause);
+  close_transport();
+  schedule_delivery();
+}
+
+void Transport::deliver_frames() {
+  is_delivering_ = true;
+  while (!is_detached_ && is_receiving() && !incoming_frames_.empty()) {
+    Bytes frame = std::move(incoming_frames_.front());
+    incoming_frames_.pop_front();
+    handlers_.on_frame(std::move(frame));
+  }
+  // Also while paused: a receiver that waits for its output to drain would never resume.
+  if (!is_detached_ && close_cause_ && handlers_.on_close) {
+    incoming_frames_.clear();
+    Error cause = std::move(*close_cause_);
+    close_cause_.reset();
+    handlers_.on_close(std::move(cause));
+  }
+  is_delivering_ = false;
+  if (is_detached_) handlers_ = {};
+  if (!is_closed_) request_frames();
+}
+
+void Transport::queue_frame(std::string frame) {
+  if (is_closed_) return;
+  if (frame.size() > kMaximumFrameSize) {
+    close_with_error({.message = fmt::format("cannot send a frame of {} bytes; the limit is {}",
+                                             frame.size(), kMaximumFrameSize)});
+    return;
+  }
+  outgoing_byte_count_ += frame.size();
+  outgoing_frames_.push_back(std::move(frame));
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  loop_.defer([self = shared_from_this()] {
+    self->is_flush_scheduled_ = false;
+    if (!self->is_closed_) self->flush_frames();
+  });
+}
+
+void Transport::schedule_delivery() {
+  loop_.post([self = shared_from_this()] { self->deliver_frames(); });
+}
+
+void Transport::close_transport() {
+  if (std::exchange(is_closed_, true)) return;
+  outgoing_frames_.clear();
+  outgoing_byte_count_ = 0;
+  release_resources();
+}
+
+void Transport::detach_handle() {
+  is_detached_ = true;
+  close_transport();
+  if (!is_delivering_) handlers_ = {};
+}
+
+}  // namespace reelfs

@@ -1,0 +1,57 @@
+#include "runtime/real/posix_disk.h"
+
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.h"
+
+namespace reelfs {
+namespace {
+
+class PosixDiskTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory_;
+  PosixDisk disk_{directory_.get_path()};
+};
+
+TEST_F(PosixDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
+  const std::shared_ptr<File> file = *disk_.open_file("file", OpenMode::kCreateIfMissing);
+  std::vector<std::string_view> buffers;
+  std::string expected(3, '\0');
+  for (int index = 0; index < 3000; ++index) {
+    expected += buffers.emplace_back(std::string_view("abcdef").substr(index % 7));
+  }
+  ASSERT_TRUE(file->write_at(3, buffers));
+  ASSERT_TRUE(file->sync_data());
+  EXPECT_EQ(file->read_at(0, expected.size() + 100)->get_view(), expected);
+}
+
+TEST_F(PosixDiskTest, AllocationExtendsWithZerosAndNeverShrinks) {
+  const std::shared_ptr<File> file = *disk_.open_file("file", OpenMode::kCreateIfMissing);
+  ASSERT_TRUE(file->allocate_space(8192));
+  ASSERT_TRUE(file->allocate_space(10));
+  EXPECT_EQ(file->read_at(0, 10000)->get_view(), std::string(8192, '\0'));
+  ASSERT_TRUE(file->set_size(5));
+  EXPECT_EQ(*file->get_size(), 5);
+}
+
+TEST_F(PosixDiskTest, ListsSortedNamesAfterRenameAndRemove) {
+  ASSERT_TRUE(disk_.create_directory("log"));
+  ASSERT_TRUE(disk_.create_directory("log"));
+  for (const char* path : {"log/c", "log/b", "log/d"}) {
+    ASSERT_TRUE(disk_.open_file(path, OpenMode::kCreateIfMissing));
+  }
+  ASSERT_TRUE(disk_.rename_file("log/d", "log/a"));
+  ASSERT_TRUE(disk_.remove_file("log/b"));
+  ASSERT_TRUE(disk_.sync_directory("log"));
+  EXPECT_THAT(*disk_.list_directory("log"), testing::ElementsAre("a", "c"));
+  EXPECT_THAT(*disk_.list_directory(""), testing::ElementsAre("log"));
+}
+
+TEST_F(PosixDiskTest, MissingFileIsNotFound) {
+  EXPECT_TRUE(has_error(disk_.open_file("missing", OpenMode::kExisting), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(disk_.remove_file("missing"), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(disk_.list_directory("missing"), ErrorCode::kNotFound));
+}
+
+}  // namespace
+}  // namespace reelfs

@@ -1,0 +1,215 @@
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "runtime/real/real_process.h"
+#include "runtime/real/run_on_loop.h"
+#include "runtime/real/tcp_socket.h"
+#include "support/wait_until.h"
+
+namespace reelfs {
+namespace {
+
+constexpr LaneIndex kListeningLane{3};
+
+// One end of a connection and what it has received. Used only on the loop of its process.
+struct RecordedConnection {
+  explicit RecordedConnection(std::unique_ptr<Connection> new_connection)
+      : connection(std::move(new_connection)) {
+    connection->start_receiving({[this](const Bytes& frame) { record_frame(frame); },
+                                 [this](Error cause) { close_cause = std::move(cause); }});
+  }
+
+  void record_frame(const Bytes& frame) {
+    frames.emplace_back(frame.get_view());
+    if (frames.back() == "close") connection.reset();
+  }
+
+  std::unique_ptr<Connection> connection;
+  std::vector<std::string> frames;
+  std::optional<Error> close_cause;
+};
+
+class NetworkHost {
+ public:
+  explicit NetworkHost(const Credentials& credentials, Duration handshake_timeout = 60s)
+      : process_(*RealProcess::create(
+            {.credentials = credentials, .network = {.handshake_timeout = handshake_timeout}})) {}
+  ~NetworkHost() { process_->stop_threads(); }
+
+  std::string start_listening() {
+    run_function([&] {
+      process_->get_network().accept_connections(kListeningLane,
+                                                 [this](std::unique_ptr<Connection> accepted) {
+                                                   ends_.emplace_back(std::move(accepted));
+                                                 });
+    });
+    std::string address = fmt::format("127.0.0.1:{}", *find_free_ports(1));
+    EXPECT_TRUE(process_->get_network().listen_on(address));
+    return address;
+  }
+  RecordedConnection& connect_to(const std::string& address, LaneIndex lane = kListeningLane) {
+    return *run_on_loop(loop_, [&] {
+      return &ends_.emplace_back(process_->get_network().connect_to(address, lane));
+    });
+  }
+  RecordedConnection& wait_for_end(size_t index) {
+    EXPECT_TRUE(wait_for_condition([&] { return ends_.size() > index; }));
+    return *run_on_loop(loop_, [&] { return &ends_.at(index); });
+  }
+  Error wait_for_close(const RecordedConnection& end) {
+    EXPECT_TRUE(wait_for_condition([&] { return end.close_cause.has_value(); }));
+    return end.close_cause.value_or(Error());
+  }
+  void run_function(const std::function<void()>& function) { run_on_loop(loop_, function); }
+  bool wait_for_condition(const std::function<bool()>& condition) {
+    return wait_until([&] { return run_on_loop(loop_, condition); });
+  }
+  size_t get_end_count() {
+    return run_on_loop(loop_, [&] { return ends_.size(); });
+  }
+
+ private:
+  std::unique_ptr<RealProcess> process_;
+  EventLoop& loop_ = process_->create_loop("test");
+  std::deque<RecordedConnection> ends_;
+};
+
+class TlsNetworkTest : public testing::Test {
+ protected:
+  Credentials issue_for_role(PeerRole role) {
+    return *issue_credentials(authority_, {role, "name"});
+  }
+
+  CertificateAuthority authority_ = *create_certificate_authority();
+  NetworkHost server_{issue_for_role(PeerRole::kNode)};
+  NetworkHost client_{issue_for_role(PeerRole::kClient)};
+  std::string address_ = server_.start_listening();
+};
+
+// The parameter selects a connection from the server to itself instead of a socket.
+class TransportTest : public TlsNetworkTest, public testing::WithParamInterface<bool> {
+ protected:
+  NetworkHost& sender_ = GetParam() ? server_ : client_;
+  RecordedConnection& sending_end_ = sender_.connect_to(address_);
+  RecordedConnection& receiving_end_ = server_.wait_for_end(GetParam() ? 1 : 0);
+};
+
+INSTANTIATE_TEST_SUITE_P(SocketAndPipe, TransportTest, testing::Bool());
+
+std::string make_patterned_frame(size_t size) {
+  std::string frame(size, '\0');
+  for (size_t index = 0; index < size; ++index)
+    frame[index] = static_cast<char>((index + size) % 251);
+  return frame;
+}
+
+TEST_P(TransportTest, FramesOfEverySizeArriveInOrderInBothDirections) {
+  std::vector<std::string> expected;
+  for (size_t size = 0; size < 300; ++size) expected.push_back(make_patterned_frame(size));
+  for (size_t size = 16370; size < 16400; ++size) expected.push_back(make_patterned_frame(size));
+  expected.push_back(make_patterned_frame(kMaximumFrameSize));
+  expected.emplace_back("last");
+  sender_.run_function([&] {
+    for (const std::string& frame : expected) sending_end_.connection->send_frame(frame);
+  });
+  server_.run_function([&] {
+    for (const std::string& frame : expected) receiving_end_.connection->send_frame(frame);
+  });
+
+  EXPECT_TRUE(server_.wait_for_condition([&] { return receiving_end_.frames == expected; }));
+  EXPECT_TRUE(sender_.wait_for_condition([&] { return sending_end_.frames == expected; }));
+  EXPECT_TRUE(sender_.wait_for_condition(
+      [&] { return sending_end_.connection->get_unsent_byte_count() == 0; }));
+}
+
+TEST_P(TransportTest, AcceptedConnectionKnowsThePeerRole) {
+  EXPECT_EQ(receiving_end_.connection->get_peer_identity().role,
+            GetParam() ? PeerRole::kNode : PeerRole::kClient);
+}
+
+TEST_P(TransportTest, DestructionInsideAHandlerStopsDeliveryAndClosesThePeer) {
+  sender_.run_function([&] {
+    sending_end_.connection->send_frame("close");
+    sending_end_.connection->send_frame("undelivered");
+  });
+  EXPECT_EQ(sender_.wait_for_close(sending_end_).code, ErrorCode::kUnavailable);
+  server_.run_function([&] { EXPECT_THAT(receiving_end_.frames, testing::ElementsAre("close")); });
+}
+
+TEST_P(TransportTest, PausedReceiverKeepsFramesInTheSendBuffer) {
+  constexpr size_t kFrameCount = 64;
+  server_.run_function([&] { receiving_end_.connection->set_receiving_paused(true); });
+  sender_.run_function([&] {
+    for (size_t index = 0; index < kFrameCount; ++index) {
+      sending_end_.connection->send_frame(std::string(size_t{1} << 20, 'x'));
+    }
+  });
+  ASSERT_TRUE(server_.wait_for_condition(
+      [&] { return receiving_end_.connection->get_received_byte_count() > 1; }));
+  sender_.run_function([&] { EXPECT_GT(sending_end_.connection->get_unsent_byte_count(), 0); });
+  server_.run_function([&] {
+    EXPECT_THAT(receiving_end_.frames, testing::IsEmpty());
+    receiving_end_.connection->set_receiving_paused(false);
+  });
+  EXPECT_TRUE(
+      server_.wait_for_condition([&] { return receiving_end_.frames.size() == kFrameCount; }));
+}
+
+TEST_P(TransportTest, OversizedFrameClosesTheConnection) {
+  sender_.run_function(
+      [&] { sending_end_.connection->send_frame(std::string(kMaximumFrameSize + 1, 'x')); });
+  EXPECT_THAT(sender_.wait_for_close(sending_end_).message, testing::HasSubstr("the limit is"));
+}
+
+TEST_F(TlsNetworkTest, FramesQueuedWhileResolvingAHostNameArrive) {
+  RecordedConnection& end =
+      client_.connect_to(fmt::format("localhost:{}", parse_address(address_)->port));
+  client_.run_function([&] { end.connection->send_frame("first"); });
+  const RecordedConnection& accepted = server_.wait_for_end(0);
+  EXPECT_TRUE(server_.wait_for_condition([&] { return accepted.frames.size() == 1; }));
+}
+
+TEST_F(TlsNetworkTest, ServerOfAnotherClusterIsRejected) {
+  NetworkHost other(*issue_credentials(*create_certificate_authority(), {PeerRole::kNode, "name"}));
+  EXPECT_EQ(other.wait_for_close(other.connect_to(address_)).code, ErrorCode::kUnauthenticated);
+  EXPECT_EQ(server_.get_end_count(), 0);
+}
+
+TEST_F(TlsNetworkTest, ServerWithoutTheNodeRoleIsRejected) {
+  NetworkHost administrator(issue_for_role(PeerRole::kAdministrator));
+  const Error cause = client_.wait_for_close(client_.connect_to(administrator.start_listening()));
+  EXPECT_EQ(cause.code, ErrorCode::kUnauthenticated);
+  EXPECT_THAT(cause.message, testing::HasSubstr("expected node"));
+}
+
+TEST_F(TlsNetworkTest, UnknownLaneClosesTheConnection) {
+  EXPECT_EQ(client_.wait_for_close(client_.connect_to(address_, LaneIndex(9))).code,
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(server_.get_end_count(), 0);
+}
+
+TEST_F(TlsNetworkTest, StoppedServerRefusesConnections) {
+  const std::string address = NetworkHost(issue_for_role(PeerRole::kNode)).start_listening();
+  EXPECT_THAT(client_.wait_for_close(client_.connect_to(address)).message,
+              testing::HasSubstr("Connection refused"));
+}
+
+TEST_F(TlsNetworkTest, SilentClientIsClosedAfterTheHandshakeTimeout) {
+  NetworkHost server(issue_for_role(PeerRole::kNode), 20ms);
+  const FileDescriptor socket = *start_connecting(*resolve_address(server.start_listening()));
+  char byte = 0;
+  EXPECT_TRUE(wait_until([&] { return recv(socket.get_value(), &byte, 1, 0) == 0; }));
+}
+
+TEST(TcpSocketTest, AddressNeedsAHostAndAValidPort) {
+  EXPECT_EQ(parse_address("[::1]:7000")->host, "::1");
+  EXPECT_EQ(parse_address("node3:7000")->port, 7000);
+  for (const char* address : {"", "node3", ":7000", "node3:", "node3:0", "node3:65536", "a:7x"}) {
+    EXPECT_TRUE(has_error(parse_address(address), ErrorCode::kInvalidArgument)) << address;
+  }
+}
+
+}  // namespace
+}  // namespace reelfs
