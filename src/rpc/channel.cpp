@@ -13,7 +13,7 @@ constexpr int kTicksPerSilenceTimeout = 6;
 // replaced later, because TCP retransmits slowly after a long partition.
 constexpr int kSilenceTimeoutsPerConnection = 4;
 constexpr Duration kMinimumReconnectDelay = 5ms;
-constexpr Duration kMaximumReconnectDelay = 250ms;
+constexpr Duration kMaximumReconnectDelay = 100ms;
 // One-way messages have no responses that would prove that their connection works.
 constexpr Duration kMessageProbeInterval = 1s;
 constexpr Duration kBackgroundProbeDuration = 2s;

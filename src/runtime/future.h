@@ -30,6 +30,8 @@ class Future {
   Task<T> get_value() const { return wait_and_copy(state_); }
   // Moves the value out, so there must be no other consumer.
   Task<T> take_value() const { return wait_and_move(state_); }
+  // Like take_value. Requires is_ready().
+  [[nodiscard]] T take_ready_value() const { return std::move(*state_->value); }
   // Returns false if the value is not set within `timeout`.
   Task<bool> wait_for(Duration timeout) const { return wait_with_timeout(state_, timeout); }
 

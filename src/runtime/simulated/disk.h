@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+#include "runtime/simulated/file_content.h"
+
+namespace reelfs {
+
+// The files of a disk at one instant, including unsynced changes.
+struct DiskImage {
+  // Directories have no content.
+  std::map<std::string, std::optional<FileContent>> entries;
+};
+
+class SimulatedDisk final : public Disk {
+ public:
+  explicit SimulatedDisk(Random& random) : random_(random) {}
+
+  Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Status remove_file(const std::string& path) override;
+  Status rename_file(const std::string& source, const std::string& destination) override;
+  Status create_directory(const std::string& path) override;
+  Status sync_directory(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<DiskUsage> get_usage() override;
+
+  // Growth beyond `total_bytes` fails with kNoSpace.
+  void set_capacity(uint64_t total_bytes) { capacity_ = total_bytes; }
+  [[nodiscard]] uint64_t get_used_bytes() const;
+  // The next sync_data fails and tears the data that it should have synced.
+  void set_next_sync_failing(bool is_failing) { is_next_sync_failing_ = is_failing; }
+  // Calls `callback` once, at the start of the next sync_data or sync_directory.
+  void call_before_next_sync(Callback callback) { before_next_sync_ = std::move(callback); }
+  // While offline, every call fails and has no effect.
+  void set_offline(bool is_offline) { is_offline_ = is_offline; }
+  // Inverts one durable byte. Returns false if the file has no byte at `offset`.
+  bool corrupt_byte(const std::string& path, uint64_t offset);
+  [[nodiscard]] std::vector<std::string> list_file_paths() const;
+  [[nodiscard]] uint64_t get_sync_count() const { return sync_count_; }
+
+  // The effect of a power loss. Without `fate`, one is drawn for each file.
+  void discard_unsynced_data(std::optional<UnsyncedDataFate> fate = std::nullopt);
+  [[nodiscard]] DiskImage copy_image() const;
+  void restore_image(const DiskImage& image);
+  void wipe_content() { restore_image({}); }
+
+ private:
+  class OpenFile;
+  // Directories map to nullptr.
+  using Entries = std::map<std::string, std::shared_ptr<FileContent>>;
+
+  // An atomic change of the entries that is not durable yet. Either path may be empty.
+  struct EntryChange {
+    void apply_to(Entries& entries) const;
+
+    std::string removed_path;
+    std::string added_path;
+    std::shared_ptr<FileContent> content;
+  };
+
+  [[nodiscard]] Status check_online() const;
+  [[nodiscard]] Status check_directory(const std::string& path) const;
+  Result<std::shared_ptr<FileContent>> find_file(const std::string& path) const;
+  Status check_growth(const FileContent& content, uint64_t new_size) const;
+  Status begin_sync();
+  void change_entries(EntryChange change);
+
+  Random& random_;
+  Entries entries_;
+  Entries durable_entries_;
+  std::vector<EntryChange> unsynced_changes_;
+  uint64_t capacity_ = uint64_t{1} << 40;
+  uint64_t sync_count_ = 0;
+  bool is_next_sync_failing_ = false;
+  bool is_offline_ = false;
+  Callback before_next_sync_;
+};
+
+}  // namespace reelfs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "runtime/simulated/clock.h"
+#include "runtime/simulated/disk.h"
+#include "runtime/simulated/process.h"
+
+namespace reelfs {
+
+// A machine with a clock, two disks and at most one live process. Addresses of the form
+// "<name>:<port>" belong to it, as does any other address that its process listens on.
+class SimulatedHost {
+ public:
+  SimulatedHost(SimulatedNetwork& network, std::string name);
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  SimulatedDisk& get_data_disk() { return data_disk_; }
+  SimulatedDisk& get_volatile_disk() { return volatile_disk_; }
+  [[nodiscard]] const SimulatedClock& get_clock() const { return clock_; }
+
+  // Powers the host on if necessary. Requires that it has no live process. The process's
+  // certificate has `role`, and `certificate_name` or else the name of the host.
+  SimulatedProcess& start_process(PeerRole role = PeerRole::kNode,
+                                  const std::string& certificate_name = "");
+  // Returns nullptr if no process is alive.
+  SimulatedProcess* get_process();
+  // Returns the newest process, alive or not. Requires that one was started.
+  SimulatedProcess& get_latest_process() { return processes_.back(); }
+
+  // SIGKILL: peers see their connections close, and unsynced data stays in the page cache. The
+  // process's objects are destroyed before this returns or, if the process itself is the caller,
+  // after its current callback; nothing that the rest of that callback does has an effect.
+  void kill_process();
+  // Like kill_process, but peers see silence, the data disk loses unsynced data, and the volatile
+  // disk is cleared.
+  void cut_power(std::optional<UnsyncedDataFate> fate = std::nullopt);
+  [[nodiscard]] bool is_powered() const { return is_powered_; }
+
+  // 1 is true time, and 0 stops the clock and the timers.
+  void set_clock_rate(double rate);
+  void shift_wall_clock(Duration offset) { clock_.shift_wall_time(offset); }
+  // The maximum delay before a work item, and again after one that syncs.
+  void set_disk_latency(Duration latency) { disk_latency_ = latency; }
+  [[nodiscard]] Duration get_disk_latency() const { return disk_latency_; }
+  // While the disk is stalled, no work item of the host's process runs or completes.
+  void set_disk_stalled(bool is_stalled);
+  [[nodiscard]] bool is_disk_stalled() const { return is_disk_stalled_; }
+
+ private:
+  friend class Simulator;
+
+  void end_process(bool is_power_loss);
+  void finish_ending_process();
+  void release_resources();
+
+  SimulatedNetwork& network_;
+  std::string name_;
+  SimulatedClock clock_;
+  SimulatedDisk data_disk_;
+  SimulatedDisk volatile_disk_;
+  Duration disk_latency_ = 300us;
+  bool is_disk_stalled_ = false;
+  bool is_powered_ = true;
+  bool is_process_ending_ = false;
+  std::deque<SimulatedProcess> processes_;
+};
+
+}  // namespace reelfs

@@ -1,0 +1,59 @@
+#include "runtime/simulated/worker_pool.h"
+
+#include "runtime/simulated/host.h"
+
+namespace reelfs {
+
+void SimulatedWorkerPool::submit_work(Callback work, Callback completion) {
+  queue_.push_back({std::move(work), std::move(completion), &get_simulated_loop()});
+  resume_threads();
+}
+
+void SimulatedWorkerPool::resume_threads() {
+  for (Thread& thread : threads_) {
+    if (!thread.item && !queue_.empty()) {
+      thread = {.item = std::move(queue_.front())};
+      queue_.pop_front();
+    }
+    if (thread.item && !thread.is_scheduled) {
+      schedule_step(thread, process_.get_host().get_disk_latency());
+    }
+  }
+}
+
+void SimulatedWorkerPool::clear_work() {
+  for (Thread& thread : threads_) thread.item.reset();
+  std::exchange(queue_, {}).clear();
+}
+
+void SimulatedWorkerPool::schedule_step(Thread& thread, Duration maximum_delay) {
+  thread.is_scheduled = true;
+  const Duration delay =
+      scheduler_.get_random().generate_duration(maximum_delay / 10, maximum_delay);
+  scheduler_.schedule_event(delay, [this, &thread] { run_step(thread); });
+}
+
+void SimulatedWorkerPool::run_step(Thread& thread) {
+  SimulatedHost& host = process_.get_host();
+  if (!thread.item || !process_.is_running() || host.is_disk_stalled()) {
+    thread.is_scheduled = false;
+    return;
+  }
+  Item& item = *thread.item;
+  if (!std::exchange(thread.has_run_work, true)) {
+    const uint64_t sync_count = host.get_data_disk().get_sync_count();
+    // Test hooks find the calling process through the current loop.
+    item.loop->call_function(item.work);
+    if (host.get_data_disk().get_sync_count() != sync_count) {
+      schedule_step(thread, host.get_disk_latency());
+      return;
+    }
+  }
+  item.loop->post([work = std::move(item.work), done = std::move(item.completion)]() mutable {
+    if (done) done();
+  });
+  thread = {};
+  resume_threads();
+}
+
+}  // namespace reelfs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "runtime/simulated/loop.h"
+#include "runtime/worker_pool.h"
+
+namespace reelfs {
+
+// Each work item runs at one instant, a random delay after it reaches a thread. If it synced the
+// data disk, its thread stays busy, and its completion waits, for the host's sync latency.
+class SimulatedWorkerPool final : public WorkerPool {
+ public:
+  SimulatedWorkerPool(Scheduler& scheduler, SimulatedProcess& process, size_t thread_count)
+      : scheduler_(scheduler), process_(process), threads_(thread_count) {}
+
+  void submit_work(Callback work, Callback completion) override;
+  // Continues after a pause of the process or a stall of the disk.
+  void resume_threads();
+  void clear_work();
+
+ private:
+  struct Item {
+    Callback work;
+    Callback completion;
+    SimulatedLoop* loop;
+  };
+  struct Thread {
+    std::optional<Item> item;
+    bool has_run_work = false;
+    bool is_scheduled = false;
+  };
+
+  void schedule_step(Thread& thread, Duration maximum_delay);
+  void run_step(Thread& thread);
+
+  Scheduler& scheduler_;
+  SimulatedProcess& process_;
+  std::vector<Thread> threads_;
+  std::deque<Item> queue_;
+};
+
+}  // namespace reelfs
