@@ -85,7 +85,7 @@ std::string format_private_key(const EVP_PKEY& key) {
 Result<KeyAndCertificate> parse_key_and_certificate(const std::string& key_pem,
                                                     const std::string& certificate_pem) {
   KeyAndCertificate result;
-  ASSIGN_OR_RETURN(result.key, parse_private_key(key_pem, "the private key"));
+  ASSIGN_OR_RETURN(result.key, parse_private_key(key_pem));
   ASSIGN_OR_RETURN(result.certificate, parse_certificate(certificate_pem, "the certificate"));
   if (X509_check_private_key(result.certificate.get(), result.key.get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument,

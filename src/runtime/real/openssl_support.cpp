@@ -36,22 +36,24 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : fmt::format("OpenSSL error {:#x}", code);
 }
 
-Result<OpenSslPointer<X509>> parse_certificate(const std::string& pem,
-                                               std::string_view description) {
-  OpenSslPointer<X509> certificate(
-      PEM_read_bio_X509(open_pem_reader(pem).get(), nullptr, refuse_passphrase, nullptr));
-  if (certificate) return certificate;
+Result<OpenSslPointer<X509>> parse_certificate(const std::string& pem, std::string_view description,
+                                               OSSL_LIB_CTX* library) {
+  // A failed decoder may free the object and clear the pointer.
+  X509* target = X509_new_ex(library, nullptr);
+  const bool is_parsed =
+      PEM_read_bio_X509(open_pem_reader(pem).get(), &target, refuse_passphrase, nullptr) != nullptr;
+  OpenSslPointer<X509> certificate(target);
+  if (is_parsed) return certificate;
   return make_error(ErrorCode::kInvalidArgument, "{} is not a PEM certificate: {}", description,
                     take_openssl_error());
 }
 
-Result<OpenSslPointer<EVP_PKEY>> parse_private_key(const std::string& pem,
-                                                   std::string_view description) {
-  OpenSslPointer<EVP_PKEY> key(
-      PEM_read_bio_PrivateKey(open_pem_reader(pem).get(), nullptr, refuse_passphrase, nullptr));
+Result<OpenSslPointer<EVP_PKEY>> parse_private_key(const std::string& pem, OSSL_LIB_CTX* library) {
+  OpenSslPointer<EVP_PKEY> key(PEM_read_bio_PrivateKey_ex(
+      open_pem_reader(pem).get(), nullptr, refuse_passphrase, nullptr, library, nullptr));
   if (key) return key;
-  return make_error(ErrorCode::kInvalidArgument, "{} is not an unencrypted PEM private key: {}",
-                    description, take_openssl_error());
+  return make_error(ErrorCode::kInvalidArgument, "the private key is not unencrypted PEM: {}",
+                    take_openssl_error());
 }
 
 Result<PeerIdentity> read_certificate_identity(const X509& certificate) {

@@ -24,11 +24,11 @@ using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
 // Describes the first error in the calling thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();
 
-// `description` names the input in the error message.
-Result<OpenSslPointer<X509>> parse_certificate(const std::string& pem,
-                                               std::string_view description);
+// `description` names the input in the error message. A null `library` is OpenSSL's default.
+Result<OpenSslPointer<X509>> parse_certificate(const std::string& pem, std::string_view description,
+                                               OSSL_LIB_CTX* library = nullptr);
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(const std::string& pem,
-                                                   std::string_view description);
+                                                   OSSL_LIB_CTX* library = nullptr);
 // The subject's organizational unit is the role, and its common name is the name.
 Result<PeerIdentity> read_certificate_identity(const X509& certificate);
 

@@ -49,8 +49,8 @@ Result<std::unique_ptr<RealProcess>> RealProcess::create(const RealProcessOption
   raise_open_file_limit();
   std::unique_ptr<RealProcess> process(new RealProcess());
   if (options.credentials) {
-    ASSIGN_OR_RETURN(TlsContext context, TlsContext::create(*options.credentials));
-    process->network_ = std::make_unique<TlsNetwork>(*process, std::move(context), options.network);
+    process->network_ = std::make_unique<TlsNetwork>(*process, options.network);
+    RETURN_IF_ERROR(process->network_->start_handshake_loops(*options.credentials));
   }
   if (!options.data_directory.empty()) {
     process->data_disk_ = std::make_unique<PosixDisk>(options.data_directory);

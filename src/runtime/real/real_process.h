@@ -15,6 +15,7 @@ namespace reelfs {
 
 class RealEventLoop;
 class ThreadPool;
+class TlsNetwork;
 
 struct NetworkOptions {
   // If set, listen_on binds this address, and its argument is only the one that peers use.
@@ -58,7 +59,7 @@ class RealProcess final : public Process {
   std::mutex mutex_;
   std::vector<std::unique_ptr<RealEventLoop>> loops_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<TlsNetwork> network_;
   std::unique_ptr<Disk> data_disk_;
   std::unique_ptr<Disk> volatile_disk_;
 };

@@ -34,26 +34,22 @@ int select_protocol(SSL* /*session*/, const unsigned char** selected, unsigned c
   return SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
-OpenSslPointer<SSL> create_tls_session(SSL_CTX& context) {
-  OpenSslPointer<SSL> session(SSL_new(&context));
-  REELFS_CHECK(session != nullptr, "SSL_new failed: {}", take_openssl_error());
-  return session;
-}
-
 }  // namespace
 
 Result<TlsContext> TlsContext::create(const Credentials& credentials) {
-  ASSIGN_OR_RETURN(PeerIdentity identity, verify_credentials(credentials));
+  TlsContext result;
+  OSSL_LIB_CTX* const library = result.library_.get();
+  ASSIGN_OR_RETURN(result.own_identity_, verify_credentials(credentials));
   ASSIGN_OR_RETURN(const auto authority, parse_certificate(credentials.authority_certificate,
-                                                           "the authority certificate"));
+                                                           "the authority certificate", library));
   ASSIGN_OR_RETURN(const auto certificate,
-                   parse_certificate(credentials.certificate, "the certificate"));
-  ASSIGN_OR_RETURN(const auto key, parse_private_key(credentials.private_key, "the private key"));
+                   parse_certificate(credentials.certificate, "the certificate", library));
+  ASSIGN_OR_RETURN(const auto key, parse_private_key(credentials.private_key, library));
 
-  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
-  SSL_CTX* const context = owner.get();
+  result.context_.reset(SSL_CTX_new_ex(library, nullptr, TLS_method()));
+  SSL_CTX* const context = result.context_.get();
   const bool is_configured =
-      owner && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+      context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
       SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
       SSL_CTX_set_num_tickets(context, 0) == 1 &&
@@ -69,22 +65,29 @@ Result<TlsContext> TlsContext::create(const Credentials& credentials) {
   // An idle connection holds no record buffers, and the peer already has the authority.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
-  return TlsContext(std::move(owner), std::move(identity));
+  return result;
 }
 
-OpenSslPointer<SSL> TlsContext::create_client_session(LaneIndex lane) const {
-  OpenSslPointer<SSL> session = create_tls_session(*context_);
-  const std::string name = fmt::format("{}{}", kProtocolPrefix, lane);
-  const std::string offers = static_cast<char>(name.size()) + name;
-  SSL_set_alpn_protos(session.get(), reinterpret_cast<const unsigned char*>(offers.data()),
-                      offers.size());
-  SSL_set_connect_state(session.get());
+std::unique_ptr<TlsSession> TlsContext::create_session() const {
+  auto session =
+      std::make_unique<TlsSession>(library_, OpenSslPointer<SSL>(SSL_new(context_.get())));
+  REELFS_CHECK(session->ssl != nullptr, "SSL_new failed: {}", take_openssl_error());
   return session;
 }
 
-OpenSslPointer<SSL> TlsContext::create_server_session() const {
-  OpenSslPointer<SSL> session = create_tls_session(*context_);
-  SSL_set_accept_state(session.get());
+std::unique_ptr<TlsSession> TlsContext::create_client_session(LaneIndex lane) const {
+  std::unique_ptr<TlsSession> session = create_session();
+  const std::string name = fmt::format("{}{}", kProtocolPrefix, lane);
+  const std::string offers = static_cast<char>(name.size()) + name;
+  SSL_set_alpn_protos(session->ssl.get(), reinterpret_cast<const unsigned char*>(offers.data()),
+                      offers.size());
+  SSL_set_connect_state(session->ssl.get());
+  return session;
+}
+
+std::unique_ptr<TlsSession> TlsContext::create_server_session() const {
+  std::unique_ptr<TlsSession> session = create_session();
+  SSL_set_accept_state(session->ssl.get());
   return session;
 }
 

@@ -5,20 +5,29 @@
 
 namespace reelfs {
 
+struct TlsSession {
+  // Declared first, because it must outlive `ssl`.
+  std::shared_ptr<OSSL_LIB_CTX> library;
+  OpenSslPointer<SSL> ssl;
+};
+
 // Mutual TLS 1.3 with one process's credentials. The ALPN name carries the protocol version and
-// the lane. Thread-safe.
+// the lane. Each context has its own OpenSSL library context, because threads that share one spend
+// half of a handshake on its locks (journal/real-runtime.md).
 class TlsContext {
  public:
   static Result<TlsContext> create(const Credentials& credentials);
 
   [[nodiscard]] const PeerIdentity& get_own_identity() const { return own_identity_; }
-  [[nodiscard]] OpenSslPointer<SSL> create_client_session(LaneIndex lane) const;
-  [[nodiscard]] OpenSslPointer<SSL> create_server_session() const;
+  [[nodiscard]] std::unique_ptr<TlsSession> create_client_session(LaneIndex lane) const;
+  [[nodiscard]] std::unique_ptr<TlsSession> create_server_session() const;
 
  private:
-  TlsContext(OpenSslPointer<SSL_CTX> context, PeerIdentity own_identity)
-      : context_(std::move(context)), own_identity_(std::move(own_identity)) {}
+  TlsContext() = default;
 
+  [[nodiscard]] std::unique_ptr<TlsSession> create_session() const;
+
+  std::shared_ptr<OSSL_LIB_CTX> library_{OSSL_LIB_CTX_new(), OSSL_LIB_CTX_free};
   OpenSslPointer<SSL_CTX> context_;
   PeerIdentity own_identity_;
 };

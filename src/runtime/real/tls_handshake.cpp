@@ -54,7 +54,7 @@ tl::unexpected<Error> make_handshake_error(const SSL& session) {
 
 // Read-ahead is off here, so no byte after the handshake is consumed from the socket.
 Task<Status> run_handshake(AuthenticatedSocket& socket, HandshakeWaiter& waiter) {
-  SSL* const session = socket.session.get();
+  SSL* const session = socket.session->ssl.get();
   SSL_set_fd(session, socket.descriptor.get_value());
   while (true) {
     ERR_clear_error();

@@ -15,7 +15,7 @@ namespace reelfs {
 // A connection whose handshake is complete. It may be moved to another thread.
 struct AuthenticatedSocket {
   FileDescriptor descriptor;
-  OpenSslPointer<SSL> session;
+  std::unique_ptr<TlsSession> session;
   PeerIdentity peer_identity;
   LaneIndex lane;
 };

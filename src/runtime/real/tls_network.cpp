@@ -28,22 +28,30 @@ size_t choose_handshake_thread_count(const NetworkOptions& options) {
 
 }  // namespace
 
-TlsNetwork::TlsNetwork(Process& process, TlsContext context, NetworkOptions options)
-    : context_(std::move(context)),
+TlsNetwork::TlsNetwork(Process& process, NetworkOptions options)
+    : process_(process),
       options_(std::move(options)),
-      resolver_pool_(process.create_worker_pool("resolver", kResolverThreadCount)) {
-  std::generate_n(
-      std::back_inserter(handshake_loops_), choose_handshake_thread_count(options_),
-      [&] { return std::make_unique<HandshakeLoop>(process.create_loop("handshake")); });
+      resolver_pool_(process.create_worker_pool("resolver", kResolverThreadCount)) {}
+
+Status TlsNetwork::start_handshake_loops(const Credentials& credentials) {
+  while (handshake_loops_.size() < choose_handshake_thread_count(options_)) {
+    ASSIGN_OR_RETURN(TlsContext context, TlsContext::create(credentials));
+    handshake_loops_.push_back(
+        std::make_unique<HandshakeLoop>(process_.create_loop("handshake"), std::move(context)));
+  }
+  return {};
 }
 
 std::unique_ptr<Connection> TlsNetwork::connect_to(const std::string& address, LaneIndex lane) {
   if (LaneAcceptor* const acceptor = find_local_acceptor(address, lane)) {
-    return PipeTransport::connect_loops(*acceptor->loop, address, context_.get_own_identity(),
+    return PipeTransport::connect_loops(*acceptor->loop, address,
+                                        handshake_loops_.front()->context.get_own_identity(),
                                         std::ref(acceptor->handler));
   }
   auto transport = std::make_shared<TlsTransport>(get_loop(), address);
-  spawn_on_handshake_loop(complete_outgoing_connection(
+  HandshakeLoop& target = choose_handshake_loop();
+  target.spawn_task(complete_outgoing_connection(
+      target.context,
       {address, lane, &get_loop(), transport, transport->create_cancellation_flag()}));
   return Transport::create_connection(std::move(transport));
 }
@@ -56,7 +64,7 @@ Status TlsNetwork::listen_on(const std::string& address) {
     const std::scoped_lock lock(mutex_);
     own_address_ = address;
   }
-  spawn_on_handshake_loop(accept_sockets(std::move(listener)));
+  choose_handshake_loop().spawn_task(accept_sockets(std::move(listener)));
   return {};
 }
 
@@ -79,14 +87,17 @@ TlsNetwork::LaneAcceptor* TlsNetwork::find_local_acceptor(const std::string& add
   return find_acceptor(lane);
 }
 
-void TlsNetwork::spawn_on_handshake_loop(Task<> task) {
-  HandshakeLoop& target = *handshake_loops_[next_handshake_loop_++ % handshake_loops_.size()];
-  target.loop.post_from_any_thread(
-      [&target, task = std::move(task)]() mutable { target.tasks.spawn_task(std::move(task)); });
+void TlsNetwork::HandshakeLoop::spawn_task(Task<> task) {
+  loop.post_from_any_thread(
+      [this, task = std::move(task)]() mutable { tasks.spawn_task(std::move(task)); });
 }
 
-Task<> TlsNetwork::complete_outgoing_connection(ConnectRequest request) {
-  Result<AuthenticatedSocket> socket = co_await open_socket(request);
+TlsNetwork::HandshakeLoop& TlsNetwork::choose_handshake_loop() {
+  return *handshake_loops_[next_handshake_loop_++ % handshake_loops_.size()];
+}
+
+Task<> TlsNetwork::complete_outgoing_connection(const TlsContext& context, ConnectRequest request) {
+  Result<AuthenticatedSocket> socket = co_await open_socket(context, request);
   request.loop->post_from_any_thread(
       [weak_transport = request.transport, socket = std::move(socket)]() mutable {
         const std::shared_ptr<TlsTransport> transport = weak_transport.lock();
@@ -99,7 +110,8 @@ Task<> TlsNetwork::complete_outgoing_connection(ConnectRequest request) {
       });
 }
 
-Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const ConnectRequest& request) {
+Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const TlsContext& context,
+                                                          const ConnectRequest& request) {
   Result<SocketAddress> address = resolve_numeric_address(request.address);
   if (!address) {
     address = co_await run_blocking(resolver_pool_, [request]() -> Result<SocketAddress> {
@@ -108,7 +120,7 @@ Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const ConnectRequest& 
     });
   }
   if (!address) co_return make_error(std::move(address.error()));
-  co_return co_await connect_and_authenticate(context_, *address, request.lane,
+  co_return co_await connect_and_authenticate(context, *address, request.lane,
                                               options_.handshake_timeout, request.is_cancelled);
 }
 
@@ -129,14 +141,16 @@ Task<> TlsNetwork::accept_sockets(FileDescriptor listener) {
       }
       if (!accepted || !accepted->descriptor.is_open()) break;
       ++incoming_handshake_count_;
-      spawn_on_handshake_loop(complete_incoming_connection(std::move(*accepted)));
+      HandshakeLoop& target = choose_handshake_loop();
+      target.spawn_task(complete_incoming_connection(target.context, std::move(*accepted)));
     }
   }
 }
 
-Task<> TlsNetwork::complete_incoming_connection(AcceptedSocket accepted) {
+Task<> TlsNetwork::complete_incoming_connection(const TlsContext& context,
+                                                AcceptedSocket accepted) {
   Result<AuthenticatedSocket> socket = co_await authenticate_accepted_socket(
-      context_, std::move(accepted.descriptor), options_.handshake_timeout);
+      context, std::move(accepted.descriptor), options_.handshake_timeout);
   --incoming_handshake_count_;
   if (!socket) {
     const bool is_refused = has_error(socket, ErrorCode::kUnauthenticated);

@@ -18,7 +18,10 @@ namespace reelfs {
 // Destroyed after the threads of its process have stopped, and before their loops are destroyed.
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(Process& process, TlsContext context, NetworkOptions options);
+  TlsNetwork(Process& process, NetworkOptions options);
+
+  // Called once, before any other method.
+  Status start_handshake_loops(const Credentials& credentials);
 
   std::unique_ptr<Connection> connect_to(const std::string& address, LaneIndex lane) override;
   Status listen_on(const std::string& address) override;
@@ -30,9 +33,11 @@ class TlsNetwork final : public Network {
     AcceptHandler handler;
   };
   struct HandshakeLoop {
-    explicit HandshakeLoop(EventLoop& owner) : loop(owner) {}
+    // Thread-safe.
+    void spawn_task(Task<> task);
 
     EventLoop& loop;
+    TlsContext context;
     TaskScope tasks;
   };
   struct ConnectRequest {
@@ -48,13 +53,14 @@ class TlsNetwork final : public Network {
   LaneAcceptor* find_acceptor(LaneIndex lane);
   LaneAcceptor* find_local_acceptor(const std::string& address, LaneIndex lane);
 
-  void spawn_on_handshake_loop(Task<> task);
-  Task<> complete_outgoing_connection(ConnectRequest request);
-  Task<Result<AuthenticatedSocket>> open_socket(const ConnectRequest& request);
+  HandshakeLoop& choose_handshake_loop();
+  Task<> complete_outgoing_connection(const TlsContext& context, ConnectRequest request);
+  Task<Result<AuthenticatedSocket>> open_socket(const TlsContext& context,
+                                                const ConnectRequest& request);
   Task<> accept_sockets(FileDescriptor listener);
-  Task<> complete_incoming_connection(AcceptedSocket accepted);
+  Task<> complete_incoming_connection(const TlsContext& context, AcceptedSocket accepted);
 
-  const TlsContext context_;
+  Process& process_;
   const NetworkOptions options_;
   WorkerPool& resolver_pool_;
 

@@ -67,7 +67,7 @@ void TlsTransport::attach_socket(AuthenticatedSocket socket) {
   BIO* const bio = BIO_new(kBioMethod);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
-  SSL_set_bio(session_.get(), bio, bio);
+  SSL_set_bio(session_->ssl.get(), bio, bio);
   watcher_.emplace(RealEventLoop::get_current().get_poller(), descriptor_.get_value());
   // The handshake is evidence that the peer is alive.
   ++received_byte_count_;
@@ -114,11 +114,11 @@ Status TlsTransport::receive_input() {
 
 Status TlsTransport::decrypt_input() {
   const std::span<char> scratch = get_tls_thread_buffers().decrypted;
-  while (!input_.empty() || SSL_pending(session_.get()) > 0) {
+  while (!input_.empty() || SSL_pending(session_->ssl.get()) > 0) {
     const std::span<char> buffer = assembler_.prepare_buffer(scratch);
     size_t size = 0;
-    if (SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size) != 1) {
-      if (SSL_get_error(session_.get(), 0) == SSL_ERROR_WANT_READ) break;
+    if (SSL_read_ex(session_->ssl.get(), buffer.data(), buffer.size(), &size) != 1) {
+      if (SSL_get_error(session_->ssl.get(), 0) == SSL_ERROR_WANT_READ) break;
       return make_tls_error();
     }
     RETURN_IF_ERROR(assembler_.commit_bytes(scratch, size, incoming_frames_));
@@ -166,7 +166,7 @@ Status TlsTransport::encrypt_frames() {
   while (!outgoing_frames_.empty() && output_.size() < kSocketTransferSize) {
     const std::string_view plaintext = take_plaintext();
     size_t size = 0;
-    if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
+    if (SSL_write_ex(session_->ssl.get(), plaintext.data(), plaintext.size(), &size) != 1) {
       return make_tls_error();
     }
   }

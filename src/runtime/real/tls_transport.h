@@ -43,7 +43,7 @@ class TlsTransport final : public Transport {
 
   CancellationFlag is_cancelled_;
   FileDescriptor descriptor_;
-  OpenSslPointer<SSL> session_;
+  std::unique_ptr<TlsSession> session_;
   std::optional<DescriptorWatcher> watcher_;
 
   // Ciphertext that OpenSSL has not read. Empty outside receive_input.
