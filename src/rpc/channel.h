@@ -78,6 +78,7 @@ class Channel {
   Task<Result<Response>> call_local(Request request, Duration timeout) {
     Handler* handler = local_server_->find_handler(Request::kMethod, FrameKind::kRequest);
     if (handler == nullptr) co_return make_error(make_unknown_method_error(Request::kMethod));
+    handler->count_call();
     // A method id belongs to one request type.
     const auto& function = static_cast<RequestHandler<Request>*>(handler)->get_function();
     LocalCall<Response> call(calls_, timeout);

@@ -59,6 +59,10 @@ class Endpoint {
   [[nodiscard]] size_t get_accepted_connection_count() const {
     return server_->get_connection_count();
   }
+  // Returns how often the handlers of the methods from `begin` to before `end` were called.
+  [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const {
+    return server_->count_calls(begin, end);
+  }
 
  private:
   Options options_;

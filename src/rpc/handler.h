@@ -41,10 +41,13 @@ class Handler {
   virtual void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& scope) = 0;
   [[nodiscard]] FrameKind get_kind() const { return kind_; }
   [[nodiscard]] PeerRole get_minimum_role() const { return minimum_role_; }
+  void count_call() { ++call_count_; }
+  [[nodiscard]] uint64_t get_call_count() const { return call_count_; }
 
  private:
   FrameKind kind_;
   PeerRole minimum_role_;
+  uint64_t call_count_ = 0;
 };
 
 template <typename Request>

@@ -85,6 +85,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
                        fmt::format("the role of credential '{}' does not allow method {}",
                                    identity_.name, call.header.method)});
     } else {
+      handler->count_call();
       handler->handle_payload(payload, std::move(call), server_.handler_scope_);
     }
   }
@@ -180,6 +181,14 @@ void Server::add_handler(MethodId method, std::unique_ptr<Handler> handler) {
 Handler* Server::find_handler(MethodId method, FrameKind kind) const {
   Handler* handler = method.value < handlers_.size() ? handlers_[method.value].get() : nullptr;
   return handler != nullptr && handler->get_kind() == kind ? handler : nullptr;
+}
+
+uint64_t Server::count_calls(MethodId begin, MethodId end) const {
+  uint64_t count = 0;
+  for (size_t index = begin.value; index < end.value && index < handlers_.size(); ++index) {
+    if (handlers_[index] != nullptr) count += handlers_[index]->get_call_count();
+  }
+  return count;
 }
 
 void Server::add_connection(std::unique_ptr<Connection> connection) {

@@ -32,6 +32,7 @@ class Server {
   [[nodiscard]] Handler* find_handler(MethodId method, FrameKind kind) const;
   void add_connection(std::unique_ptr<Connection> connection);
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const;
   TaskScope& get_handler_scope() { return handler_scope_; }
 
  private:
