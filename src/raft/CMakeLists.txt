@@ -1,0 +1,1 @@
+add_reelfs_module(raft DEPENDS reelfs_rpc)

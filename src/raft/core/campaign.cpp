@@ -1,0 +1,173 @@
+// The part of Core that elects a leader.
+#include <algorithm>
+
+#include "raft/core/core.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::raft {
+namespace {
+
+// Each failed term doubles the election timeout up to this many times, so that a group with slow
+// disks still elects a leader.
+constexpr uint64_t kMaximumTimeoutDoublings = 3;
+
+}  // namespace
+
+bool Core::can_campaign() const {
+  const Configuration& configuration = log_.get_configuration();
+  return configuration.has_voter(self_) && (can_lead_ || configuration.voters.size() == 1);
+}
+
+bool Core::has_live_leader() const {
+  return leader_ || (leader_member_ && elapsed_ticks_ < kLeaderStickinessTicks);
+}
+
+void Core::set_election_timeout(TickCount minimum_ticks) {
+  elapsed_ticks_ = 0;
+  election_timeout_ticks_ = minimum_ticks + (random_() % kElectionJitterTicks);
+}
+
+void Core::confirm_leader() {
+  if (leader_member_) elapsed_ticks_ = 0;
+}
+
+void Core::suspect_leader() {
+  if (leader_ || !leader_member_) return;
+  record_coverage("raft.suspect_leader");
+  become_follower(std::nullopt);
+  if (can_campaign()) start_election(Role::kPreCandidate);
+}
+
+void Core::advance_election_tick() {
+  if (++elapsed_ticks_ < election_timeout_ticks_) {
+    // The first round repeats often: the other voters may notice the failure a tick later.
+    const bool is_due = failed_round_count_ == 0 || elapsed_ticks_ % kIdleHeartbeatTicks == 0;
+    if (election_ && is_due) request_votes(*election_);
+    return;
+  }
+  if (election_) {
+    awaited_voters_ = election_->list_silent_voters();
+    ++failed_round_count_;
+    if (role_ == Role::kCandidate) ++failed_term_count_;
+  }
+  become_follower(std::nullopt);
+  if (can_campaign()) {
+    start_election(Role::kPreCandidate);
+  } else if (log_.get_configuration().has_voter(self_)) {
+    set_election_timeout(1);
+  } else {
+    query_membership();
+  }
+}
+
+void Core::query_membership() {
+  const Configuration& configuration = log_.get_configuration();
+  for (const Member voter : configuration.voters) send_message(voter, MembershipQuery{});
+  if (last_leader_member_ && !configuration.has_voter(*last_leader_member_)) {
+    send_message(*last_leader_member_, MembershipQuery{});
+  }
+  set_election_timeout(kMembershipQueryTicks);
+}
+
+// The pre-vote also shows that an earlier incarnation of this replica, whose term a rollback
+// erased, never led the next term.
+void Core::start_election(Role role) {
+  if (role == Role::kCandidate) {
+    enter_term(hard_state_.term.get_next());
+    hard_state_.vote = self_;
+    vote_write_count_ = submitted_write_count_ + 1;
+  }
+  role_ = role;
+  leader_member_.reset();
+  set_election_timeout(kElectionTicks << std::min(failed_term_count_, kMaximumTimeoutDoublings));
+  const Election& election =
+      election_.emplace(ElectionId(incarnation_.value + random_()), log_.get_configuration().voters,
+                        self_, hard_state_.is_verified);
+  request_votes(election);
+  conclude_election();
+}
+
+void Core::conclude_election() {
+  if (!election_ || !election_->is_won()) return;
+  if (role_ == Role::kPreCandidate) {
+    start_election(Role::kCandidate);
+  } else if (completed_write_count_ >= vote_write_count_) {
+    // A sole voter that led before its term was durable could lead that term twice.
+    become_leader(std::nullopt);
+  }
+}
+
+void Core::request_votes(const Election& election) {
+  const VoteRequest request{election.get_id(), role_ == Role::kPreCandidate,
+                            log_.get_last_position()};
+  for (const Member voter : election.list_missing_grants()) {
+    if (request.is_pre_vote) {
+      send_message(voter, request);
+    } else {
+      send_after_sync(voter, request);
+    }
+  }
+}
+
+// A replica votes whatever its own configuration says, because that may be out of date.
+void Core::handle_vote_request(Member sender, Term term, const VoteRequest& request) {
+  if (request.is_pre_vote && leader_member_ == sender && term >= hard_state_.term) {
+    become_follower(std::nullopt);
+  }
+  const bool is_log_current = request.last_position >= log_.get_last_position();
+  const bool is_free = request.is_pre_vote
+                           ? !has_live_leader()
+                           : hard_state_.vote == Member() || hard_state_.vote == sender;
+  const VoteResponse response{.election = request.election,
+                              .is_granted = term >= hard_state_.term && is_log_current && is_free,
+                              .incarnation = incarnation_,
+                              .is_verified = hard_state_.is_verified};
+  if (response.is_granted && !request.is_pre_vote) {
+    if (!leader_member_) become_follower(std::nullopt);
+    hard_state_.vote = sender;
+    send_after_sync(sender, response);
+    return;
+  }
+  send_message(sender, response);
+  const bool awaits_candidate = hard_state_.vote != Member() && !leader_member_;
+  if (!is_log_current && role_ == Role::kFollower && !has_live_leader() && !awaits_candidate &&
+      can_campaign()) {
+    // The sender cannot win, and this replica may.
+    start_election(Role::kPreCandidate);
+  }
+}
+
+void Core::handle_vote_response(Member sender, const VoteResponse& response) {
+  if (!election_ || election_->get_id() != response.election) return;
+  election_->record_vote(sender, response);
+  if (role_ == Role::kCandidate && !response.is_granted && failed_term_count_ == 0) {
+    record_coverage("raft.split_vote");
+    election_timeout_ticks_ = std::min<TickCount>(
+        election_timeout_ticks_, elapsed_ticks_ + 1 + (random_() % kElectionJitterTicks));
+  }
+  conclude_election();
+}
+
+void Core::handle_transfer_request(const TransferRequest& request) {
+  if (leader_ || !can_campaign()) return;
+  const bool skips_pre_vote =
+      hard_state_.is_verified && log_.get_last_position() == request.last_position;
+  start_election(skips_pre_vote ? Role::kCandidate : Role::kPreCandidate);
+}
+
+void Core::become_leader(const std::optional<Configuration>& forced_configuration) {
+  role_ = Role::kLeader;
+  leader_member_ = self_;
+  hard_state_.is_verified = true;
+  failed_round_count_ = 0;
+  failed_term_count_ = 0;
+  awaited_voters_.clear();
+  Leader& leader = leader_.emplace(self_, hard_state_.term, log_, output_, forced_configuration);
+  if (election_ && election_->is_unanimous()) {
+    record_coverage("raft.unanimous_election");
+    leader.accept_unanimous_votes(*election_);
+  }
+  election_.reset();
+}
+
+}  // namespace reelfs::raft

@@ -1,0 +1,149 @@
+#include "raft/host/peer_table.h"
+
+#include <array>
+#include <bit>
+
+#include "base/hash.h"
+#include "raft/core/log_state.h"
+
+namespace reelfs::raft {
+namespace {
+
+constexpr size_t kBatchByteLimit = size_t{1} << 20;
+constexpr TickCount kAddressRefreshTicks = 20;
+
+size_t estimate_message_size(const GroupMessage& message) {
+  size_t byte_count = sizeof(GroupMessage);
+  if (const auto* request = std::get_if<AppendRequest>(&message.message.body)) {
+    for (const Entry& entry : request->entries) byte_count += get_entry_size(entry);
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+void GroupLinks::add_link(ShardId shard, Term term, Incarnation follower,
+                          bool is_follower_verified) {
+  const std::array<uint64_t, 4> fields{shard.value, term.value, follower.value,
+                                       is_follower_verified ? 1U : 0U};
+  const auto bytes = std::bit_cast<std::array<char, sizeof(fields)>>(fields);
+  digest += compute_keyed_hash({}, {bytes.data(), bytes.size()});
+  shards.push_back(shard);
+}
+
+PeerTable::PeerTable(const HostOptions& options, Member self, rpc::Endpoint& endpoint,
+                     std::function<void(NodeId)> on_disconnect)
+    : options_(options),
+      self_(self),
+      endpoint_(endpoint),
+      on_disconnect_(std::move(on_disconnect)) {}
+
+PeerTable::~PeerTable() {
+  for (auto& [node, peer] : peers_) {
+    if (peer.channel != nullptr) peer.channel->set_close_handler(nullptr);
+  }
+}
+
+void PeerTable::begin_tick() {
+  ++tick_;
+  for (auto& [node, peer] : peers_) {
+    peer.is_watched = false;
+    for (GroupLinks* links : {&peer.led_groups, &peer.followed_groups}) {
+      links->digest = 0;
+      links->shards.clear();
+    }
+  }
+}
+
+Peer& PeerTable::watch_peer(NodeId node) {
+  Peer& peer = peers_[node];
+  peer.is_watched = true;
+  return peer;
+}
+
+void PeerTable::finish_tick() {
+  if (tick_ % kHeartbeatTicks != 0) return;
+  for (auto& [node, peer] : peers_) {
+    if (tick_ % kAddressRefreshTicks == 0) update_address(node, peer);
+    if (!peer.is_watched && tick_ >= peer.answer_end_tick) continue;
+    peer.batch.heartbeat = {peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched};
+    mark_queued(node, peer);
+  }
+}
+
+const Peer& PeerTable::record_batch(const MessageBatch& batch) {
+  Peer& peer = peers_[batch.sender.node];
+  peer.disk = batch.sender.disk;
+  peer.last_received_tick = tick_;
+  if (!batch.sender_address.empty()) peer.reported_address = batch.sender_address;
+  if (batch.heartbeat && batch.heartbeat->requests_heartbeats) {
+    peer.answer_end_tick = tick_ + kElectionTicks;
+  }
+  return peer;
+}
+
+bool PeerTable::is_recently_heard(const Peer& peer) const {
+  return peer.last_received_tick && tick_ - *peer.last_received_tick < kElectionTicks;
+}
+
+std::optional<DiskId> PeerTable::get_current_disk(NodeId node) const {
+  if (node == self_.node) return self_.disk;
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end() || !is_recently_heard(peer->second)) return std::nullopt;
+  return peer->second.disk;
+}
+
+void PeerTable::update_address(NodeId node, Peer& peer) {
+  std::string address = options_.resolve_address(node).value_or(peer.reported_address);
+  if (address == peer.address || address.empty()) return;
+  if (peer.channel != nullptr) peer.channel->set_close_handler(nullptr);
+  peer.address = std::move(address);
+  peer.channel = &endpoint_.get_channel(peer.address, options_.lane, rpc::TrafficClass::kConsensus);
+  peer.channel->set_close_handler([this, node] { on_disconnect_(node); });
+}
+
+void PeerTable::queue_message(NodeId node, GroupMessage message) {
+  // The recipient is an earlier disk of this node.
+  if (node == self_.node) return;
+  Peer& peer = peers_[node];
+  peer.batch_byte_count += estimate_message_size(message);
+  peer.batch.messages.push_back(std::move(message));
+  if (peer.batch_byte_count >= kBatchByteLimit) {
+    send_batch(node, peer);
+  } else {
+    mark_queued(node, peer);
+  }
+}
+
+void PeerTable::mark_queued(NodeId node, Peer& peer) {
+  if (!std::exchange(peer.is_batch_queued, true)) queued_nodes_.push_back(node);
+}
+
+void PeerTable::send_batches() {
+  for (const NodeId node : queued_nodes_) {
+    Peer& peer = peers_[node];
+    peer.is_batch_queued = false;
+    if (peer.batch.heartbeat || !peer.batch.messages.empty()) send_batch(node, peer);
+  }
+  queued_nodes_.clear();
+}
+
+void PeerTable::send_batch(NodeId node, Peer& peer) {
+  MessageBatch& batch = peer.batch;
+  batch.sender = self_;
+  if (batch.heartbeat || !is_recently_heard(peer)) batch.sender_address = options_.own_address;
+  if (peer.channel == nullptr) update_address(node, peer);
+  if (peer.channel != nullptr) peer.channel->send_message(batch);
+  batch.messages.clear();
+  batch.heartbeat.reset();
+  batch.sender_address.clear();
+  peer.batch_byte_count = 0;
+}
+
+rpc::Channel* PeerTable::find_bulk_channel(NodeId node) {
+  const std::string& address = peers_[node].address;
+  if (address.empty()) return nullptr;
+  return &endpoint_.get_channel(address, options_.lane, rpc::TrafficClass::kBulk);
+}
+
+}  // namespace reelfs::raft

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/core/limits.h"
+#include "raft/host.h"
+#include "raft/host/wire.h"
+
+namespace reelfs::raft {
+
+// The groups in which one lane leads and another follows, as one of them sees it.
+struct GroupLinks {
+  void add_link(ShardId shard, Term term, Incarnation follower, bool is_follower_verified);
+
+  uint64_t digest = 0;
+  std::vector<ShardId> shards;
+};
+
+// The same lane of another node.
+struct Peer {
+  // Rebuilt in each tick.
+  GroupLinks led_groups;
+  GroupLinks followed_groups;
+  bool is_watched = false;
+
+  DiskId disk;
+  std::optional<TickCount> last_received_tick;
+  // This lane answers with heartbeats until this tick.
+  TickCount answer_end_tick = 0;
+
+  std::string reported_address;
+  std::string address;
+  rpc::Channel* channel = nullptr;
+
+  MessageBatch batch;
+  size_t batch_byte_count = 0;
+  bool is_batch_queued = false;
+};
+
+// Batches the messages of a lane per peer, and exchanges heartbeats with the peers that it watches.
+class PeerTable {
+ public:
+  // `on_disconnect` is called when the connection to a node closes or is refused.
+  PeerTable(const HostOptions& options, Member self, rpc::Endpoint& endpoint,
+            std::function<void(NodeId)> on_disconnect);
+  PeerTable(const PeerTable&) = delete;
+  PeerTable& operator=(const PeerTable&) = delete;
+  ~PeerTable();
+
+  // Forgets the links and watches, which the replicas then renew before finish_tick.
+  void begin_tick();
+  // Exchanges heartbeats with `node` until the next tick.
+  Peer& watch_peer(NodeId node);
+  void finish_tick();
+
+  const Peer& record_batch(const MessageBatch& batch);
+  // Returns nullopt unless `node` was heard within the election timeout.
+  [[nodiscard]] std::optional<DiskId> get_current_disk(NodeId node) const;
+
+  void queue_message(NodeId node, GroupMessage message);
+  [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
+  void send_batches();
+  // Returns nullptr if the address of `node` is unknown.
+  rpc::Channel* find_bulk_channel(NodeId node);
+
+ private:
+  [[nodiscard]] bool is_recently_heard(const Peer& peer) const;
+  void update_address(NodeId node, Peer& peer);
+  void mark_queued(NodeId node, Peer& peer);
+  void send_batch(NodeId node, Peer& peer);
+
+  const HostOptions& options_;
+  Member self_;
+  rpc::Endpoint& endpoint_;
+  std::function<void(NodeId)> on_disconnect_;
+  std::map<NodeId, Peer> peers_;
+  std::vector<NodeId> queued_nodes_;
+  TickCount tick_ = 0;
+};
+
+}  // namespace reelfs::raft

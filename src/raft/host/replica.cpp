@@ -1,0 +1,274 @@
+#include "raft/host/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::raft {
+namespace {
+
+constexpr size_t kCongestionByteLimit = size_t{16} << 20;
+// A replica whose state machine refuses entries for this long gives up its leadership.
+constexpr TickCount kBlockedApplyTicks = 40;
+constexpr Duration kLogReadRetryDelay = 100ms;
+
+}  // namespace
+
+Replica::Replica(ReplicaContext& context, const RecoveredGroup& stored)
+    : context_(context),
+      shard_(stored.shard),
+      core_(context.self, Incarnation(get_loop().generate_random()), stored.hard_state,
+            LogState(stored.base, stored.entries)),
+      state_machine_(context.factory.open_state_machine(*this)),
+      snapshot_sender_(context, shard_, core_, *state_machine_),
+      snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {}
+
+Status Replica::recover_state() {
+  applied_index_ = state_machine_->get_durable_index();
+  return core_.recover_state(applied_index_, state_machine_->get_installed_snapshot());
+}
+
+void Replica::receive_message(Member sender, Message message) {
+  core_.receive_message(sender, std::move(message));
+  notify_state_machine();
+  schedule_flush();
+}
+
+Result<Future<Status>> Replica::receive_snapshot_chunk(SnapshotChunk chunk) {
+  return snapshot_receiver_.receive_chunk(std::move(chunk));
+}
+
+void Replica::complete_write() {
+  core_.complete_write();
+  notify_state_machine();
+  schedule_flush();
+}
+
+void Replica::advance_tick(bool is_disk_stalled) {
+  const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
+  blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
+  core_.set_can_lead(!is_disk_stalled && blocked_apply_ticks_ < kBlockedApplyTicks);
+  core_.advance_tick();
+  if (Leader* leader = core_.get_leader()) {
+    watch_followers(*leader);
+  } else if (const std::optional<Member> member = core_.get_leader_member()) {
+    context_.peers.watch_peer(member->node)
+        .followed_groups.add_link(shard_, core_.get_term(), core_.get_incarnation(),
+                                  core_.get_hard_state().is_verified);
+  }
+  notify_state_machine();
+  snapshot_sender_.advance_tick();
+  snapshot_receiver_.advance_tick();
+  schedule_flush();
+}
+
+void Replica::watch_followers(Leader& leader) {
+  for (const Progress& follower : leader.get_followers()) {
+    if (!follower.is_reachable() || !follower.incarnation) continue;
+    context_.peers.watch_peer(follower.member.node)
+        .led_groups.add_link(shard_, core_.get_term(), *follower.incarnation, follower.is_verified);
+  }
+  const Configuration& configuration = core_.get_log().get_configuration();
+  std::map<NodeId, DiskId> current_disks;
+  for (const NodeId node : configuration.target_nodes) {
+    if (node != context_.self.node) context_.peers.watch_peer(node);
+    if (const std::optional<DiskId> disk = context_.peers.get_current_disk(node)) {
+      current_disks[node] = *disk;
+    }
+  }
+  leader.reconcile_members(std::move(current_disks));
+}
+
+void Replica::compact_log() {
+  LogIndex target = context_.log.get_compaction_target(shard_);
+  if (should_force_path("raft.compact_early")) target = applied_index_;
+  if (target <= core_.get_log().get_base().index || snapshot_receiver_.is_committing()) return;
+  const LogIndex durable_index = state_machine_->get_durable_index();
+  if (durable_index < std::min(target, applied_index_)) state_machine_->request_flush();
+  target = std::min(target, durable_index);
+  const Leader* leader = core_.get_leader();
+  if (leader != nullptr && !context_.log.is_low_on_space()) {
+    target = std::min(target, leader->get_compaction_limit());
+  }
+  core_.compact_log(target);
+  schedule_flush();
+}
+
+void Replica::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) context_.schedule_flush(shard_);
+}
+
+std::optional<LogWrite> Replica::flush_output() {
+  is_flush_scheduled_ = false;
+  std::optional<LogWrite> write = core_.prepare_output();
+  if (write) write->shard = shard_;
+  Output& output = core_.get_output();
+  for (OutgoingMessage& outgoing : output.messages) {
+    context_.peers.queue_message(outgoing.recipient.node,
+                                 {shard_, outgoing.recipient.disk, std::move(outgoing.message)});
+  }
+  output.messages.clear();
+  for (const FetchRequest& request : std::exchange(output.fetches, {})) {
+    scope_.spawn_task(send_stored_entries(request, core_.get_term()));
+  }
+  notify_state_machine();
+  core_.release_entries(applied_index_);
+  return write;
+}
+
+void Replica::notify_state_machine() {
+  const Leader* leader = core_.get_leader();
+  if (leader == nullptr || leadership_term_ != core_.get_term()) end_leadership();
+  if (leadership_term_) {
+    read_waiters_.confirm_rounds(leader->get_confirmed_round());
+    const LogIndex commit_index = core_.get_log().get_commit_index();
+    if (std::exchange(reported_commit_index_, commit_index) < commit_index) {
+      state_machine_->on_commit(commit_index);
+    }
+  }
+  apply_entries();
+  if (leader != nullptr && !leadership_term_ && applied_index_ >= leader->get_first_index() &&
+      !snapshot_receiver_.is_committing()) {
+    spdlog::debug("leading shard_id={} in term={}", shard_.value, core_.get_term().value);
+    leadership_term_ = core_.get_term();
+    state_machine_->on_leadership_gained(core_.get_term());
+  }
+}
+
+void Replica::end_leadership() {
+  if (!leadership_term_) return;
+  leadership_term_.reset();
+  unapplied_byte_count_ = 0;
+  read_waiters_.fail_rounds();
+  state_machine_->on_leadership_lost();
+}
+
+// The state machine never gets ahead of the durable log, so that the log continues from its
+// applied index after a crash.
+LogIndex Replica::get_applicable_index() const {
+  return std::min(core_.get_log().get_commit_index(), core_.get_log().get_durable_index());
+}
+
+void Replica::apply_entries() {
+  const LogState& log = core_.get_log();
+  while (applied_index_ < get_applicable_index() && !is_reading_to_apply_ &&
+         !snapshot_receiver_.is_committing() && state_machine_->can_apply()) {
+    const LogIndex index = applied_index_.get_next();
+    const LogIndex first_cached_index = log.get_first_cached_index();
+    if (index >= first_cached_index) {
+      apply_entry(log.get_cached_entry(index));
+    } else {
+      const LogIndex last =
+          std::min(get_applicable_index(), LogIndex(first_cached_index.value - 1));
+      scope_.spawn_task(apply_stored_entries(index, last));
+    }
+  }
+}
+
+void Replica::apply_entry(const Entry& entry) {
+  applied_index_ = entry.index;
+  if (entry.type != EntryType::kData) {
+    state_machine_->apply_entry(entry.index, {});
+    return;
+  }
+  if (leadership_term_) unapplied_byte_count_ -= entry.payload.size();
+  state_machine_->apply_entry(entry.index, entry.payload);
+}
+
+// Returns no entries after a failure.
+Task<std::vector<Entry>> Replica::read_stored_entries(LogIndex first, LogIndex last) {
+  Result<std::vector<Entry>> entries =
+      co_await context_.log.read_entries(shard_, first, last, kAppendByteLimit);
+  if (entries) co_return std::move(*entries);
+  // A concurrent compaction causes kNotFound.
+  if (!has_error(entries, ErrorCode::kNotFound)) {
+    spdlog::error("cannot read the log: shard_id={} index={}: {}", shard_.value, first.value,
+                  describe_error(entries.error()));
+  }
+  co_await sleep_for(kLogReadRetryDelay);
+  co_return std::vector<Entry>();
+}
+
+Task<> Replica::apply_stored_entries(LogIndex first, LogIndex last) {
+  is_reading_to_apply_ = true;
+  for (const Entry& entry : co_await read_stored_entries(first, last)) {
+    if (entry.index != applied_index_.get_next() || snapshot_receiver_.is_committing()) break;
+    apply_entry(entry);
+  }
+  is_reading_to_apply_ = false;
+  schedule_flush();
+}
+
+Task<> Replica::send_stored_entries(FetchRequest request, Term term) {
+  std::vector<Entry> entries = co_await read_stored_entries(request.first, request.last);
+  if (core_.get_leader() == nullptr || core_.get_term() != term) co_return;
+  core_.get_leader()->send_fetched_entries(request.follower, std::move(entries));
+  schedule_flush();
+}
+
+std::optional<NodeId> Replica::get_leader_hint() const {
+  const std::optional<Member> leader = core_.get_leader_member();
+  return leader ? std::optional(leader->node) : std::nullopt;
+}
+
+Error Replica::make_not_leader_error() const {
+  const std::optional<NodeId> hint = get_leader_hint();
+  return {ErrorCode::kNotLeader, fmt::format("this node does not lead shard_id={}", shard_),
+          hint ? uint64_t{hint->value} + 1 : 0};
+}
+
+GroupStatus Replica::get_status() const {
+  GroupStatus status = core_.get_status();
+  status.shard = shard_;
+  status.applied_index = applied_index_;
+  return status;
+}
+
+LogIndex Replica::propose_entry(Bytes payload) {
+  REELFS_CHECK(is_leader() && payload.size() <= kMaximumPayloadSize,
+               "cannot propose {} bytes: shard_id={} is_leader={}", payload.size(), shard_,
+               is_leader());
+  unapplied_byte_count_ += payload.size();
+  schedule_flush();
+  return core_.get_leader()->propose_entry(EntryType::kData, std::move(payload));
+}
+
+bool Replica::is_congested() const { return unapplied_byte_count_ > kCongestionByteLimit; }
+
+Task<Status> Replica::confirm_leadership() {
+  if (!is_leader()) co_return make_error(make_not_leader_error());
+  if (is_bug_planted("raft.skip_read_index")) co_return Status();
+  const std::shared_ptr<ReadWaiters::Round> round =
+      read_waiters_.join_round(core_.get_leader()->request_read_round());
+  schedule_flush();
+  co_await round->waiters.wait();
+  // The replica may have been destroyed by now.
+  co_return round->is_confirmed ? Status() : make_error(ErrorCode::kNotLeader);
+}
+
+Status Replica::set_target_nodes(std::vector<NodeId> nodes) {
+  if (!is_leader()) return make_error(make_not_leader_error());
+  schedule_flush();
+  return core_.get_leader()->set_target_nodes(std::move(nodes));
+}
+
+Status Replica::transfer_leadership(std::optional<NodeId> node) {
+  if (!is_leader()) return make_error(make_not_leader_error());
+  schedule_flush();
+  return core_.get_leader()->start_transfer(node);
+}
+
+Status Replica::force_recovery() {
+  if (snapshot_receiver_.is_committing()) {
+    return make_error(ErrorCode::kUnavailable, "shard_id={} is installing a snapshot", shard_);
+  }
+  RETURN_IF_ERROR(core_.force_recovery());
+  spdlog::warn("forced recovery: this node is now the only voter of shard_id={}", shard_.value);
+  schedule_flush();
+  return {};
+}
+
+}  // namespace reelfs::raft

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "raft/core/core.h"
+#include "raft/group.h"
+#include "raft/host/read_waiters.h"
+#include "raft/host/replica_context.h"
+#include "raft/host/snapshot_receiver.h"
+#include "raft/host/snapshot_sender.h"
+
+namespace reelfs::raft {
+
+// Connects the Core of one group to its state machine, the shared log and the peers.
+class Replica final : public Group {
+ public:
+  Replica(ReplicaContext& context, const RecoveredGroup& stored);
+
+  // Fails if the stored state and the stored log do not belong together.
+  Status recover_state();
+  // Ends the leadership, if any, before the replica is removed.
+  void end_leadership();
+  Core& get_core() { return core_; }
+
+  void receive_message(Member sender, Message message);
+  Result<Future<Status>> receive_snapshot_chunk(SnapshotChunk chunk);
+  void complete_write();
+  void advance_tick(bool is_disk_stalled);
+  void compact_log();
+  // Queues the due messages, and returns the due log write.
+  std::optional<LogWrite> flush_output();
+
+  [[nodiscard]] ShardId get_shard_id() const override { return shard_; }
+  [[nodiscard]] bool is_leader() const override { return leadership_term_.has_value(); }
+  [[nodiscard]] std::optional<NodeId> get_leader_hint() const override;
+  [[nodiscard]] GroupStatus get_status() const override;
+  LogIndex propose_entry(Bytes payload) override;
+  [[nodiscard]] bool is_congested() const override;
+  Task<Status> confirm_leadership() override;
+  Status set_target_nodes(std::vector<NodeId> nodes) override;
+  Status transfer_leadership(std::optional<NodeId> node) override;
+  Status force_recovery() override;
+
+  void schedule_flush();
+
+ private:
+  // Follows each input to the core, before any other code can observe the group.
+  void notify_state_machine();
+  [[nodiscard]] LogIndex get_applicable_index() const;
+  void apply_entries();
+  void apply_entry(const Entry& entry);
+  Task<std::vector<Entry>> read_stored_entries(LogIndex first, LogIndex last);
+  Task<> apply_stored_entries(LogIndex first, LogIndex last);
+  Task<> send_stored_entries(FetchRequest request, Term term);
+  void watch_followers(Leader& leader);
+  [[nodiscard]] Error make_not_leader_error() const;
+
+  ReplicaContext& context_;
+  ShardId shard_;
+  Core core_;
+  bool is_flush_scheduled_ = false;
+
+  LogIndex applied_index_;
+  bool is_reading_to_apply_ = false;
+  TickCount blocked_apply_ticks_ = 0;
+
+  // Set while the state machine believes that it leads.
+  std::optional<Term> leadership_term_;
+  LogIndex reported_commit_index_;
+  size_t unapplied_byte_count_ = 0;
+  ReadWaiters read_waiters_;
+
+  std::unique_ptr<StateMachine> state_machine_;
+  SnapshotSender snapshot_sender_;
+  SnapshotReceiver snapshot_receiver_;
+  TaskScope scope_;
+};
+
+}  // namespace reelfs::raft

@@ -1,0 +1,99 @@
+#include "raft/host/snapshot_sender.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/test_hooks.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs::raft {
+namespace {
+
+constexpr size_t kMaximumTransfersPerLane = 2;
+constexpr Duration kChunkRetryDelay = 50ms;
+// With kSnapshotChunkTimeout, this allows the recipient two minutes for one step.
+constexpr int kMaximumChunkAttempts = 60;
+constexpr Duration kTransferRetryDelay = 500ms;
+
+}  // namespace
+
+bool SnapshotSender::is_snapshot_needed(Member follower, Term term) const {
+  const Leader* leader = core_.get_leader();
+  if (leader == nullptr || core_.get_term() != term) return false;
+  const Progress* progress = leader->find_follower(follower);
+  return progress != nullptr && progress->needs_snapshot;
+}
+
+void SnapshotSender::advance_tick() {
+  if (!scope_.is_empty() && !is_snapshot_needed(follower_, term_)) scope_.cancel_tasks();
+  const Leader* leader = core_.get_leader();
+  if (leader == nullptr || !scope_.is_empty() ||
+      context_.snapshot_transfer_count >= kMaximumTransfersPerLane) {
+    return;
+  }
+  std::optional<Member> recipient;
+  for (const Progress& follower : leader->get_followers()) {
+    // The previous recipient comes last, so that its failures do not starve the others.
+    if (follower.needs_snapshot && follower.is_reachable() &&
+        (!recipient || *recipient == follower_)) {
+      recipient = follower.member;
+    }
+  }
+  if (!recipient) return;
+  follower_ = *recipient;
+  term_ = core_.get_term();
+  scope_.spawn_task(run_transfer());
+}
+
+Task<> SnapshotSender::run_transfer() {
+  const Result<LogIndex> index = co_await send_snapshot();
+  if (!index) {
+    spdlog::info("snapshot transfer failed: shard_id={} node_id={}: {}", shard_.value,
+                 follower_.node.value, describe_error(index.error()));
+    co_await sleep_for(kTransferRetryDelay);
+  } else if (is_snapshot_needed(follower_, term_)) {
+    record_coverage("raft.send_snapshot");
+    core_.get_leader()->record_snapshot_sent(follower_, *index);
+    context_.schedule_flush(shard_);
+  }
+}
+
+Task<Result<LogIndex>> SnapshotSender::send_snapshot() {
+  ++context_.snapshot_transfer_count;
+  const absl::Cleanup release_transfer = [this] { --context_.snapshot_transfer_count; };
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<SnapshotReader> reader,
+                      co_await state_machine_.open_snapshot());
+  const LogIndex index = reader->get_index();
+  if (index < core_.get_log().get_base().index) {
+    co_return make_error(ErrorCode::kConflict, "the log was compacted beyond index={}", index);
+  }
+  SnapshotChunk chunk{.shard = shard_,
+                      .recipient_disk = follower_.disk,
+                      .term = term_,
+                      .transfer = SnapshotTransferId(get_loop().generate_random()),
+                      .metadata = core_.get_log().describe_prefix(index)};
+  for (;; ++chunk.sequence) {
+    CO_ASSIGN_OR_RETURN(chunk.content, co_await reader->read_chunk());
+    CO_RETURN_IF_ERROR(co_await send_chunk(chunk));
+    if (!chunk.content) co_return index;
+  }
+}
+
+Task<Status> SnapshotSender::send_chunk(const SnapshotChunk& chunk) {
+  for (int attempt = 1;; ++attempt) {
+    rpc::Channel* channel = context_.peers.find_bulk_channel(follower_.node);
+    if (channel == nullptr || context_.peers.get_current_disk(follower_.node) != follower_.disk) {
+      co_return make_error(ErrorCode::kUnavailable, "the follower is unreachable");
+    }
+    Result<rpc::Empty> result = co_await channel->call(chunk, kSnapshotChunkTimeout);
+    if (result) co_return Status();
+    const bool is_retriable =
+        has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kTimeout);
+    if (!is_retriable || attempt == kMaximumChunkAttempts) {
+      co_return make_error(std::move(result.error()));
+    }
+    co_await sleep_for(kChunkRetryDelay);
+  }
+}
+
+}  // namespace reelfs::raft
