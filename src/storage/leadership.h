@@ -1,13 +1,28 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <optional>
 #include <type_traits>
 
 #include "base/ids.h"
 #include "base/result.h"
 #include "runtime/task.h"
+#include "runtime/wait_list.h"
+#include "storage/applied_row_reader.h"
+#include "storage/row_cache.h"
 #include "storage/view.h"
 
+namespace reelfs::raft {
+class Group;
+}  // namespace reelfs::raft
+
 namespace reelfs::storage {
+
+class LaneContext;
+
+// Returns the kNotLeader error for `shard`.
+Error make_not_leader_error(ShardId shard, std::optional<NodeId> leader_hint);
 
 // What must be confirmed before the result of a step may be revealed.
 struct StepReceipt {
@@ -23,12 +38,14 @@ struct StepReceipt {
 // A `body` is a function Result<T>(View&). It may be restarted at any read, so its other side
 // effects come after its last read. If it returns an error, its writes are discarded. Otherwise
 // they are proposed as one atomic unit, with no suspension in between.
-class Leadership {
+class Leadership : public std::enable_shared_from_this<Leadership> {
  public:
-  [[nodiscard]] ShardId get_shard_id() const;
-  [[nodiscard]] Term get_term() const;
+  Leadership(LaneContext& lane, raft::Group& group, Term term, const AppliedRows& applied_rows);
+
+  [[nodiscard]] ShardId get_shard_id() const { return shard_; }
+  [[nodiscard]] Term get_term() const { return term_; }
   // False for ever after the replica has stepped down. Pending and later calls get kNotLeader.
-  [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool is_active() const { return group_ != nullptr; }
   // True while the disk is so full that operations which add data must return kNoSpace.
   [[nodiscard]] bool is_low_on_space() const;
 
@@ -45,6 +62,92 @@ class Leadership {
   // is returned without confirmation; any other error is confirmed like a value.
   template <typename Body>
   Task<std::invoke_result_t<Body&, View&>> execute_step(Body body);
+
+ private:
+  friend class Replica;
+
+  struct CommitWaiter : boost::intrusive::list_base_hook<AutoUnlink> {
+    LogIndex index;
+    WaitList wakeup;
+  };
+
+  // Notifications from the replica.
+  void advance_commit_index(LogIndex index);
+  void advance_applied_index(LogIndex index);
+  void end_leadership();
+  // Ends the leadership without waking tasks, which are about to be destroyed.
+  void detach_from_group();
+
+  // Returns std::nullopt after a cache miss.
+  template <typename Body>
+  std::optional<std::invoke_result_t<Body&, View&>> try_step(Body& body, AppliedRowReader& reader,
+                                                             StepReceipt* receipt);
+  // Proposes or discards the staged writes.
+  Status finish_step(bool keeps_writes, StepReceipt* receipt);
+  [[nodiscard]] bool can_start_step() const;
+  Task<Status> wait_for_admission();
+  Task<Status> load_missed_rows(AppliedRowReader& reader);
+  void wake_admission_waiters();
+  void insert_commit_waiter(CommitWaiter& waiter);
+  [[nodiscard]] tl::unexpected<Error> make_inactive_error() const;
+
+  // These three are valid while group_ is not nullptr.
+  LaneContext* lane_;
+  raft::Group* group_;
+  const AppliedRows* applied_rows_;
+  ShardId shard_;
+  Term term_;
+  LogIndex commit_index_;
+  std::optional<NodeId> successor_hint_;
+  RowCache cache_;
+  View view_{cache_};
+  WaitList admission_waiters_;
+  // Ordered by index.
+  boost::intrusive::list<CommitWaiter, boost::intrusive::constant_time_size<false>> commit_waiters_;
 };
+
+template <typename Body>
+Task<std::invoke_result_t<Body&, View&>> Leadership::evaluate_step(Body body,
+                                                                   StepReceipt* receipt) {
+  // Keeps this object alive from the first suspension on.
+  std::shared_ptr<Leadership> self;
+  AppliedRowReader reader(applied_rows_);
+  while (true) {
+    if (!can_start_step()) {
+      self = shared_from_this();
+      CO_RETURN_IF_ERROR(co_await wait_for_admission());
+    }
+    if (auto result = try_step(body, reader, receipt)) co_return std::move(*result);
+    self = shared_from_this();
+    CO_RETURN_IF_ERROR(co_await load_missed_rows(reader));
+  }
+}
+
+template <typename Body>
+Task<std::invoke_result_t<Body&, View&>> Leadership::execute_step(Body body) {
+  const std::shared_ptr<Leadership> self = shared_from_this();
+  StepReceipt receipt;
+  auto result = co_await evaluate_step(std::move(body), &receipt);
+  if (result.has_value() || !is_transient(result.error().code)) {
+    CO_RETURN_IF_ERROR(co_await confirm_step(receipt));
+  }
+  co_return result;
+}
+
+template <typename Body>
+std::optional<std::invoke_result_t<Body&, View&>> Leadership::try_step(Body& body,
+                                                                       AppliedRowReader& reader,
+                                                                       StepReceipt* receipt) {
+  std::optional<std::invoke_result_t<Body&, View&>> result;
+  view_.begin_step(reader);
+  try {
+    result.emplace(body(view_));
+  } catch (const CacheMiss&) {
+    result.reset();
+  }
+  Status status = finish_step(result && result->has_value(), receipt);
+  if (!status) result.emplace(make_error(std::move(status.error())));
+  return result;
+}
 
 }  // namespace reelfs::storage

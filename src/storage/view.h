@@ -8,13 +8,14 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/ids.h"
+#include "storage/row.h"
 
 namespace reelfs::storage {
 
-struct Row {
-  std::string key;
-  Bytes value;
-};
+class AppliedRowReader;
+class RowCache;
+struct CachedRow;
 
 // Decodes a stored value. Storage verifies checksums, so a failure is a programming error.
 template <typename T>
@@ -29,13 +30,15 @@ T decode_row(const Bytes& value) {
 // exception, and the step runs again when the data is cached.
 class View {
  public:
+  explicit View(RowCache& cache) : cache_(cache) {}
+
   std::optional<Bytes> get_value(std::string_view key);
   // Returns up to `limit` rows with begin <= key < end, in key order.
   std::vector<Row> scan_rows(std::string_view begin, std::string_view end, size_t limit);
-  void put_value(std::string_view key, Bytes value);
+  void put_value(std::string_view key, const Bytes& value);
   // Like put_value for a key that is known to be absent. If the row is erased soon afterwards, it
   // never reaches the key-value store.
-  void insert_value(std::string_view key, Bytes value);
+  void insert_value(std::string_view key, const Bytes& value);
   void erase_row(std::string_view key);
   // Forgets the writes of this step.
   void discard_writes();
@@ -48,12 +51,43 @@ class View {
   }
   template <typename T>
   void put_row(std::string_view key, const T& row) {
-    put_value(key, Bytes(encode_value(row)));
+    stage_write(key, encode_row(row), /*is_known_absent=*/false);
   }
   template <typename T>
   void insert_row(std::string_view key, const T& row) {
-    insert_value(key, Bytes(encode_value(row)));
+    stage_write(key, encode_row(row), /*is_known_absent=*/true);
   }
+
+ private:
+  friend class Leadership;
+  class StagedCursor;
+
+  struct StagedWrite {
+    CachedRow* row = nullptr;
+    std::optional<Bytes> value;
+    // The key had no row before the step.
+    bool was_absent = false;
+  };
+
+  // A leadership reuses one View, and with it these buffers, for all of its steps.
+  void begin_step(AppliedRowReader& reader);
+  [[nodiscard]] Bytes encode_writes();
+  void move_writes_to_cache(LogIndex index);
+  // `value` must own its buffer exclusively.
+  void stage_write(std::string_view key, std::optional<Bytes> value, bool is_known_absent);
+
+  template <typename T>
+  Bytes encode_row(const T& row) {
+    encoding_buffer_.clear();
+    Encoder(encoding_buffer_).write_value(row);
+    return Bytes::copy_from(encoding_buffer_);
+  }
+
+  RowCache& cache_;
+  AppliedRowReader* reader_ = nullptr;
+  std::vector<StagedWrite> writes_;
+  LogIndex newest_read_index_;
+  std::string encoding_buffer_;
 };
 
 }  // namespace reelfs::storage

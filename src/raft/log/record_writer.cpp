@@ -1,0 +1,88 @@
+#include "raft/log/record_writer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::raft {
+namespace {
+
+constexpr uint64_t kLogPageSize = 4096;
+constexpr std::array<char, kLogPageSize> kZeroPage{};
+// Groups get this many segments beyond the budget in which to compact.
+constexpr size_t kCompactionSlackSegments = 2;
+// The limits on the payloads that one record copies: normally, and at twice the budget.
+constexpr size_t kSmallCopyBytes = size_t{1} << 20;
+constexpr size_t kLargeCopyBytes = size_t{128} << 20;
+
+}  // namespace
+
+Status RecordWriter::append_record(const std::vector<LogWrite>& writes,
+                                   size_t retained_segment_count) {
+  if (!unfinished_record_) {
+    ASSIGN_OR_RETURN(unfinished_record_, place_record(writes, retained_segment_count));
+  }
+  RETURN_IF_ERROR(write_record(*unfinished_record_));
+  const auto [record, segment, offset] = *std::exchange(unfinished_record_, std::nullopt);
+  tail_ = {record.id, record.previous_id, segment, offset + record.content.size()};
+  return directory_.apply_record(record, segment, offset);
+}
+
+Result<RecordWriter::PlacedRecord> RecordWriter::place_record(const std::vector<LogWrite>& writes,
+                                                              size_t retained_segment_count) {
+  if (tail_.segment && !should_force_path("raft.log.early_segment_switch")) {
+    LogRecord record = encode_record(record_tag_, tail_.last_id, {{}, writes});
+    if (tail_.offset + record.content.size() <= segment_bytes_) {
+      return PlacedRecord{std::move(record), *tail_.segment, tail_.offset};
+    }
+  }
+  // The first record of a segment may exceed the segment size.
+  RecordBody body{directory_.get_checkpoints()};
+  ASSIGN_OR_RETURN(body.writes, copy_stalled_groups(body.checkpoints, retained_segment_count));
+  body.writes.insert(body.writes.end(), writes.begin(), writes.end());
+  ASSIGN_OR_RETURN(const SegmentNumber segment, segments_.activate_segment());
+  return PlacedRecord{encode_record(record_tag_, tail_.last_id, body), segment, 0};
+}
+
+// A group without a quorum cannot compact its uncommitted entries. Writing them again keeps it from
+// pinning the oldest segment, and with it all later ones.
+Result<std::vector<LogWrite>> RecordWriter::copy_stalled_groups(
+    const std::vector<GroupCheckpoint>& groups, size_t retained_segment_count) {
+  const size_t tolerated_count = retained_segment_count + kCompactionSlackSegments;
+  const SegmentNumber first_tolerated = segments_.get_first_of_newest(tolerated_count);
+  const bool is_far_over_budget =
+      directory_.get_oldest_needed_segment() < segments_.get_first_of_newest(2 * tolerated_count);
+  size_t remaining_bytes =
+      is_far_over_budget ? kLargeCopyBytes : std::min<size_t>(kSmallCopyBytes, segment_bytes_ / 4);
+  std::vector<LogWrite> copies;
+  for (const GroupCheckpoint& group : groups) {
+    if (directory_.find_last_index_before(group.shard, first_tolerated) == LogIndex()) continue;
+    const std::vector<EntryLocation> locations = directory_.locate_entries(
+        group.shard, group.base.position.index.get_next(), group.last_index, remaining_bytes);
+    size_t byte_count = 0;
+    for (const EntryLocation& location : locations) byte_count += location.payload_size;
+    if (byte_count >= remaining_bytes) continue;
+    remaining_bytes -= byte_count;
+    LogWrite& copy = copies.emplace_back(LogWrite{group.shard});
+    ASSIGN_OR_RETURN(copy.entries, segments_.read_entries(locations));
+    record_coverage("raft.log.stalled_group_copied");
+  }
+  return copies;
+}
+
+// The padding completes the last page, which the kernel would otherwise read from the disk first.
+// The next record overwrites it.
+Status RecordWriter::write_record(const PlacedRecord& placed) {
+  const uint64_t end = placed.offset + placed.record.content.size();
+  const uint64_t page_end = (end + kLogPageSize - 1) / kLogPageSize * kLogPageSize;
+  const uint64_t padded_end = std::max(end, std::min(page_end, segment_bytes_));
+  const std::array<std::string_view, 2> buffers{placed.record.content.get_view(),
+                                                {kZeroPage.data(), padded_end - end}};
+  const std::shared_ptr<File> file = segments_.find_file(placed.segment);
+  RETURN_IF_ERROR(file->write_at(placed.offset, buffers));
+  reach_crash_point("raft.log.before_sync");
+  return sync_log_file(*file);
+}
+
+}  // namespace reelfs::raft

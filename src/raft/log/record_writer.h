@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/log/log_recovery.h"
+
+namespace reelfs::raft {
+
+// Appends records to the live segments. Calls block, and are made by one thread at a time.
+class RecordWriter {
+ public:
+  RecordWriter(uint64_t record_tag, uint64_t segment_bytes, SegmentSet& segments,
+               EntryDirectory& directory, LogTail tail)
+      : record_tag_(record_tag),
+        segment_bytes_(segment_bytes),
+        segments_(segments),
+        directory_(directory),
+        tail_(tail) {}
+
+  // Makes `writes` durable as one record, and applies it to the directory. After kNoSpace the next
+  // call must pass the same `writes`. Any other failure is final. `retained_segment_count` is the
+  // log's current size budget.
+  Status append_record(const std::vector<LogWrite>& writes, size_t retained_segment_count);
+
+  [[nodiscard]] const LogTail& get_tail() const { return tail_; }
+
+ private:
+  struct PlacedRecord {
+    LogRecord record;
+    SegmentNumber segment = 0;
+    uint64_t offset = 0;
+  };
+
+  Result<PlacedRecord> place_record(const std::vector<LogWrite>& writes,
+                                    size_t retained_segment_count);
+  Result<std::vector<LogWrite>> copy_stalled_groups(const std::vector<GroupCheckpoint>& groups,
+                                                    size_t retained_segment_count);
+  Status write_record(const PlacedRecord& placed);
+
+  uint64_t record_tag_;
+  uint64_t segment_bytes_;
+  SegmentSet& segments_;
+  EntryDirectory& directory_;
+  LogTail tail_;
+  // A retry writes the same bytes to the same offset, so a sequence never names two records.
+  std::optional<PlacedRecord> unfinished_record_;
+};
+
+}  // namespace reelfs::raft

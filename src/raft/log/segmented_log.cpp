@@ -1,0 +1,217 @@
+#include "raft/log/segmented_log.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/check.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::raft {
+namespace {
+
+constexpr uint64_t kMinimumSegmentBytes = 512;
+// Offsets within a segment have 32 bits.
+constexpr uint64_t kMaximumSegmentBytes = uint64_t{1} << 30;
+// A batch takes no further submission once it fills this fraction of a segment.
+constexpr uint64_t kBatchSegmentDivisor = 4;
+constexpr size_t kPreparedSegmentCount = 2;
+constexpr size_t kRetainedSegmentCountWhenLow = 1;
+constexpr size_t kLogReaderThreadCount = 2;
+constexpr Duration kLogMaintenanceInterval = 250ms;
+constexpr Duration kLogWriteRetryDelay = 20ms;
+
+}  // namespace
+
+SegmentedLog::SegmentedLog(Process& process, const LogOptions& options, LogIdentity identity)
+    : process_(process),
+      options_(options),
+      identity_(identity),
+      writer_pool_(process.create_worker_pool("log-write", 1)),
+      reader_pool_(process.create_worker_pool("log-read", kLogReaderThreadCount)),
+      reserve_(process.get_data_disk(), options),
+      segments_(process.get_data_disk(), options.segment_bytes) {}
+
+Result<std::unique_ptr<SegmentedLog>> SegmentedLog::open_log(Process& process,
+                                                             const LogOptions& options) {
+  if (options.segment_bytes < kMinimumSegmentBytes ||
+      options.segment_bytes > kMaximumSegmentBytes || options.retained_segment_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the log needs segment_bytes in [{}, {}] and retained_segment_count above 0; "
+                      "got {} and {}",
+                      kMinimumSegmentBytes, kMaximumSegmentBytes, options.segment_bytes,
+                      options.retained_segment_count);
+  }
+  ASSIGN_OR_RETURN(const LogIdentity identity, open_log_identity(process, options.initial_disk_id));
+  std::unique_ptr<SegmentedLog> log(new SegmentedLog(process, options, identity));
+  RETURN_IF_ERROR(log->recover_content());
+  return log;
+}
+
+Status SegmentedLog::recover_content() {
+  ASSIGN_OR_RETURN(const LogTail tail, recover_log(identity_.record_tag, segments_, directory_));
+  record_writer_.emplace(identity_.record_tag, options_.segment_bytes, segments_, directory_, tail);
+  RETURN_IF_ERROR(maintain_segments());
+  RETURN_IF_ERROR(marker_.open_marker(process_.get_volatile_disk(), identity_.disk));
+
+  std::vector<LogWrite> unverifying_writes;
+  for (GroupCheckpoint& group : directory_.get_checkpoints()) {
+    recovered_shards_.push_back(group.shard);
+    group.hard_state.is_verified = false;
+    unverifying_writes.push_back({.shard = group.shard, .hard_state = group.hard_state});
+  }
+  if (marker_.is_log_current(tail)) return marker_.advance_marker(tail.last_id);
+  if (!recovered_shards_.empty()) record_coverage("raft.log.verified_flags_cleared");
+  const Status status = append_and_mark(unverifying_writes);
+  return has_error(status, ErrorCode::kNoSpace) ? append_and_mark(unverifying_writes) : status;
+}
+
+void SegmentedLog::start_maintenance() {
+  maintenance_loop_ = &process_.create_loop("log-maintain");
+  maintenance_loop_->post_from_any_thread([this] { run_periodic_maintenance(); });
+}
+
+std::optional<IndexRange> SegmentedLog::get_index_range(ShardId shard) const {
+  const std::optional<GroupCheckpoint> group = directory_.find_checkpoint(shard);
+  if (!group || group->hard_state.is_removed) return std::nullopt;
+  return IndexRange{group->base.position.index, group->last_index};
+}
+
+RecoveredGroup SegmentedLog::take_recovered_group(ShardId shard) {
+  const std::optional<GroupCheckpoint> state = directory_.find_checkpoint(shard);
+  REELFS_CHECK(state.has_value(), "the log has no group for shard {}", shard);
+  RecoveredGroup group{shard, state->hard_state, state->base};
+  for (const EntryLocation& location : directory_.locate_entries(
+           shard, state->base.position.index.get_next(), state->last_index, SIZE_MAX)) {
+    Entry& entry = group.entries.emplace_back(Entry{location.index, location.term, location.type});
+    if (entry.type == EntryType::kData || location.payload_size == 0) continue;
+    // A failure has ended the process.
+    if (auto stored = read_entries_blocking(shard, entry.index, entry.index, 0)) {
+      entry.payload = std::move(stored->front().payload);
+    }
+  }
+  return group;
+}
+
+void SegmentedLog::submit_writes(std::vector<LogWrite> writes, Callback on_durable) {
+  {
+    const std::scoped_lock lock(submission_mutex_);
+    submissions_.push_back({std::move(writes), {&get_loop(), std::move(on_durable)}});
+    if (std::exchange(is_writer_scheduled_, true)) return;
+  }
+  schedule_writer();
+}
+
+Task<Result<std::vector<Entry>>> SegmentedLog::read_entries(ShardId shard, LogIndex first,
+                                                            LogIndex last, size_t byte_limit) {
+  return run_blocking(reader_pool_, [this, shard, first, last, byte_limit] {
+    return read_entries_blocking(shard, first, last, byte_limit);
+  });
+}
+
+LogIndex SegmentedLog::get_compaction_target(ShardId shard) const {
+  return directory_.find_last_index_before(
+      shard, segments_.get_first_of_newest(get_retained_segment_count()));
+}
+
+Status SegmentedLog::append_and_mark(const std::vector<LogWrite>& writes) {
+  Status status = record_writer_->append_record(writes, get_retained_segment_count());
+  if (has_error(status, ErrorCode::kNoSpace)) reserve_.release_space();
+  if (!status) return status;
+  reach_crash_point("raft.log.before_marker");
+  status = marker_.advance_marker(record_writer_->get_tail().last_id);
+  if (status) return {};
+  return make_error(ErrorCode::kIoError, "cannot write the rollback marker: {}",
+                    describe_error(status.error()));
+}
+
+void SegmentedLog::schedule_writer() {
+  auto is_drained = std::make_shared<bool>(false);
+  writer_pool_.submit_work([this, is_drained] { *is_drained = write_submissions(); },
+                           [this, is_drained] {
+                             if (*is_drained) return;
+                             record_coverage("raft.log.write_retried");
+                             get_loop().start_timer(kLogWriteRetryDelay,
+                                                    [this] { schedule_writer(); });
+                           });
+}
+
+// Returns false if a batch remains to be retried.
+bool SegmentedLog::write_submissions() {
+  while (!batch_completions_.empty() || collect_batch()) {
+    const std::optional<SegmentNumber> old_segment = record_writer_->get_tail().segment;
+    if (const Status status = append_and_mark(batch_writes_); !status) {
+      if (!has_error(status, ErrorCode::kNoSpace)) exit_after_failure(status.error());
+      return false;
+    }
+    for (Completion& completion : batch_completions_) {
+      completion.loop->post_from_any_thread(std::move(completion.on_durable));
+    }
+    batch_completions_.clear();
+    batch_writes_.clear();
+    if (record_writer_->get_tail().segment != old_segment) {
+      maintenance_loop_->post_from_any_thread([this] { run_maintenance(); });
+    }
+  }
+  return true;
+}
+
+// Returns false, and ends the writer's turn, if there is no submission.
+bool SegmentedLog::collect_batch() {
+  const std::scoped_lock lock(submission_mutex_);
+  size_t byte_count = 0;
+  while (!submissions_.empty() && byte_count < options_.segment_bytes / kBatchSegmentDivisor) {
+    Submission& submission = submissions_.front();
+    byte_count += estimate_encoded_size(submission.writes);
+    std::ranges::move(submission.writes, std::back_inserter(batch_writes_));
+    batch_completions_.push_back(std::move(submission.completion));
+    submissions_.pop_front();
+  }
+  is_writer_scheduled_ = !batch_completions_.empty();
+  return is_writer_scheduled_;
+}
+
+// A full disk only postpones the work to the next call.
+Status SegmentedLog::maintain_segments() {
+  Status status = segments_.release_segments(directory_.get_oldest_needed_segment());
+  if (status) status = reserve_.update_reserve();
+  while (status && !is_low_on_space() && segments_.get_free_count() < kPreparedSegmentCount) {
+    status = segments_.prepare_free_segment();
+    if (status) status = segments_.release_segments(directory_.get_oldest_needed_segment());
+  }
+  return has_error(status, ErrorCode::kNoSpace) ? Status() : status;
+}
+
+void SegmentedLog::run_maintenance() {
+  if (const Status status = maintain_segments(); !status) exit_after_failure(status.error());
+}
+
+void SegmentedLog::run_periodic_maintenance() {
+  run_maintenance();
+  maintenance_loop_->start_timer(kLogMaintenanceInterval, [this] { run_periodic_maintenance(); });
+}
+
+// A read that fails is an error only if the entries have not moved or been dropped meanwhile.
+Result<std::vector<Entry>> SegmentedLog::read_entries_blocking(ShardId shard, LogIndex first,
+                                                               LogIndex last, size_t byte_limit) {
+  std::vector<EntryLocation> locations = directory_.locate_entries(shard, first, last, byte_limit);
+  while (!locations.empty()) {
+    Result<std::vector<Entry>> entries = segments_.read_entries(locations);
+    if (entries) return entries;
+    if (directory_.locate_entries(shard, first, locations.back().index, SIZE_MAX) == locations) {
+      exit_after_failure(entries.error());
+      return entries;
+    }
+    locations = directory_.locate_entries(shard, first, last, byte_limit);
+  }
+  return make_error(ErrorCode::kNotFound, "the log has no entry {} of shard {}", first, shard);
+}
+
+size_t SegmentedLog::get_retained_segment_count() const {
+  return is_low_on_space() ? kRetainedSegmentCountWhenLow : options_.retained_segment_count;
+}
+
+void SegmentedLog::exit_after_failure(const Error& cause) {
+  process_.exit_with_error("the Raft log failed: " + describe_error(cause));
+}
+
+}  // namespace reelfs::raft

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "raft/log/log_identity.h"
+#include "raft/log/log_options.h"
+#include "raft/log/record_writer.h"
+#include "raft/log/rollback_marker.h"
+#include "raft/log/shared_log.h"
+#include "raft/log/space_reserve.h"
+#include "runtime/process.h"
+
+namespace reelfs::raft {
+
+// A group's entries are those in (base, last].
+struct IndexRange {
+  LogIndex base;
+  LogIndex last;
+};
+
+// The SharedLog in the directory "raft" of a process's data disk. One worker writes everything that
+// was submitted during its previous fdatasync as one record. It is destroyed after the process's
+// threads have stopped.
+class SegmentedLog final : public SharedLog {
+ public:
+  // Recovers or creates the log. Blocks. kCorruptData means that the disk is lost.
+  static Result<std::unique_ptr<SegmentedLog>> open_log(Process& process,
+                                                        const LogOptions& options);
+  // Starts the thread that recycles segments and watches the disk space. Called once, before the
+  // first write.
+  void start_maintenance();
+
+  // Returns std::nullopt for an unknown or removed group.
+  [[nodiscard]] std::optional<IndexRange> get_index_range(ShardId shard) const;
+  // For another writer on the disk that got kNoSpace and will retry. Blocks.
+  void release_reserved_space() { reserve_.release_space(); }
+
+  [[nodiscard]] DiskId get_disk_id() const override { return identity_.disk; }
+  [[nodiscard]] std::vector<ShardId> list_recovered_shards() const override {
+    return recovered_shards_;
+  }
+  RecoveredGroup take_recovered_group(ShardId shard) override;
+  void submit_writes(std::vector<LogWrite> writes, Callback on_durable) override;
+  Task<Result<std::vector<Entry>>> read_entries(ShardId shard, LogIndex first, LogIndex last,
+                                                size_t byte_limit) override;
+  [[nodiscard]] LogIndex get_compaction_target(ShardId shard) const override;
+  [[nodiscard]] bool is_low_on_space() const override { return reserve_.is_low_on_space(); }
+
+ private:
+  struct Completion {
+    EventLoop* loop = nullptr;
+    Callback on_durable;
+  };
+  struct Submission {
+    std::vector<LogWrite> writes;
+    Completion completion;
+  };
+
+  SegmentedLog(Process& process, const LogOptions& options, LogIdentity identity);
+
+  Status recover_content();
+  Status append_and_mark(const std::vector<LogWrite>& writes);
+  void schedule_writer();
+  bool write_submissions();
+  bool collect_batch();
+  Status maintain_segments();
+  void run_maintenance();
+  void run_periodic_maintenance();
+  Result<std::vector<Entry>> read_entries_blocking(ShardId shard, LogIndex first, LogIndex last,
+                                                   size_t byte_limit);
+  [[nodiscard]] size_t get_retained_segment_count() const;
+  void exit_after_failure(const Error& cause);
+
+  Process& process_;
+  LogOptions options_;
+  LogIdentity identity_;
+  WorkerPool& writer_pool_;
+  WorkerPool& reader_pool_;
+  // Has no other work, so its callbacks may block.
+  EventLoop* maintenance_loop_ = nullptr;
+  SpaceReserve reserve_;
+  SegmentSet segments_;
+  EntryDirectory directory_;
+  std::vector<ShardId> recovered_shards_;
+
+  // Used by the writer's thread.
+  std::optional<RecordWriter> record_writer_;
+  RollbackMarker marker_;
+  std::vector<LogWrite> batch_writes_;
+  std::vector<Completion> batch_completions_;
+
+  std::mutex submission_mutex_;
+  std::deque<Submission> submissions_;
+  bool is_writer_scheduled_ = false;
+};
+
+}  // namespace reelfs::raft

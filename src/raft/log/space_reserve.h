@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "raft/log/log_options.h"
+#include "runtime/disk.h"
+
+namespace reelfs::raft {
+
+// Watches the disk's available space, and holds some in a file for when the disk is full.
+// Thread-safe. Only is_low_on_space does not block.
+class SpaceReserve {
+ public:
+  SpaceReserve(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
+
+  // Measures the available space, and refills the reserve if that leaves enough.
+  Status update_reserve();
+  // Releases a part of the reserve, so that another writer on the disk cannot take all of it.
+  void release_space();
+  [[nodiscard]] bool is_low_on_space() const { return is_low_.load(std::memory_order_relaxed); }
+
+ private:
+  Disk& disk_;
+  LogOptions options_;
+  std::atomic<bool> is_low_ = true;
+  std::mutex mutex_;
+  std::shared_ptr<File> file_;
+  uint64_t full_size_ = 0;
+  uint64_t size_ = 0;
+};
+
+}  // namespace reelfs::raft

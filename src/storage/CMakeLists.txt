@@ -1,0 +1,1 @@
+add_reelfs_module(storage DEPENDS reelfs_raft rocksdb)

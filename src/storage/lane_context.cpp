@@ -1,0 +1,76 @@
+#include "storage/lane_context.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::storage {
+namespace {
+
+constexpr size_t kMaximumWriteBackTableBytes = size_t{8} << 20;
+constexpr Duration kFullDiskRetryDelay = 100ms;
+// Each flush creates a table file, so a flush waits for the other replicas' write-backs.
+constexpr Duration kFlushBatchingDelay = 20ms;
+
+}  // namespace
+
+LaneContext::LaneContext(NodeStorage& storage, LaneIndex lane)
+    : storage_(storage), writer_pool_(*storage.writer_pools_.at(lane.value)) {
+  const MemoryBudget budget = MemoryBudget::divide_cache(storage.options_.cache_bytes);
+  row_cache_bytes_ = budget.row_cache_bytes / storage.options_.lane_count;
+  write_back_bytes_ = std::max<size_t>(budget.write_back_bytes / storage.options_.lane_count, 1);
+}
+
+Task<Status> LaneContext::try_write(StoreOperation operation) {
+  return run_operation(writer_pool_, std::move(operation));
+}
+
+Task<> LaneContext::write_until_success(StoreOperation operation) {
+  return repeat_until_success(writer_pool_, std::move(operation));
+}
+
+Task<> LaneContext::flush_store() {
+  if (!next_flush_) next_flush_.emplace();
+  const Future<bool> flush = *next_flush_;
+  if (flush_task_.is_empty()) flush_task_.spawn_task(run_flushes());
+  co_await flush.get_value();
+}
+
+Error LaneContext::report_store_failure(const Error& cause) {
+  const std::string message = "the metadata store failed: " + describe_error(cause);
+  storage_.process_.exit_with_error(message);
+  return {ErrorCode::kUnavailable, message};
+}
+
+size_t LaneContext::get_write_back_table_limit() const {
+  return std::min(kMaximumWriteBackTableBytes, write_back_bytes_ / (2 * replica_count));
+}
+
+Task<Status> LaneContext::run_operation(WorkerPool& pool, StoreOperation operation) {
+  return run_blocking(pool, [storage = &storage_, operation = std::move(operation)] {
+    Status status = operation(*storage->store_);
+    if (has_error(status, ErrorCode::kNoSpace)) storage->log_->release_reserved_space();
+    return status;
+  });
+}
+
+Task<> LaneContext::repeat_until_success(WorkerPool& pool, StoreOperation operation) {
+  while (true) {
+    const Status status = co_await run_operation(pool, operation);
+    if (status) co_return;
+    if (!has_error(status, ErrorCode::kNoSpace)) report_store_failure(status.error());
+    record_coverage("storage.write_retried");
+    co_await sleep_for(kFullDiskRetryDelay);
+  }
+}
+
+Task<> LaneContext::run_flushes() {
+  while (next_flush_) {
+    co_await sleep_for(kFlushBatchingDelay);
+    const Future<bool> flush = *std::exchange(next_flush_, std::nullopt);
+    co_await repeat_until_success(storage_.flush_pool_, &KeyValueStore::flush_to_disk);
+    flush.set_value(true);
+  }
+}
+
+}  // namespace reelfs::storage

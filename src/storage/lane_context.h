@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "runtime/future.h"
+#include "runtime/task_scope.h"
+#include "storage/node_storage.h"
+
+namespace reelfs::storage {
+
+// The access of one lane's replicas to the node's storage, and the memory budgets that they share.
+class LaneContext {
+ public:
+  // Runs on a worker thread, so it owns the data that it uses.
+  using StoreOperation = std::function<Status(KeyValueStore&)>;
+
+  LaneContext(NodeStorage& storage, LaneIndex lane);
+
+  [[nodiscard]] KeyValueStore& get_store() const { return *storage_.store_; }
+  [[nodiscard]] WorkerPool& get_reader_pool() const { return storage_.reader_pool_; }
+  [[nodiscard]] bool is_low_on_space() const { return storage_.is_low_on_space(); }
+  [[nodiscard]] Duration get_write_back_delay() const { return storage_.options_.write_back_delay; }
+
+  // Runs `operation` once, after the lane's earlier writes, even if the task is cancelled.
+  Task<Status> try_write(StoreOperation operation);
+  // Repeats `operation` while the disk is full.
+  Task<> write_until_success(StoreOperation operation);
+  // Makes the completed writes durable. Concurrent callers share one flush.
+  Task<> flush_store();
+  // Ends the process, because a replica that cannot read or write its rows must not serve. Returns
+  // the transient error for the caller, for the simulation, in which the call returns.
+  Error report_store_failure(const Error& cause);
+
+  // The size of one leadership's row cache.
+  [[nodiscard]] size_t get_row_cache_limit() const { return row_cache_bytes_ / leadership_count; }
+  // The size at which a write-back table is written. Tables below it fill at most half of the
+  // budget, so a full cache always has tables that are being written.
+  [[nodiscard]] size_t get_write_back_table_limit() const;
+  [[nodiscard]] bool is_write_back_cache_full() const {
+    return unwritten_byte_count >= write_back_bytes_;
+  }
+
+  size_t replica_count = 0;
+  size_t leadership_count = 0;
+  size_t unwritten_byte_count = 0;
+
+ private:
+  Task<Status> run_operation(WorkerPool& pool, StoreOperation operation);
+  Task<> repeat_until_success(WorkerPool& pool, StoreOperation operation);
+  Task<> run_flushes();
+
+  NodeStorage& storage_;
+  WorkerPool& writer_pool_;
+  size_t row_cache_bytes_ = 0;
+  size_t write_back_bytes_ = 0;
+  // Completed by the next flush that starts.
+  std::optional<Future<bool>> next_flush_;
+  TaskScope flush_task_;
+};
+
+}  // namespace reelfs::storage

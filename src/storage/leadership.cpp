@@ -1,0 +1,125 @@
+#include "storage/leadership.h"
+
+#include "raft/group.h"
+#include "runtime/test_hooks.h"
+#include "storage/lane_context.h"
+
+namespace reelfs::storage {
+
+Error make_not_leader_error(ShardId shard, std::optional<NodeId> leader_hint) {
+  return {ErrorCode::kNotLeader, fmt::format("this node does not lead shard {}", shard),
+          leader_hint ? uint64_t{leader_hint->value} + 1 : 0};
+}
+
+Leadership::Leadership(LaneContext& lane, raft::Group& group, Term term,
+                       const AppliedRows& applied_rows)
+    : lane_(&lane),
+      group_(&group),
+      applied_rows_(&applied_rows),
+      shard_(group.get_shard_id()),
+      term_(term) {
+  ++lane_->leadership_count;
+}
+
+bool Leadership::is_low_on_space() const { return is_active() && lane_->is_low_on_space(); }
+
+Task<Status> Leadership::confirm_step(StepReceipt receipt) {
+  const std::shared_ptr<Leadership> self = shared_from_this();
+  if (!is_active()) co_return make_inactive_error();
+  if (!receipt.has_writes) CO_RETURN_IF_ERROR(co_await group_->confirm_leadership());
+  if (is_active() && receipt.index > commit_index_) {
+    CommitWaiter waiter;
+    waiter.index = receipt.index;
+    insert_commit_waiter(waiter);
+    co_await waiter.wakeup.wait();
+  }
+  if (receipt.index > commit_index_) co_return make_inactive_error();
+  co_return Status();
+}
+
+void Leadership::advance_commit_index(LogIndex index) {
+  commit_index_ = std::max(commit_index_, index);
+  while (!commit_waiters_.empty() && commit_waiters_.front().index <= commit_index_) {
+    commit_waiters_.front().wakeup.notify_all();
+    commit_waiters_.pop_front();
+  }
+  wake_admission_waiters();
+}
+
+void Leadership::advance_applied_index(LogIndex index) {
+  cache_.release_applied_rows(index);
+  advance_commit_index(index);
+}
+
+void Leadership::end_leadership() {
+  successor_hint_ = group_->get_leader_hint();
+  detach_from_group();
+  cache_.clear_rows();
+  admission_waiters_.notify_all();
+  for (CommitWaiter& waiter : commit_waiters_) waiter.wakeup.notify_all();
+  commit_waiters_.clear();
+}
+
+void Leadership::detach_from_group() {
+  --lane_->leadership_count;
+  group_ = nullptr;
+}
+
+Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
+  Status status;
+  StepReceipt outcome{view_.newest_read_index_};
+  if (keeps_writes && !view_.writes_.empty()) {
+    Bytes payload = view_.encode_writes();
+    if (payload.size() <= raft::kMaximumPayloadSize) {
+      outcome = {group_->propose_entry(std::move(payload)), true};
+      view_.move_writes_to_cache(outcome.index);
+    } else {
+      status = make_error(ErrorCode::kValueTooLarge, "a step wrote {} bytes; the limit is {}",
+                          payload.size(), raft::kMaximumPayloadSize);
+    }
+  }
+  view_.discard_writes();
+  view_.reader_ = nullptr;
+  cache_.evict_rows(should_force_path("storage.evict_row_cache") ? 0
+                                                                 : lane_->get_row_cache_limit());
+  if (receipt != nullptr) *receipt = outcome;
+  return status;
+}
+
+// A full write-back cache pauses applying, which in turn congests the group.
+bool Leadership::can_start_step() const { return is_active() && !group_->is_congested(); }
+
+Task<Status> Leadership::wait_for_admission() {
+  while (is_active() && !can_start_step()) {
+    record_coverage("storage.step_waits_for_admission");
+    co_await admission_waiters_.wait();
+  }
+  if (!is_active()) co_return make_inactive_error();
+  co_return Status();
+}
+
+Task<Status> Leadership::load_missed_rows(AppliedRowReader& reader) {
+  record_coverage("storage.step_restarted");
+  LaneContext& lane = *lane_;
+  const Status status = co_await reader.load_missed_rows(lane.get_reader_pool());
+  if (!status) co_return make_error(lane.report_store_failure(status.error()));
+  co_return Status();
+}
+
+void Leadership::wake_admission_waiters() {
+  if (!admission_waiters_.is_empty() && can_start_step()) admission_waiters_.notify_all();
+}
+
+void Leadership::insert_commit_waiter(CommitWaiter& waiter) {
+  auto position = commit_waiters_.end();
+  while (position != commit_waiters_.begin() && std::prev(position)->index > waiter.index) {
+    --position;
+  }
+  commit_waiters_.insert(position, waiter);
+}
+
+tl::unexpected<Error> Leadership::make_inactive_error() const {
+  return make_error(make_not_leader_error(shard_, successor_hint_));
+}
+
+}  // namespace reelfs::storage

@@ -1,0 +1,226 @@
+#include "storage/rocksdb_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/options.h>
+#include <rocksdb/table.h>
+#include <rocksdb/write_batch.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace reelfs::storage {
+namespace {
+
+constexpr int kMemtableCount = 4;
+constexpr size_t kMinimumMemtableBytes = size_t{1} << 20;
+constexpr double kBloomBitsPerKey = 10;
+// Larger values are stored in blob files, which compactions of small rows do not rewrite.
+constexpr uint64_t kMinimumBlobSize = 4096;
+// A cache-only scan that meets more tombstones than this is repeated on a worker.
+constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
+// Incremental write-out keeps the Raft log's fdatasync from waiting behind a whole table file.
+constexpr uint64_t kBytesPerSync = uint64_t{1} << 20;
+
+Error convert_rocksdb_status(const rocksdb::Status& status) {
+  if (status.IsIncomplete()) return {kCacheMissCode};
+  ErrorCode code = ErrorCode::kIoError;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  if (status.IsCorruption()) code = ErrorCode::kCorruptData;
+  return {code, "RocksDB: " + status.ToString()};
+}
+
+// A full disk puts the database in read-only mode, which Resume ends if space is available again.
+template <typename Write>
+Status write_with_resumption(rocksdb::DB& database, Write write) {
+  rocksdb::Status status = write();
+  if (status.IsNoSpace() && database.Resume().ok()) status = write();
+  if (!status.ok()) return make_error(convert_rocksdb_status(status));
+  return {};
+}
+
+rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(budget.block_cache_bytes);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  // Indexes and filters count against the cache, and are loaded in small partitions.
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.optimize_filters_for_memory = true;
+  return table;
+}
+
+rocksdb::Options make_database_options(const MemoryBudget& budget) {
+  const rocksdb::BlockBasedTableOptions table = make_table_options(budget);
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.avoid_flush_during_shutdown = true;
+  // Iterators are destroyed on event loops, which must not delete files.
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_fallocate = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_size =
+      std::max(budget.memtable_bytes / kMemtableCount, kMinimumMemtableBytes);
+  options.max_write_buffer_number = kMemtableCount;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.03;
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  // A compaction backlog slows writers only when it is far beyond the normal range.
+  options.level0_slowdown_writes_trigger = 40;
+  options.level0_stop_writes_trigger = 64;
+  options.max_background_jobs = 4;
+  options.bytes_per_sync = kBytesPerSync;
+  options.enable_blob_files = true;
+  options.min_blob_size = kMinimumBlobSize;
+  options.enable_blob_garbage_collection = true;
+  options.blob_garbage_collection_force_threshold = 0.5;
+  options.blob_cache = table.block_cache;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.stats_dump_period_sec = 0;
+  options.keep_log_file_num = 2;
+  options.max_log_file_size = size_t{4} << 20;
+  return options;
+}
+
+rocksdb::ReadOptions make_read_options(ReadMode mode) {
+  rocksdb::ReadOptions options;
+  if (mode == ReadMode::kCacheOnly) {
+    options.read_tier = rocksdb::kBlockCacheTier;
+    options.max_skippable_internal_keys = kCacheOnlyTombstoneLimit;
+  }
+  return options;
+}
+
+Result<ScanPage> scan_database(rocksdb::DB& database, rocksdb::ReadOptions options,
+                               const ScanRequest& request) {
+  const rocksdb::Slice upper_bound(request.end);
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  ScanPage page;
+  for (iterator->Seek(request.begin); iterator->Valid(); iterator->Next()) {
+    Bytes value = Bytes::copy_from(iterator->value().ToStringView());
+    if (!page.append_row(iterator->key().ToStringView(), std::move(value), request)) break;
+  }
+  if (!iterator->status().ok()) return make_error(convert_rocksdb_status(iterator->status()));
+  return page;
+}
+
+class RocksDbBatch final : public KeyValueBatch {
+ public:
+  explicit RocksDbBatch(rocksdb::DB& database) : database_(database) {}
+
+  void put_value(std::string_view key, std::string_view value) override {
+    check_status(batch_.Put(key, value));
+  }
+  void erase_row(std::string_view key) override { check_status(batch_.Delete(key)); }
+  void erase_range(std::string_view begin, std::string_view end) override {
+    check_status(batch_.DeleteRange(begin, end));
+  }
+  Status commit_writes() override {
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    // Write-back batches are sorted, so each insertion starts at the previous one's position.
+    options.memtable_insert_hint_per_batch = true;
+    return write_with_resumption(database_, [&] { return database_.Write(options, &batch_); });
+  }
+
+ private:
+  static void check_status(const rocksdb::Status& status) {
+    REELFS_CHECK(status.ok(), "write batch rejected an operation: {}", status.ToString());
+  }
+
+  rocksdb::DB& database_;
+  rocksdb::WriteBatch batch_;
+};
+
+class RocksDbSnapshot final : public KeyValueSnapshot {
+ public:
+  explicit RocksDbSnapshot(std::shared_ptr<rocksdb::DB> database)
+      : database_(std::move(database)), snapshot_(database_->GetSnapshot()) {}
+  RocksDbSnapshot(const RocksDbSnapshot&) = delete;
+  RocksDbSnapshot& operator=(const RocksDbSnapshot&) = delete;
+  ~RocksDbSnapshot() override { database_->ReleaseSnapshot(snapshot_); }
+
+  Result<ScanPage> scan_rows(const ScanRequest& request) override {
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    options.fill_cache = false;
+    return scan_database(*database_, options, request);
+  }
+
+ private:
+  std::shared_ptr<rocksdb::DB> database_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  explicit RocksDbStore(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+
+  Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override {
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status =
+        database_->Get(make_read_options(mode), database_->DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    if (!status.ok()) return make_error(convert_rocksdb_status(status));
+    // A cache-only Get can report "may exist" as success with an empty value; iterators do not.
+    if (value.empty() && mode == ReadMode::kCacheOnly) return get_value_by_scan(key);
+    return Bytes::copy_from(value.ToStringView());
+  }
+
+  Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override {
+    return scan_database(*database_, make_read_options(mode), request);
+  }
+
+  std::shared_ptr<KeyValueSnapshot> create_snapshot() override {
+    return std::make_shared<RocksDbSnapshot>(database_);
+  }
+
+  std::unique_ptr<KeyValueBatch> create_batch() override {
+    return std::make_unique<RocksDbBatch>(*database_);
+  }
+
+  Status flush_to_disk() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return write_with_resumption(*database_, [&] { return database_->Flush(options); });
+  }
+
+  uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override {
+    rocksdb::SizeApproximationOptions options;
+    options.include_memtables = true;
+    const rocksdb::Range range(begin, end);
+    uint64_t byte_count = 0;
+    const rocksdb::Status status = database_->GetApproximateSizes(
+        options, database_->DefaultColumnFamily(), &range, 1, &byte_count);
+    return status.ok() ? byte_count : 0;
+  }
+
+ private:
+  Result<std::optional<Bytes>> get_value_by_scan(std::string_view key) {
+    const ScanRequest request{std::string(key), get_successor_key(key), 1};
+    ASSIGN_OR_RETURN(const ScanPage page, scan_rows(request, ReadMode::kCacheOnly));
+    if (page.rows.empty()) return std::nullopt;
+    return page.rows.front().value;
+  }
+
+  std::shared_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                          size_t cache_bytes) {
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status = rocksdb::DB::Open(
+      make_database_options(MemoryBudget::divide_cache(cache_bytes)), directory, &database);
+  if (!status.ok()) return make_error(convert_rocksdb_status(status));
+  return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database));
+}
+
+}  // namespace reelfs::storage

@@ -1,0 +1,120 @@
+#include "storage/row_cache.h"
+
+#include <algorithm>
+
+namespace reelfs::storage {
+namespace {
+
+using CachedRowListHook = boost::intrusive::list_base_hook<AutoUnlink>;
+using CachedRowSetHook = boost::intrusive::set_base_hook<AutoUnlink>;
+
+// The row, its hash table slot and the headers of its allocations.
+constexpr size_t kCachedRowOverhead = sizeof(CachedRow) + 96;
+
+size_t get_value_size(const std::optional<Bytes>& value) { return value ? value->size() : 0; }
+
+}  // namespace
+
+class RowCache::PendingCursor final : public RowCursor {
+ public:
+  PendingCursor(RowSet::iterator position, RowSet::iterator end, LogIndex& newest_index)
+      : position_(position), end_(end), newest_index_(newest_index) {}
+
+  std::optional<std::string_view> get_key() override {
+    if (position_ == end_) return std::nullopt;
+    return position_->key;
+  }
+  std::optional<Bytes> read_value() override {
+    newest_index_ = std::max(newest_index_, position_->pending_index);
+    return position_->value;
+  }
+  void advance_position() override { ++position_; }
+
+ private:
+  RowSet::iterator position_;
+  RowSet::iterator end_;
+  LogIndex& newest_index_;
+};
+
+CachedRow* RowCache::find_row(std::string_view key) {
+  const auto position = rows_.find(key);
+  if (position == rows_.end()) return nullptr;
+  position->second->is_recently_used = true;
+  return position->second.get();
+}
+
+CachedRow& RowCache::add_row(std::string_view key) {
+  auto owner = std::make_unique<CachedRow>();
+  CachedRow& row = *owner;
+  row.key = key;
+  rows_.try_emplace(row.key, std::move(owner));
+  byte_count_ += kCachedRowOverhead + key.size();
+  return row;
+}
+
+void RowCache::remove_row(CachedRow& row) {
+  byte_count_ -= kCachedRowOverhead + row.key.size() + get_value_size(row.value);
+  rows_.erase(rows_.find(row.key));
+}
+
+void RowCache::set_applied_value(CachedRow& row, std::optional<Bytes> value) {
+  replace_value(row, std::move(value));
+  evictable_rows_.push_back(row);
+}
+
+void RowCache::set_pending_value(CachedRow& row, std::optional<Bytes> value, LogIndex index) {
+  replace_value(row, std::move(value));
+  row.pending_index = index;
+  pending_rows_.push_back(row);
+}
+
+void RowCache::release_applied_rows(LogIndex applied_index) {
+  while (!pending_rows_.empty() && pending_rows_.front().pending_index <= applied_index) {
+    CachedRow& row = pending_rows_.front();
+    pending_rows_.pop_front();
+    row.CachedRowSetHook::unlink();
+    row.pending_index = LogIndex();
+    evictable_rows_.push_back(row);
+  }
+}
+
+void RowCache::evict_rows(size_t byte_limit) {
+  while (byte_count_ > byte_limit && !evictable_rows_.empty()) {
+    CachedRow& row = evictable_rows_.front();
+    evictable_rows_.pop_front();
+    if (std::exchange(row.is_recently_used, false)) {
+      evictable_rows_.push_back(row);
+    } else {
+      remove_row(row);
+    }
+  }
+}
+
+void RowCache::clear_rows() {
+  evictable_rows_.clear();
+  pending_rows_.clear();
+  sorted_pending_rows_.clear();
+  rows_.clear();
+  byte_count_ = 0;
+}
+
+std::unique_ptr<RowCursor> RowCache::create_pending_cursor(std::string_view begin,
+                                                           LogIndex& newest_index) {
+  for (auto row = pending_rows_.rbegin();
+       row != pending_rows_.rend() && !row->CachedRowSetHook::is_linked(); ++row) {
+    sorted_pending_rows_.insert(*row);
+  }
+  return std::make_unique<PendingCursor>(sorted_pending_rows_.lower_bound(begin),
+                                         sorted_pending_rows_.end(), newest_index);
+}
+
+void RowCache::replace_value(CachedRow& row, std::optional<Bytes> value) {
+  byte_count_ += get_value_size(value);
+  byte_count_ -= get_value_size(row.value);
+  row.value = std::move(value);
+  row.is_known = true;
+  row.CachedRowListHook::unlink();
+  row.CachedRowSetHook::unlink();
+}
+
+}  // namespace reelfs::storage

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "storage/row_cursor.h"
+
+namespace reelfs::storage {
+
+using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+
+struct CachedRow : boost::intrusive::list_base_hook<AutoUnlink>,
+                   boost::intrusive::set_base_hook<AutoUnlink> {
+  static constexpr uint32_t kNotStaged = UINT32_MAX;
+
+  std::string key;
+  // std::nullopt if the key has no row. Meaningful only if is_known.
+  std::optional<Bytes> value;
+  // The unapplied entry that wrote `value`, or LogIndex().
+  LogIndex pending_index;
+  // The position of the running step's write to this key.
+  uint32_t staged_position = kNotStaged;
+  bool is_known = false;
+  bool is_recently_used = false;
+};
+
+// A leader's current value of recently used keys, present or absent, and of every key that has a
+// proposed but unapplied write. One table holds both, so that a read is one hash lookup. Pending
+// rows are never evicted.
+class RowCache {
+ public:
+  // Returns nullptr if `key` is not cached.
+  CachedRow* find_row(std::string_view key);
+  // Adds a row whose value is not known. `key` must not be cached.
+  CachedRow& add_row(std::string_view key);
+  void remove_row(CachedRow& row);
+  void set_applied_value(CachedRow& row, std::optional<Bytes> value);
+  // `index` must not be lower than in earlier calls.
+  void set_pending_value(CachedRow& row, std::optional<Bytes> value, LogIndex index);
+
+  // Makes the rows written up to `applied_index` evictable.
+  void release_applied_rows(LogIndex applied_index);
+  // Evicts in second-chance order. Invalidates references to rows.
+  void evict_rows(size_t byte_limit);
+  void clear_rows();
+
+  // Returns a cursor over the pending rows, which raises `newest_index` to the index of each row
+  // whose value it reads.
+  std::unique_ptr<RowCursor> create_pending_cursor(std::string_view begin, LogIndex& newest_index);
+
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  class PendingCursor;
+  struct KeyOfRow {
+    using type = std::string_view;  // NOLINT(readability-identifier-naming)
+    std::string_view operator()(const CachedRow& row) const { return row.key; }
+  };
+  using UnknownSize = boost::intrusive::constant_time_size<false>;
+  using RowList = boost::intrusive::list<CachedRow, UnknownSize>;
+  using RowSet =
+      boost::intrusive::set<CachedRow, UnknownSize, boost::intrusive::key_of_value<KeyOfRow>>;
+
+  void replace_value(CachedRow& row, std::optional<Bytes> value);
+
+  RowList evictable_rows_;
+  // Ordered by pending_index.
+  RowList pending_rows_;
+  // A prefix of pending_rows_, ordered by key. Scans extend it, so that writes do not pay for it.
+  RowSet sorted_pending_rows_;
+  absl::flat_hash_map<std::string_view, std::unique_ptr<CachedRow>> rows_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace reelfs::storage

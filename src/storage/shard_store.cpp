@@ -1,0 +1,162 @@
+#include "storage/shard_store.h"
+
+#include "base/check.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::storage {
+
+// Writes the chunks of a snapshot to the unused slot.
+class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
+ public:
+  explicit SnapshotReceiver(ShardStore& owner) : owner_(owner) {}
+  SnapshotReceiver(const SnapshotReceiver&) = delete;
+  SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
+  ~SnapshotReceiver() override { owner_.has_abandoned_rows_ = true; }
+
+  Task<Status> write_chunk(Bytes chunk) override {
+    const std::string prefix = get_slot_prefix(owner_.shard_, get_other_slot(owner_.state_.slot));
+    return owner_.lane_.try_write([prefix, chunk = std::move(chunk)](KeyValueStore& store) {
+      const auto batch = store.create_batch();
+      const bool is_valid = visit_row_writes(chunk.get_view(), [&](const RowWrite& row) {
+        batch->put_value(prefix + std::string(row.key), row.value);
+      });
+      if (is_valid) return batch->commit_writes();
+      return Status(make_error(ErrorCode::kCorruptData, "malformed snapshot chunk"));
+    });
+  }
+
+  Task<Status> commit_snapshot(raft::SnapshotMetadata metadata) override {
+    co_await owner_.switch_to_received_slot(std::move(metadata));
+    co_return Status();
+  }
+
+ private:
+  ShardStore& owner_;
+};
+
+ShardStore::ShardStore(LaneContext& lane, ShardId shard, ShardState state)
+    : lane_(lane),
+      shard_(shard),
+      state_(std::move(state)),
+      sealed_index_(state_.applied_index),
+      durable_index_(state_.applied_index),
+      active_table_(std::make_shared<WriteBackTable>()) {
+  applied_rows_ = {&lane.get_store(), get_slot_prefix(shard, state_.slot), active_table_};
+  ++lane_.replica_count;
+}
+
+ShardStore::~ShardStore() {
+  --lane_.replica_count;
+  lane_.unwritten_byte_count -= active_table_->get_byte_count();
+  for (const SealedTable& sealed : sealed_tables_) {
+    lane_.unwritten_byte_count -= sealed.table->get_byte_count();
+  }
+}
+
+void ShardStore::apply_entry(LogIndex index, std::string_view writes) {
+  REELFS_CHECK(index == state_.applied_index.get_next(), "shard {} got entry {} after entry {}",
+               shard_, index, state_.applied_index);
+  state_.applied_index = index;
+  if (!writes.empty()) {
+    const size_t old_byte_count = active_table_->get_byte_count();
+    const bool is_valid =
+        visit_row_writes(writes, [&](const RowWrite& write) { active_table_->apply_write(write); });
+    REELFS_CHECK(is_valid, "entry {} of shard {} is malformed or of a newer format", index, shard_);
+    lane_.unwritten_byte_count += active_table_->get_byte_count() - old_byte_count;
+  }
+  schedule_write_back();
+}
+
+void ShardStore::start_flush() {
+  if (durable_index_ < state_.applied_index && flush_task_.is_empty()) {
+    flush_task_.spawn_task(flush_rows());
+  }
+}
+
+Future<ShardImage> ShardStore::capture_image() {
+  return seal_active_table(/*captures_image=*/true);
+}
+
+Task<Result<std::unique_ptr<raft::SnapshotWriter>>> ShardStore::begin_snapshot() {
+  // Stores the shard's state, by which a later process finds the rows of an interrupted snapshot.
+  co_await seal_active_table().get_value();
+  CO_RETURN_IF_ERROR(co_await erase_unused_slot());
+  co_return std::make_unique<SnapshotReceiver>(*this);
+}
+
+void ShardStore::schedule_write_back() {
+  if (active_table_->get_byte_count() > lane_.get_write_back_table_limit() ||
+      should_force_path("storage.early_write_back")) {
+    seal_active_table();
+  } else if (delay_task_.is_empty()) {
+    delay_task_.spawn_task(seal_after_delay());
+  }
+}
+
+Future<ShardImage> ShardStore::seal_active_table(bool captures_image) {
+  const Future<ShardImage> completion;
+  sealed_tables_.push_back({active_table_, state_, captures_image, completion});
+  sealed_index_ = state_.applied_index;
+  active_table_->successor = std::make_shared<WriteBackTable>();
+  active_table_ = active_table_->successor;
+  if (write_task_.is_empty()) write_task_.spawn_task(write_sealed_tables());
+  return completion;
+}
+
+Task<> ShardStore::write_sealed_tables() {
+  while (!sealed_tables_.empty()) {
+    const SealedTable& sealed = sealed_tables_.front();
+    co_await lane_.write_until_success(
+        [shard = shard_, table = sealed.table, state = sealed.state](KeyValueStore& store) {
+          const auto batch = store.create_batch();
+          table->copy_to_batch(get_slot_prefix(shard, state.slot), *batch);
+          put_shard_state(*batch, shard, state);
+          return batch->commit_writes();
+        });
+    // Only this task writes the slot, so the store still holds exactly the sealed state.
+    sealed.completion.set_value(
+        {sealed.captures_image ? lane_.get_store().create_snapshot() : nullptr,
+         get_slot_range(shard_, sealed.state.slot), sealed.state.applied_index});
+    lane_.unwritten_byte_count -= sealed.table->get_byte_count();
+    applied_rows_.oldest_table = sealed.table->successor;
+    sealed_tables_.pop_front();
+  }
+}
+
+Task<> ShardStore::seal_after_delay() {
+  while (sealed_index_ < state_.applied_index) {
+    co_await sleep_for(lane_.get_write_back_delay());
+    if (sealed_index_ < state_.applied_index) seal_active_table();
+    if (has_abandoned_rows_) static_cast<void>(co_await erase_unused_slot());
+  }
+}
+
+Task<> ShardStore::flush_rows() {
+  const ShardImage written = co_await seal_active_table().get_value();
+  co_await lane_.flush_store();
+  durable_index_ = std::max(durable_index_, written.index);
+}
+
+// The switch is one write of the shard's state. It follows the received rows, and the store loses
+// only a suffix of its batches in a crash.
+Task<> ShardStore::switch_to_received_slot(raft::SnapshotMetadata metadata) {
+  seal_active_table();
+  state_.applied_index = metadata.position.index;
+  state_.slot = get_other_slot(state_.slot);
+  state_.installed_snapshot = std::move(metadata);
+  applied_rows_.key_prefix = get_slot_prefix(shard_, state_.slot);
+  co_await seal_active_table().get_value();
+  reach_crash_point("storage.snapshot_before_flush");
+  static_cast<void>(co_await erase_unused_slot());
+  co_await lane_.flush_store();
+  durable_index_ = state_.applied_index;
+}
+
+// Must not start while a receiver is writing the slot, or before a switch of slots is written.
+Task<Status> ShardStore::erase_unused_slot() {
+  has_abandoned_rows_ = false;
+  return lane_.try_write([shard = shard_, slot = get_other_slot(state_.slot)](
+                             KeyValueStore& store) { return erase_slot(store, shard, slot); });
+}
+
+}  // namespace reelfs::storage

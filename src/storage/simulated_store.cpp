@@ -1,0 +1,195 @@
+#include "storage/simulated_store.h"
+
+#include <map>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::storage {
+namespace {
+
+const char* const kSimulatedStorePath = "rows";
+const char* const kSimulatedStoreTemporaryPath = "rows.new";
+constexpr uint64_t kSimulatedRewriteSlack = 16384;
+
+using SimulatedRows = std::map<std::string, Bytes, std::less<>>;
+
+// Erases [begin, end), then stores `value` at `begin` if it is set.
+struct SimulatedWrite {
+  std::string begin;
+  std::string end;
+  std::optional<Bytes> value;
+};
+using SimulatedWrites = std::vector<SimulatedWrite>;
+
+// The file is a sequence of these, one for each flush.
+struct SimulatedRecord {
+  uint32_t checksum = 0;
+  std::string writes;
+};
+
+std::string encode_simulated_record(const SimulatedWrites& writes) {
+  std::string encoded = encode_value(writes);
+  return encode_value(SimulatedRecord{compute_crc32c(encoded), std::move(encoded)});
+}
+
+ScanPage scan_simulated_rows(const SimulatedRows& rows, const ScanRequest& request) {
+  ScanPage page;
+  auto row = rows.lower_bound(request.begin);
+  while (row != rows.end() && row->first < request.end &&
+         page.append_row(row->first, row->second, request)) {
+    ++row;
+  }
+  return page;
+}
+
+class SimulatedSnapshot final : public KeyValueSnapshot {
+ public:
+  explicit SimulatedSnapshot(std::shared_ptr<const SimulatedRows> rows) : rows_(std::move(rows)) {}
+
+  Result<ScanPage> scan_rows(const ScanRequest& request) override {
+    return scan_simulated_rows(*rows_, request);
+  }
+
+ private:
+  std::shared_ptr<const SimulatedRows> rows_;
+};
+
+class SimulatedStore final : public KeyValueStore {
+ public:
+  explicit SimulatedStore(Disk& disk) : disk_(disk) {}
+
+  Status recover_rows() {
+    ASSIGN_OR_RETURN(file_, disk_.open_file(kSimulatedStorePath, OpenMode::kCreateIfMissing));
+    ASSIGN_OR_RETURN(const uint64_t size, file_->get_size());
+    ASSIGN_OR_RETURN(const Bytes content, file_->read_at(0, size));
+    Decoder decoder(content.get_view());
+    while (true) {
+      const auto record = decoder.read_new_value<SimulatedRecord>();
+      if (!decoder.is_valid() || compute_crc32c(record.writes) != record.checksum) break;
+      const auto writes = decode_value<SimulatedWrites>(record.writes);
+      if (!writes) break;
+      apply_writes(*writes);
+      file_size_ = size - decoder.get_remaining_input().size();
+    }
+    RETURN_IF_ERROR(file_->set_size(file_size_));
+    RETURN_IF_ERROR(file_->sync_data());
+    return disk_.sync_directory("");
+  }
+
+  Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override {
+    if (is_cache_miss(mode)) return make_error(kCacheMissCode);
+    const auto row = rows_->find(key);
+    if (row == rows_->end()) return std::nullopt;
+    return row->second;
+  }
+
+  Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override {
+    if (is_cache_miss(mode)) return make_error(kCacheMissCode);
+    return scan_simulated_rows(*rows_, request);
+  }
+
+  std::shared_ptr<KeyValueSnapshot> create_snapshot() override {
+    return std::make_shared<SimulatedSnapshot>(rows_);
+  }
+
+  std::unique_ptr<KeyValueBatch> create_batch() override { return std::make_unique<Batch>(*this); }
+
+  Status flush_to_disk() override {
+    if (unflushed_writes_.empty()) return {};
+    if (file_size_ > 2 * live_byte_count_ + kSimulatedRewriteSlack) {
+      Status status = rewrite_file();
+      if (!has_error(status, ErrorCode::kNoSpace)) return status;
+      static_cast<void>(disk_.remove_file(kSimulatedStoreTemporaryPath));
+    }
+    return write_record(*file_, file_size_, unflushed_writes_);
+  }
+
+  uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override {
+    return scan_simulated_rows(*rows_, {std::string(begin), std::string(end)}).byte_count;
+  }
+
+ private:
+  class Batch final : public KeyValueBatch {
+   public:
+    explicit Batch(SimulatedStore& store) : store_(store) {}
+
+    void put_value(std::string_view key, std::string_view value) override {
+      writes_.push_back({std::string(key), get_successor_key(key), Bytes::copy_from(value)});
+    }
+    void erase_row(std::string_view key) override { erase_range(key, get_successor_key(key)); }
+    void erase_range(std::string_view begin, std::string_view end) override {
+      writes_.push_back({std::string(begin), std::string(end), std::nullopt});
+    }
+    Status commit_writes() override {
+      if (should_force_path("storage.automatic_flush")) RETURN_IF_ERROR(store_.flush_to_disk());
+      store_.apply_writes(writes_);
+      store_.unflushed_writes_.insert(store_.unflushed_writes_.end(), writes_.begin(),
+                                      writes_.end());
+      return {};
+    }
+
+   private:
+    SimulatedStore& store_;
+    SimulatedWrites writes_;
+  };
+
+  static bool is_cache_miss(ReadMode mode) {
+    return mode == ReadMode::kCacheOnly && should_force_path("storage.block_cache_miss");
+  }
+
+  void apply_writes(const SimulatedWrites& writes) {
+    if (rows_.use_count() > 1) rows_ = std::make_shared<SimulatedRows>(*rows_);
+    for (const SimulatedWrite& write : writes) {
+      auto row = rows_->lower_bound(write.begin);
+      for (; row != rows_->end() && row->first < write.end; row = rows_->erase(row)) {
+        live_byte_count_ -= row->first.size() + row->second.size();
+      }
+      if (!write.value) continue;
+      rows_->emplace_hint(row, write.begin, *write.value);
+      live_byte_count_ += write.begin.size() + write.value->size();
+    }
+  }
+
+  Status write_record(File& file, uint64_t offset, const SimulatedWrites& writes) {
+    const std::string record = encode_simulated_record(writes);
+    const std::string_view buffer = record;
+    RETURN_IF_ERROR(file.write_at(offset, {&buffer, 1}));
+    RETURN_IF_ERROR(file.sync_data());
+    file_size_ = offset + record.size();
+    unflushed_writes_.clear();
+    return {};
+  }
+
+  // Replaces the file with one that holds only the live rows.
+  Status rewrite_file() {
+    SimulatedWrites writes;
+    for (const auto& [key, value] : *rows_) writes.push_back({key, "", value});
+    ASSIGN_OR_RETURN(auto file,
+                     disk_.open_file(kSimulatedStoreTemporaryPath, OpenMode::kCreateIfMissing));
+    RETURN_IF_ERROR(file->set_size(0));
+    RETURN_IF_ERROR(write_record(*file, 0, writes));
+    RETURN_IF_ERROR(disk_.rename_file(kSimulatedStoreTemporaryPath, kSimulatedStorePath));
+    file_ = std::move(file);
+    return disk_.sync_directory("");
+  }
+
+  Disk& disk_;
+  std::shared_ptr<File> file_;
+  uint64_t file_size_ = 0;
+  // Shared with snapshots, and copied on write.
+  std::shared_ptr<SimulatedRows> rows_ = std::make_shared<SimulatedRows>();
+  uint64_t live_byte_count_ = 0;
+  SimulatedWrites unflushed_writes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<KeyValueStore>> open_simulated_store(Disk& disk) {
+  auto store = std::make_unique<SimulatedStore>(disk);
+  RETURN_IF_ERROR(store->recover_rows());
+  return store;
+}
+
+}  // namespace reelfs::storage

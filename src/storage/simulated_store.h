@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/disk.h"
+#include "storage/key_value_store.h"
+
+namespace reelfs::storage {
+
+// Opens the deterministic key-value store of the simulation. It is not thread-safe. Flushed batches
+// are in a file in the root of `disk`, and so share the fate of the disk; others are lost when the
+// store is destroyed.
+Result<std::unique_ptr<KeyValueStore>> open_simulated_store(Disk& disk);
+
+}  // namespace reelfs::storage
