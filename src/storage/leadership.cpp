@@ -48,6 +48,7 @@ void Leadership::advance_commit_index(LogIndex index) {
 
 void Leadership::advance_applied_index(LogIndex index) {
   cache_.release_applied_rows(index);
+  trim_cache();
   advance_commit_index(index);
 }
 
@@ -80,8 +81,7 @@ Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
   }
   view_.discard_writes();
   view_.reader_ = nullptr;
-  cache_.evict_rows(should_force_path("storage.evict_row_cache") ? 0
-                                                                 : lane_->get_row_cache_limit());
+  trim_cache();
   if (receipt != nullptr) *receipt = outcome;
   return status;
 }
@@ -104,6 +104,11 @@ Task<Status> Leadership::load_missed_rows(AppliedRowReader& reader) {
   const Status status = co_await reader.load_missed_rows(lane.get_reader_pool());
   if (!status) co_return make_error(lane.report_store_failure(status.error()));
   co_return Status();
+}
+
+void Leadership::trim_cache() {
+  const bool evicts_all_rows = should_force_path("storage.evict_row_cache");
+  cache_.evict_rows(evicts_all_rows ? 0 : lane_->get_row_cache_limit());
 }
 
 void Leadership::wake_admission_waiters() {

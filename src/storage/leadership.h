@@ -87,6 +87,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   [[nodiscard]] bool can_start_step() const;
   Task<Status> wait_for_admission();
   Task<Status> load_missed_rows(AppliedRowReader& reader);
+  void trim_cache();
   void wake_admission_waiters();
   void insert_commit_waiter(CommitWaiter& waiter);
   [[nodiscard]] tl::unexpected<Error> make_inactive_error() const;

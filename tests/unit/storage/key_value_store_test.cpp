@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "storage/rocksdb_store.h"
+#include "storage/simulated_store.h"
+#include "support/simulated_test.h"
+#include "support/temporary_directory.h"
+
+namespace reelfs::storage {
+namespace {
+
+enum class StoreKind : uint8_t { kSimulated, kRocksDb };
+using StoreContent = std::map<std::string, std::string>;
+
+StoreContent convert_page(const Result<ScanPage>& page) {
+  StoreContent content;
+  for (const Row& row : page.value().rows) content[row.key] = row.value.get_view();
+  return content;
+}
+
+class KeyValueStoreTest : public testing::TestWithParam<StoreKind> {
+ protected:
+  KeyValueStoreTest() { reopen_store(); }
+
+  void reopen_store() {
+    store_.reset();
+    disk_.discard_unsynced_data();
+    store_ = (GetParam() == StoreKind::kSimulated ? open_simulated_store(disk_)
+                                                  : open_rocksdb_store(directory_.get_path()))
+                 .value();
+  }
+
+  void put_rows(const StoreContent& rows) {
+    const auto batch = store_->create_batch();
+    for (const auto& [key, value] : rows) batch->put_value(key, value);
+    ASSERT_TRUE(is_ok(batch->commit_writes()));
+  }
+
+  StoreContent read_all_rows() {
+    return convert_page(store_->scan_rows({"", "\xff\xff"}, ReadMode::kBlocking));
+  }
+
+  Random random_{1};
+  SimulatedDisk disk_{random_};
+  TemporaryDirectory directory_;
+  std::unique_ptr<KeyValueStore> store_;
+};
+
+TEST_P(KeyValueStoreTest, BatchAppliesOperationsInOrder) {
+  put_rows({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}, {"\xf0", "5"}});
+  const auto batch = store_->create_batch();
+  batch->erase_range("b", "d");
+  batch->put_value("c", "new");
+  batch->erase_row("a");
+  EXPECT_EQ(read_all_rows().size(), 5);
+  ASSERT_TRUE(is_ok(batch->commit_writes()));
+  EXPECT_EQ(read_all_rows(), (StoreContent{{"c", "new"}, {"d", "4"}, {"\xf0", "5"}}));
+  EXPECT_EQ(store_->get_value("b", ReadMode::kBlocking).value(), std::nullopt);
+}
+
+TEST_P(KeyValueStoreTest, ScanStopsAtEachLimit) {
+  put_rows({{"a", "1"}, {"b", "2"}, {"c", "3"}});
+  const auto by_end = store_->scan_rows({"a", "c"}, ReadMode::kBlocking);
+  EXPECT_EQ(convert_page(by_end), (StoreContent{{"a", "1"}, {"b", "2"}}));
+  EXPECT_TRUE(by_end->is_last);
+  const auto by_rows = store_->scan_rows({"b", "z", 1}, ReadMode::kBlocking);
+  EXPECT_EQ(convert_page(by_rows), (StoreContent{{"b", "2"}}));
+  EXPECT_FALSE(by_rows->is_last);
+  const auto by_bytes = store_->scan_rows({"a", "z", 10, 3}, ReadMode::kBlocking);
+  EXPECT_EQ(by_bytes->rows.size(), 2);
+  EXPECT_FALSE(by_bytes->is_last);
+}
+
+TEST_P(KeyValueStoreTest, SnapshotIgnoresLaterWrites) {
+  put_rows({{"a", "old"}});
+  const auto snapshot = store_->create_snapshot();
+  put_rows({{"a", "new"}, {"b", "new"}});
+  ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+  EXPECT_EQ(convert_page(snapshot->scan_rows({"", "z"})), (StoreContent{{"a", "old"}}));
+}
+
+TEST_P(KeyValueStoreTest, RestartKeepsOnlyFlushedBatches) {
+  StoreContent expected;
+  for (int round = 0; round < 30; ++round) {
+    const std::string key = std::to_string(round % 3);
+    expected[key] = std::string(2000, static_cast<char>('a' + round));
+    put_rows({{key, expected[key]}});
+    ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+  }
+  put_rows({{"unflushed", "value"}});
+  reopen_store();
+  EXPECT_EQ(read_all_rows(), expected);
+  EXPECT_GT(store_->estimate_byte_count("", "z"), 0);
+}
+
+TEST_P(KeyValueStoreTest, CacheOnlyReadIsRightOrMissesUntilLoaded) {
+  StoreContent rows{{"empty", ""}, {"large", std::string(65536, 'x')}};
+  for (int index = 0; index < 20000; ++index) rows[fmt::format("{:08}", index)] = "value";
+  put_rows(rows);
+  ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+  reopen_store();
+  size_t miss_count = 0;
+  for (const auto& [key, expected] : rows) {
+    auto value = store_->get_value(key, ReadMode::kCacheOnly);
+    if (has_error(value, kCacheMissCode)) {
+      ++miss_count;
+      ASSERT_TRUE(is_ok(store_->get_value(key, ReadMode::kBlocking)));
+      value = store_->get_value(key, ReadMode::kCacheOnly);
+    }
+    ASSERT_TRUE(is_ok(value)) << key;
+    ASSERT_EQ(*value, Bytes(expected)) << key;
+  }
+  EXPECT_EQ(miss_count > 0, GetParam() == StoreKind::kRocksDb);
+}
+
+TEST_P(KeyValueStoreTest, CacheOnlyScanNeverReturnsPartialRows) {
+  StoreContent rows{{"large", std::string(65536, 'x')}};
+  for (int index = 0; index < 2000; ++index) rows[fmt::format("{:08}", index)] = "value";
+  put_rows(rows);
+  ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+  reopen_store();
+  for (const char* const warmed_end : {"0", "00001000", "l", "z"}) {
+    ASSERT_TRUE(is_ok(store_->scan_rows({"", warmed_end}, ReadMode::kBlocking)));
+    const auto page = store_->scan_rows({"", "z"}, ReadMode::kCacheOnly);
+    EXPECT_TRUE(has_error(page, kCacheMissCode) || convert_page(page) == rows) << warmed_end;
+  }
+  EXPECT_TRUE(is_ok(store_->scan_rows({"", "z"}, ReadMode::kCacheOnly)));
+}
+
+INSTANTIATE_TEST_SUITE_P(BothStores, KeyValueStoreTest,
+                         testing::Values(StoreKind::kSimulated, StoreKind::kRocksDb));
+
+}  // namespace
+}  // namespace reelfs::storage
