@@ -9,6 +9,8 @@
 
 namespace reelfs::metadata {
 
+using LayoutVersion = StrongId<struct LayoutVersionTag, uint32_t>;
+
 struct InodeRow {
   FileType type = FileType::kRegular;
   Permissions permissions;
@@ -23,8 +25,14 @@ struct InodeRow {
   uint64_t device_number = 0;
   InodeId parent;
   std::string symlink_target;
-  // The number of links ever made after the first, which is the LinkId of the newest one.
-  LinkId last_link;
+  // Directories only. LayoutVersion() until the first split, which creates the LayoutRow.
+  LayoutVersion layout_version;
+  // The following fields say which other rows the inode has, so that absent ones are never read.
+  uint32_t inline_size = 0;
+  uint64_t block_count = 0;
+  bool has_pending_erasure = false;
+  bool has_extended_attributes = false;
+  bool was_ever_locked = false;
 };
 
 inline Key make_inode_key(InodeId inode) { return {Table::kInode, inode.value}; }

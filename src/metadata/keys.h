@@ -24,6 +24,18 @@ enum class Table : uint8_t {
   kActivePartition = 11,   // directory: rpc::Empty
   kOrphan = 12,            // inode: rpc::Empty
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.
+  kInlineData = 32,          // inode: the bytes, not encoded
+  kBlock = 33,               // inode, block index: ExtentList
+  kChunkUse = 34,            // inode, chunk nonce with the block's parity as lowest bit: rpc::Empty
+  kPendingErasure = 35,      // inode: BlockRange
+  kWriteEpochs = 36,         // none: WriteEpochs
+  kFileLocks = 37,           // inode: LockList
+  kLockedInode = 38,         // session, inode: rpc::Empty
+  kExtendedAttributes = 39,  // inode: ExtendedAttributeMap
+  kSessionCounter = 64,      // none: uint64_t
+  kSession = 65,             // session: SessionRow
+  kExpiredSessions = 66,     // home shard: IntervalSet
+  kUnpurgedSessions = 67,    // none: IntervalSet
 };
 
 class Key {

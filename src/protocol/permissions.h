@@ -17,6 +17,8 @@ struct Permissions {
   uint16_t mode = 0;
   UserId user;
   GroupId group;
+
+  friend bool operator==(const Permissions&, const Permissions&) = default;
 };
 
 inline Permissions get_permissions(const Attributes& attributes) {

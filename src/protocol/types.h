@@ -79,7 +79,7 @@ struct Attributes {
   uint64_t change_counter = 0;
   // Directories only. The root is its own parent.
   InodeId parent;
-  // Set for a directory with several partitions if the times and change_counter cover only one.
+  // Set for a directory whose times, link count and change_counter may lack recent entry changes.
   // GetAttributesRequest always returns complete attributes.
   bool has_partial_times = false;
 };

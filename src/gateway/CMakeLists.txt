@@ -1,0 +1,1 @@
+add_reelfs_module(gateway DEPENDS reelfs_metadata)

@@ -1,0 +1,110 @@
+#include "gateway/gateway.h"
+
+namespace reelfs::gateway {
+namespace {
+
+constexpr int kSessionPlacementAttemptCount = 8;
+
+}  // namespace
+
+Gateway::Gateway(ShardRouter& router, metadata::DirectoryRouter& directory_router,
+                 chunk::ChunkClient& chunk_client, const metadata::Options& options)
+    : router_(router),
+      directory_router_(directory_router),
+      reader_(router, directory_router),
+      data_path_(router, chunk_client, options.files) {}
+
+template <typename Request>
+Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  if constexpr (requires { check_arguments(request); })
+    CO_RETURN_IF_ERROR(check_arguments(request));
+  const InodeId directory = request.entry.directory;
+  const metadata::NameHash hash =
+      metadata::compute_name_hash(router_.get_map().name_hash_key, request.entry.name);
+  co_return co_await directory_router_.call_partition(directory, hash, std::move(request));
+}
+
+Task<Result<Attributes>> Gateway::execute_request(LookupRequest request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  co_return co_await reader_.look_up_entry(std::move(request));
+}
+
+Task<Result<CreateResponse>> Gateway::execute_request(CreateRequest request) {
+  const SessionId session = request.id.session;
+  const uint8_t access_mask = request.open_access_mask;
+  CO_ASSIGN_OR_RETURN(CreateResponse response, co_await forward_to_partition(std::move(request)));
+  Attributes& attributes = response.attributes;
+  if (!response.was_created) {
+    co_await refresh_attributes(attributes);
+  } else if (attributes.type == FileType::kRegular && access_mask != 0) {
+    response.token = issue_open_token(router_.get_map(), session, attributes.inode, access_mask);
+  }
+  co_return response;
+}
+
+Task<Result<Attributes>> Gateway::execute_request(LinkRequest request) {
+  return forward_to_partition(std::move(request));
+}
+
+Task<Result<rpc::Empty>> Gateway::execute_request(RemoveRequest request) {
+  return forward_to_partition(std::move(request));
+}
+
+Task<Result<rpc::Empty>> Gateway::execute_request(RenameRequest request) {
+  return forward_to_partition(std::move(request));
+}
+
+Task<Result<ReadDirectoryResponse>> Gateway::execute_request(ReadDirectoryRequest request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  co_return co_await reader_.read_directory(std::move(request));
+}
+
+Task<Result<Attributes>> Gateway::execute_request(GetAttributesRequest request) {
+  co_return co_await reader_.read_attributes(request.inode);
+}
+
+Task<Result<Attributes>> Gateway::execute_request(SetAttributesRequest request) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await forward_request(std::move(request)));
+  if (attributes.has_partial_times) co_await refresh_attributes(attributes);
+  co_return attributes;
+}
+
+Task<Result<rpc::Empty>> Gateway::execute_request(CheckAccessRequest request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await reader_.read_partial_attributes(request.inode));
+  CO_RETURN_IF_ERROR(check_access(request.credentials, get_permissions(attributes), attributes.type,
+                                  request.access_mask));
+  co_return rpc::Empty();
+}
+
+Task<Result<OpenResponse>> Gateway::execute_request(OpenRequest request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  co_return co_await data_path_.open_file(std::move(request));
+}
+
+Task<Result<ReadResponse>> Gateway::execute_request(ReadRequest request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  co_return co_await data_path_.read_file(std::move(request));
+}
+
+Task<Result<WriteResponse>> Gateway::execute_request(WriteRequest request) {
+  CO_RETURN_IF_ERROR(check_common_fields(request));
+  co_return co_await data_path_.write_file(std::move(request));
+}
+
+Task<Result<CreateSessionResponse>> Gateway::execute_request(CreateSessionRequest request) {
+  ShardId shard;
+  for (int attempt = 0; attempt < kSessionPlacementAttemptCount; ++attempt) {
+    shard = ShardId(get_loop().generate_random() % router_.get_map().session_shard_count);
+    if (router_.is_shard_reachable(shard)) break;
+  }
+  return router_.call_leader(shard, std::move(request));
+}
+
+Task<> Gateway::refresh_attributes(Attributes& attributes) {
+  attributes = (co_await reader_.read_attributes(attributes.inode)).value_or(attributes);
+}
+
+}  // namespace reelfs::gateway

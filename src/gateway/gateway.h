@@ -1,0 +1,84 @@
+#pragma once
+
+#include "chunk/chunk_client.h"
+#include "gateway/data_path.h"
+#include "gateway/namespace_reader.h"
+#include "gateway/open_token.h"
+#include "gateway/request_validation.h"
+#include "metadata/options.h"
+#include "protocol/data_operations.h"
+#include "protocol/inode_operations.h"
+#include "protocol/lock_operations.h"
+#include "protocol/namespace_operations.h"
+#include "protocol/session_operations.h"
+
+namespace reelfs::gateway {
+
+// Turns one file system operation into shard and chunk requests, on one lane. It has no durable
+// state, so any gateway can take a resend. Front ends translate their protocols to these calls.
+//
+// A transient error means that no quorum answered in time; the outcome of a mutation is then
+// unknown.
+class Gateway {
+ public:
+  Gateway(ShardRouter& router, metadata::DirectoryRouter& directory_router,
+          chunk::ChunkClient& chunk_client, const metadata::Options& options);
+
+  Task<Result<Attributes>> execute_request(LookupRequest request);
+  Task<Result<CreateResponse>> execute_request(CreateRequest request);
+  Task<Result<Attributes>> execute_request(LinkRequest request);
+  Task<Result<rpc::Empty>> execute_request(RemoveRequest request);
+  Task<Result<rpc::Empty>> execute_request(RenameRequest request);
+  Task<Result<ReadDirectoryResponse>> execute_request(ReadDirectoryRequest request);
+  Task<Result<Attributes>> execute_request(GetAttributesRequest request);
+  Task<Result<Attributes>> execute_request(SetAttributesRequest request);
+  Task<Result<rpc::Empty>> execute_request(CheckAccessRequest request);
+  Task<Result<OpenResponse>> execute_request(OpenRequest request);
+  Task<Result<ReadResponse>> execute_request(ReadRequest request);
+  Task<Result<WriteResponse>> execute_request(WriteRequest request);
+  Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
+
+  // The other requests go unchanged to the shard of their inode, or else of their session.
+  template <typename Request>
+  Task<Result<typename Request::Response>> execute_request(Request request) {
+    return forward_request(std::move(request));
+  }
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Response>> forward_request(Request request) {
+    CO_RETURN_IF_ERROR(check_common_fields(request));
+    ShardId shard;
+    if constexpr (requires { request.inode; }) {
+      shard = get_home_shard(request.inode);
+    } else {
+      shard = get_home_shard(request.session);
+    }
+    co_return co_await router_.call_leader(shard, std::move(request));
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> forward_to_partition(Request request);
+
+  template <typename Request>
+  Status check_common_fields(const Request& request) const {
+    if constexpr (requires { request.id; }) RETURN_IF_ERROR(check_request_id(request.id));
+    if constexpr (requires { request.credentials; })
+      RETURN_IF_ERROR(check_credentials(request.credentials));
+    if constexpr (requires { request.entry; }) RETURN_IF_ERROR(check_name(request.entry.name));
+    if constexpr (requires { request.token; }) {
+      RETURN_IF_ERROR(verify_open_token(router_.get_map(), request.inode, request.token));
+    }
+    return {};
+  }
+
+  // Replaces `attributes` by the current ones, if they can be read.
+  Task<> refresh_attributes(Attributes& attributes);
+
+  ShardRouter& router_;
+  metadata::DirectoryRouter& directory_router_;
+  NamespaceReader reader_;
+  DataPath data_path_;
+};
+
+}  // namespace reelfs::gateway

@@ -1,0 +1,27 @@
+#include "gateway/native_front_end.h"
+
+namespace reelfs::gateway {
+namespace {
+
+template <typename... Requests>
+void register_requests(rpc::Endpoint& endpoint, Gateway& gateway) {
+  (endpoint.register_handler<Requests>(PeerRole::kClient,
+                                       [&gateway](Requests request, rpc::CallContext) {
+                                         return gateway.execute_request(std::move(request));
+                                       }),
+   ...);
+}
+
+}  // namespace
+
+void register_native_front_end(rpc::Endpoint& endpoint, Gateway& gateway) {
+  register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+                    ReadDirectoryRequest, GetAttributesRequest, SetAttributesRequest,
+                    CheckAccessRequest, ReadSymlinkRequest, GetExtendedAttributeRequest,
+                    ListExtendedAttributesRequest, SetExtendedAttributeRequest, OpenRequest,
+                    ReadRequest, WriteRequest, AllocateRequest, SeekRequest, SetLockRequest,
+                    TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest>(
+      endpoint, gateway);
+}
+
+}  // namespace reelfs::gateway

@@ -1,0 +1,1 @@
+add_reelfs_module(metadata DEPENDS reelfs_storage reelfs_topology reelfs_protocol reelfs_chunk)

@@ -1,0 +1,144 @@
+#include "metadata/directory/directory_reader.h"
+
+#include <algorithm>
+
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::metadata {
+namespace {
+
+constexpr uint64_t kDirectorySize = 4096;
+
+// A directory as its home shard knows it.
+struct HomeState {
+  InodeRow row;
+  PartitionCounters counters;
+  // The other partitions, whose counters are not included.
+  std::vector<ShardId> active_shards;
+};
+
+// Conflicts with every intent that may change the counters of a partition.
+LockClaim make_counters_claim(InodeId directory) {
+  return {{LockScope::kPartition, directory}, LockMode::kExclusive};
+}
+
+LockClaim make_inode_claim(InodeId inode) {
+  return {{LockScope::kInode, inode}, LockMode::kShared};
+}
+
+Result<HomeState> load_home_state(storage::View& view, InodeId inode) {
+  HomeState state;
+  ASSIGN_OR_RETURN(state.row, load_inode(view, inode));
+  if (state.row.type != FileType::kDirectory || state.row.link_count == 0) return state;
+  state.counters = view.get_row<PartitionCounters>(make_counters_key(inode)).value();
+  if (state.row.layout_version == LayoutVersion()) return state;
+  for (const LayoutEntry& entry : load_layout(view, inode)) {
+    if (entry.idle_counters) {
+      state.counters.merge_counters(*entry.idle_counters);
+    } else if (entry.shard != get_home_shard(inode)) {
+      state.active_shards.push_back(entry.shard);
+    }
+  }
+  return state;
+}
+
+Attributes combine_attributes(InodeId inode, const HomeState& state) {
+  Attributes attributes = make_attributes(inode, state.row);
+  if (state.row.type != FileType::kDirectory || state.row.link_count == 0) return attributes;
+  const PartitionCounters& counters = state.counters;
+  attributes.size = kDirectorySize;
+  attributes.modification_time = counters.modification_time;
+  attributes.change_time = std::max(attributes.change_time, counters.update_time);
+  attributes.change_counter += counters.change_counter;
+  // A count of 1 tells tools such as find that it says nothing about subdirectories.
+  if (state.row.layout_version == LayoutVersion()) {
+    attributes.link_count = 2 + counters.subdirectory_count;
+  }
+  attributes.has_partial_times = !state.active_shards.empty();
+  return attributes;
+}
+
+// Evaluates the state after the intents that precede the call; the caller confirms `receipt`.
+Task<Result<HomeState>> evaluate_home_state(ShardLeader& leader, InodeId inode,
+                                            storage::StepReceipt& receipt) {
+  CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(
+      {make_inode_claim(inode), make_counters_claim(inode)}));
+  co_return co_await leader.get_leadership().evaluate_step(
+      [inode](storage::View& view) { return load_home_state(view, inode); }, &receipt);
+}
+
+}  // namespace
+
+std::optional<Attributes> load_attributes(ShardLeader& leader, storage::View& view, InodeId inode) {
+  const Result<HomeState> state = load_home_state(view, inode);
+  if (!state.has_value()) return std::nullopt;
+  Attributes attributes = combine_attributes(inode, *state);
+  attributes.has_partial_times |= leader.get_locks().has_intent(make_counters_claim(inode));
+  return attributes;
+}
+
+Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(ShardLeader& leader,
+                                                                 ReadInodesRequest request) {
+  LockClaims claims;
+  for (const InodeId inode : request.inodes) claims.push_back(make_inode_claim(inode));
+  CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(std::move(claims)));
+  co_return co_await leader.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<std::vector<std::optional<Attributes>>> {
+        std::vector<std::optional<Attributes>> attributes;
+        attributes.reserve(request.inodes.size());
+        for (const InodeId inode : request.inodes) {
+          attributes.push_back(load_attributes(leader, view, inode));
+        }
+        return attributes;
+      });
+}
+
+Task<Result<PartitionCounters>> read_counters(ShardLeader& leader, ReadCountersRequest request) {
+  CO_RETURN_IF_ERROR(
+      co_await leader.get_locks().wait_for_intents({make_counters_claim(request.directory)}));
+  co_return co_await leader.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<PartitionCounters> {
+        const auto counters = view.get_row<PartitionCounters>(make_counters_key(request.directory));
+        if (!counters) return make_error(ErrorCode::kStaleInode);
+        return *counters;
+      });
+}
+
+DirectoryReader::DirectoryReader(ShardLeader& leader)
+    : leader_(leader),
+      fan_outs_([this](InodeId directory) { return merge_partitions(directory); }) {}
+
+Task<Result<Attributes>> DirectoryReader::read_complete_attributes(InodeId inode) {
+  storage::StepReceipt receipt;
+  const Result<HomeState> state = co_await evaluate_home_state(leader_, inode, receipt);
+  if (has_transient_error(state)) co_return make_error(state.error());
+  if (state.has_value() && !state->active_shards.empty()) {
+    co_return co_await fan_outs_.read_value(inode);
+  }
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
+  co_return state.map([inode](const HomeState& value) { return combine_attributes(inode, value); });
+}
+
+Task<Result<Attributes>> DirectoryReader::merge_partitions(InodeId directory) {
+  record_coverage("metadata.stat_fan_out");
+  storage::StepReceipt receipt;
+  Result<HomeState> state = co_await evaluate_home_state(leader_, directory, receipt);
+  if (has_transient_error(state)) co_return make_error(state.error());
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
+  CO_RETURN_IF_ERROR(state);
+  std::vector<Task<Result<PartitionCounters>>> calls;
+  for (const ShardId shard : std::exchange(state->active_shards, {})) {
+    calls.push_back(leader_.get_router().call_leader(shard, ReadCountersRequest{directory}));
+  }
+  for (const Result<PartitionCounters>& counters : co_await wait_for_all(std::move(calls))) {
+    // A missing partition means that the directory was removed meanwhile, so a resend succeeds.
+    if (has_error(counters, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
+    CO_RETURN_IF_ERROR(counters);
+    state->counters.merge_counters(*counters);
+  }
+  co_return combine_attributes(directory, *state);
+}
+
+}  // namespace reelfs::metadata

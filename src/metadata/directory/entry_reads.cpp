@@ -1,0 +1,82 @@
+#include "metadata/directory/entry_reads.h"
+
+#include "metadata/directory/directory_reader.h"
+#include "metadata/shard_leader.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// Returns nothing unless the attributes are on this shard and current.
+std::optional<Attributes> load_local_attributes(ShardLeader& leader, storage::View& view,
+                                                InodeId inode) {
+  if (get_home_shard(inode) != leader.get_shard_id() ||
+      leader.get_locks().has_intent({{LockScope::kInode, inode}, LockMode::kShared})) {
+    return std::nullopt;
+  }
+  return load_attributes(leader, view, inode);
+}
+
+Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
+                                const ReadDirectoryRequest& listing) {
+  const NameHash start = get_hash_after(listing.cookie);
+  ASSIGN_OR_RETURN(const PartitionRow partition,
+                   load_partition(view, leader.get_shard_id(), listing.directory, start));
+  const auto check_directory_access = [&](uint8_t access_mask) {
+    return check_access(listing.credentials, partition.permissions, FileType::kDirectory,
+                        access_mask);
+  };
+  RETURN_IF_ERROR(check_directory_access(kAccessRead));
+  PartitionPage page{
+      .next_cookie = make_cookie_before(partition.end),
+      .may_read_attributes = listing.with_attributes && check_directory_access(kAccessExecute)};
+  // The first bucket may have no entry after the cookie, and one more row shows that a page is
+  // full.
+  for (const storage::Row& row :
+       view.scan_rows(make_bucket_key(listing.directory, start),
+                      make_bucket_key(listing.directory, partition.end), listing.entry_limit + 2)) {
+    for (BucketEntry& entry : storage::decode_row<BucketRow>(row.value)) {
+      const DirectoryCookie cookie = make_cookie(parse_bucket_hash(row.key), entry.collision_index);
+      if (cookie <= listing.cookie) continue;
+      if (page.entries.size() == listing.entry_limit) {
+        page.next_cookie = page.entries.back().cookie;
+        return page;
+      }
+      const auto& [inode, type, link] = entry.target;
+      page.entries.push_back({std::move(entry.name), inode, type, link, cookie});
+      if (page.may_read_attributes) {
+        page.entries.back().attributes = load_local_attributes(leader, view, inode);
+      }
+    }
+  }
+  return page;
+}
+
+}  // namespace
+
+LockClaims make_entry_read_claims(const HashedName& entry) {
+  return {{{LockScope::kEntry, entry.directory, entry.hash.value}, LockMode::kShared},
+          {{LockScope::kPartition, entry.directory}, LockMode::kShared}};
+}
+
+Task<Result<EntryDetails>> read_entry(ShardLeader& leader, ReadEntryRequest request) {
+  CO_RETURN_IF_ERROR(
+      co_await leader.get_locks().wait_for_intents(make_entry_read_claims(request.entry)));
+  co_return co_await leader.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<EntryDetails> {
+        ASSIGN_OR_RETURN(const EntryState state,
+                         load_entry_state(view, leader.get_shard_id(), request.entry));
+        EntryDetails details{state.directory_permissions, state.target};
+        if (state.target)
+          details.attributes = load_local_attributes(leader, view, state.target->inode);
+        return details;
+      });
+}
+
+Task<Result<PartitionPage>> list_partition(ShardLeader& leader, ListPartitionRequest request) {
+  CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(
+      {{{LockScope::kPartition, request.listing.directory}, LockMode::kExclusive}}));
+  co_return co_await leader.get_leadership().execute_step(
+      [&](storage::View& view) { return load_page(leader, view, request.listing); });
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,183 @@
+#include "metadata/directory/partition_manager.h"
+
+#include <algorithm>
+#include <map>
+
+#include "metadata/directory/split_plan.h"
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// A split is one transaction. A partition that has outgrown the threshold by this factor, because
+// no shard was free to receive a part, stays whole.
+constexpr uint64_t kSplittableSizeFactor = 4;
+constexpr Duration kSplitConflictDelay = 5ms;
+constexpr Duration kSplitFailureDelay = 500ms;
+
+using Buckets = std::vector<storage::Row>;
+
+CheckPartitionUnchanged make_unchanged_check(InodeId directory, const PartitionRow& row,
+                                             const PartitionCounters& counters) {
+  return {directory, counters.change_counter, row.permissions, row.end};
+}
+
+// Adds the effects that move the range from points[i] to points[i + 1] to shards[i].
+void add_split_effects(Plan& plan, ShardId own_shard, InodeId directory, PartitionRow partition,
+                       const Buckets& buckets, const std::vector<NameHash>& points,
+                       const std::vector<ShardId>& shards) {
+  plan.add_effect(own_shard, ShrinkPartition{directory, points.front()});
+  if (!is_bug_planted("metadata.split_forgets_records"))
+    partition.previous_owners.push_back(own_shard);
+  ExtendLayout layout_change{directory};
+  const auto get_hash = [](const storage::Row& row) { return parse_bucket_hash(row.key); };
+  auto bucket = std::ranges::lower_bound(buckets, points.front(), {}, get_hash);
+  for (size_t index = 0; index < points.size(); ++index) {
+    AdoptPartition adoption{directory, partition};
+    adoption.partition.start = points[index];
+    if (index + 1 < points.size()) adoption.partition.end = points[index + 1];
+    for (; bucket != buckets.end() && get_hash(*bucket) < adoption.partition.end; ++bucket) {
+      adoption.buckets.emplace_back(get_hash(*bucket),
+                                    storage::decode_row<BucketRow>(bucket->value));
+    }
+    plan.add_effect(shards[index], std::move(adoption));
+    layout_change.new_entries.push_back({points[index], shards[index]});
+  }
+  plan.add_effect(get_home_shard(directory), std::move(layout_change));
+}
+
+}  // namespace
+
+void PartitionManager::record_change(const HashedName& entry, uint64_t entry_count) {
+  const SplitOptions& options = leader_.get_options().splits;
+  if (options.partition_limit <= 1 ||
+      entry_count > kSplittableSizeFactor * options.entry_threshold ||
+      splitting_directories_.contains(entry.directory)) {
+    return;
+  }
+  if (const TimePoint now = get_loop().get_time(); now >= window_end_) {
+    changes_in_window_.clear();
+    window_end_ = now + options.rate_window;
+  }
+  std::vector<NameHash>& hashes = changes_in_window_[entry.directory];
+  hashes.push_back(entry.hash);
+  const bool is_hot = hashes.size() >= options.change_threshold;
+  if (!is_hot && entry_count < options.entry_threshold) return;
+  splitting_directories_.insert(entry.directory);
+  std::vector<NameHash> hot_hashes = std::exchange(hashes, {});
+  if (!is_hot) hot_hashes.clear();
+  leader_.spawn_task(run_split(entry.directory, std::move(hot_hashes)));
+}
+
+Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_hashes) {
+  // Leaves the step that called record_change.
+  co_await sleep_for(Duration());
+  const Status status = co_await split_partition(directory, hot_hashes);
+  if (!status.has_value()) {
+    co_await sleep_for(has_error(status, ErrorCode::kConflict) ? kSplitConflictDelay
+                                                               : kSplitFailureDelay);
+  }
+  splitting_directories_.erase(directory);
+}
+
+Task<Status> PartitionManager::split_partition(InodeId directory,
+                                               const std::vector<NameHash>& hot_hashes) {
+  const SplitOptions& options = leader_.get_options().splits;
+  const ShardId own_shard = leader_.get_shard_id();
+  const ShardId home_shard = get_home_shard(directory);
+  CO_ASSIGN_OR_RETURN(const InodeSnapshot inode, co_await leader_.get_router().call_leader(
+                                                     home_shard, PeekInodeRequest{directory}));
+  // The first split uses half of the limit. The rest is for ranges that turn out to be hot later.
+  const size_t used_count = inode.partition_shards.size();
+  const size_t target_count = std::min<size_t>(
+      options.partition_limit, std::max<size_t>(options.partition_limit / 2, used_count + 1));
+  const std::vector<ShardId> shards =
+      choose_split_shards(leader_.get_router(), inode.partition_shards,
+                          target_count - std::min(target_count, used_count));
+  if (shards.empty()) co_return make_error(ErrorCode::kNoSpace);
+
+  // The oldest possible age puts the split ahead of the changes that are queued for the partition.
+  const Age age{WallTime(), get_loop().generate_random()};
+  LockClaims claims{{{LockScope::kPartition, directory}, LockMode::kExclusive}};
+  if (home_shard == own_shard)
+    claims.push_back({{LockScope::kInode, directory}, LockMode::kExclusive});
+  LockHolder locks(leader_.get_locks(), age);
+  CO_RETURN_IF_ERROR(co_await locks.acquire_locks(claims, WaitPolicy::kWaitForAny, kLockTimeout));
+  const size_t bucket_limit = kSplittableSizeFactor * options.entry_threshold;
+  CO_ASSIGN_OR_RETURN(const PartitionState state, co_await read_partition(directory, bucket_limit));
+  if (state.counters.entry_count > bucket_limit) co_return make_error(ErrorCode::kNoSpace);
+
+  std::vector<NameHash> samples = hot_hashes;
+  std::erase_if(samples, [&](NameHash hash) { return !state.row.contains_hash(hash); });
+  if (hot_hashes.empty()) {
+    for (const storage::Row& row : state.buckets) samples.push_back(parse_bucket_hash(row.key));
+  }
+  const std::vector<NameHash> points =
+      choose_split_points(std::move(samples), state.row.start, shards.size());
+  if (points.empty()) co_return make_error(ErrorCode::kNoSpace);
+
+  Plan plan(own_shard);
+  plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode.row)});
+  plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
+  add_split_effects(plan, own_shard, directory, state.row, state.buckets, points, shards);
+  CO_RETURN_IF_ERROR(co_await commit_plan(std::move(plan), locks));
+  record_coverage(used_count == 1 ? "metadata.directory_split" : "metadata.partition_split");
+  co_return {};
+}
+
+Task<> PartitionManager::monitor_idle_partitions() {
+  std::map<InodeId, uint64_t> previous_counters;
+  while (true) {
+    co_await sleep_for(leader_.get_options().splits.idle_timeout);
+    const Result<Buckets> rows = co_await leader_.scan_table(Table::kActivePartition);
+    if (!rows.has_value()) co_return;
+    std::map<InodeId, uint64_t> counters;
+    for (const storage::Row& row : *rows) {
+      const InodeId directory(Key::parse_integer(row.key, 0));
+      const Result<PartitionState> state = co_await read_partition(directory, 0);
+      if (!state.has_value()) continue;
+      counters[directory] = state->counters.change_counter;
+      const auto previous = previous_counters.find(directory);
+      if (previous != previous_counters.end() && previous->second == counters[directory] &&
+          co_await mark_partition_idle(directory, *state)) {
+        record_coverage("metadata.partition_idle");
+      }
+    }
+    previous_counters = std::move(counters);
+  }
+}
+
+Task<Status> PartitionManager::mark_partition_idle(InodeId directory, const PartitionState& state) {
+  const ShardId own_shard = leader_.get_shard_id();
+  Plan plan(own_shard);
+  plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
+  plan.add_effect(own_shard, MarkPartitionIdle{directory});
+  plan.add_effect(get_home_shard(directory), SetIdleCounters{directory, own_shard, state.counters});
+  LockHolder locks(leader_.get_locks(), leader_.make_age());
+  co_return co_await commit_plan(std::move(plan), locks);
+}
+
+Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(
+    InodeId directory, size_t bucket_limit) {
+  return leader_.get_leadership().evaluate_step([=](storage::View& view) -> Result<PartitionState> {
+    const auto row = view.get_row<PartitionRow>(make_partition_key(directory));
+    if (!row) return make_error(ErrorCode::kStaleInode);
+    PartitionState state{*row,
+                         view.get_row<PartitionCounters>(make_counters_key(directory)).value()};
+    if (bucket_limit > 0) {
+      state.buckets = view.scan_rows(make_bucket_key(directory, row->start),
+                                     make_bucket_key(directory, row->end), bucket_limit);
+    }
+    return state;
+  });
+}
+
+Task<Status> PartitionManager::commit_plan(Plan plan, LockHolder& locks) {
+  CO_ASSIGN_OR_RETURN(const storage::StepReceipt receipt,
+                      co_await leader_.get_coordinator().propose_plan(
+                          std::move(plan), locks, [](storage::View&) { return Status(); }));
+  co_return co_await leader_.get_leadership().confirm_step(receipt);
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "metadata/messages.h"
+#include "metadata/transaction/coordinator.h"
+
+namespace reelfs::metadata {
+
+// Splits a shard's partitions when they are hot or large, and marks them idle when they have
+// cooled.
+class PartitionManager {
+ public:
+  explicit PartitionManager(ShardLeader& leader) : leader_(leader) {}
+
+  // Notes a change of `entry`, after which its partition has `entry_count` entries. May be called
+  // inside a step.
+  void record_change(const HashedName& entry, uint64_t entry_count);
+  // Runs until the step-down.
+  Task<> monitor_idle_partitions();
+
+ private:
+  struct PartitionState {
+    PartitionRow row;
+    PartitionCounters counters;
+    std::vector<storage::Row> buckets;
+  };
+
+  Task<> run_split(InodeId directory, std::vector<NameHash> hot_hashes);
+  // `hot_hashes` are the recently changed names, or empty to divide the existing entries evenly.
+  Task<Status> split_partition(InodeId directory, const std::vector<NameHash>& hot_hashes);
+  Task<Status> mark_partition_idle(InodeId directory, const PartitionState& state);
+  Task<Result<PartitionState>> read_partition(InodeId directory, size_t bucket_limit);
+  Task<Status> commit_plan(Plan plan, LockHolder& locks);
+
+  ShardLeader& leader_;
+  TimePoint window_end_;
+  absl::flat_hash_map<InodeId, std::vector<NameHash>> changes_in_window_;
+  // The directories whose split is running or has just been attempted.
+  absl::flat_hash_set<InodeId> splitting_directories_;
+};
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "metadata/messages.h"
+#include "runtime/read_coalescer.h"
+#include "topology/shard_router.h"
+
+namespace reelfs::metadata {
+
+// Sends requests to the shard that owns a name, from one lane. Cached layouts are only hints: a
+// shard that no longer owns the name answers kWrongShard.
+class DirectoryRouter {
+ public:
+  explicit DirectoryRouter(ShardRouter& router);
+
+  [[nodiscard]] HashedName hash_entry(const EntryName& entry) const;
+
+  // Stores the shard that answered in `owner`.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_partition(InodeId directory, NameHash hash,
+                                                          Request request,
+                                                          ShardId* owner = nullptr) {
+    const TimePoint deadline = get_loop().get_time() + kDefaultShardTimeout;
+    for (Duration timeout = kDefaultShardTimeout;; timeout = deadline - get_loop().get_time()) {
+      const ShardId shard = find_owner(directory, hash);
+      if (owner != nullptr) *owner = shard;
+      auto response = co_await router_.call_leader(shard, request, timeout);
+      if (!has_error(response, ErrorCode::kWrongShard)) co_return response;
+      CO_RETURN_IF_ERROR(co_await correct_layout(directory, hash, shard, deadline));
+    }
+  }
+
+ private:
+  [[nodiscard]] ShardId find_owner(InodeId directory, NameHash hash) const;
+  // Returns when the cached owner of `hash` is worth a new attempt.
+  Task<Status> correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
+                              TimePoint deadline);
+  Task<Status> fetch_layout(InodeId directory);
+
+  ShardRouter& router_;
+  // Only split directories.
+  absl::flat_hash_map<InodeId, std::vector<PartitionStart>> layouts_;
+  ReadCoalescer<InodeId, Status> layout_fetches_;
+};
+
+}  // namespace reelfs::metadata

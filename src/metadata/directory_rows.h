@@ -1,0 +1,102 @@
+// The stored form of a directory. It is a set of partitions, each a range of name hashes on its own
+// shard. The first partition is on the home shard, beside the inode.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "metadata/inode_row.h"
+#include "metadata/name_hash.h"
+
+namespace reelfs::metadata {
+
+// Counts the partitions that a shard has received from splits.
+using AdoptionNumber = StrongId<struct AdoptionNumberTag, uint64_t>;
+
+struct EntryTarget {
+  InodeId inode;
+  FileType type = FileType::kRegular;
+  LinkId link;
+
+  friend bool operator==(const EntryTarget&, const EntryTarget&) = default;
+};
+
+struct BucketEntry {
+  std::string name;
+  EntryTarget target;
+  uint8_t collision_index = 0;
+};
+
+// The entries whose names have one hash, ordered by collision_index. Almost always one.
+using BucketRow = std::vector<BucketEntry>;
+inline constexpr size_t kBucketCapacity = size_t{1} << kCollisionBits;
+
+struct PartitionRow {
+  NameHash start;
+  NameHash end = kNameHashEnd;
+  // A copy of the directory's.
+  Permissions permissions;
+  // True while the home shard has a current copy of the counters. Never set on the home shard.
+  bool is_idle = false;
+  // The shards that owned the range earlier. They keep the records of the requests that they ran.
+  std::vector<ShardId> previous_owners;
+  AdoptionNumber adoption;
+
+  [[nodiscard]] bool contains_hash(NameHash hash) const { return start <= hash && hash < end; }
+};
+
+// Stored apart from PartitionRow, so that lookups do not depend on uncommitted changes of other
+// entries.
+struct PartitionCounters {
+  uint64_t entry_count = 0;
+  uint64_t subdirectory_count = 0;
+  uint64_t change_counter = 0;
+  WallTime modification_time;
+  // When modification_time was assigned. It differs from that time after utimens.
+  WallTime update_time;
+
+  // Adds the counts of `other`, and takes the modification time that was assigned last.
+  void merge_counters(const PartitionCounters& other);
+};
+
+struct LayoutEntry {
+  NameHash start;
+  ShardId shard;
+  // Set while the partition is idle.
+  std::optional<PartitionCounters> idle_counters;
+};
+
+// The partitions of a split directory, ordered by start. The row outlives the directory, because a
+// resent request needs it to find its record.
+using LayoutRow = std::vector<LayoutEntry>;
+
+inline Key make_bucket_key(InodeId directory, NameHash hash) {
+  return {Table::kBucket, directory.value, hash.value};
+}
+inline Key make_partition_key(InodeId directory) { return {Table::kPartition, directory.value}; }
+inline Key make_counters_key(InodeId directory) {
+  return {Table::kPartitionCounters, directory.value};
+}
+inline Key make_layout_key(InodeId directory) { return {Table::kLayout, directory.value}; }
+inline Key make_activity_key(InodeId directory) {
+  return {Table::kActivePartition, directory.value};
+}
+inline NameHash parse_bucket_hash(std::string_view key) {
+  return NameHash(Key::parse_integer(key, 1));
+}
+
+// Returns the partition of `directory` on `shard` if it contains `hash`. Otherwise returns
+// kWrongShard, or, on the home shard of a missing directory, kNotDirectory or kStaleInode.
+Result<PartitionRow> load_partition(storage::View& view, ShardId shard, InodeId directory,
+                                    NameHash hash);
+// Requires the home shard. A directory that never split has one entry.
+[[nodiscard]] LayoutRow load_layout(storage::View& view, InodeId directory);
+[[nodiscard]] BucketRow load_bucket(storage::View& view, InodeId directory, NameHash hash);
+[[nodiscard]] std::optional<EntryTarget> find_target(const BucketRow& bucket,
+                                                     std::string_view name);
+// Assigns `target` to `name`, or removes `name`. A replaced entry keeps its collision index.
+void update_bucket(BucketRow& bucket, const std::string& name,
+                   const std::optional<EntryTarget>& target);
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,47 @@
+#include "metadata/inode_allocator.h"
+
+#include "metadata/service.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// Counter 1 of the root's shard is the root.
+constexpr uint64_t kFirstInodeCounter = 2;
+
+}  // namespace
+
+Task<Result<InodeId>> InodeAllocator::allocate_inode(ShardId shard) {
+  const bool is_local = shard == leader_.get_shard_id();
+  const auto get_range = [&]() -> InodeRange& {
+    return is_local ? local_range_ : leader_.get_service().get_remote_inode_ranges()[shard];
+  };
+  if (get_range().next == get_range().end) {
+    Task<Result<InodeId>> reservation =
+        is_local ? leader_.get_leadership().evaluate_step(
+                       [this](storage::View& view) { return advance_counter(view); })
+                 : leader_.get_router().call_leader(shard, ReserveInodesRequest());
+    CO_ASSIGN_OR_RETURN(const InodeId first, co_await reservation);
+    get_range() = {first, InodeId(first.value + ReserveInodesRequest::kCount)};
+  }
+  InodeRange& range = get_range();
+  co_return std::exchange(range.next, range.next.get_next());
+}
+
+Task<Result<InodeId>> InodeAllocator::reserve_range() {
+  return leader_.get_leadership().execute_step(
+      [this](storage::View& view) { return advance_counter(view); });
+}
+
+Result<InodeId> InodeAllocator::advance_counter(storage::View& view) const {
+  const Key key(Table::kInodeCounter);
+  const uint64_t first = view.get_row<uint64_t>(key).value_or(kFirstInodeCounter);
+  const uint64_t end = first + ReserveInodesRequest::kCount;
+  if (end >> kIdCounterBits != 0) {
+    return make_error(ErrorCode::kNoSpace, "shard {} has no inode numbers left",
+                      leader_.get_shard_id());
+  }
+  view.put_row(key, end);
+  return make_shard_scoped_id<InodeId>(leader_.get_shard_id(), first);
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/result.h"
+#include "runtime/task.h"
+#include "storage/view.h"
+
+namespace reelfs::metadata {
+
+class ShardLeader;
+
+// Reserved inode numbers that are not used yet.
+struct InodeRange {
+  InodeId next;
+  InodeId end;
+};
+
+using InodeRanges = absl::flat_hash_map<ShardId, InodeRange>;
+
+// Issues inode numbers from ranges that their shards have logged, so that none is issued twice.
+class InodeAllocator {
+ public:
+  explicit InodeAllocator(ShardLeader& leader) : leader_(leader) {}
+
+  // Returns an unused number whose home is `shard`, for a transaction that this leader coordinates.
+  Task<Result<InodeId>> allocate_inode(ShardId shard);
+  // Serves ReserveInodesRequest.
+  Task<Result<InodeId>> reserve_range();
+
+ private:
+  Result<InodeId> advance_counter(storage::View& view) const;
+
+  ShardLeader& leader_;
+  // Its reservation precedes every use in this term's log, and so needs no confirmation.
+  InodeRange local_range_;
+};
+
+}  // namespace reelfs::metadata

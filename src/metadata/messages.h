@@ -1,0 +1,114 @@
+// The reads that gateways and transaction coordinators send to metadata shards.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "metadata/request_records.h"
+#include "metadata/transaction/steps.h"
+#include "protocol/namespace_operations.h"
+
+namespace reelfs::metadata {
+
+// Succeeds if the shard has a leader.
+struct ProbeShardRequest {
+  static constexpr MethodId kMethod{410};
+  using Response = rpc::Empty;
+};
+
+// The peek requests are for plans, which validate what they read. Their values may be stale;
+// their errors are linearizable.
+struct PeekEntryRequest {
+  static constexpr MethodId kMethod{411};
+  using Response = EntryState;
+
+  HashedName entry;
+};
+
+struct InodeSnapshot {
+  InodeRow row;
+  // Directories only.
+  std::vector<ShardId> partition_shards;
+  bool is_home_partition_empty = false;
+};
+
+struct PeekInodeRequest {
+  static constexpr MethodId kMethod{412};
+  using Response = InodeSnapshot;
+
+  InodeId inode;
+};
+
+struct PartitionStart {
+  NameHash start;
+  ShardId shard;
+};
+
+// Empty for a missing directory, whose requests go to its home shard.
+struct PeekLayoutRequest {
+  static constexpr MethodId kMethod{413};
+  using Response = std::vector<PartitionStart>;
+
+  InodeId directory;
+};
+
+// kStaleInode if the shard has no partition of the directory.
+struct ReadCountersRequest {
+  static constexpr MethodId kMethod{414};
+  using Response = PartitionCounters;
+
+  InodeId directory;
+};
+
+struct EntryDetails {
+  Permissions directory_permissions;
+  std::optional<EntryTarget> target;
+  // Set if the inode is on the same shard and has no intent.
+  std::optional<Attributes> attributes;
+};
+
+struct ReadEntryRequest {
+  static constexpr MethodId kMethod{415};
+  using Response = EntryDetails;
+
+  HashedName entry;
+};
+
+// Reads inodes of one shard without asking the other partitions of directories.
+struct ReadInodesRequest {
+  static constexpr MethodId kMethod{416};
+  using Response = std::vector<std::optional<Attributes>>;
+
+  std::vector<InodeId> inodes;
+};
+
+struct PartitionPage {
+  // Has the attributes of the inodes that are on the same shard.
+  std::vector<DirectoryEntry> entries;
+  DirectoryCookie next_cookie;
+  bool may_read_attributes = false;
+};
+
+struct ListPartitionRequest {
+  static constexpr MethodId kMethod{417};
+  using Response = PartitionPage;
+
+  ReadDirectoryRequest listing;
+};
+
+// Asks a previous owner of a partition whether it ran the request.
+struct FindReplyRequest {
+  static constexpr MethodId kMethod{418};
+  using Response = RequestHistory;
+
+  RequestId id;
+};
+
+// Returns the first of kCount consecutive, unused inode numbers.
+struct ReserveInodesRequest {
+  static constexpr MethodId kMethod{419};
+  static constexpr uint64_t kCount = 1024;
+  using Response = InodeId;
+};
+
+}  // namespace reelfs::metadata

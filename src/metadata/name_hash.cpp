@@ -1,0 +1,37 @@
+#include "metadata/name_hash.h"
+
+#include <algorithm>
+
+namespace reelfs::metadata {
+namespace {
+
+constexpr int kStemHashBits = 22;
+// rsync writes ".NAME.XXXXXX".
+constexpr size_t kRandomSuffixLength = 7;
+
+}  // namespace
+
+std::string_view get_name_stem(std::string_view name) {
+  std::string_view stem = name;
+  const bool is_hidden = stem.starts_with('.');
+  if (is_hidden) stem.remove_prefix(1);
+  if (const size_t index = stem.rfind(".tmp"); index != std::string_view::npos) {
+    stem = stem.substr(0, index);
+  } else if (stem.ends_with(".part") || stem.ends_with(".partial") ||
+             (is_hidden && stem.size() > kRandomSuffixLength &&
+              stem[stem.size() - kRandomSuffixLength] == '.')) {
+    stem = stem.substr(0, stem.rfind('.'));
+  }
+  return stem.empty() ? name : stem;
+}
+
+NameHash compute_name_hash(const HashKey& key, std::string_view name) {
+  constexpr uint64_t kLowMask = (uint64_t{1} << (kNameHashBits - kStemHashBits)) - 1;
+  const std::string_view stem = get_name_stem(name);
+  const uint64_t name_bits = compute_keyed_hash(key, name);
+  const uint64_t stem_bits = stem.size() == name.size() ? name_bits : compute_keyed_hash(key, stem);
+  const uint64_t hash = ((stem_bits & ~kLowMask) | (name_bits & kLowMask)) % kNameHashEnd.value;
+  return NameHash(std::max<uint64_t>(hash, 1));
+}
+
+}  // namespace reelfs::metadata

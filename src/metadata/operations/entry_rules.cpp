@@ -1,0 +1,86 @@
+#include "metadata/operations/entry_rules.h"
+
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::metadata {
+namespace {
+
+Status check_write_access(const Credentials& credentials, const ObservedEntry& entry) {
+  return check_access(credentials, entry.state.directory_permissions, FileType::kDirectory,
+                      kAccessWrite | kAccessExecute);
+}
+
+// Returns a shard whose partition of `directory` has entries.
+Task<Result<std::optional<ShardId>>> find_occupied_partition(ShardRouter& router, InodeId directory,
+                                                             const InodeSnapshot& snapshot) {
+  if (!snapshot.is_home_partition_empty) co_return get_home_shard(directory);
+  std::vector<ShardId> shards = snapshot.partition_shards;
+  std::erase(shards, get_home_shard(directory));
+  std::vector<Task<Result<PartitionCounters>>> calls;
+  calls.reserve(shards.size());
+  for (const ShardId shard : shards) {
+    calls.push_back(router.call_leader(shard, ReadCountersRequest{directory}));
+  }
+  const std::vector<Result<PartitionCounters>> counters = co_await wait_for_all(std::move(calls));
+  for (size_t index = 0; index < shards.size(); ++index) {
+    if (has_error(counters[index], ErrorCode::kStaleInode))
+      co_return make_error(ErrorCode::kConflict);
+    CO_RETURN_IF_ERROR(counters[index]);
+    if (counters[index]->entry_count > 0) co_return shards[index];
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace
+
+Status check_search_access(const Credentials& credentials, const ObservedEntry& entry) {
+  return check_access(credentials, entry.state.directory_permissions, FileType::kDirectory,
+                      kAccessExecute);
+}
+
+Status check_insertion(const Credentials& credentials, const ObservedEntry& entry) {
+  RETURN_IF_ERROR(check_write_access(credentials, entry));
+  if (entry.state.is_bucket_full) {
+    return make_error(ErrorCode::kNoSpace, "{} names in directory {} have the same hash",
+                      kBucketCapacity, entry.name.directory);
+  }
+  return {};
+}
+
+Task<Status> check_removal(Planner& planner, const Credentials& credentials,
+                           const ObservedEntry& entry) {
+  CO_RETURN_IF_ERROR(check_write_access(credentials, entry));
+  const Permissions& directory = entry.state.directory_permissions;
+  if ((directory.mode & S_ISVTX) == 0 || has_owner_rights(credentials, directory.user))
+    co_return {};
+  CO_ASSIGN_OR_RETURN(const InodeSnapshot target,
+                      co_await planner.read_target(entry.state.target.value()));
+  if (target.row.permissions.user != credentials.user)
+    co_return make_error(ErrorCode::kNotPermitted);
+  co_return {};
+}
+
+Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target) {
+  Plan& plan = planner.get_plan();
+  plan.add_effect(get_home_shard(target.inode), AddToLinkCount{target.inode, -1});
+  if (target.type != FileType::kDirectory) co_return {};
+  CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(target));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<ShardId> occupied_shard,
+      co_await find_occupied_partition(planner.get_leader().get_router(), target.inode, directory));
+  if (occupied_shard) {
+    plan.add_check(*occupied_shard, CheckEmptiness{target.inode, false});
+    co_return make_error(ErrorCode::kNotEmpty);
+  }
+  if (directory.partition_shards.size() > 1) record_coverage("metadata.split_directory_removed");
+  for (const ShardId shard : directory.partition_shards) {
+    if (!is_bug_planted("metadata.rmdir_skips_emptiness_check")) {
+      plan.add_check(shard, CheckEmptiness{target.inode, true});
+    }
+    plan.add_effect(shard, RemovePartition{target.inode});
+  }
+  co_return {};
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,34 @@
+#include "metadata/operations/entry_rules.h"
+#include "metadata/operations/operations.h"
+
+namespace reelfs::metadata {
+namespace {
+
+Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
+                                   const ObservedEntry& entry) {
+  CO_RETURN_IF_ERROR(check_search_access(request.credentials, entry));
+  if (entry.state.target) co_return make_error(ErrorCode::kAlreadyExists);
+  CO_RETURN_IF_ERROR(check_insertion(request.credentials, entry));
+  CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot, co_await planner.read_inode(request.inode));
+  InodeRow& row = snapshot.row;
+  if (row.type == FileType::kDirectory) co_return make_error(ErrorCode::kNotPermitted);
+  if (row.link_count == 0) co_return make_error(ErrorCode::kNotFound);
+  if (row.link_count >= kMaximumLinkCount) co_return make_error(ErrorCode::kTooManyLinks);
+  if (planner.get_leader().get_leadership().is_low_on_space())
+    co_return make_error(ErrorCode::kNoSpace);
+
+  planner.get_plan().add_effect(get_home_shard(request.inode), AddToLinkCount{request.inode, 1});
+  planner.set_entry(entry,
+                    EntryTarget{request.inode, row.type, LinkId(get_loop().generate_random())});
+  ++row.link_count;
+  row.change_time = planner.get_leader().get_time();
+  co_return make_attributes(request.inode, row);
+}
+
+}  // namespace
+
+Task<Result<Attributes>> link_entry(ShardLeader& leader, LinkRequest request) {
+  return run_entry_mutation(leader, std::move(request), plan_link);
+}
+
+}  // namespace reelfs::metadata

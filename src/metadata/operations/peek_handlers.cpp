@@ -1,0 +1,73 @@
+#include "metadata/operations/peek_handlers.h"
+
+#include "metadata/directory/entry_reads.h"
+#include "metadata/shard_leader.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// Runs `body` after the intents on `claims`. Only a final error waits for confirmation.
+template <typename Body>
+Task<std::invoke_result_t<Body&, storage::View&>> peek_rows(ShardLeader& leader, LockClaims claims,
+                                                            Body body) {
+  CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(std::move(claims)));
+  storage::StepReceipt receipt;
+  auto result = co_await leader.get_leadership().evaluate_step(std::move(body), &receipt);
+  if (!result.has_value() && !has_transient_error(result)) {
+    CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step(receipt));
+  }
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<rpc::Empty>> probe_shard(ShardLeader& leader, ProbeShardRequest /*request*/) {
+  return leader.get_leadership().execute_step([](storage::View&) { return Result<rpc::Empty>(); });
+}
+
+Task<Result<EntryState>> peek_entry(ShardLeader& leader, PeekEntryRequest request) {
+  LockClaims claims = make_entry_read_claims(request.entry);
+  return peek_rows(leader, std::move(claims),
+                   [&leader, entry = std::move(request.entry)](storage::View& view) {
+                     return load_entry_state(view, leader.get_shard_id(), entry);
+                   });
+}
+
+Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest request) {
+  const InodeId inode = request.inode;
+  return peek_rows(leader, {{{LockScope::kInode, inode}}},
+                   [inode](storage::View& view) -> Result<InodeSnapshot> {
+                     InodeSnapshot snapshot;
+                     ASSIGN_OR_RETURN(snapshot.row, load_inode(view, inode));
+                     if (snapshot.row.type != FileType::kDirectory) return snapshot;
+                     for (const LayoutEntry& entry : load_layout(view, inode)) {
+                       snapshot.partition_shards.push_back(entry.shard);
+                     }
+                     const auto counters =
+                         view.get_row<PartitionCounters>(make_counters_key(inode));
+                     snapshot.is_home_partition_empty = !counters || counters->entry_count == 0;
+                     return snapshot;
+                   });
+}
+
+Task<Result<std::vector<PartitionStart>>> peek_layout(ShardLeader& leader,
+                                                      PeekLayoutRequest request) {
+  const InodeId directory = request.directory;
+  return peek_rows(leader, {{{LockScope::kInode, directory}}},
+                   [directory](storage::View& view) -> Result<std::vector<PartitionStart>> {
+                     std::vector<PartitionStart> starts;
+                     if (!view.get_value(make_partition_key(directory))) return starts;
+                     for (const LayoutEntry& entry : load_layout(view, directory)) {
+                       starts.push_back({entry.start, entry.shard});
+                     }
+                     return starts;
+                   });
+}
+
+Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request) {
+  return leader.get_leadership().execute_step([&leader, request](storage::View& view) {
+    return Result<RequestHistory>(load_request_history(leader, view, request.id));
+  });
+}
+
+}  // namespace reelfs::metadata

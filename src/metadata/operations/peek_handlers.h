@@ -1,0 +1,15 @@
+// The shard's side of the reads from which coordinators build plans.
+#pragma once
+
+#include "metadata/messages.h"
+
+namespace reelfs::metadata {
+
+Task<Result<rpc::Empty>> probe_shard(ShardLeader& leader, ProbeShardRequest request);
+Task<Result<EntryState>> peek_entry(ShardLeader& leader, PeekEntryRequest request);
+Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest request);
+Task<Result<std::vector<PartitionStart>>> peek_layout(ShardLeader& leader,
+                                                      PeekLayoutRequest request);
+Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request);
+
+}  // namespace reelfs::metadata

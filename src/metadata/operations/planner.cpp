@@ -1,0 +1,171 @@
+#include "metadata/operations/planner.h"
+
+#include <algorithm>
+
+#include "metadata/directory/entry_reads.h"
+#include "metadata/service.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// A mutation keeps its age, and so its priority, for this long. Then its sender has to resend it.
+constexpr Duration kMutationTimeout = 10s;
+constexpr Duration kFirstRetryDelay = 200us;
+constexpr Duration kMaximumRetryDelay = 20ms;
+
+struct OwnEntryState {
+  Result<EntryState> state;
+  // The shards that may have run the request.
+  std::vector<ShardId> previous_owners;
+};
+
+OwnEntryState load_own_entry(storage::View& view, ShardId shard, const HashedName& name,
+                             AdoptionNumber known_adoption) {
+  Result<PartitionRow> partition = load_partition(view, shard, name.directory, name.hash);
+  if (!partition.has_value()) {
+    OwnEntryState own{make_error(partition.error())};
+    if (!has_error(partition, ErrorCode::kStaleInode)) return own;
+    for (const LayoutEntry& entry : load_layout(view, name.directory)) {
+      if (entry.shard != shard) own.previous_owners.push_back(entry.shard);
+    }
+    return own;
+  }
+  OwnEntryState own{
+      make_entry_state(*partition, load_bucket(view, name.directory, name.hash), name.name)};
+  if (known_adoption < partition->adoption)
+    own.previous_owners = std::move(partition->previous_owners);
+  return own;
+}
+
+// The result of an attempt: a reply that may be sent once `receipt`, if any, is confirmed.
+struct ProposedReply {
+  EncodedReply reply;
+  std::optional<storage::StepReceipt> receipt;
+};
+
+Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestId& id, Age age,
+                                             bool is_retry, PlanFunction plan_function) {
+  storage::StepReceipt receipt;
+  CO_ASSIGN_OR_RETURN(RequestHistory history,
+                      co_await leader.get_leadership().evaluate_step(
+                          [&](storage::View& view) {
+                            return Result<RequestHistory>(load_request_history(leader, view, id));
+                          },
+                          &receipt));
+  if (history.reply) co_return ProposedReply{std::move(*history.reply), receipt};
+
+  Planner planner(leader, id, history.adoption, is_retry);
+  EncodedReply reply = co_await plan_function(planner);
+  // Recording this reply here would claim that the slot's next request is new to every partition.
+  if (planner.get_previous_reply()) co_return ProposedReply{*planner.get_previous_reply()};
+  if (has_transient_error(reply)) co_return make_error(std::move(reply.error()));
+  if (!reply.has_value()) planner.get_plan().discard_effects();
+
+  LockHolder locks(leader.get_locks(), age);
+  const auto record_request = [&](storage::View& view) -> Status {
+    if (load_request_history(leader, view, id).reply) return make_error(ErrorCode::kConflict);
+    record_reply(view, id, load_adoption_counter(view), reply);
+    return {};
+  };
+  CO_ASSIGN_OR_RETURN(receipt, co_await leader.get_coordinator().propose_plan(
+                                   std::move(planner.get_plan()), locks, record_request));
+  co_return ProposedReply{std::move(reply), receipt};
+}
+
+}  // namespace
+
+Task<Result<ObservedEntry>> Planner::read_own_entry(HashedName name) {
+  const ShardId shard = leader_.get_shard_id();
+  CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents(make_entry_read_claims(name)));
+  CO_ASSIGN_OR_RETURN(OwnEntryState own,
+                      co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
+                        return Result<OwnEntryState>(load_own_entry(view, shard, name, adoption_));
+                      }));
+  if (!own.previous_owners.empty()) {
+    CO_RETURN_IF_ERROR(co_await consult_previous_owners(std::move(own.previous_owners)));
+  }
+  CO_ASSIGN_OR_RETURN(const EntryState state, own.state);
+  plan_.add_check(shard, CheckEntry{name, state});
+  co_return ObservedEntry{shard, std::move(name), state};
+}
+
+Task<Result<ObservedEntry>> Planner::read_entry(HashedName name) {
+  ShardId shard;
+  CO_ASSIGN_OR_RETURN(const EntryState state,
+                      co_await leader_.get_service().get_directory_router().call_partition(
+                          name.directory, name.hash, PeekEntryRequest{name}, &shard));
+  plan_.add_check(shard, CheckEntry{name, state});
+  co_return ObservedEntry{shard, std::move(name), state};
+}
+
+Task<Result<InodeSnapshot>> Planner::read_inode(InodeId inode) {
+  const ShardId shard = get_home_shard(inode);
+  CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot,
+                      co_await leader_.get_router().call_leader(shard, PeekInodeRequest{inode}));
+  plan_.add_check(shard, CheckInode{inode, make_inode_state(snapshot.row)});
+  co_return snapshot;
+}
+
+Task<Result<InodeSnapshot>> Planner::read_target(const EntryTarget& target) {
+  Result<InodeSnapshot> snapshot = co_await read_inode(target.inode);
+  if (has_error(snapshot, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
+  co_return snapshot;
+}
+
+void Planner::set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target) {
+  plan_.add_effect(entry.shard, SetEntry{entry.name, target});
+  if (!entry.state.is_partition_idle) return;
+  record_coverage("metadata.partition_activated");
+  const InodeId directory = entry.name.directory;
+  plan_.add_effect(get_home_shard(directory), SetIdleCounters{directory, entry.shard});
+}
+
+Task<Status> Planner::consult_previous_owners(std::vector<ShardId> shards) {
+  std::vector<Task<Result<RequestHistory>>> calls;
+  calls.reserve(shards.size());
+  for (const ShardId shard : shards) {
+    calls.push_back(leader_.get_router().call_leader(shard, FindReplyRequest{id_}));
+  }
+  Status status;
+  for (Result<RequestHistory>& history : co_await wait_for_all(std::move(calls))) {
+    if (!history.has_value()) {
+      status = make_error(std::move(history.error()));
+    } else if (history->reply) {
+      record_coverage("metadata.reply_found_at_previous_owner");
+      previous_reply_ = std::move(history->reply);
+      co_return make_error(ErrorCode::kSupersededRequest);
+    }
+  }
+  co_return status;
+}
+
+Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockKey queue_key,
+                                        PlanFunction plan_function) {
+  const Age age = leader.make_age();
+  const TimePoint deadline = get_loop().get_time() + kMutationTimeout;
+  LockHolder queue_position(leader.get_locks(), age);
+  CO_RETURN_IF_ERROR(co_await queue_position.acquire_locks({{queue_key, LockMode::kExclusive}},
+                                                           WaitPolicy::kWaitForAny, kLockTimeout));
+  Result<ProposedReply> proposal = co_await attempt_mutation(leader, id, age, false, plan_function);
+  for (Duration delay = kFirstRetryDelay;
+       has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline;
+       delay = std::min(delay * 2, kMaximumRetryDelay)) {
+    record_coverage("metadata.plan_retried");
+    co_await sleep_for(Duration(get_loop().generate_random() % delay.count()));
+    proposal = co_await attempt_mutation(leader, id, age, true, plan_function);
+  }
+  queue_position.release_locks();
+  if (!proposal.has_value()) co_return make_error(std::move(proposal.error()));
+  if (proposal->receipt) {
+    CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step(*proposal->receipt));
+  }
+  co_return std::move(proposal->reply);
+}
+
+HashedName hash_entry(ShardLeader& leader, const EntryName& entry) {
+  return leader.get_service().get_directory_router().hash_entry(entry);
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,97 @@
+// The frame of a namespace mutation. Its function reads state without locks, decides, and lists
+// effects. Each read adds a check to the plan, so that the transaction commits only if the decision
+// is still right. An error is committed in the same way, and so is as linearizable as a success.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "metadata/messages.h"
+#include "metadata/shard_leader.h"
+#include "metadata/transaction/coordinator.h"
+
+namespace reelfs::metadata {
+
+struct ObservedEntry {
+  ShardId shard;
+  HashedName name;
+  EntryState state;
+};
+
+// The state of one attempt.
+class Planner {
+ public:
+  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption, bool is_retry)
+      : leader_(leader),
+        id_(id),
+        adoption_(adoption),
+        is_retry_(is_retry),
+        plan_(leader.get_shard_id()) {}
+
+  // Reads the entry by which the request was routed. If the request has already run on a previous
+  // owner of the entry, this fails and get_previous_reply has the reply.
+  Task<Result<ObservedEntry>> read_own_entry(HashedName name);
+  Task<Result<ObservedEntry>> read_entry(HashedName name);
+  Task<Result<InodeSnapshot>> read_inode(InodeId inode);
+  // Like read_inode for the target of an entry. If the inode is gone, so is the entry: kConflict.
+  Task<Result<InodeSnapshot>> read_target(const EntryTarget& target);
+
+  void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
+
+  [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
+  [[nodiscard]] Plan& get_plan() { return plan_; }
+  // True if an earlier attempt found a hint to be stale.
+  [[nodiscard]] bool is_retry() const { return is_retry_; }
+  [[nodiscard]] const std::optional<EncodedReply>& get_previous_reply() const {
+    return previous_reply_;
+  }
+
+ private:
+  // Fails if one of `shards` has run the request or a later one of its slot.
+  Task<Status> consult_previous_owners(std::vector<ShardId> shards);
+
+  ShardLeader& leader_;
+  RequestId id_;
+  AdoptionNumber adoption_;
+  bool is_retry_;
+  Plan plan_;
+  std::optional<EncodedReply> previous_reply_;
+};
+
+using PlanFunction = absl::FunctionRef<Task<EncodedReply>(Planner&)>;
+
+// Runs `plan_function` until its plan commits, exactly once for `id`. Requests with equal
+// `queue_key` plan one at a time, so that they do not invalidate each other's plans.
+Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockKey queue_key,
+                                        PlanFunction plan_function);
+
+// Returns request.entry with its hash.
+[[nodiscard]] HashedName hash_entry(ShardLeader& leader, const EntryName& entry);
+
+template <typename Request>
+using EntryPlanFunction = Task<Result<typename Request::Response>> (*)(Planner&, const Request&,
+                                                                       const ObservedEntry&);
+
+template <typename Request>
+Task<EncodedReply> plan_entry_mutation(Planner& planner, const Request& request,
+                                       const HashedName& name,
+                                       EntryPlanFunction<Request> function) {
+  CO_ASSIGN_OR_RETURN(const ObservedEntry entry, co_await planner.read_own_entry(name));
+  co_return encode_reply(co_await function(planner, request, entry));
+}
+
+// Runs a mutation whose coordinator is the partition of request.entry.
+template <typename Request>
+Task<Result<typename Request::Response>> run_entry_mutation(ShardLeader& leader, Request request,
+                                                            EntryPlanFunction<Request> function) {
+  const HashedName name = hash_entry(leader, request.entry);
+  const auto plan_function = [&](Planner& planner) {
+    return plan_entry_mutation(planner, request, name, function);
+  };
+  co_return decode_reply<typename Request::Response>(co_await run_planned_mutation(
+      leader, request.id, {LockScope::kPlanning, name.directory, name.hash.value}, plan_function));
+}
+
+}  // namespace reelfs::metadata

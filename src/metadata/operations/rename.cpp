@@ -1,0 +1,103 @@
+// Rename, with the order of checks that Linux uses.
+#include <algorithm>
+
+#include "metadata/operations/ancestor_paths.h"
+#include "metadata/operations/entry_rules.h"
+#include "metadata/operations/operations.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata {
+namespace {
+
+bool is_directory_target(const std::optional<EntryTarget>& target) {
+  return target && target->type == FileType::kDirectory;
+}
+
+// Fails if either entry names an ancestor of the other one's directory.
+Task<Status> check_ancestry(Planner& planner, const ObservedEntry& source,
+                            const ObservedEntry& destination, bool is_exchange) {
+  const std::optional<EntryTarget>& moved = source.state.target;
+  const std::optional<EntryTarget>& replaced = destination.state.target;
+  if (source.name.directory == destination.name.directory ||
+      !(is_directory_target(moved) || is_directory_target(replaced))) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto paths,
+      co_await read_ancestor_paths(planner, {source.name.directory, destination.name.directory}));
+  if (moved && std::ranges::count(paths[1], moved->inode) > 0) {
+    record_coverage("metadata.loop_refused");
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "a directory cannot move into its own subtree");
+  }
+  if (replaced && std::ranges::count(paths[0], replaced->inode) > 0) {
+    co_return make_error(is_exchange ? ErrorCode::kInvalidArgument : ErrorCode::kNotEmpty);
+  }
+  co_return {};
+}
+
+Task<Status> check_destination(Planner& planner, const RenameRequest& request,
+                               const EntryTarget& moved, const ObservedEntry& destination) {
+  if (!destination.state.target) co_return check_insertion(request.credentials, destination);
+  CO_RETURN_IF_ERROR(co_await check_removal(planner, request.credentials, destination));
+  const bool replaces_directory = is_directory_target(destination.state.target);
+  if (request.mode == RenameMode::kExchange || replaces_directory == is_directory_target(moved)) {
+    co_return {};
+  }
+  co_return make_error(replaces_directory ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory);
+}
+
+// Plans that `target`, now in `old_directory`, gets the name of `destination`.
+Task<Status> plan_move(Planner& planner, const Credentials& credentials, const EntryTarget& target,
+                       InodeId old_directory, const ObservedEntry& destination) {
+  planner.set_entry(destination, target);
+  const ShardId shard = get_home_shard(target.inode);
+  if (!is_directory_target(target) || old_directory == destination.name.directory) {
+    planner.get_plan().add_effect(shard, AddToLinkCount{target.inode, 0});
+    co_return {};
+  }
+  planner.get_plan().add_effect(shard, SetParent{target.inode, destination.name.directory});
+  if (credentials.user == kRootUser) co_return {};
+  // The move rewrites the directory's "..".
+  CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(target));
+  co_return check_access(credentials, directory.row.permissions, FileType::kDirectory,
+                         kAccessWrite);
+}
+
+Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& request,
+                                     const ObservedEntry& destination) {
+  const Credentials& credentials = request.credentials;
+  CO_ASSIGN_OR_RETURN(const ObservedEntry source, co_await planner.read_entry(hash_entry(
+                                                      planner.get_leader(), request.source)));
+  CO_RETURN_IF_ERROR(check_search_access(credentials, source));
+  CO_RETURN_IF_ERROR(check_search_access(credentials, destination));
+  const std::optional<EntryTarget>& moved = source.state.target;
+  const std::optional<EntryTarget>& replaced = destination.state.target;
+  const bool is_exchange = request.mode == RenameMode::kExchange;
+  if (!moved || (is_exchange && !replaced)) co_return make_error(ErrorCode::kNotFound);
+  if (replaced && request.mode == RenameMode::kNoReplace)
+    co_return make_error(ErrorCode::kAlreadyExists);
+  CO_RETURN_IF_ERROR(co_await check_ancestry(planner, source, destination, is_exchange));
+  if (replaced && replaced->inode == moved->inode) co_return rpc::Empty();
+  CO_RETURN_IF_ERROR(co_await check_removal(planner, credentials, source));
+  CO_RETURN_IF_ERROR(co_await check_destination(planner, request, *moved, destination));
+
+  CO_RETURN_IF_ERROR(
+      co_await plan_move(planner, credentials, *moved, source.name.directory, destination));
+  if (replaced && is_exchange) {
+    CO_RETURN_IF_ERROR(
+        co_await plan_move(planner, credentials, *replaced, destination.name.directory, source));
+    co_return rpc::Empty();
+  }
+  planner.set_entry(source, std::nullopt);
+  if (replaced) CO_RETURN_IF_ERROR(co_await plan_link_removal(planner, *replaced));
+  co_return rpc::Empty();
+}
+
+}  // namespace
+
+Task<Result<rpc::Empty>> rename_entry(ShardLeader& leader, RenameRequest request) {
+  return run_entry_mutation(leader, std::move(request), plan_rename);
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "metadata/file/options.h"
+#include "metadata/session/options.h"
+
+namespace reelfs::metadata {
+
+// See journal/directory-splits.md for the measurements behind the defaults.
+struct SplitOptions {
+  // The maximum number of partitions of a directory. 1 disables splitting.
+  uint32_t partition_limit = 64;
+  // A partition splits when it has this many entries,
+  uint32_t entry_threshold = 8192;
+  // or this many changes within rate_window.
+  uint32_t change_threshold = 2000;
+  Duration rate_window = 250ms;
+  // A partition without changes for this long stores its counters at the directory's home shard.
+  Duration idle_timeout = 10s;
+};
+
+struct Options {
+  SplitOptions splits;
+  file::Options files;
+  session::Options sessions;
+};
+
+}  // namespace reelfs::metadata

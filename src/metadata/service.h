@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+
+#include "chunk/chunk_client.h"
+#include "metadata/directory_router.h"
+#include "metadata/inode_allocator.h"
+#include "metadata/shard_leader.h"
+#include "storage/replica_set.h"
+
+namespace reelfs::metadata {
+
+// Serves the metadata shards that one lane leads.
+class MetadataService {
+ public:
+  // The last known parent of each directory. A hint, which transactions validate.
+  using ParentCache = absl::flat_hash_map<InodeId, InodeId>;
+
+  MetadataService(storage::ReplicaSet& replicas, ShardRouter& router,
+                  DirectoryRouter& directory_router, chunk::ChunkClient& chunk_client,
+                  Options options);
+
+  // Serves ShardRequest<Request> with `handler`, at the leader of the addressed shard.
+  template <typename Request>
+  void register_handler(Task<Result<typename Request::Response>> (*handler)(ShardLeader&, Request),
+                        PeerRole minimum_role = PeerRole::kNode) {
+    router_.get_endpoint().register_handler<ShardRequest<Request>>(
+        minimum_role, [this, handler](ShardRequest<Request> request, rpc::CallContext) {
+          return dispatch_request(handler, std::move(request));
+        });
+  }
+
+  [[nodiscard]] ShardRouter& get_router() const { return router_; }
+  [[nodiscard]] DirectoryRouter& get_directory_router() const { return directory_router_; }
+  [[nodiscard]] chunk::ChunkClient& get_chunk_client() const { return chunk_client_; }
+  [[nodiscard]] const Options& get_options() const { return options_; }
+  [[nodiscard]] ParentCache& get_parent_cache() { return parent_cache_; }
+  [[nodiscard]] InodeRanges& get_remote_inode_ranges() { return remote_inode_ranges_; }
+
+ private:
+  struct LedShard {
+    std::shared_ptr<ShardLeader> leader;
+    Future<Status> recovery;
+  };
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> dispatch_request(
+      Task<Result<typename Request::Response>> (*handler)(ShardLeader&, Request),
+      ShardRequest<Request> request) {
+    std::shared_ptr<ShardLeader> leader = find_recovered_leader(request.shard);
+    if (!leader) {
+      CO_ASSIGN_OR_RETURN(leader, co_await wait_for_leader(request.shard));
+    }
+    co_return co_await handler(*leader, std::move(request.request));
+  }
+
+  [[nodiscard]] std::shared_ptr<ShardLeader> find_recovered_leader(ShardId shard) const;
+  Task<Result<std::shared_ptr<ShardLeader>>> wait_for_leader(ShardId shard);
+  void start_leader(const std::shared_ptr<storage::Leadership>& leadership);
+  void stop_leader(ShardId shard);
+  static Task<> recover_leader(LedShard shard);
+
+  storage::ReplicaSet& replicas_;
+  ShardRouter& router_;
+  DirectoryRouter& directory_router_;
+  chunk::ChunkClient& chunk_client_;
+  Options options_;
+  ParentCache parent_cache_;
+  InodeRanges remote_inode_ranges_;
+  std::map<ShardId, LedShard> led_shards_;
+  TaskScope recoveries_;
+};
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,67 @@
+#include "metadata/transaction/steps.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata {
+namespace {
+
+struct CheckEvaluator {
+  bool operator()(const CheckEntry& check) const {
+    return load_entry_state(view, shard, check.entry) == check.expected;
+  }
+  bool operator()(const CheckInode& check) const {
+    return load_inode(view, check.inode).map(make_inode_state) == check.expected;
+  }
+  bool operator()(const CheckParent& check) const {
+    const Result<InodeRow> row = load_inode(view, check.directory);
+    return row.has_value() && row->link_count > 0 && row->parent == check.expected;
+  }
+  bool operator()(const CheckEmptiness& check) const {
+    const auto counters = view.get_row<PartitionCounters>(make_counters_key(check.directory));
+    return counters && (counters->entry_count == 0) == check.expected;
+  }
+  bool operator()(const CheckPartitionUnchanged& check) const {
+    const auto partition = view.get_row<PartitionRow>(make_partition_key(check.directory));
+    const auto counters = view.get_row<PartitionCounters>(make_counters_key(check.directory));
+    return partition && counters && !partition->is_idle && partition->end == check.end &&
+           partition->permissions == check.permissions &&
+           counters->change_counter == check.change_counter;
+  }
+
+  storage::View& view;
+  ShardId shard;
+};
+
+}  // namespace
+
+Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const HashedName& entry) {
+  ASSIGN_OR_RETURN(const PartitionRow partition,
+                   load_partition(view, shard, entry.directory, entry.hash));
+  return make_entry_state(partition, load_bucket(view, entry.directory, entry.hash), entry.name);
+}
+
+EntryState make_entry_state(const PartitionRow& partition, const BucketRow& bucket,
+                            std::string_view name) {
+  return {.directory_permissions = partition.permissions,
+          .target = find_target(bucket, name),
+          .is_partition_idle = partition.is_idle,
+          .is_bucket_full = bucket.size() == kBucketCapacity};
+}
+
+InodeState make_inode_state(const InodeRow& row) {
+  return {.permissions = row.permissions,
+          .is_unlinked = row.link_count == 0,
+          .has_maximum_link_count = row.link_count >= kMaximumLinkCount,
+          .layout_version = row.layout_version};
+}
+
+Status validate_checks(storage::View& view, const ShardSteps& steps) {
+  for (const Check& check : steps.checks) {
+    if (!std::visit(CheckEvaluator{view, steps.shard}, check)) {
+      record_coverage("metadata.check_failed");
+      return make_error(ErrorCode::kConflict);
+    }
+  }
+  return {};
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,171 @@
+#include "metadata/transaction/coordinator.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "metadata/messages.h"
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// Bounds the time for which an unavailable participant keeps the locks on the other shards.
+constexpr Duration kPrepareTimeout = 500ms;
+constexpr Duration kAbortTimeout = 100ms;
+constexpr Duration kResolveRetryDelay = 50ms;
+
+}  // namespace
+
+void Plan::discard_effects() {
+  local_steps_.effects.clear();
+  for (ShardSteps& steps : remote_steps_) steps.effects.clear();
+  std::erase_if(remote_steps_, [](const ShardSteps& steps) { return steps.checks.empty(); });
+}
+
+ShardSteps& Plan::get_steps(ShardId shard) {
+  if (shard == local_steps_.shard) return local_steps_;
+  const auto steps = std::ranges::find(remote_steps_, shard, &ShardSteps::shard);
+  return steps != remote_steps_.end() ? *steps : remote_steps_.emplace_back(ShardSteps{shard});
+}
+
+Task<Status> Coordinator::recover_state() {
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> rows,
+                      co_await leader_.scan_table(Table::kCommitRecord));
+  for (const storage::Row& row : rows) {
+    record_coverage("metadata.commit_record_recovered");
+    leader_.spawn_task(finish_commit({parse_term_scoped_id(leader_.get_shard_id(), row.key)},
+                                     storage::decode_row<CommitRecord>(row.value), {}));
+  }
+  co_return {};
+}
+
+Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Plan plan, LockHolder& locks,
+                                                             CommitFunction on_commit) {
+  const bool is_distributed = !plan.remote_steps_.empty();
+  absl::Cleanup release_locks = [&] { locks.release_locks(); };
+  if (is_distributed) CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
+  // The attempt dies with this term, so the coordinator's own locks need not be logged.
+  if (LockClaims claims = list_claims(plan.local_steps_); !locks.holds_claims(claims)) {
+    CO_RETURN_IF_ERROR(
+        co_await locks.acquire_locks(std::move(claims), WaitPolicy::kWaitForAny, kLockTimeout));
+  }
+  const AttemptId attempt{leader_.issue_id()};
+  const absl::Cleanup end_attempt = [&] { pending_attempts_.erase(attempt.id.counter); };
+  CommitRecord record;
+  Status status;
+  if (is_distributed) {
+    pending_attempts_.insert(attempt.id.counter);
+    status = co_await prepare_intents(std::move(plan.remote_steps_), attempt, locks.get_age(),
+                                      record.intents);
+    reach_crash_point("metadata.before_commit");
+  }
+
+  storage::StepReceipt receipt;
+  if (status.has_value()) {
+    // Taken after the prepares, so that it is later than every time stored on a participant.
+    record.commit_time = leader_.get_time();
+    status = co_await leader_.get_leadership().evaluate_step(
+        [&](storage::View& view) -> Status {
+          RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
+          RETURN_IF_ERROR(on_commit(view));
+          apply_effects(leader_, view, plan.local_steps_, record.commit_time);
+          if (is_distributed) view.insert_row(make_commit_key(attempt), record);
+          return {};
+        },
+        &receipt);
+  }
+  std::move(release_locks).Invoke();
+  if (!status.has_value()) {
+    if (!has_error(status, ErrorCode::kNotLeader))
+      co_await abort_intents(std::move(record.intents));
+    co_return make_error(std::move(status.error()));
+  }
+  if (is_distributed) leader_.spawn_task(finish_commit(attempt, std::move(record), receipt));
+  co_return receipt;
+}
+
+Task<Result<Outcome>> Coordinator::get_outcome(GetOutcomeRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<Outcome> {
+        if (const auto record = view.get_row<CommitRecord>(make_commit_key(request.attempt))) {
+          if (std::ranges::count(record->intents, request.intent) == 0) return Outcome{};
+          return Outcome{.commit_time = record->commit_time};
+        }
+        return Outcome{.is_pending =
+                           request.attempt.id.term == leader_.get_leadership().get_term() &&
+                           pending_attempts_.contains(request.attempt.id.counter)};
+      });
+}
+
+// Waits without locks for shards that are known to be down, so that they block no other operation.
+Task<Status> Coordinator::wait_for_participants(const Plan& plan) {
+  ShardRouter& router = leader_.get_router();
+  for (const ShardSteps& steps : plan.remote_steps_) {
+    if (router.is_shard_reachable(steps.shard)) continue;
+    CO_RETURN_IF_ERROR(co_await router.call_leader(steps.shard, ProbeShardRequest()));
+  }
+  co_return {};
+}
+
+Task<Status> Coordinator::prepare_intents(std::vector<ShardSteps> remote_steps, AttemptId attempt,
+                                          Age age, std::vector<IntentId>& intents) {
+  std::vector<Task<Result<IntentId>>> calls;
+  calls.reserve(remote_steps.size());
+  for (ShardSteps& steps : remote_steps) {
+    const ShardId shard = steps.shard;
+    calls.push_back(leader_.get_router().call_leader(
+        shard, PrepareRequest{{attempt, age, std::move(steps)}}, kPrepareTimeout));
+  }
+  Status status;
+  for (const Result<IntentId>& intent : co_await wait_for_all(std::move(calls))) {
+    if (intent.has_value()) {
+      intents.push_back(*intent);
+    } else {
+      status = make_error(ErrorCode::kConflict);
+    }
+  }
+  co_return status;
+}
+
+Task<> Coordinator::abort_intents(std::vector<IntentId> intents) {
+  std::vector<Task<Result<rpc::Empty>>> calls;
+  calls.reserve(intents.size());
+  for (const IntentId& intent : intents) {
+    record_coverage("metadata.intent_aborted");
+    calls.push_back(
+        leader_.get_router().call_leader(intent.id.shard, ResolveRequest{intent}, kAbortTimeout));
+  }
+  co_await wait_for_all(std::move(calls));
+}
+
+Task<> Coordinator::finish_commit(AttemptId attempt, CommitRecord record,
+                                  storage::StepReceipt receipt) {
+  storage::Leadership& leadership = leader_.get_leadership();
+  if (!is_bug_planted("metadata.resolve_before_commit") &&
+      !co_await leadership.confirm_step(receipt)) {
+    co_return;
+  }
+  reach_crash_point("metadata.after_commit");
+  std::vector<Task<>> calls;
+  calls.reserve(record.intents.size());
+  for (const IntentId& intent : record.intents) {
+    calls.push_back(commit_intent({intent, record.commit_time}));
+  }
+  co_await wait_for_all(std::move(calls));
+  static_cast<void>(co_await leadership.evaluate_step([&](storage::View& view) -> Status {
+    view.erase_row(make_commit_key(attempt));
+    return {};
+  }));
+}
+
+Task<> Coordinator::commit_intent(ResolveRequest request) {
+  while (leader_.get_leadership().is_active() &&
+         !co_await leader_.get_router().call_leader(request.intent.id.shard, request)) {
+    co_await sleep_for(kResolveRetryDelay);
+  }
+}
+
+}  // namespace reelfs::metadata

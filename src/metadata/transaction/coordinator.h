@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "metadata/transaction/rows.h"
+#include "storage/leadership.h"
+
+namespace reelfs::metadata {
+
+// The steps of one transaction, grouped by shard.
+class Plan {
+ public:
+  explicit Plan(ShardId coordinator_shard) : local_steps_{.shard = coordinator_shard} {}
+
+  void add_check(ShardId shard, Check check) {
+    get_steps(shard).checks.push_back(std::move(check));
+  }
+  void add_effect(ShardId shard, Effect effect) {
+    get_steps(shard).effects.push_back(std::move(effect));
+  }
+  // Leaves a read-only transaction, which proves the state that an error reply describes.
+  void discard_effects();
+
+ private:
+  friend class Coordinator;
+
+  ShardSteps& get_steps(ShardId shard);
+
+  ShardSteps local_steps_;
+  std::vector<ShardSteps> remote_steps_;
+};
+
+// Commits plans. A plan on this shard alone is one log entry. Otherwise the other shards log
+// intents in parallel, and this shard then logs the commit with its own effects.
+class Coordinator {
+ public:
+  using CommitFunction = absl::FunctionRef<Status(storage::View&)>;
+
+  explicit Coordinator(ShardLeader& leader) : leader_(leader) {}
+
+  // Resumes the resolution of transactions that earlier leaders committed.
+  Task<Status> recover_state();
+
+  // Makes one attempt, and returns when its commit is proposed; the caller confirms the receipt.
+  // `locks` gives the age. Locks that it holds are kept if they include all that the plan needs
+  // here; all are released on return. `on_commit` runs in the commit's step, and its error aborts.
+  // After kNotLeader the outcome is unknown; after any other error the attempt has aborted.
+  Task<Result<storage::StepReceipt>> propose_plan(Plan plan, LockHolder& locks,
+                                                  CommitFunction on_commit);
+
+  Task<Result<Outcome>> get_outcome(GetOutcomeRequest request);
+
+ private:
+  Task<Status> wait_for_participants(const Plan& plan);
+  // Appends the intents that were logged to `intents`, also if another participant fails.
+  Task<Status> prepare_intents(std::vector<ShardSteps> remote_steps, AttemptId attempt, Age age,
+                               std::vector<IntentId>& intents);
+  Task<> abort_intents(std::vector<IntentId> intents);
+  Task<> finish_commit(AttemptId attempt, CommitRecord record, storage::StepReceipt receipt);
+  Task<> commit_intent(ResolveRequest request);
+
+  ShardLeader& leader_;
+  // The counters of this term's attempts that may still commit.
+  absl::flat_hash_set<uint64_t> pending_attempts_;
+};
+
+}  // namespace reelfs::metadata

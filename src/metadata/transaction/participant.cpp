@@ -1,0 +1,103 @@
+#include "metadata/transaction/participant.h"
+
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// A prepare holds locks on other shards while it waits here, so the wait is short.
+constexpr Duration kPrepareLockTimeout = 200ms;
+constexpr Duration kOutcomeQueryDelay = 100ms;
+
+}  // namespace
+
+Task<Status> Participant::recover_state() {
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> rows,
+                      co_await leader_.scan_table(Table::kIntent));
+  for (const storage::Row& row : rows) {
+    record_coverage("metadata.intent_recovered");
+    const auto intent = storage::decode_row<IntentRow>(row.value);
+    auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
+    locks->restore_locks(list_claims(intent.steps));
+    register_intent({parse_term_scoped_id(leader_.get_shard_id(), row.key)},
+                    {std::move(locks), intent.attempt, get_loop().get_time()});
+  }
+  leader_.spawn_task(monitor_intents());
+  co_return {};
+}
+
+Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
+  const IntentRow& intent = request.intent;
+  auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
+  CO_RETURN_IF_ERROR(co_await locks->acquire_locks(
+      list_claims(intent.steps), WaitPolicy::kWaitForYounger, kPrepareLockTimeout));
+  const IntentId id{leader_.issue_id()};
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<IntentId> {
+        RETURN_IF_ERROR(validate_checks(view, intent.steps));
+        view.insert_row(make_intent_key(id), intent);
+        register_intent(
+            id, {std::move(locks), intent.attempt, get_loop().get_time() + kOutcomeQueryDelay});
+        reach_crash_point("metadata.after_prepare");
+        return id;
+      });
+}
+
+Task<Result<rpc::Empty>> Participant::resolve_intent(ResolveRequest request) {
+  storage::StepReceipt receipt;
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(
+      [&](storage::View& view) -> Status {
+        const Key key = make_intent_key(request.intent);
+        const std::optional<IntentRow> intent = view.get_row<IntentRow>(key);
+        if (!intent) return {};
+        if (request.commit_time) apply_effects(leader_, view, intent->steps, *request.commit_time);
+        view.erase_row(key);
+        intents_.erase(request.intent);
+        reach_crash_point("metadata.after_resolve");
+        return {};
+      },
+      &receipt));
+  // An abort that is lost is learned again by query_outcome.
+  if (request.commit_time)
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
+  co_return rpc::Empty();
+}
+
+void Participant::register_intent(const IntentId& id, Intent intent) {
+  intent.locks->mark_as_intent();
+  intents_.emplace(id, std::move(intent));
+  monitor_.notify_all();
+}
+
+Task<> Participant::monitor_intents() {
+  while (true) {
+    std::vector<GetOutcomeRequest> queries;
+    const TimePoint now = get_loop().get_time();
+    for (auto& [id, intent] : intents_) {
+      if (intent.query_time > now) continue;
+      intent.query_time = TimePoint::max();
+      queries.push_back({intent.attempt, id});
+    }
+    for (const GetOutcomeRequest& query : queries) leader_.spawn_task(query_outcome(query));
+    if (intents_.empty()) co_await monitor_.wait();
+    co_await sleep_for(kOutcomeQueryDelay / 2);
+  }
+}
+
+Task<> Participant::query_outcome(GetOutcomeRequest request) {
+  const Result<Outcome> outcome =
+      co_await leader_.get_router().call_leader(request.attempt.id.shard, request);
+  if (outcome.has_value() && !outcome->is_pending) {
+    record_coverage(outcome->commit_time ? "metadata.commit_learned_by_query"
+                                         : "metadata.abort_learned_by_query");
+    static_cast<void>(co_await resolve_intent({request.intent, outcome->commit_time}));
+  } else if (is_bug_planted("metadata.participant_aborts_on_timeout")) {
+    static_cast<void>(co_await resolve_intent({request.intent, std::nullopt}));
+  }
+  if (const auto intent = intents_.find(request.intent); intent != intents_.end()) {
+    intent->second.query_time = get_loop().get_time() + kOutcomeQueryDelay;
+  }
+}
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "metadata/transaction/rows.h"
+
+namespace reelfs::metadata {
+
+// The intents of one shard leader. An intent holds its locks until its coordinator decides; the
+// participant never aborts on its own.
+class Participant {
+ public:
+  explicit Participant(ShardLeader& leader) : leader_(leader) {}
+
+  // Locks the intents that earlier leaders logged.
+  Task<Status> recover_state();
+  // Releases the locks after a step-down, so that their waiters fail without delay.
+  void release_intents() { intents_.clear(); }
+
+  Task<Result<IntentId>> prepare_intent(PrepareRequest request);
+  Task<Result<rpc::Empty>> resolve_intent(ResolveRequest request);
+
+ private:
+  struct Intent {
+    std::unique_ptr<LockHolder> locks;
+    AttemptId attempt;
+    TimePoint query_time;
+  };
+
+  void register_intent(const IntentId& id, Intent intent);
+  Task<> monitor_intents();
+  // Asks the coordinator for the outcome, in case that its ResolveRequest never arrives.
+  Task<> query_outcome(GetOutcomeRequest request);
+
+  ShardLeader& leader_;
+  std::map<IntentId, Intent> intents_;
+  WaitList monitor_;
+};
+
+}  // namespace reelfs::metadata

@@ -1,0 +1,145 @@
+// The parts of a transaction. Each runs on one shard. A check asserts that a value which the plan
+// read is still current; an effect changes rows and cannot fail. Steps are stored in intents, so
+// alternatives and fields are only appended.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "metadata/directory_rows.h"
+#include "metadata/transaction/lock_table.h"
+
+namespace reelfs::metadata {
+
+class ShardLeader;
+
+struct HashedName {
+  InodeId directory;
+  NameHash hash;
+  std::string name;
+};
+
+// What an operation on an entry depends on.
+struct EntryState {
+  Permissions directory_permissions;
+  std::optional<EntryTarget> target;
+  bool is_partition_idle = false;
+  bool is_bucket_full = false;
+
+  friend bool operator==(const EntryState&, const EntryState&) = default;
+};
+
+// What a namespace operation on an inode depends on.
+struct InodeState {
+  Permissions permissions;
+  bool is_unlinked = false;
+  bool has_maximum_link_count = false;
+  LayoutVersion layout_version;
+
+  friend bool operator==(const InodeState&, const InodeState&) = default;
+};
+
+struct CheckEntry {
+  HashedName entry;
+  EntryState expected;
+};
+struct CheckInode {
+  InodeId inode;
+  InodeState expected;
+};
+struct CheckParent {
+  InodeId directory;
+  InodeId expected;
+};
+struct CheckEmptiness {
+  InodeId directory;
+  bool expected = true;
+};
+struct CheckPartitionUnchanged {
+  InodeId directory;
+  uint64_t change_counter = 0;
+  Permissions permissions;
+  NameHash end;
+};
+
+// Also makes an idle partition active.
+struct SetEntry {
+  HashedName entry;
+  std::optional<EntryTarget> target;
+};
+struct CreateInode {
+  InodeId inode;
+  InodeRow row;
+};
+// Also advances the change time. An inode without links becomes an orphan.
+struct AddToLinkCount {
+  InodeId inode;
+  int32_t increment = 0;
+};
+struct SetParent {
+  InodeId directory;
+  InodeId parent;
+};
+struct RemovePartition {
+  InodeId directory;
+};
+struct SetPartitionPermissions {
+  InodeId directory;
+  Permissions permissions;
+};
+struct SetDirectoryAttributes {
+  InodeId directory;
+  Permissions permissions;
+  std::optional<WallTime> access_time;
+  std::optional<WallTime> modification_time;
+};
+struct MarkPartitionIdle {
+  InodeId directory;
+};
+struct SetIdleCounters {
+  InodeId directory;
+  ShardId partition_shard;
+  std::optional<PartitionCounters> counters;
+};
+// Erases the entries from `end` on.
+struct ShrinkPartition {
+  InodeId directory;
+  NameHash end;
+};
+struct AdoptPartition {
+  InodeId directory;
+  PartitionRow partition;
+  std::vector<std::pair<NameHash, BucketRow>> buckets;
+};
+struct ExtendLayout {
+  InodeId directory;
+  LayoutRow new_entries;
+};
+
+using Check =
+    std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness, CheckPartitionUnchanged>;
+using Effect = std::variant<SetEntry, CreateInode, AddToLinkCount, SetParent, RemovePartition,
+                            SetPartitionPermissions, SetDirectoryAttributes, MarkPartitionIdle,
+                            SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout>;
+
+struct ShardSteps {
+  ShardId shard;
+  std::vector<Check> checks;
+  std::vector<Effect> effects;
+};
+
+Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const HashedName& entry);
+[[nodiscard]] EntryState make_entry_state(const PartitionRow& partition, const BucketRow& bucket,
+                                          std::string_view name);
+[[nodiscard]] InodeState make_inode_state(const InodeRow& row);
+
+// Returns the locks that keep the checks of `steps` true and isolate its effects.
+[[nodiscard]] LockClaims list_claims(const ShardSteps& steps);
+// Returns kConflict unless every check holds.
+Status validate_checks(storage::View& view, const ShardSteps& steps);
+void apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
+                   WallTime commit_time);
+
+}  // namespace reelfs::metadata
