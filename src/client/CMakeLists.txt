@@ -1,0 +1,1 @@
+add_reelfs_module(client DEPENDS reelfs_protocol reelfs_rpc)

@@ -1,0 +1,126 @@
+#include "client/client.h"
+
+#include <algorithm>
+
+#include "client/failover_call.h"
+#include "protocol/inode_operations.h"
+#include "protocol/session_operations.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+// Under overload every request is slow. Scaling the hedge delay with the average latency keeps
+// hedges from multiplying that load.
+constexpr int kHedgeLatencyFactor = 4;
+constexpr int kLatencyAverageWeight = 16;
+constexpr int kBulkHedgeDelayFactor = 2;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kNodeDirectoryRefreshInterval = 60s;
+
+// Returns a delay between `delay` and 1.5 times `delay`, so that clients do not act in step.
+Duration add_jitter(Duration delay) {
+  return delay + Duration(get_loop().generate_random() % (delay.count() / 2 + 1));
+}
+
+}  // namespace
+
+Client::Client(Network& network, ClientOptions options)
+    : options_(std::move(options)),
+      endpoint_(network, {.silence_timeout = options_.silence_timeout}),
+      selector_(options_.addresses, options_.preferred_address),
+      own_route_{.seed = get_loop().generate_random()},
+      write_budget_(options_.write_buffer_bytes),
+      read_ahead_budget_(options_.read_ahead_bytes) {}
+
+Task<Status> Client::discover_nodes(std::optional<Duration> timeout) {
+  if (has_node_directory_) co_return Status();
+  CO_RETURN_IF_ERROR(co_await fetch_node_directory(timeout));
+  if (!std::exchange(has_node_directory_, true)) scope_.spawn_task(refresh_node_directory());
+  co_return Status();
+}
+
+void Client::plant_new_identity(RequestId& id) {
+  // A slot that the session does not use, so that only the duplicate execution is planted.
+  if (is_bug_planted("client.new_identity_on_resend")) {
+    id.slot = SlotIndex((id.slot.value + kMaximumSlotCount / 2) % kMaximumSlotCount);
+  }
+}
+
+Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
+                                  AttemptFunction attempt) {
+  FailoverCall call(*this, route, traits, attempt);
+  TimePoint now = get_loop().get_time();
+  const TimePoint start_time = now;
+  while (true) {
+    Duration delay = call.start_due_attempt(now);
+    if (timeout) delay = std::min(delay, *timeout - (now - start_time));
+    if (!call.has_final_reply()) co_await call.wait_for_outcome(delay);
+    if (call.has_final_reply()) co_return Status();
+    now = get_loop().get_time();
+    if (timeout && now - start_time >= *timeout) co_return make_error(call.get_last_error());
+  }
+}
+
+rpc::Channel& Client::get_channel(const std::string& address, const Route& route,
+                                  CallTraits traits) {
+  const uint64_t lane = traits.is_bulk && data_lane_count_ > 0
+                            ? metadata_lane_count_ + route.seed % data_lane_count_
+                            : route.seed % metadata_lane_count_;
+  return endpoint_.get_channel(
+      address, LaneIndex(static_cast<uint16_t>(lane)),
+      traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
+}
+
+Duration Client::get_hedge_delay(CallTraits traits) const {
+  const Duration minimum_delay =
+      options_.minimum_hedge_delay * (traits.is_bulk ? kBulkHedgeDelayFactor : 1);
+  return traits.server_wait +
+         std::max(minimum_delay, kHedgeLatencyFactor * average_latencies_[traits.is_bulk ? 1 : 0]);
+}
+
+void Client::record_latency(CallTraits traits, Duration latency) {
+  Duration& average = average_latencies_[traits.is_bulk ? 1 : 0];
+  average += (latency - average) / kLatencyAverageWeight;
+}
+
+void Client::suspect_node(size_t node_index) {
+  if (const auto duration = selector_.suspect_node(node_index, get_loop().get_time())) {
+    record_coverage("client.suspected_node");
+    scope_.spawn_task(probe_until_restored(node_index, *duration));
+  }
+}
+
+Task<> Client::probe_until_restored(size_t node_index, Duration initial_delay) {
+  co_await sleep_for(add_jitter(initial_delay));
+  while (selector_.is_member(node_index)) {
+    // The probe is a read that needs a quorum, so a node in a minority fails it.
+    const auto reply = co_await call_node(selector_.get_address(node_index),
+                                          CheckAccessRequest{.inode = kRootInode}, kProbeTimeout);
+    if (reply || !is_transient(reply.error().code)) break;
+    co_await sleep_for(add_jitter(kProbeInterval));
+  }
+  selector_.restore_node(node_index, get_loop().get_time());
+}
+
+Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
+  CO_ASSIGN_OR_RETURN(const NodeDirectory directory,
+                      co_await call(own_route_, ListNodesRequest(), timeout));
+  if (options_.discovers_nodes && !directory.addresses.empty()) {
+    selector_.set_members(directory.addresses);
+  }
+  metadata_lane_count_ = std::max<uint16_t>(directory.metadata_lane_count, 1);
+  data_lane_count_ = directory.data_lane_count;
+  co_return Status();
+}
+
+Task<> Client::refresh_node_directory() {
+  while (true) {
+    co_await sleep_for(add_jitter(kNodeDirectoryRefreshInterval));
+    // After a failure the known directory stays in use.
+    static_cast<void>(co_await fetch_node_directory(kNodeDirectoryRefreshInterval));
+  }
+}
+
+}  // namespace reelfs::client

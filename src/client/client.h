@@ -1,0 +1,159 @@
+// The connections of one event loop to a cluster, and failover between its nodes.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/memory_budget.h"
+#include "client/node_selector.h"
+#include "protocol/data_operations.h"
+#include "protocol/lock_operations.h"
+#include "rpc/endpoint.h"
+#include "runtime/task_scope.h"
+
+namespace reelfs::client {
+
+struct ClientOptions {
+  // At least one node. The others are discovered.
+  std::vector<std::string> addresses;
+  // The node to use whenever it works. By default each session picks one at random.
+  std::string preferred_address;
+  // False to use only the addresses above.
+  bool discovers_nodes = true;
+  // Shown to administrators.
+  std::string name;
+  // A connection that is silent for this long, although it is probed, has failed.
+  Duration silence_timeout = 250ms;
+  // A request that takes this long, and much longer than usual, is also sent to another node.
+  Duration minimum_hedge_delay = 250ms;
+  // Limits on the memory of all sessions together.
+  size_t write_buffer_bytes = size_t{256} << 20;
+  size_t read_ahead_bytes = size_t{256} << 20;
+};
+
+// What failover needs to know about a request.
+struct CallTraits {
+  bool is_bulk = false;
+  // How long the server may delay the reply on purpose.
+  Duration server_wait{};
+};
+
+// Larger reads and writes go to a data lane.
+inline constexpr size_t kMaximumMetadataLaneTransfer = size_t{16} << 10;
+
+template <typename Request>
+CallTraits get_call_traits(const Request& /*request*/) {
+  return {};
+}
+inline CallTraits get_call_traits(const ReadRequest& request) {
+  return {.is_bulk = request.length > kMaximumMetadataLaneTransfer};
+}
+inline CallTraits get_call_traits(const WriteRequest& request) {
+  return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer};
+}
+inline CallTraits get_call_traits(const TestLockRequest& request) {
+  return {.server_wait = request.wait_timeout};
+}
+
+// Sessions of one Client share its connections; give a session its own Client for its own
+// connections. Construct and use it on one event loop. It must outlive its sessions.
+class Client {
+ public:
+  Client(Network& network, ClientOptions options);
+
+  // Sends `request` through as many nodes as it takes to get a reply that is not transient, so the
+  // request must be safe to repeat. Returns a transient error only after `timeout`.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(Route& route, Request request,
+                                                std::optional<Duration> timeout = std::nullopt);
+
+  // Sends `request` once, to the node at `address`, and returns whatever happens.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node(const std::string& address, Request request,
+                                                     Duration timeout) {
+    const CallTraits traits = get_call_traits(request);
+    return get_channel(address, own_route_, traits).call(std::move(request), timeout);
+  }
+
+  // Learns the nodes and lanes of the cluster, unless they are known, and keeps them current.
+  Task<Status> discover_nodes(std::optional<Duration> timeout = std::nullopt);
+
+  [[nodiscard]] std::vector<std::string> list_node_addresses() const {
+    return selector_.list_member_addresses();
+  }
+  // Returns the address to which the next request of `route` goes.
+  [[nodiscard]] const std::string& get_current_address(Route& route) const {
+    return selector_.get_address(selector_.select_first_node(route));
+  }
+  [[nodiscard]] const ClientOptions& get_options() const { return options_; }
+  [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
+  [[nodiscard]] MemoryBudget& get_read_ahead_budget() { return read_ahead_budget_; }
+
+ private:
+  class FailoverCall;
+  // Sends the request once. Succeeds if the reply is final, and otherwise returns the error.
+  using AttemptFunction = absl::FunctionRef<Task<Status>(rpc::Channel&, bool is_resend)>;
+
+  // Bounds an attempt through a node that answers probes but not the request.
+  static constexpr Duration kAttemptTimeout = 30s;
+
+  template <typename Request>
+  static Task<Status> attempt_call(rpc::Channel& channel, Request request,
+                                   std::optional<Result<typename Request::Response>>& final_reply);
+  static void plant_new_identity(RequestId& id);
+
+  Task<Status> run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
+                            AttemptFunction attempt);
+  rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
+  [[nodiscard]] Duration get_hedge_delay(CallTraits traits) const;
+  void record_latency(CallTraits traits, Duration latency);
+  void suspect_node(size_t node_index);
+  Task<> probe_until_restored(size_t node_index, Duration initial_delay);
+  Task<Status> fetch_node_directory(std::optional<Duration> timeout);
+  Task<> refresh_node_directory();
+
+  ClientOptions options_;
+  rpc::Endpoint endpoint_;
+  NodeSelector selector_;
+  Route own_route_;
+  bool has_node_directory_ = false;
+  uint16_t metadata_lane_count_ = 1;
+  uint16_t data_lane_count_ = 0;
+  // Moving averages, indexed by CallTraits::is_bulk.
+  std::array<Duration, 2> average_latencies_{};
+  MemoryBudget write_budget_;
+  MemoryBudget read_ahead_budget_;
+  TaskScope scope_;
+};
+
+template <typename Request>
+concept Mutation = std::is_same_v<decltype(Request::id), RequestId>;
+
+template <typename Request>
+Task<Result<typename Request::Response>> Client::call(Route& route, Request request,
+                                                      std::optional<Duration> timeout) {
+  std::optional<Result<typename Request::Response>> final_reply;
+  const auto attempt = [&](rpc::Channel& channel, [[maybe_unused]] bool is_resend) {
+    if constexpr (Mutation<Request>) {
+      if (is_resend) plant_new_identity(request.id);
+    }
+    return attempt_call(channel, request, final_reply);
+  };
+  CO_RETURN_IF_ERROR(co_await run_attempts(route, get_call_traits(request), timeout, attempt));
+  co_return std::move(*final_reply);
+}
+
+template <typename Request>
+Task<Status> Client::attempt_call(rpc::Channel& channel, Request request,
+                                  std::optional<Result<typename Request::Response>>& final_reply) {
+  auto reply = co_await channel.call(std::move(request), kAttemptTimeout);
+  if (!reply && is_transient(reply.error().code)) co_return make_error(std::move(reply.error()));
+  if (!final_reply) final_reply.emplace(std::move(reply));
+  co_return Status();
+}
+
+}  // namespace reelfs::client

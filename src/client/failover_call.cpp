@@ -1,0 +1,86 @@
+#include "client/failover_call.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+// Bounds the connections that a request to an unavailable shard opens in a large cluster.
+constexpr size_t kMaximumTriedNodes = 8;
+constexpr size_t kImmediateRetryCount = 2;
+constexpr Duration kInitialBackoff = 4ms;
+constexpr size_t kMaximumBackoffDoublings = 6;
+
+Duration compute_backoff(size_t failure_count) {
+  if (failure_count <= kImmediateRetryCount) return {};
+  const size_t doublings =
+      std::min(failure_count - kImmediateRetryCount - 1, kMaximumBackoffDoublings);
+  const Duration half_backoff = kInitialBackoff * (1 << doublings) / 2;
+  return half_backoff + Duration(get_loop().generate_random() % half_backoff.count());
+}
+
+}  // namespace
+
+Duration Client::FailoverCall::start_due_attempt(TimePoint now) {
+  if (now < next_attempt_time_) return next_attempt_time_ - now;
+  const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
+  next_attempt_time_ = now + (hedges_early ? Duration(100us) : client_.get_hedge_delay(traits_));
+  if (const std::optional<size_t> node_index = select_next_node()) {
+    if (!pending_nodes_.empty()) record_coverage("client.hedged_request");
+    tried_nodes_.push_back(*node_index);
+    pending_nodes_.push_back(*node_index);
+    scope_.spawn_task(run_attempt(*node_index, now));
+  }
+  return std::max(next_attempt_time_ - now, Duration());
+}
+
+Error Client::FailoverCall::get_last_error() const {
+  return last_error_.value_or(Error{ErrorCode::kTimeout, "no node answered before the timeout"});
+}
+
+std::optional<size_t> Client::FailoverCall::select_next_node() {
+  const NodeSelector& selector = client_.selector_;
+  if (attempt_count_ == 0) return selector.select_first_node(route_);
+  if (pending_nodes_.size() >= kMaximumConcurrentAttempts) return std::nullopt;
+  if (tried_nodes_.size() < kMaximumTriedNodes) {
+    if (const auto node_index = selector.select_node(route_, tried_nodes_)) return node_index;
+  }
+  tried_nodes_ = pending_nodes_;
+  return selector.select_node(route_, tried_nodes_);
+}
+
+Task<> Client::FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
+  rpc::Channel& channel =
+      client_.get_channel(client_.selector_.get_address(node_index), route_, traits_);
+  Status status = co_await attempt_(channel, attempt_count_++ > 0);
+  pending_nodes_.erase(std::ranges::find(pending_nodes_, node_index));
+  if (status) {
+    handle_final_reply(node_index, get_loop().get_time() - start_time);
+  } else {
+    if (!channel.is_healthy()) client_.suspect_node(node_index);
+    handle_failure(std::move(status.error()));
+  }
+  outcome_waiters_.notify_all();
+}
+
+void Client::FailoverCall::handle_final_reply(size_t node_index, Duration latency) {
+  if (std::exchange(has_final_reply_, true) || traits_.server_wait != Duration()) return;
+  // If this node was slow too, the cause is a shard or the load, and not the nodes tried before.
+  if (tried_nodes_.size() > 1 && latency < client_.get_hedge_delay(traits_)) {
+    for (const size_t earlier_index : tried_nodes_) {
+      if (earlier_index == node_index) break;
+      client_.suspect_node(earlier_index);
+    }
+  }
+  client_.record_latency(traits_, latency);
+}
+
+void Client::FailoverCall::handle_failure(Error error) {
+  record_coverage("client.resent_request");
+  last_error_ = std::move(error);
+  next_attempt_time_ = get_loop().get_time() + compute_backoff(++failure_count_);
+}
+
+}  // namespace reelfs::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/client.h"
+
+namespace reelfs::client {
+
+// The attempts to deliver one request. Another attempt starts, through another node, when one fails
+// or is slow. The first final reply wins and cancels the others.
+class Client::FailoverCall {
+ public:
+  FailoverCall(Client& client, Route& route, CallTraits traits, AttemptFunction attempt)
+      : client_(client), route_(route), traits_(traits), attempt_(attempt) {}
+
+  // Starts an attempt if one is due. Returns the time until the next is due.
+  Duration start_due_attempt(TimePoint now);
+  Waiter wait_for_outcome(Duration timeout) { return outcome_waiters_.wait_for(timeout); }
+
+  [[nodiscard]] bool has_final_reply() const { return has_final_reply_; }
+  [[nodiscard]] Error get_last_error() const;
+
+ private:
+  // Three attempts get past a minority of two nodes.
+  static constexpr size_t kMaximumConcurrentAttempts = 3;
+  using NodeIndexes = absl::InlinedVector<size_t, kMaximumConcurrentAttempts>;
+
+  std::optional<size_t> select_next_node();
+  Task<> run_attempt(size_t node_index, TimePoint start_time);
+  void handle_final_reply(size_t node_index, Duration latency);
+  void handle_failure(Error error);
+
+  Client& client_;
+  Route& route_;
+  CallTraits traits_;
+  AttemptFunction attempt_;
+  // In the order of their attempts.
+  NodeIndexes tried_nodes_;
+  NodeIndexes pending_nodes_;
+  size_t attempt_count_ = 0;
+  size_t failure_count_ = 0;
+  TimePoint next_attempt_time_ = TimePoint::min();
+  std::optional<Error> last_error_;
+  bool has_final_reply_ = false;
+  WaitList outcome_waiters_;
+  TaskScope scope_;
+};
+
+}  // namespace reelfs::client

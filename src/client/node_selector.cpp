@@ -1,0 +1,98 @@
+#include "client/node_selector.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+#include "base/hash.h"
+
+namespace reelfs::client {
+namespace {
+
+constexpr Duration kMinimumSuspicion = 250ms;
+constexpr Duration kMaximumSuspicion = 30s;
+// The suspicion duration is reset once a node has worked for this long.
+constexpr Duration kStableDuration = 10s;
+
+// Multiplication by an odd constant and a fold of the high bits, twice, mix every input bit.
+uint64_t compute_weight(uint64_t seed, uint64_t address_hash) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  uint64_t weight = (seed ^ address_hash) * kMultiplier;
+  weight = (weight ^ (weight >> 32)) * kMultiplier;
+  return weight ^ (weight >> 32);
+}
+
+}  // namespace
+
+NodeSelector::NodeSelector(std::span<const std::string> addresses,
+                           const std::string& preferred_address) {
+  for (const std::string& address : addresses) find_or_add_node(address);
+  if (!preferred_address.empty()) find_or_add_node(preferred_address).is_preferred = true;
+  REELFS_CHECK(!nodes_.empty(), "a client needs at least one node address");
+}
+
+void NodeSelector::set_members(std::span<const std::string> addresses) {
+  for (Node& node : nodes_) node.is_member = node.is_preferred;
+  for (const std::string& address : addresses) {
+    if (!address.empty()) find_or_add_node(address).is_member = true;
+  }
+  ++version_;
+}
+
+size_t NodeSelector::select_first_node(Route& route) const {
+  if (route.selector_version != version_) {
+    route.node_index = select_node(route, {}).value_or(0);
+    route.selector_version = version_;
+  }
+  return route.node_index;
+}
+
+std::optional<size_t> NodeSelector::select_node(const Route& route,
+                                                std::span<const size_t> excluded_indexes) const {
+  const auto get_rank = [&](size_t index) {
+    const Node& node = nodes_[index];
+    return std::tuple(!node.is_suspected, node.is_member, node.is_preferred,
+                      compute_weight(route.seed, node.address_hash));
+  };
+  std::optional<size_t> best_index;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (std::ranges::find(excluded_indexes, index) != excluded_indexes.end()) continue;
+    if (!best_index || get_rank(index) > get_rank(*best_index)) best_index = index;
+  }
+  return best_index;
+}
+
+std::optional<Duration> NodeSelector::suspect_node(size_t index, TimePoint now) {
+  Node& node = nodes_[index];
+  if (node.is_suspected) return std::nullopt;
+  const bool is_flapping = node.restore_time && now - *node.restore_time < kStableDuration;
+  node.suspicion_duration =
+      is_flapping ? std::min(2 * node.suspicion_duration, kMaximumSuspicion) : kMinimumSuspicion;
+  node.is_suspected = true;
+  ++version_;
+  return node.suspicion_duration;
+}
+
+void NodeSelector::restore_node(size_t index, TimePoint now) {
+  nodes_[index].is_suspected = false;
+  nodes_[index].restore_time = now;
+  ++version_;
+}
+
+std::vector<std::string> NodeSelector::list_member_addresses() const {
+  std::vector<std::string> addresses;
+  for (const Node& node : nodes_) {
+    if (node.is_member) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+NodeSelector::Node& NodeSelector::find_or_add_node(const std::string& address) {
+  const uint64_t address_hash = compute_keyed_hash({}, address);
+  for (Node& node : nodes_) {
+    if (node.address_hash == address_hash && node.address == address) return node;
+  }
+  return nodes_.emplace_back(Node{.address = address, .address_hash = address_hash});
+}
+
+}  // namespace reelfs::client

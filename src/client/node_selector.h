@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace reelfs::client {
+
+// One session's order of preference among the nodes and lanes, derived from `seed`.
+struct Route {
+  uint64_t seed = 0;
+  // The first choice, valid while selector_version is current.
+  size_t node_index = 0;
+  uint64_t selector_version = 0;
+};
+
+// Chooses nodes by rendezvous hashing: the sessions of a suspected node spread evenly over the
+// others, and return to it when it is restored. Node indexes never change. Performs no I/O.
+class NodeSelector {
+ public:
+  // `preferred_address` is empty, or is the first choice of every route.
+  NodeSelector(std::span<const std::string> addresses, const std::string& preferred_address);
+
+  // Replaces the cluster's membership. Addresses that are not members are used as a last resort.
+  void set_members(std::span<const std::string> addresses);
+
+  [[nodiscard]] size_t select_first_node(Route& route) const;
+  // Returns nothing if every node is in `excluded_indexes`.
+  [[nodiscard]] std::optional<size_t> select_node(const Route& route,
+                                                  std::span<const size_t> excluded_indexes) const;
+
+  // Returns how long to avoid the node before probing it, or nothing if it is already suspected.
+  // The duration grows for a node that fails again soon after it was restored.
+  std::optional<Duration> suspect_node(size_t index, TimePoint now);
+  void restore_node(size_t index, TimePoint now);
+
+  [[nodiscard]] const std::string& get_address(size_t index) const { return nodes_[index].address; }
+  [[nodiscard]] bool is_member(size_t index) const { return nodes_[index].is_member; }
+  [[nodiscard]] std::vector<std::string> list_member_addresses() const;
+
+ private:
+  struct Node {
+    std::string address;
+    uint64_t address_hash = 0;
+    bool is_member = true;
+    bool is_preferred = false;
+    bool is_suspected = false;
+    Duration suspicion_duration{};
+    std::optional<TimePoint> restore_time;
+  };
+
+  Node& find_or_add_node(const std::string& address);
+
+  std::vector<Node> nodes_;
+  uint64_t version_ = 1;
+};
+
+}  // namespace reelfs::client

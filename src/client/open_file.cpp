@@ -1,0 +1,200 @@
+#include "client/open_file.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "client/open_inode.h"
+#include "client/session.h"
+
+namespace reelfs::client {
+namespace {
+
+Task<Result<ReadResponse>> send_read(const OpenInode& inode, const FileAuthority& authority,
+                                     uint64_t offset, uint32_t length) {
+  return inode.get_session().call(
+      ReadRequest{authority.credentials, inode.get_id(), authority.token, offset, length});
+}
+
+}  // namespace
+
+OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
+                   const OpenOptions& options, const Attributes& attributes,
+                   std::optional<Bytes> content, bool was_created)
+    : inode_(std::move(inode)),
+      authority_(std::make_shared<const FileAuthority>(std::move(authority))),
+      options_(options),
+      opened_attributes_(attributes),
+      was_created_(was_created),
+      reported_error_count_(inode_->get_write_buffer().get_error_count()) {
+  if (options_.is_direct) return;
+  read_cache_ = std::make_unique<ReadCache>(
+      inode_->get_session().get_client().get_read_ahead_budget(),
+      [this](uint64_t offset, uint32_t length) {
+        return send_read(*inode_, *authority_, offset, length);
+      },
+      inode_->get_generation(), std::move(content));
+}
+
+OpenFile::~OpenFile() { inode_->get_locks().forget_file(this); }
+
+Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length) {
+  if ((options_.access_mask & (kAccessRead | kAccessExecute)) == 0) {
+    co_return make_error(ErrorCode::kBadHandle, "the file is not open for reading");
+  }
+  if (offset >= kMaximumFileSize) co_return Bytes();
+  if (inode_->get_write_buffer().get_end_offset() > offset) {
+    co_await inode_->get_write_buffer().flush_segments();
+  }
+  CO_RETURN_IF_ERROR(inode_->get_session().check_not_ended());
+
+  std::string content;
+  while (content.size() < length) {
+    const uint64_t position = offset + content.size();
+    CO_ASSIGN_OR_RETURN(ReadResponse piece, co_await read_piece(position, length - content.size()));
+    const bool is_last_piece = piece.data.empty() || content.size() + piece.data.size() >= length ||
+                               position + piece.data.size() >= piece.file_size;
+    if (is_last_piece && content.empty()) co_return std::move(piece.data);
+    if (content.empty()) content.reserve(std::min<uint64_t>(length, piece.file_size - offset));
+    content.append(piece.data.get_view());
+    if (is_last_piece) break;
+  }
+  co_return Bytes(std::move(content));
+}
+
+Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
+  CO_RETURN_IF_ERROR(check_writable());
+  if (offset > kMaximumFileSize || data.size() > kMaximumFileSize - offset) {
+    co_return make_error(ErrorCode::kFileTooLarge);
+  }
+  WriteBuffer& buffer = inode_->get_write_buffer();
+  for (size_t position = 0; position < data.size(); position += kMaximumTransferSize) {
+    inode_->buffer_write(authority_, offset + position,
+                         data.get_slice(position, kMaximumTransferSize));
+    if (buffer.is_full()) co_await buffer.wait_for_capacity();
+  }
+  // The server clears setuid and setgid on a write, which must be visible when the write returns.
+  const bool changes_mode = (inode_->get_committed_attributes().mode & (S_ISUID | S_ISGID)) != 0;
+  if (options_.is_synchronous || options_.is_direct || changes_mode) {
+    co_return co_await flush_writes();
+  }
+  co_return Status();
+}
+
+Task<Result<uint64_t>> OpenFile::append_data(Bytes data) {
+  co_await inode_->get_write_buffer().flush_segments();
+  CO_RETURN_IF_ERROR(check_writable());
+  std::optional<uint64_t> first_offset;
+  for (size_t position = 0; position < data.size(); position += kMaximumTransferSize) {
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t offset,
+        co_await inode_->send_write({.credentials = authority_->credentials,
+                                     .token = authority_->token,
+                                     .data = data.get_slice(position, kMaximumTransferSize)}));
+    if (!first_offset) first_offset = offset;
+  }
+  co_return first_offset.value_or(inode_->get_committed_attributes().size);
+}
+
+Task<Status> OpenFile::flush_writes() {
+  co_await inode_->get_write_buffer().flush_segments();
+  co_return take_write_error();
+}
+
+Task<Status> OpenFile::close_file() {
+  // Locks come first, so that this release precedes a lock request that is made after the call.
+  Status release_status = co_await inode_->get_locks().release_file(this);
+  if (is_writable()) CO_RETURN_IF_ERROR(co_await flush_writes());
+  co_return release_status;
+}
+
+Task<Result<Attributes>> OpenFile::set_attributes(SetAttributesRequest request) {
+  request.inode = get_inode();
+  request.token = authority_->token;
+  return inode_->get_session().set_attributes(std::move(request));
+}
+
+Task<Status> OpenFile::truncate_file(uint64_t size) {
+  CO_RETURN_IF_ERROR(
+      co_await set_attributes({.credentials = authority_->credentials, .size = size}));
+  co_return Status();
+}
+
+Task<Status> OpenFile::allocate_range(AllocateRequest request) {
+  request.credentials = authority_->credentials;
+  request.inode = get_inode();
+  request.token = authority_->token;
+  co_await inode_->get_write_buffer().flush_segments();
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await inode_->get_session().call(std::move(request)));
+  inode_->observe_attributes(attributes);
+  co_return Status();
+}
+
+Task<Result<uint64_t>> OpenFile::seek_offset(uint64_t offset, bool seeks_hole) {
+  co_await inode_->get_write_buffer().flush_segments();
+  co_return co_await inode_->get_session().call(SeekRequest{get_inode(), offset, seeks_hole});
+}
+
+Task<Result<std::optional<FileLock>>> OpenFile::set_lock(FileLock lock) {
+  if (lock.type != LockType::kUnlock) {
+    CO_RETURN_IF_ERROR(co_await flush_writes());
+    co_return co_await inode_->get_locks().set_lock(this, lock);
+  }
+  // The lock is released even if a write under it has failed.
+  auto conflict = co_await inode_->get_locks().set_lock(this, lock);
+  CO_RETURN_IF_ERROR(take_write_error());
+  co_return conflict;
+}
+
+Task<Status> OpenFile::wait_for_lock(FileLock lock, Interruption* interruption) {
+  Interruption own_interruption;
+  InodeLocks& locks = inode_->get_locks();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await set_lock(lock));
+    if (!conflict) co_return Status();
+    // flock gives up its old lock during a conversion, so two upgrades do not deadlock.
+    if (lock.family == LockFamily::kFlock) {
+      CO_RETURN_IF_ERROR(co_await locks.release_owner(lock.family, lock.owner));
+    }
+    CO_RETURN_IF_ERROR(co_await locks.wait_for_release(
+        lock, interruption != nullptr ? *interruption : own_interruption));
+  }
+}
+
+Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
+  return inode_->get_locks().test_lock(lock);
+}
+
+Task<Status> OpenFile::release_owner_locks(LockOwnerId owner) {
+  return inode_->get_locks().release_owner(LockFamily::kByteRange, owner);
+}
+
+bool OpenFile::is_replaceable() const {
+  const WriteBuffer& buffer = inode_->get_write_buffer();
+  return !inode_->get_locks().has_holders() && buffer.is_empty() && buffer.get_error_count() == 0;
+}
+
+Task<Result<ReadResponse>> OpenFile::read_piece(uint64_t offset, size_t length) {
+  const auto piece_length = static_cast<uint32_t>(std::min<size_t>(length, kMaximumTransferSize));
+  if (!read_cache_) return send_read(*inode_, *authority_, offset, piece_length);
+  return read_cache_->read_range(offset, piece_length, inode_->get_generation(),
+                                 inode_->get_committed_attributes().size);
+}
+
+bool OpenFile::is_writable() const { return (options_.access_mask & kAccessWrite) != 0; }
+
+Status OpenFile::check_writable() {
+  if (!is_writable()) return make_error(ErrorCode::kBadHandle, "the file is not open for writing");
+  RETURN_IF_ERROR(take_write_error());
+  return inode_->get_session().check_not_ended();
+}
+
+Status OpenFile::take_write_error() {
+  const WriteBuffer& buffer = inode_->get_write_buffer();
+  if (!is_writable() || reported_error_count_ == buffer.get_error_count()) return {};
+  reported_error_count_ = buffer.get_error_count();
+  return make_error(buffer.get_last_error());
+}
+
+}  // namespace reelfs::client

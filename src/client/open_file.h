@@ -1,0 +1,124 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "client/file_authority.h"
+#include "client/report_tracker.h"
+#include "protocol/data_operations.h"
+#include "protocol/inode_operations.h"
+#include "protocol/lock_operations.h"
+#include "runtime/task.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs::client {
+
+class OpenInode;
+class ReadCache;
+
+struct OpenOptions {
+  uint8_t access_mask = kAccessRead;
+  // O_TRUNC.
+  bool truncates = false;
+  // O_SYNC: a write returns when it is committed.
+  bool is_synchronous = false;
+  // O_DIRECT: as is_synchronous, and every read goes to the cluster.
+  bool is_direct = false;
+  // Session::get_round_count() from before the lookup that found the inode. With it, an inode that
+  // was unlinked after the lookup is opened, as in a local file system, and not reported as stale.
+  std::optional<RoundCount> round_count_before_lookup;
+};
+
+struct CreateFileOptions {
+  uint16_t mode = 0644;
+  bool is_exclusive = true;
+  OpenOptions open = {.access_mask = kAccessRead | kAccessWrite};
+};
+
+// Ends a blocking lock request, which then returns kInterrupted unless it has acquired the lock.
+class Interruption {
+ public:
+  void request_interruption() {
+    is_requested_ = true;
+    waiters_.notify_all();
+  }
+  [[nodiscard]] bool is_requested() const { return is_requested_; }
+
+ private:
+  friend class InodeLocks;
+
+  bool is_requested_ = false;
+  WaitList waiters_;
+};
+
+// An open regular file, which stays usable after it is renamed or unlinked. Its content is
+// close-to-open consistent and coherent under locks, and the session always reads its own writes.
+// Calls may overlap, and the file must outlive them.
+class OpenFile {
+ public:
+  // Called by Session. `content` is the whole content, if the server sent it.
+  OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority, const OpenOptions& options,
+           const Attributes& attributes, std::optional<Bytes> content, bool was_created);
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  // Without close_file, buffered writes are still sent but their errors are lost, and locks stay.
+  ~OpenFile();
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  Task<Result<Bytes>> read_at(uint64_t offset, size_t length);
+  // May buffer `data`. The failure of a buffered write is returned once, by the next write,
+  // flush_writes, set_lock or close_file of each writable file of the inode.
+  Task<Status> write_at(uint64_t offset, Bytes data);
+  // O_APPEND. Returns the offset of the committed data. Atomic up to kMaximumTransferSize bytes.
+  Task<Result<uint64_t>> append_data(Bytes data);
+  // fsync: on success, all earlier writes of the session to this inode are durable.
+  Task<Status> flush_writes();
+  // Flushes, and releases the locks of every owner that locked through this file. Sends nothing if
+  // there are no buffered writes and no locks.
+  Task<Status> close_file();
+
+  // ftruncate and other changes under the rights of the open. Assigns the inode and the token.
+  Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
+  Task<Status> truncate_file(uint64_t size);
+  // fallocate. Assigns the id, credentials, inode and token.
+  Task<Status> allocate_range(AllocateRequest request);
+  // SEEK_HOLE or SEEK_DATA.
+  Task<Result<uint64_t>> seek_offset(uint64_t offset, bool seeks_hole);
+
+  // The lock functions assign lock.session. Acquires or releases a lock without waiting, after a
+  // flush. Returns a conflicting lock, in which case nothing changed.
+  Task<Result<std::optional<FileLock>>> set_lock(FileLock lock);
+  // Waits until the lock is acquired. Deadlocks are not detected.
+  Task<Status> wait_for_lock(FileLock lock, Interruption* interruption = nullptr);
+  // F_GETLK.
+  Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
+  // Releases the byte-range locks of `owner` on the inode, as closing any descriptor does in POSIX.
+  // Sends nothing if it has none.
+  Task<Status> release_owner_locks(LockOwnerId owner);
+
+  [[nodiscard]] InodeId get_inode() const { return opened_attributes_.inode; }
+  // The attributes at the time of the open.
+  [[nodiscard]] const Attributes& get_opened_attributes() const { return opened_attributes_; }
+  [[nodiscard]] bool was_created() const { return was_created_; }
+  // True if nothing is lost by replacing this file with one of another session: the inode has no
+  // locks, no buffered writes and no failed writes.
+  [[nodiscard]] bool is_replaceable() const;
+
+ private:
+  Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length);
+  [[nodiscard]] bool is_writable() const;
+  Status check_writable();
+  Status take_write_error();
+
+  std::shared_ptr<OpenInode> inode_;
+  std::shared_ptr<const FileAuthority> authority_;
+  OpenOptions options_;
+  Attributes opened_attributes_;
+  bool was_created_;
+  uint64_t reported_error_count_;
+  std::unique_ptr<ReadCache> read_cache_;
+};
+
+}  // namespace reelfs::client

@@ -1,0 +1,218 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+#include "client/open_inode.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+constexpr Duration kMinimumKeepAliveInterval = 10ms;
+
+Status discard_response(Result<rpc::Empty> reply) {
+  if (!reply) return make_error(std::move(reply.error()));
+  return {};
+}
+
+}  // namespace
+
+Session::Session(Client& client, Route route, SessionId id)
+    : client_(client), route_(route), id_(id) {}
+
+Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
+                                                               std::optional<Duration> timeout) {
+  CO_RETURN_IF_ERROR(co_await client.discover_nodes(timeout));
+  Route route{.seed = get_loop().generate_random()};
+  CO_ASSIGN_OR_RETURN(
+      const CreateSessionResponse response,
+      co_await client.call(route, CreateSessionRequest{client.get_options().name}, timeout));
+  std::unique_ptr<Session> session(new Session(client, route, response.session));
+  session->scope_.spawn_task(
+      session->send_keep_alives(std::max(response.keep_alive_interval, kMinimumKeepAliveInterval)));
+  co_return session;
+}
+
+Task<Status> Session::close_session(std::optional<Duration> timeout) {
+  std::vector<std::shared_ptr<OpenInode>> inodes;
+  for (const auto& [id, inode] : open_inodes_) inodes.push_back(inode->shared_from_this());
+  for (const auto& inode : inodes) inode->get_write_buffer().seal_last_segment();
+  for (const auto& inode : inodes) co_await inode->get_write_buffer().flush_segments();
+  has_ended_ = true;
+  co_return discard_response(co_await client_.call(route_, CloseSessionRequest{id_}, timeout));
+}
+
+Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryName entry) {
+  co_return merge_local_state(
+      co_await call(LookupRequest{std::move(credentials), std::move(entry)}));
+}
+
+Task<Result<Attributes>> Session::get_attributes(InodeId inode) {
+  co_return merge_local_state(co_await call(GetAttributesRequest{inode}));
+}
+
+Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
+  co_await flush_inode(request.inode);
+  co_return merge_local_state(co_await call(std::move(request)));
+}
+
+Task<Result<Attributes>> Session::create_directory(Credentials credentials, EntryName entry,
+                                                   uint16_t mode) {
+  return create_entry({.credentials = std::move(credentials),
+                       .entry = std::move(entry),
+                       .type = FileType::kDirectory,
+                       .mode = mode});
+}
+
+Task<Result<Attributes>> Session::create_symlink(Credentials credentials, EntryName entry,
+                                                 std::string target) {
+  return create_entry({.credentials = std::move(credentials),
+                       .entry = std::move(entry),
+                       .type = FileType::kSymlink,
+                       .mode = 0777,
+                       .symlink_target = std::move(target)});
+}
+
+Task<Result<Attributes>> Session::create_entry(CreateRequest request) {
+  request.open_access_mask = 0;
+  CO_ASSIGN_OR_RETURN(const CreateResponse response, co_await call(std::move(request)));
+  co_return merge_local_state(response.attributes);
+}
+
+Task<Result<Attributes>> Session::link_inode(Credentials credentials, InodeId inode,
+                                             EntryName entry) {
+  co_return merge_local_state(co_await call(LinkRequest{
+      .credentials = std::move(credentials), .entry = std::move(entry), .inode = inode}));
+}
+
+Task<Status> Session::remove_entry(Credentials credentials, EntryName entry, RemoveKind kind) {
+  co_return discard_response(co_await call(RemoveRequest{
+      .credentials = std::move(credentials), .entry = std::move(entry), .kind = kind}));
+}
+
+Task<Status> Session::rename_entry(Credentials credentials, EntryName source, EntryName destination,
+                                   RenameMode mode) {
+  co_return discard_response(co_await call(RenameRequest{.credentials = std::move(credentials),
+                                                         .entry = std::move(destination),
+                                                         .source = std::move(source),
+                                                         .mode = mode}));
+}
+
+Task<Result<std::string>> Session::read_symlink(InodeId inode) {
+  return call(ReadSymlinkRequest{inode});
+}
+
+Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentials, InodeId inode,
+                                                           OpenOptions options) {
+  std::shared_ptr<OpenInode> held = hold_inode(inode);
+  if (options.round_count_before_lookup &&
+      reports_.is_still_protected(*options.round_count_before_lookup)) {
+    held->mark_protected();
+  }
+  const ContentGeneration generation = held->get_generation();
+  const uint8_t access_mask = options.access_mask | (options.truncates ? kAccessWrite : 0);
+  CO_ASSIGN_OR_RETURN(
+      OpenResponse response,
+      co_await call(OpenRequest{id_, credentials, inode, access_mask, held->is_protected()}));
+  held->mark_protected();
+  // The content may predate a write or a lock that completed while the request was in flight.
+  if (options.truncates || held->get_generation() != generation) response.content.reset();
+  held->observe_attributes(response.attributes);
+  if (options.truncates) {
+    CO_RETURN_IF_ERROR(co_await set_attributes(
+        {.credentials = credentials, .inode = inode, .token = response.token, .size = 0}));
+  }
+  const Attributes attributes = held->get_merged_attributes();
+  co_return std::make_unique<OpenFile>(std::move(held),
+                                       FileAuthority{std::move(credentials), response.token},
+                                       options, attributes, std::move(response.content), false);
+}
+
+Task<Result<std::unique_ptr<OpenFile>>> Session::open_entry(Credentials credentials,
+                                                            EntryName entry, OpenOptions options) {
+  while (true) {
+    options.round_count_before_lookup = get_round_count();
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await lookup_entry(credentials, entry));
+    auto file = co_await open_file(credentials, attributes.inode, options);
+    if (!has_error(file, ErrorCode::kStaleInode)) co_return file;
+    record_coverage("client.entry_replaced_before_open");
+  }
+}
+
+Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credentials,
+                                                             EntryName entry,
+                                                             CreateFileOptions options) {
+  while (true) {
+    options.open.round_count_before_lookup = get_round_count();
+    const ReportTracker::PendingCreate pending_create(reports_);
+    CO_ASSIGN_OR_RETURN(const CreateResponse response,
+                        co_await call(CreateRequest{.credentials = credentials,
+                                                    .entry = entry,
+                                                    .mode = options.mode,
+                                                    .is_exclusive = options.is_exclusive,
+                                                    .open_access_mask = options.open.access_mask}));
+    const Attributes& attributes = response.attributes;
+    if (response.was_created && response.token) {
+      // Another file of this session may have opened the inode, and changed it, before this reply.
+      std::optional<Bytes> content;
+      if (!is_inode_open(attributes.inode)) content.emplace();
+      std::shared_ptr<OpenInode> held = hold_inode(attributes.inode);
+      held->mark_protected();
+      held->observe_attributes(attributes);
+      co_return std::make_unique<OpenFile>(std::move(held),
+                                           FileAuthority{std::move(credentials), *response.token},
+                                           options.open, attributes, std::move(content), true);
+    }
+    if (attributes.type == FileType::kDirectory) co_return make_error(ErrorCode::kIsDirectory);
+    if (attributes.type != FileType::kRegular) co_return make_error(ErrorCode::kAlreadyExists);
+    auto file = co_await open_file(credentials, attributes.inode, options.open);
+    if (!has_error(file, ErrorCode::kStaleInode)) co_return file;
+  }
+}
+
+Task<> Session::flush_inode(InodeId inode) {
+  if (const std::shared_ptr<OpenInode> held = find_open_inode(inode)) {
+    co_await held->get_write_buffer().flush_segments();
+  }
+}
+
+Status Session::check_not_ended() const {
+  if (!has_ended_) return {};
+  return make_error(ErrorCode::kSessionExpired, "session {} has expired or was closed", id_);
+}
+
+Task<> Session::send_keep_alives(Duration interval) {
+  // A random phase spreads the keep-alives of sessions that were created together.
+  co_await sleep_for(Duration(get_loop().generate_random() % interval.count()));
+  while (!has_ended_) {
+    KeepAliveRequest request{.session = id_, .round = reports_.begin_report()};
+    if (!is_bug_planted("client.omit_held_inodes")) {
+      request.held_inodes.reserve(open_inodes_.size());
+      for (const auto& [id, inode] : open_inodes_) request.held_inodes.push_back(id);
+    }
+    if (const Result<ReportRound> round = co_await call(std::move(request))) {
+      reports_.receive_round(*round);
+    }
+    co_await sleep_for(interval);
+  }
+}
+
+std::shared_ptr<OpenInode> Session::hold_inode(InodeId inode) {
+  if (std::shared_ptr<OpenInode> held = find_open_inode(inode)) return held;
+  return std::make_shared<OpenInode>(*this, inode);
+}
+
+std::shared_ptr<OpenInode> Session::find_open_inode(InodeId inode) const {
+  const auto position = open_inodes_.find(inode);
+  return position == open_inodes_.end() ? nullptr : position->second->shared_from_this();
+}
+
+Result<Attributes> Session::merge_local_state(Result<Attributes> attributes) const {
+  if (!attributes || attributes->type != FileType::kRegular) return attributes;
+  const std::shared_ptr<OpenInode> held = find_open_inode(attributes->inode);
+  if (!held) return attributes;
+  held->observe_attributes(*attributes);
+  return held->get_merged_attributes();
+}
+
+}  // namespace reelfs::client

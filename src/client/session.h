@@ -1,0 +1,130 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/client.h"
+#include "client/open_file.h"
+#include "client/report_tracker.h"
+#include "client/slot_table.h"
+#include "protocol/inode_operations.h"
+#include "protocol/namespace_operations.h"
+
+namespace reelfs::client {
+
+// A client's identity in the cluster: its exactly-once mutations, open files and locks.
+//
+// Calls wait through any failover and never return a transient error. Any number may run at once.
+// kSessionExpired is final for the session, and leaves the outcome of that mutation unknown, as
+// does cancelling a call. A session must outlive its files, directory readers and calls.
+class Session {
+ public:
+  // Returns a transient error only after `timeout`.
+  static Task<Result<std::unique_ptr<Session>>> create_session(
+      Client& client, std::optional<Duration> timeout = std::nullopt);
+
+  // Flushes buffered writes, then ends the session, which releases its locks. `timeout` limits the
+  // second step. A session that is destroyed without this expires like that of a crashed client.
+  Task<Status> close_session(std::optional<Duration> timeout = std::nullopt);
+
+  Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry);
+  // The size includes this session's buffered writes; the times do not.
+  Task<Result<Attributes>> get_attributes(InodeId inode);
+  // Flushes the inode's buffered writes first.
+  Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
+  Task<Result<Attributes>> create_directory(Credentials credentials, EntryName entry,
+                                            uint16_t mode = 0755);
+  Task<Result<Attributes>> create_symlink(Credentials credentials, EntryName entry,
+                                          std::string target);
+  // Creates an entry of any type without opening it.
+  Task<Result<Attributes>> create_entry(CreateRequest request);
+  Task<Result<Attributes>> link_inode(Credentials credentials, InodeId inode, EntryName entry);
+  Task<Status> remove_entry(Credentials credentials, EntryName entry,
+                            RemoveKind kind = RemoveKind::kFile);
+  Task<Status> rename_entry(Credentials credentials, EntryName source, EntryName destination,
+                            RenameMode mode = RenameMode::kReplace);
+  Task<Result<std::string>> read_symlink(InodeId inode);
+
+  Task<Result<std::unique_ptr<OpenFile>>> open_file(Credentials credentials, InodeId inode,
+                                                    OpenOptions options = {});
+  // Looks `entry` up and opens it. A concurrent replacement of the entry causes no error.
+  Task<Result<std::unique_ptr<OpenFile>>> open_entry(Credentials credentials, EntryName entry,
+                                                     OpenOptions options = {});
+  // Creates and opens a regular file. Without is_exclusive it opens an existing one.
+  Task<Result<std::unique_ptr<OpenFile>>> create_file(Credentials credentials, EntryName entry,
+                                                      CreateFileOptions options = {});
+  // Waits until the writes that this session has buffered for `inode` are committed or have failed.
+  Task<> flush_inode(InodeId inode);
+
+  // Sends any request of src/protocol, and assigns the RequestId of a mutation. Use it for the
+  // operations that have no method above; it does not take buffered writes into account.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(Request request);
+  // Like call, but sends the request once, to the node at `address`. After a transient error the
+  // outcome of a mutation stays unknown.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node(std::string address, Request request,
+                                                     Duration timeout);
+
+  [[nodiscard]] SessionId get_id() const { return id_; }
+  // True once the session is known to have expired, or was closed.
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  // Returns kSessionExpired if has_ended().
+  [[nodiscard]] Status check_not_ended() const;
+  [[nodiscard]] bool is_inode_open(InodeId inode) const { return open_inodes_.contains(inode); }
+  // See OpenOptions::round_count_before_lookup.
+  [[nodiscard]] RoundCount get_round_count() const { return reports_.get_round_count(); }
+  [[nodiscard]] const std::string& get_current_address() {
+    return client_.get_current_address(route_);
+  }
+  [[nodiscard]] Client& get_client() const { return client_; }
+
+ private:
+  friend class OpenInode;
+
+  Session(Client& client, Route route, SessionId id);
+
+  Task<> send_keep_alives(Duration interval);
+  std::shared_ptr<OpenInode> hold_inode(InodeId inode);
+  [[nodiscard]] std::shared_ptr<OpenInode> find_open_inode(InodeId inode) const;
+  Result<Attributes> merge_local_state(Result<Attributes> attributes) const;
+
+  Client& client_;
+  Route route_;
+  SessionId id_;
+  bool has_ended_ = false;
+  SlotTable slots_;
+  ReportTracker reports_;
+  // The held inodes. Each removes itself when its last file, open request and write is gone.
+  absl::btree_map<InodeId, OpenInode*> open_inodes_;
+  TaskScope scope_;
+};
+
+template <typename Request>
+Task<Result<typename Request::Response>> Session::call(Request request) {
+  std::optional<SlotTable::Lease> slot;
+  if constexpr (Mutation<Request>) {
+    slot.emplace(slots_, co_await slots_.wait_for_slot());
+    request.id = slot->get_request_id(id_);
+  }
+  CO_RETURN_IF_ERROR(check_not_ended());
+  auto reply = co_await client_.call(route_, std::move(request));
+  if (has_error(reply, ErrorCode::kSessionExpired)) has_ended_ = true;
+  co_return reply;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> Session::call_node(std::string address, Request request,
+                                                            Duration timeout) {
+  std::optional<SlotTable::Lease> slot;
+  if constexpr (Mutation<Request>) {
+    slot.emplace(slots_, co_await slots_.wait_for_slot());
+    request.id = slot->get_request_id(id_);
+  }
+  co_return co_await client_.call_node(address, std::move(request), timeout);
+}
+
+}  // namespace reelfs::client

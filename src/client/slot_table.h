@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/types.h"
+#include "runtime/semaphore.h"
+
+namespace reelfs::client {
+
+// The slots of one session. The lowest free slot is used first, because a shard keeps a record for
+// every slot that has reached it.
+class SlotTable {
+ public:
+  // Owns a slot for the duration of one mutation.
+  class Lease {
+   public:
+    // `permit` comes from table.wait_for_slot().
+    Lease(SlotTable& table, Semaphore::Permit permit);
+    Lease(const Lease&) = delete;
+    Lease& operator=(const Lease&) = delete;
+    ~Lease();
+
+    [[nodiscard]] RequestId get_request_id(SessionId session) const;
+
+   private:
+    SlotTable& table_;
+    Semaphore::Permit permit_;
+    size_t index_;
+  };
+
+  Task<Semaphore::Permit> wait_for_slot() { return free_slots_.acquire(); }
+
+ private:
+  struct Slot {
+    SequenceNumber sequence;
+    bool is_used = false;
+  };
+
+  std::vector<Slot> slots_;
+  Semaphore free_slots_{kMaximumSlotCount};
+};
+
+}  // namespace reelfs::client
