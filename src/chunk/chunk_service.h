@@ -21,6 +21,9 @@ class ChunkService {
   Task<Result<std::vector<ChunkReference>>> list_chunks(ListChunksRequest request);
   Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
   Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);
+  Task<Result<bool>> confirm_copy(ConfirmCopyRequest request);
+  [[nodiscard]] Status check_membership(ChunkGroupId group,
+                                        const std::vector<NodeId>& members) const;
 
   const ClusterMapHolder& map_holder_;
   const NodeId own_node_;

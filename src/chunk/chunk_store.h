@@ -6,13 +6,12 @@
 
 #include "chunk/messages.h"
 #include "chunk/options.h"
+#include "chunk/store/segment_format.h"
 #include "runtime/process.h"
 #include "runtime/task.h"
 #include "storage/key_value_store.h"
 
 namespace reelfs::chunk {
-
-using SegmentId = StrongId<struct SegmentIdTag, uint64_t>;
 
 // The chunk copies of one node: segment files in the directory "chunks" of the data disk, and an
 // index in a key-value store. Every method may be called from any event loop of the process.
@@ -39,24 +38,25 @@ class ChunkStore {
   Task<Result<std::vector<ChunkReference>>> find_missing_chunks(std::vector<ChunkReference> chunks);
   // Returns the groups that have chunks here, in order.
   [[nodiscard]] std::vector<ChunkGroupId> list_groups();
+  [[nodiscard]] uint64_t get_group_byte_count(ChunkGroupId group);
   [[nodiscard]] Digest get_group_digest(ChunkGroupId group);
   [[nodiscard]] BucketDigests get_bucket_digests(ChunkGroupId group);
-  // Returns the chunks written since the last call. The list is bounded and may be incomplete.
+  // Return the chunks that were written, or that could not be read, since the last call. The lists
+  // are bounded and may be incomplete.
   std::vector<ChunkReference> take_new_chunks();
+  std::vector<ChunkReference> take_damaged_chunks();
 
   // The disk figures are those of the last write or reclaim_segments.
   [[nodiscard]] ChunkUsage get_usage();
   [[nodiscard]] uint64_t get_available_bytes();
 
-  // Returns the segments that are worth compacting, the sparsest first, and stops appending to
-  // them.
-  std::vector<SegmentId> find_sparse_segments();
-  // Returns the live chunks of a segment.
+  // Removes the segments without live chunks, and flushes the index if a checkpoint is due. Returns
+  // the segments that are worth compacting, the sparsest first.
+  Task<Result<std::vector<SegmentId>>> reclaim_segments();
+  // Returns the live chunks of a sealed segment.
   Task<Result<std::vector<ChunkReference>>> list_segment_chunks(SegmentId segment);
   // Moves a chunk to the end of an open segment, unless it is deleted meanwhile.
   Task<Status> relocate_chunk(ChunkReference chunk);
-  // Removes the segments without live chunks, and flushes the index if a checkpoint is due.
-  Task<Status> reclaim_segments();
 
  private:
   struct Components;

@@ -20,7 +20,8 @@ struct DegradedGroup {
 };
 
 // Makes every node compare its chunks with those of its groups' members, and returns the groups
-// that are not fully replicated. Writes in progress and garbage do not count as differences.
+// that are not fully replicated. Writes in progress and garbage do not count as differences. To
+// check a subset, clear the members of the other groups in `map`.
 Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
                                                       Duration timeout = kDefaultInspectionTimeout);
 

@@ -86,6 +86,16 @@ struct GetChunkUsageRequest {
   using Response = ChunkUsage;
 };
 
+// Returns whether the receiver has an intact copy. `members` is checked as for a write, so two
+// nodes with different maps cannot each delete their copy in favor of the other's.
+struct ConfirmCopyRequest {
+  static constexpr MethodId kMethod{207};
+  using Response = bool;
+
+  ChunkReference chunk;
+  std::vector<NodeId> members;
+};
+
 // Methods of the maintenance lane.
 
 // The chunks have probably become unreferenced.
@@ -95,7 +105,7 @@ struct GarbageHintMessage {
   std::vector<ChunkReference> chunks;
 };
 
-// The receiver's copy is probably missing or corrupt.
+// The receiver's copy is probably missing.
 struct RepairHintMessage {
   static constexpr MethodId kMethod{221};
 

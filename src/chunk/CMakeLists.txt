@@ -1,0 +1,1 @@
+add_reelfs_module(chunk DEPENDS reelfs_storage reelfs_topology)

@@ -1,0 +1,99 @@
+#include "chunk/chunk_service.h"
+
+#include <algorithm>
+
+#include "chunk/peers.h"
+#include "chunk/validation.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+template <typename Request>
+void register_service_method(
+    rpc::Endpoint& endpoint, PeerRole minimum_role, ChunkService* service,
+    Task<Result<typename Request::Response>> (ChunkService::*method)(Request)) {
+  endpoint.register_handler<Request>(minimum_role, [=](Request request, rpc::CallContext) {
+    return (service->*method)(std::move(request));
+  });
+}
+
+}  // namespace
+
+ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder,
+                           NodeId own_node, ChunkStore& store)
+    : map_holder_(map_holder), own_node_(own_node), store_(store) {
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::write_chunk);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::read_chunk);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_bucket_digests);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::list_chunks);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::confirm_copy);
+  register_service_method(endpoint, PeerRole::kAdministrator, this, &ChunkService::verify_chunks);
+  register_service_method(endpoint, PeerRole::kAdministrator, this, &ChunkService::get_usage);
+}
+
+Status ChunkService::check_membership(ChunkGroupId group,
+                                      const std::vector<NodeId>& members) const {
+  const ClusterMap& map = map_holder_.get_map();
+  if (members == get_group_members(map, group) && is_group_member(map, group, own_node_)) return {};
+  record_coverage("chunk.writer_fenced");
+  return make_error(ErrorCode::kConflict,
+                    "chunk group {} has other members in map version {} of node {}", group,
+                    map.version, own_node_);
+}
+
+Task<Result<bool>> ChunkService::confirm_copy(ConfirmCopyRequest request) {
+  CO_RETURN_IF_ERROR(check_membership(request.chunk.group, request.members));
+  co_return co_await store_.verify_chunk(request.chunk) == CopyState::kIntact;
+}
+
+Task<Result<uint64_t>> ChunkService::write_chunk(WriteChunkRequest request) {
+  CO_RETURN_IF_ERROR(check_membership(request.chunk.group, request.members));
+  CO_RETURN_IF_ERROR(co_await store_.write_chunk(request.chunk, std::move(request.data)));
+  reach_crash_point("chunk.stored_before_reply");
+  co_return store_.get_available_bytes();
+}
+
+Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
+  Result<Bytes> data = co_await store_.read_chunk(request.chunk, request.offset, request.length);
+  if (has_error(data, ErrorCode::kNotFound) &&
+      !is_group_member(map_holder_.get_map(), request.chunk.group, own_node_)) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} is not a member of chunk group {}",
+                         own_node_, request.chunk.group);
+  }
+  co_return data;
+}
+
+Task<Result<std::vector<Digest>>> ChunkService::get_group_digests(GetGroupDigestsRequest request) {
+  CO_RETURN_IF_ERROR(check_list_length(request.groups.size()));
+  std::vector<Digest> digests;
+  digests.reserve(request.groups.size());
+  for (const ChunkGroupId group : request.groups) digests.push_back(store_.get_group_digest(group));
+  co_return digests;
+}
+
+Task<Result<BucketDigests>> ChunkService::get_bucket_digests(GetBucketDigestsRequest request) {
+  co_return store_.get_bucket_digests(request.group);
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkService::list_chunks(ListChunksRequest request) {
+  CO_RETURN_IF_ERROR(check_list_length(request.limit));
+  co_return co_await store_.list_chunks(request.range, request.limit);
+}
+
+Task<Result<std::vector<CopyState>>> ChunkService::verify_chunks(VerifyChunksRequest request) {
+  CO_RETURN_IF_ERROR(check_list_length(request.chunks.size()));
+  std::vector<CopyState> states;
+  states.reserve(request.chunks.size());
+  for (const ChunkReference& chunk : request.chunks) {
+    states.push_back(co_await store_.verify_chunk(chunk));
+  }
+  co_return states;
+}
+
+Task<Result<ChunkUsage>> ChunkService::get_usage(GetChunkUsageRequest /*request*/) {
+  co_return store_.get_usage();
+}
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,219 @@
+#include "chunk/chunk_store.h"
+
+#include <functional>
+#include <mutex>
+#include <numeric>
+
+#include "chunk/store/batch_writer.h"
+#include "chunk/store/recovery.h"
+#include "chunk/store/segment_reclaimer.h"
+#include "chunk/validation.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+// A thread-safe list that drops what does not fit.
+class BoundedChunkList {
+ public:
+  void append_chunk(const ChunkReference& chunk) {
+    const std::lock_guard lock(mutex_);
+    if (chunks_.size() < kCapacity) chunks_.push_back(chunk);
+  }
+  std::vector<ChunkReference> take_chunks() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(chunks_, {});
+  }
+
+ private:
+  static constexpr size_t kCapacity = 1U << 18;
+
+  std::mutex mutex_;
+  std::vector<ChunkReference> chunks_;
+};
+
+}  // namespace
+
+struct ChunkStore::Components {
+  struct UnverifiedChunk {
+    Bytes data;
+    BlockChecksums checksums;
+  };
+
+  Components(Process& process, storage::KeyValueStore& index_store, const StoreOptions& options)
+      : files(process.get_data_disk()),
+        index(index_store),
+        space(process.get_data_disk(), options.reserve_bytes),
+        read_pool(process.create_worker_pool("chunk-read", options.reader_count)),
+        maintenance_pool(process.create_worker_pool("chunk-reclaim", 1)) {}
+
+  // Returns read_file(file, location) for the current location of `chunk`. Blocks.
+  template <typename Reader>
+  std::invoke_result_t<Reader, File&, const ChunkLocation&> read_location(
+      const ChunkReference& chunk, Reader read_file) {
+    std::optional<SegmentId> missing_segment;
+    while (true) {
+      ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location, index.find_location(chunk));
+      if (!location || location->size != chunk.size) return make_error(ErrorCode::kNotFound);
+      if (location->segment == missing_segment) {
+        return make_error(ErrorCode::kCorruptData, "chunk segment {} is missing", *missing_segment);
+      }
+      Result<std::shared_ptr<File>> file = files.open_segment(location->segment);
+      if (file) return read_file(**file, *location);
+      if (!has_error(file, ErrorCode::kNotFound)) return make_error(std::move(file.error()));
+      // Compaction may have moved the chunk and removed the segment since the lookup.
+      missing_segment = location->segment;
+    }
+  }
+
+  static Result<UnverifiedChunk> read_unverified_chunk(File& file, const ChunkLocation& location) {
+    ASSIGN_OR_RETURN(Bytes data, file.read_at(location.offset, location.size));
+    if (data.size() != location.size) return make_error(ErrorCode::kCorruptData);
+    return UnverifiedChunk{std::move(data), location.checksums};
+  }
+
+  SegmentFiles files;
+  ChunkIndex index;
+  DiskSpace space;
+  WorkerPool& read_pool;
+  WorkerPool& maintenance_pool;
+  // Created after recovery.
+  std::unique_ptr<BatchWriter> writer;
+  std::unique_ptr<SegmentReclaimer> reclaimer;
+
+  BoundedChunkList new_chunks;
+  BoundedChunkList damaged_chunks;
+};
+
+Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(Process& process,
+                                                           storage::KeyValueStore& index_store,
+                                                           const StoreOptions& options) {
+  auto store = std::make_unique<Components>(process, index_store, options);
+  ASSIGN_OR_RETURN(const SegmentId next_segment, recover_segments(store->files, store->index));
+  RETURN_IF_ERROR(store->space.refresh_usage());
+  store->writer = std::make_unique<BatchWriter>(process, store->files, store->index, store->space,
+                                                next_segment, options);
+  store->reclaimer = std::make_unique<SegmentReclaimer>(store->files, store->index, store->space,
+                                                        *store->writer, options);
+  return std::unique_ptr<ChunkStore>(new ChunkStore(std::move(store)));
+}
+
+ChunkStore::ChunkStore(std::unique_ptr<Components> components)
+    : components_(std::move(components)) {}
+
+ChunkStore::~ChunkStore() = default;
+
+Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
+  CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
+  if (data.size() != chunk.size) {
+    co_return make_error(ErrorCode::kInvalidArgument, "chunk.size={} differs from data size {}",
+                         chunk.size, data.size());
+  }
+  CO_RETURN_IF_ERROR(co_await components_->writer->append_chunk(chunk, std::move(data)));
+  components_->new_chunks.append_chunk(chunk);
+  co_return Status();
+}
+
+Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length) {
+  CO_RETURN_IF_ERROR(check_chunk_range(chunk, offset, length));
+  Result<Bytes> data = co_await run_blocking(components_->read_pool, [=, this] {
+    return components_->read_location(chunk, [=](File& file, const ChunkLocation& location) {
+      return read_verified_range(file, location, offset, length);
+    });
+  });
+  if (!data && !has_error(data, ErrorCode::kNotFound)) {
+    components_->damaged_chunks.append_chunk(chunk);
+  }
+  co_return data;
+}
+
+Task<CopyState> ChunkStore::verify_chunk(ChunkReference chunk) {
+  const Result<Bytes> data = co_await read_chunk(chunk, 0, chunk.size);
+  if (data) co_return CopyState::kIntact;
+  co_return has_error(data, ErrorCode::kNotFound) ? CopyState::kMissing : CopyState::kCorrupt;
+}
+
+Task<Status> ChunkStore::delete_chunks(std::vector<ChunkReference> chunks) {
+  return run_blocking(components_->maintenance_pool, [this, chunks = std::move(chunks)] {
+    return components_->index.erase_chunks(chunks);
+  });
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkStore::list_chunks(ChunkRange range, size_t limit) {
+  return run_blocking(components_->read_pool,
+                      [=, this] { return components_->index.list_chunks(range, limit); });
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkStore::find_missing_chunks(
+    std::vector<ChunkReference> chunks) {
+  using Chunks = std::vector<ChunkReference>;
+  return run_blocking(
+      components_->read_pool, [this, chunks = std::move(chunks)]() -> Result<Chunks> {
+        Chunks missing_chunks;
+        for (const ChunkReference& chunk : chunks) {
+          ASSIGN_OR_RETURN(const auto location, components_->index.find_location(chunk));
+          if (!location) missing_chunks.push_back(chunk);
+        }
+        return missing_chunks;
+      });
+}
+
+std::vector<ChunkGroupId> ChunkStore::list_groups() { return components_->index.list_groups(); }
+
+uint64_t ChunkStore::get_group_byte_count(ChunkGroupId group) {
+  return components_->index.get_group_byte_count(group);
+}
+
+Digest ChunkStore::get_group_digest(ChunkGroupId group) {
+  const BucketDigests digests = get_bucket_digests(group);
+  return std::accumulate(digests.begin(), digests.end(), Digest{0}, std::bit_xor<>());
+}
+
+BucketDigests ChunkStore::get_bucket_digests(ChunkGroupId group) {
+  return components_->index.get_bucket_digests(group);
+}
+
+std::vector<ChunkReference> ChunkStore::take_new_chunks() {
+  return components_->new_chunks.take_chunks();
+}
+
+std::vector<ChunkReference> ChunkStore::take_damaged_chunks() {
+  return components_->damaged_chunks.take_chunks();
+}
+
+ChunkUsage ChunkStore::get_usage() {
+  const SegmentSummary totals = components_->index.get_totals();
+  return {.total_bytes = components_->space.get_total_bytes(),
+          .available_bytes = get_available_bytes(),
+          .segment_bytes = totals.size,
+          .live_bytes = std::min(totals.live_bytes, totals.size),
+          .chunk_count = totals.chunk_count};
+}
+
+uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
+
+Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
+  return run_blocking(components_->maintenance_pool,
+                      [this] { return components_->reclaimer->reclaim_segments(); });
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkStore::list_segment_chunks(SegmentId segment) {
+  return run_blocking(components_->maintenance_pool,
+                      [=, this] { return components_->reclaimer->list_segment_chunks(segment); });
+}
+
+Task<Status> ChunkStore::relocate_chunk(ChunkReference chunk) {
+  auto copy = co_await run_blocking(components_->maintenance_pool, [=, this] {
+    return components_->read_location(chunk, Components::read_unverified_chunk);
+  });
+  if (has_error(copy, ErrorCode::kNotFound)) co_return Status();
+  if (!copy) {
+    components_->damaged_chunks.append_chunk(chunk);
+    co_return make_error(std::move(copy.error()));
+  }
+  record_coverage("chunk.relocation");
+  co_return co_await components_->writer->append_chunk(chunk, std::move(copy->data),
+                                                       std::move(copy->checksums));
+}
+
+}  // namespace reelfs::chunk

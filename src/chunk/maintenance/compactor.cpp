@@ -1,0 +1,49 @@
+#include "chunk/maintenance/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "chunk/maintenance/throttle.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+Task<Status> evacuate_segment(ChunkStore& store, Throttle& throttle, SegmentId segment) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks,
+                      co_await store.list_segment_chunks(segment));
+  co_return co_await throttle.process_chunks(chunks,
+                                             std::bind_front(&ChunkStore::relocate_chunk, &store));
+}
+
+// Stops at `deadline`, so that emptied segments are removed while others remain to be compacted.
+// Returns whether a segment was emptied.
+Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, co_await store.reclaim_segments());
+  bool has_emptied_segment = false;
+  for (const SegmentId segment : segments) {
+    const Status status = co_await evacuate_segment(store, throttle, segment);
+    has_emptied_segment |= status.has_value();
+    reach_crash_point("chunk.segment_evacuated");
+    if (has_error(status, ErrorCode::kNoSpace) || get_loop().get_time() >= deadline) break;
+  }
+  co_return has_emptied_segment;
+}
+
+}  // namespace
+
+Task<> compact_forever(ChunkStore& store, MaintenanceOptions options) {
+  Throttle throttle(options.compaction_bytes_per_second);
+  Result<bool> has_emptied_segment = false;
+  while (true) {
+    co_await sleep_for(has_emptied_segment.value_or(false) ? options.poll_period
+                                                           : options.compaction_period);
+    has_emptied_segment = co_await run_compaction_pass(
+        store, throttle, get_loop().get_time() + options.compaction_period);
+    if (!has_emptied_segment) {
+      spdlog::warn("reclaiming chunk segments failed: {}",
+                   describe_error(has_emptied_segment.error()));
+    }
+  }
+}
+
+}  // namespace reelfs::chunk

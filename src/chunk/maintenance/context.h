@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "chunk/chunk_store.h"
+#include "chunk/garbage_query.h"
+#include "chunk/peers.h"
+#include "topology/shard_router.h"
+
+namespace reelfs::chunk {
+
+using ChunkList = std::vector<ChunkReference>;
+
+// What the background tasks of a node share. Their functions take references and callbacks that
+// must stay valid until the returned task completes.
+struct MaintenanceContext {
+  // Returns one verdict per chunk; none for a chunk whose shard does not answer.
+  Task<std::vector<std::optional<ChunkVerdict>>> query_verdicts(
+      std::span<const ChunkReference> chunks, bool fences_writers) const;
+
+  // Passes the chunks that `node` holds in `range` to `visit_page`, in pages that are not empty.
+  // Stops at the first error.
+  Task<Status> visit_chunks(NodeId node, ChunkRange range,
+                            std::function<Task<Status>(ChunkList)> visit_page) const;
+  // Visits all local chunks; an error skips the rest of one group. Starts at a random group, so
+  // that a node that restarts often still covers all of them.
+  Task<> visit_local_chunks(std::function<Task<Status>(ChunkList)> visit_page) const;
+
+  ShardRouter& router;
+  Peers peers;
+  ChunkStore& store;
+  MaintenanceOptions options;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,94 @@
+#include "chunk/maintenance/copy_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+constexpr size_t kMaximumSuspectCount = 1U << 16;
+// Nobody waits for a repair, so a slow member is not a reason to read twice.
+constexpr Duration kRepairHedgeDelay = 1s;
+
+}  // namespace
+
+CopyRepairer::CopyRepairer(const MaintenanceContext& context)
+    : context_(context),
+      reader_(context.peers,
+              {.call_timeout = context.options.call_timeout, .hedge_delay = kRepairHedgeDelay},
+              ReplicaReader::RepairHints::kOmit),
+      throttle_(context.options.repair_bytes_per_second) {}
+
+Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks) {
+  return throttle_.process_chunks(chunks,
+                                  std::bind_front(&CopyRepairer::restore_if_available, this));
+}
+
+Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
+  CO_ASSIGN_OR_RETURN(Bytes data, co_await reader_.read_range(chunk, 0, chunk.size));
+  record_coverage("chunk.copy_restored");
+  co_return co_await context_.store.write_chunk(chunk, std::move(data));
+}
+
+Task<Status> CopyRepairer::restore_if_available(ChunkReference chunk) {
+  Status status = co_await restore_chunk(chunk);
+  if (has_error(status, ErrorCode::kNotFound) || has_error(status, ErrorCode::kCorruptData)) {
+    co_return Status();
+  }
+  co_return status;
+}
+
+void CopyRepairer::add_suspect(const ChunkReference& chunk) {
+  if (suspects_.size() < kMaximumSuspectCount) suspects_.try_emplace(chunk);
+}
+
+Task<> CopyRepairer::repair_suspects_forever() {
+  while (true) {
+    co_await sleep_for(context_.options.poll_period);
+    for (const ChunkReference& chunk : context_.store.take_damaged_chunks()) add_suspect(chunk);
+    ChunkList due_chunks;
+    for (const auto& [chunk, retry_time] : suspects_) {
+      if (!retry_time || *retry_time <= get_loop().get_time()) due_chunks.push_back(chunk);
+    }
+    static_cast<void>(co_await throttle_.process_chunks(
+        due_chunks, std::bind_front(&CopyRepairer::examine_suspect, this)));
+  }
+}
+
+Task<Status> CopyRepairer::examine_suspect(ChunkReference chunk) {
+  if (co_await repair_suspect(chunk)) {
+    suspects_.erase(chunk);
+  } else {
+    suspects_[chunk] = get_loop().get_time() + context_.options.repair_period;
+  }
+  co_return Status();
+}
+
+Task<bool> CopyRepairer::repair_suspect(ChunkReference chunk) {
+  const CopyState state = co_await context_.store.verify_chunk(chunk);
+  if (state == CopyState::kIntact) co_return true;
+  if (state == CopyState::kMissing) {
+    // Anti-entropy retries a missing copy. It cannot see a damaged one.
+    if (is_group_member(context_.peers.get_map(), chunk.group, context_.peers.get_own_node())) {
+      const auto verdicts = co_await context_.query_verdicts({&chunk, 1}, false);
+      if (verdicts.front() != ChunkVerdict::kUnreferenced) {
+        static_cast<void>(co_await restore_chunk(chunk));
+      }
+    }
+    co_return true;
+  }
+  const Status status = co_await restore_chunk(chunk);
+  spdlog::warn("the copy of chunk {:x} of inode {} in group {} is damaged: {}", chunk.id.nonce,
+               chunk.id.inode, chunk.group,
+               status ? "replaced from another member" : describe_error(status.error()));
+  co_return status.has_value();
+}
+
+bool CopyRepairer::has_unrepaired_copy(ChunkGroupId group) const {
+  return std::ranges::any_of(suspects_, [&](const auto& suspect) {
+    return suspect.first.group == group && suspect.second.has_value();
+  });
+}
+
+}  // namespace reelfs::chunk

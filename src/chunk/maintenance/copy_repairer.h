@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "chunk/client/replica_reader.h"
+#include "chunk/maintenance/context.h"
+#include "chunk/maintenance/throttle.h"
+
+namespace reelfs::chunk {
+
+// Replaces missing and damaged local copies with copies from the other members.
+class CopyRepairer {
+ public:
+  explicit CopyRepairer(const MaintenanceContext& context);
+
+  // Skips chunks of which no member has an intact copy.
+  Task<Status> restore_chunks(std::span<const ChunkReference> chunks);
+
+  // Queues a copy to be verified, and restored if necessary.
+  void add_suspect(const ChunkReference& chunk);
+  // Processes the suspects and the chunks that the store could not read. Never returns.
+  Task<> repair_suspects_forever();
+  // True if the repair of a damaged copy in `group` has failed and will be retried.
+  [[nodiscard]] bool has_unrepaired_copy(ChunkGroupId group) const;
+
+ private:
+  Task<Status> restore_chunk(ChunkReference chunk);
+  Task<Status> restore_if_available(ChunkReference chunk);
+  Task<Status> examine_suspect(ChunkReference chunk);
+  // Returns false if the copy is still damaged.
+  Task<bool> repair_suspect(ChunkReference chunk);
+
+  const MaintenanceContext& context_;
+  ReplicaReader reader_;
+  Throttle throttle_;
+  // The time of the next attempt; none before the first.
+  std::map<ChunkReference, std::optional<TimePoint>> suspects_;
+};
+
+}  // namespace reelfs::chunk

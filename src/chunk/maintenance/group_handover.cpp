@@ -1,0 +1,66 @@
+#include "chunk/maintenance/group_handover.h"
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+
+Task<bool> GroupHandover::hand_over_groups() {
+  const Peers& peers = context_.peers;
+  bool is_complete = true;
+  for (const ChunkGroupId group : context_.store.list_groups()) {
+    // A group that the map lacks is newer than the map.
+    if (get_group_members(peers.get_map(), group).empty() ||
+        is_group_member(peers.get_map(), group, peers.get_own_node())) {
+      continue;
+    }
+    const Status status = co_await context_.visit_chunks(
+        peers.get_own_node(), {group}, std::bind_front(&GroupHandover::hand_over_page, this));
+    is_complete &= status.has_value() && context_.store.get_group_digest(group) == 0;
+  }
+  co_return is_complete;
+}
+
+Task<Status> GroupHandover::hand_over_page(ChunkList chunks) {
+  const auto verdicts = co_await context_.query_verdicts(chunks, false);
+  ChunkList garbage;
+  ChunkList live_chunks;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    (verdicts[index] == ChunkVerdict::kUnreferenced ? garbage : live_chunks)
+        .push_back(chunks[index]);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.store.delete_chunks(std::move(garbage)));
+  co_return co_await throttle_.process_chunks(
+      live_chunks, std::bind_front(&GroupHandover::hand_over_chunk, this));
+}
+
+Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
+  const std::vector<NodeId> members = get_group_members(context_.peers.get_map(), chunk.group);
+  if (std::ranges::count(members, context_.peers.get_own_node()) > 0) {
+    co_return make_error(ErrorCode::kConflict, "the node has rejoined chunk group {}", chunk.group);
+  }
+  for (const NodeId node : members) {
+    Status status = co_await ensure_copy(node, chunk, members);
+    // The local copy is gone or awaits repair, which does not concern the other chunks.
+    if (has_error(status, ErrorCode::kNotFound) || has_error(status, ErrorCode::kCorruptData)) {
+      co_return Status();
+    }
+    if (!status) co_return status;
+  }
+  record_coverage("chunk.handed_over");
+  co_return co_await context_.store.delete_chunks({chunk});
+}
+
+Task<Status> GroupHandover::ensure_copy(NodeId node, ChunkReference chunk,
+                                        std::vector<NodeId> members) {
+  rpc::Channel& channel = context_.peers.get_maintenance_channel(node);
+  const Duration timeout = context_.options.call_timeout;
+  CO_ASSIGN_OR_RETURN(const bool has_copy,
+                      co_await channel.call(ConfirmCopyRequest{chunk, members}, timeout));
+  if (has_copy) co_return Status();
+  CO_ASSIGN_OR_RETURN(Bytes data, co_await context_.store.read_chunk(chunk, 0, chunk.size));
+  CO_RETURN_IF_ERROR(
+      co_await channel.call(WriteChunkRequest{chunk, members, std::move(data)}, timeout));
+  co_return Status();
+}
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "chunk/maintenance/context.h"
+
+namespace reelfs::chunk {
+
+// Reads every local chunk slowly. The store reports the damaged ones to the CopyRepairer.
+Task<> scrub_forever(const MaintenanceContext& context);
+
+}  // namespace reelfs::chunk

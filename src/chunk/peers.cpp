@@ -1,0 +1,43 @@
+#include "chunk/peers.h"
+
+#include <algorithm>
+
+namespace reelfs::chunk {
+
+rpc::Channel& get_maintenance_channel(rpc::Endpoint& endpoint, const ClusterMap& map, NodeId node) {
+  return endpoint.get_channel(map.nodes.at(node.value).address, get_maintenance_lane(map),
+                              rpc::TrafficClass::kBulk);
+}
+
+const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId group) {
+  static const std::vector<NodeId> kNoMembers;
+  return group.value < map.chunk_groups.size() ? map.chunk_groups[group.value].members : kNoMembers;
+}
+
+bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node) {
+  const std::vector<NodeId>& members = get_group_members(map, group);
+  return std::ranges::find(members, node) != members.end();
+}
+
+std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node) {
+  std::vector<ChunkGroupId> groups;
+  for (const ChunkGroupInfo& group : map.chunk_groups) {
+    if (is_group_member(map, group.id, node)) groups.push_back(group.id);
+  }
+  return groups;
+}
+
+rpc::Channel& Peers::get_data_channel(NodeId node) const {
+  const ClusterMap& map = get_map();
+  const uint16_t first_lane = map.metadata_lane_count;
+  const LaneIndex lane = own_lane_.value >= first_lane
+                             ? own_lane_
+                             : LaneIndex(first_lane + own_lane_.value % map.data_lane_count);
+  return endpoint_.get_channel(map.nodes.at(node.value).address, lane, rpc::TrafficClass::kBulk);
+}
+
+rpc::Channel& Peers::get_maintenance_channel(NodeId node) const {
+  return chunk::get_maintenance_channel(endpoint_, get_map(), node);
+}
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "rpc/endpoint.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::chunk {
+
+// The lane that runs ChunkMaintenance.
+inline LaneIndex get_maintenance_lane(const ClusterMap& map) {
+  return LaneIndex(map.metadata_lane_count);
+}
+
+rpc::Channel& get_maintenance_channel(rpc::Endpoint& endpoint, const ClusterMap& map, NodeId node);
+
+// Returns no members for a group that `map` lacks.
+const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId group);
+bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node);
+std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node);
+
+// The channels from one lane to the chunk servers of the cluster.
+class Peers {
+ public:
+  Peers(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node,
+        LaneIndex own_lane)
+      : endpoint_(endpoint), map_holder_(map_holder), own_node_(own_node), own_lane_(own_lane) {}
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
+  [[nodiscard]] NodeId get_own_node() const { return own_node_; }
+
+  // A data lane talks to the lane of the same index, so that its local copy needs no encoding and
+  // it has one connection per peer.
+  [[nodiscard]] rpc::Channel& get_data_channel(NodeId node) const;
+  [[nodiscard]] rpc::Channel& get_maintenance_channel(NodeId node) const;
+
+ private:
+  rpc::Endpoint& endpoint_;
+  const ClusterMapHolder& map_holder_;
+  const NodeId own_node_;
+  const LaneIndex own_lane_;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,181 @@
+#include "chunk/store/batch_writer.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+
+BatchWriter::BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
+                         SegmentId next_segment, const StoreOptions& options)
+    : process_(process),
+      files_(files),
+      index_(index),
+      space_(space),
+      options_(options),
+      pool_(process.create_worker_pool("chunk-write", options.writer_count)),
+      next_segment_(next_segment) {}
+
+Task<Status> BatchWriter::append_chunk(ChunkReference chunk, Bytes data,
+                                       std::optional<BlockChecksums> relocated_checksums) {
+  const Future<Status> completion;
+  CO_RETURN_IF_ERROR(enqueue_request(
+      {chunk, std::move(data), std::move(relocated_checksums), &get_loop(), completion}));
+  co_return co_await completion.take_value();
+}
+
+Status BatchWriter::enqueue_request(Request request) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (queued_bytes_ >= options_.queue_bytes) {
+      record_coverage("chunk.write_queue_full");
+      return make_error(ErrorCode::kUnavailable, "{} bytes of chunks are waiting for the disk",
+                        queued_bytes_);
+    }
+    queued_bytes_ += request.data.size() + sizeof(Request);
+    queue_.push_back(std::move(request));
+    if (active_writer_count_ == options_.writer_count) return {};
+    ++active_writer_count_;
+  }
+  pool_.submit_work([this] { drain_queue(); }, [] {});
+  return {};
+}
+
+void BatchWriter::complete_request(Request request, Status status) {
+  request.loop->post_from_any_thread(
+      [completion = std::move(request.completion), status = std::move(status)] {
+        completion.set_value(status);
+      });
+}
+
+void BatchWriter::drain_queue() {
+  for (std::vector<Request> batch = take_batch(); !batch.empty(); batch = take_batch()) {
+    batch = admit_requests(std::move(batch));
+    if (batch.empty()) continue;
+    const Status status = write_batch(batch);
+    for (Request& request : batch) complete_request(std::move(request), status);
+  }
+}
+
+std::vector<BatchWriter::Request> BatchWriter::take_batch() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Request> batch;
+  size_t byte_count = 0;
+  while (!queue_.empty() && byte_count < options_.batch_bytes &&
+         batch.size() < kMaximumBatchChunkCount) {
+    byte_count += queue_.front().data.size();
+    batch.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+  queued_bytes_ -= byte_count + batch.size() * sizeof(Request);
+  if (batch.empty()) --active_writer_count_;
+  return batch;
+}
+
+std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Request> requests) {
+  const Result<uint64_t> usage = space_.refresh_usage();
+  uint64_t free_bytes = usage.value_or(0);
+  std::vector<Request> admitted_requests;
+  admitted_requests.reserve(requests.size());
+  for (Request& request : requests) {
+    const uint64_t reserve = space_.get_reserve_bytes() / (request.relocated_checksums ? 2 : 1);
+    if (!usage) {
+      complete_request(std::move(request), make_error(usage.error()));
+    } else if (free_bytes < reserve + request.data.size()) {
+      record_coverage("chunk.store_full");
+      complete_request(std::move(request),
+                       make_error(ErrorCode::kNoSpace, "{} bytes are free and {} are reserved",
+                                  free_bytes, reserve));
+    } else {
+      free_bytes -= request.data.size();
+      admitted_requests.push_back(std::move(request));
+    }
+  }
+  return admitted_requests;
+}
+
+Status BatchWriter::write_batch(const std::vector<Request>& requests) {
+  if (has_failed_) return make_error(ErrorCode::kIoError, "an earlier fdatasync failed");
+  ASSIGN_OR_RETURN(OpenSegment segment, acquire_segment());
+  Status status = append_to_segment(segment, requests);
+  // Recovery cannot read past a partial batch, so nothing is appended behind one.
+  if (!status || segment.size >= options_.segment_bytes ||
+      should_force_path("chunk.seal_segment_early")) {
+    seal_segment(segment.id);
+  } else {
+    const std::lock_guard lock(mutex_);
+    idle_segments_.push_back(std::move(segment));
+  }
+  return status;
+}
+
+Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Request>& requests) {
+  BatchHeader header{.segment = segment.id, .offset = segment.size};
+  std::vector<std::string_view> buffers(1);
+  std::vector<bool> is_relocation;
+  for (const Request& request : requests) {
+    const std::string_view data = request.data.get_view();
+    header.entries.push_back({request.chunk, request.relocated_checksums
+                                                 ? *request.relocated_checksums
+                                                 : compute_block_checksums(data)});
+    buffers.push_back(data);
+    is_relocation.push_back(request.relocated_checksums.has_value());
+  }
+  const std::string encoded_header = encode_batch_header(header);
+  buffers.front() = encoded_header;
+  RETURN_IF_ERROR(segment.file->write_at(segment.size, buffers));
+
+  if (!is_bug_planted("chunk.acknowledge_before_sync")) {
+    if (Status status = segment.file->sync_data(); !status) {
+      has_failed_ = true;
+      process_.exit_with_error(fmt::format("fdatasync of chunk segment {} failed: {}", segment.id,
+                                           describe_error(status.error())));
+      return status;
+    }
+  }
+  const StoredBatch batch = locate_chunks(std::move(header), encoded_header.size());
+  segment.size = batch.end_offset;
+  return index_.add_batch(segment.id, batch, is_relocation);
+}
+
+Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment() {
+  SegmentId id;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!idle_segments_.empty()) {
+      OpenSegment segment = std::move(idle_segments_.back());
+      idle_segments_.pop_back();
+      return segment;
+    }
+    id = std::exchange(next_segment_, next_segment_.get_next());
+  }
+  Result<std::shared_ptr<File>> file = files_.create_segment(id);
+  if (!file) {
+    // The file may exist. As a sealed, empty segment it is removed.
+    seal_segment(id);
+    return make_error(std::move(file.error()));
+  }
+  return OpenSegment{id, std::move(*file)};
+}
+
+void BatchWriter::seal_segment(SegmentId segment) {
+  // If the flag is not stored, the next recovery examines the segment and seals it.
+  static_cast<void>(index_.seal_segment(segment));
+}
+
+void BatchWriter::seal_idle_segments(
+    const std::function<bool(const SegmentSummary&)>& should_seal) {
+  std::vector<SegmentId> segments;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const OpenSegment& segment : idle_segments_) {
+      if (should_seal(index_.get_segment(segment.id))) segments.push_back(segment.id);
+    }
+    std::erase_if(idle_segments_, [&](const OpenSegment& segment) {
+      return std::ranges::find(segments, segment.id) != segments.end();
+    });
+  }
+  for (const SegmentId segment : segments) seal_segment(segment);
+}
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "chunk/options.h"
+#include "chunk/store/chunk_index.h"
+#include "chunk/store/disk_space.h"
+#include "chunk/store/segment_files.h"
+#include "runtime/future.h"
+#include "runtime/process.h"
+
+namespace reelfs::chunk {
+
+// Appends chunks to segments with group commit. Each of a few writer threads takes the queued
+// chunks of all event loops, appends them to its own segment with one write call and one fdatasync,
+// and indexes them. One writer's copy into the page cache overlaps another's sync. Thread-safe.
+class BatchWriter {
+ public:
+  BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
+              SegmentId next_segment, const StoreOptions& options);
+
+  // `relocated_checksums` is set if compaction is moving the chunk. It keeps its checksums, so that
+  // damage stays detectable, and may use half of the reserve.
+  Task<Status> append_chunk(ChunkReference chunk, Bytes data,
+                            std::optional<BlockChecksums> relocated_checksums = std::nullopt);
+
+  // Seals the open segments that no writer is using and that satisfy `should_seal`. Blocks.
+  void seal_idle_segments(const std::function<bool(const SegmentSummary&)>& should_seal);
+
+ private:
+  struct Request {
+    ChunkReference chunk;
+    Bytes data;
+    std::optional<BlockChecksums> relocated_checksums;
+    EventLoop* loop = nullptr;
+    // Used only on `loop`.
+    Future<Status> completion;
+  };
+
+  struct OpenSegment {
+    SegmentId id;
+    std::shared_ptr<File> file;
+    uint64_t size = 0;
+  };
+
+  Status enqueue_request(Request request);
+  static void complete_request(Request request, Status status);
+
+  void drain_queue();
+  // Returns no requests, and retires the calling writer, if the queue is empty.
+  std::vector<Request> take_batch();
+  // Completes the requests that do not fit on the disk, and returns the others.
+  std::vector<Request> admit_requests(std::vector<Request> requests);
+  Status write_batch(const std::vector<Request>& requests);
+  Status append_to_segment(OpenSegment& segment, const std::vector<Request>& requests);
+  Result<OpenSegment> acquire_segment();
+  void seal_segment(SegmentId segment);
+
+  Process& process_;
+  SegmentFiles& files_;
+  ChunkIndex& index_;
+  DiskSpace& space_;
+  const StoreOptions options_;
+  WorkerPool& pool_;
+
+  std::mutex mutex_;
+  std::deque<Request> queue_;
+  size_t queued_bytes_ = 0;
+  size_t active_writer_count_ = 0;
+  std::vector<OpenSegment> idle_segments_;
+  SegmentId next_segment_;
+  // Set by a failed fdatasync, after which the process is ending.
+  std::atomic<bool> has_failed_ = false;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,307 @@
+#include "chunk/store/chunk_index.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/hash.h"
+
+namespace reelfs::chunk {
+namespace {
+
+using storage::ReadMode;
+
+constexpr size_t kIndexScanRowCount = 4096;
+// At least the header bytes of a chunk that is alone in its batch. A segment of tiny chunks is
+// therefore not sparse, and is not compacted again and again.
+constexpr uint64_t kHeaderAllowance = 96;
+constexpr HashKey kDigestHashKey{};
+
+std::string make_segment_key(SegmentId segment) {
+  return make_index_key(IndexTable::kSegment, {segment.value});
+}
+
+std::string make_bucket_start_key(ChunkGroupId group, size_t bucket) {
+  if (bucket == kBucketCount)
+    return make_index_key(IndexTable::kChunk, {uint64_t{group.value} + 1});
+  return make_index_key(IndexTable::kChunk, {group.value, uint64_t{bucket} << kBucketShift});
+}
+
+}  // namespace
+
+// One atomic change of the index. The memory summaries change only if it commits.
+class ChunkIndex::Update {
+ public:
+  explicit Update(ChunkIndex& index) : index_(index), update_lock_(index.update_mutex_) {}
+
+  SegmentSummary& edit_segment(SegmentId segment) {
+    const auto [position, is_new] = segments_.try_emplace(segment);
+    if (is_new) position->second = index_.get_segment(segment);
+    return position->second;
+  }
+
+  // Erases the chunk if `location` is nullptr.
+  Status set_location(const ChunkReference& chunk, const ChunkLocation* location,
+                      bool requires_existence) {
+    std::string key = make_chunk_key(chunk.group, chunk.id);
+    ASSIGN_OR_RETURN(const std::optional<ChunkLocation> previous, find_location(key, chunk));
+    if (!previous && requires_existence) return {};
+    BucketSummary& bucket = edit_bucket(chunk.group, get_bucket(chunk.id));
+    if (previous) {
+      bucket.byte_count -= previous->size;
+      SegmentSummary& segment = edit_segment(previous->segment);
+      segment.live_bytes -= previous->size + kHeaderAllowance;
+      --segment.chunk_count;
+    }
+    if (location != nullptr) {
+      bucket.byte_count += location->size;
+      SegmentSummary& segment = edit_segment(location->segment);
+      segment.live_bytes += location->size + kHeaderAllowance;
+      ++segment.chunk_count;
+    }
+    if (previous.has_value() != (location != nullptr)) {
+      bucket.digest ^= compute_keyed_hash(kDigestHashKey, key);
+    }
+    locations_.insert_or_assign(std::move(key), location);
+    return {};
+  }
+
+  Status commit_changes() {
+    RETURN_IF_ERROR(write_rows());
+    const std::lock_guard lock(index_.summary_mutex_);
+    for (const auto& [segment, summary] : segments_) index_.set_segment(segment, summary);
+    for (const auto& [bucket, summary] : buckets_) {
+      index_.buckets_[bucket.first][bucket.second] = summary;
+    }
+    index_.unflushed_chunk_count_ += locations_.size();
+    return {};
+  }
+
+ private:
+  Result<std::optional<ChunkLocation>> find_location(const std::string& key,
+                                                     const ChunkReference& chunk) {
+    const auto position = locations_.find(key);
+    if (position == locations_.end()) return index_.find_location(chunk);
+    if (position->second == nullptr) return std::nullopt;
+    return *position->second;
+  }
+
+  BucketSummary& edit_bucket(ChunkGroupId group, BucketIndex bucket) {
+    const auto [position, is_new] = buckets_.try_emplace({group, bucket});
+    if (is_new) {
+      const std::lock_guard lock(index_.summary_mutex_);
+      position->second = index_.buckets_[group][bucket];
+    }
+    return position->second;
+  }
+
+  Status write_rows() {
+    const std::unique_ptr<storage::KeyValueBatch> batch = index_.store_.create_batch();
+    for (const auto& [key, location] : locations_) {
+      if (location != nullptr) {
+        batch->put_value(key, encode_value(*location));
+      } else {
+        batch->erase_row(key);
+      }
+    }
+    for (const auto& [segment, summary] : segments_) {
+      batch->put_value(make_segment_key(segment), encode_value(summary));
+    }
+    for (const auto& [bucket, summary] : buckets_) {
+      batch->put_value(make_index_key(IndexTable::kBucket, {bucket.first.value, bucket.second}),
+                       encode_value(summary));
+    }
+    return batch->commit_writes();
+  }
+
+  ChunkIndex& index_;
+  const std::lock_guard<std::mutex> update_lock_;
+  std::map<std::string, const ChunkLocation*> locations_;
+  std::map<SegmentId, SegmentSummary> segments_;
+  std::map<std::pair<ChunkGroupId, BucketIndex>, BucketSummary> buckets_;
+};
+
+Status ChunkIndex::load_summaries() {
+  RETURN_IF_ERROR(check_format_version());
+  RETURN_IF_ERROR(visit_table(IndexTable::kSegment, [this](const storage::Row& row) -> Status {
+    ASSIGN_OR_RETURN(const SegmentSummary summary, decode_value<SegmentSummary>(row.value));
+    set_segment(SegmentId(parse_index_key(row.key, 0)), summary);
+    return {};
+  }));
+  return visit_table(IndexTable::kBucket, [this](const storage::Row& row) -> Status {
+    auto& buckets = buckets_[ChunkGroupId(parse_index_key(row.key, 0))];
+    ASSIGN_OR_RETURN(buckets.at(parse_index_key(row.key, 1)),
+                     decode_value<BucketSummary>(row.value));
+    return {};
+  });
+}
+
+Status ChunkIndex::check_format_version() {
+  const std::string key = make_index_key(IndexTable::kVersion);
+  ASSIGN_OR_RETURN(const std::optional<Bytes> value, store_.get_value(key, ReadMode::kBlocking));
+  if (!value) {
+    const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
+    batch->put_value(key, encode_value(kStoreFormatVersion));
+    return batch->commit_writes();
+  }
+  ASSIGN_OR_RETURN(const uint32_t version, decode_value<uint32_t>(*value));
+  if (version > kStoreFormatVersion) {
+    return make_error(ErrorCode::kNotSupported,
+                      "the chunk index has format version {}; the newest supported is {}", version,
+                      kStoreFormatVersion);
+  }
+  return {};
+}
+
+Status ChunkIndex::visit_table(IndexTable table, const RowVisitor& visit_row) {
+  storage::ScanRequest request{make_index_key(table), make_table_end_key(table),
+                               kIndexScanRowCount};
+  while (true) {
+    ASSIGN_OR_RETURN(const storage::ScanPage page, store_.scan_rows(request, ReadMode::kBlocking));
+    for (const storage::Row& row : page.rows) RETURN_IF_ERROR(visit_row(row));
+    if (page.is_last) return {};
+    request.begin = storage::get_successor_key(page.rows.back().key);
+  }
+}
+
+Result<std::optional<ChunkLocation>> ChunkIndex::find_location(const ChunkReference& chunk) {
+  ASSIGN_OR_RETURN(const std::optional<Bytes> value,
+                   store_.get_value(make_chunk_key(chunk.group, chunk.id), ReadMode::kBlocking));
+  if (!value) return std::nullopt;
+  return decode_value<ChunkLocation>(*value);
+}
+
+Result<std::vector<ChunkReference>> ChunkIndex::list_chunks(const ChunkRange& range, size_t limit) {
+  const storage::ScanRequest request{
+      .begin = range.cursor ? storage::get_successor_key(make_chunk_key(range.group, *range.cursor))
+                            : make_bucket_start_key(range.group, range.first_bucket),
+      .end = make_bucket_start_key(range.group, size_t{range.last_bucket} + 1),
+      .row_limit = limit};
+  std::vector<ChunkReference> chunks;
+  if (request.begin >= request.end || limit == 0) return chunks;
+  ASSIGN_OR_RETURN(const storage::ScanPage page, store_.scan_rows(request, ReadMode::kBlocking));
+  for (const storage::Row& row : page.rows) {
+    ASSIGN_OR_RETURN(const ChunkLocation location, decode_value<ChunkLocation>(row.value));
+    chunks.push_back(parse_chunk_key(row.key, location.size));
+  }
+  return chunks;
+}
+
+Result<std::vector<ChunkReference>> ChunkIndex::scan_for_chunks(
+    const std::set<SegmentId>& segments) {
+  std::vector<ChunkReference> chunks;
+  RETURN_IF_ERROR(visit_table(IndexTable::kChunk, [&](const storage::Row& row) -> Status {
+    ASSIGN_OR_RETURN(const ChunkLocation location, decode_value<ChunkLocation>(row.value));
+    if (segments.contains(location.segment)) {
+      chunks.push_back(parse_chunk_key(row.key, location.size));
+    }
+    return {};
+  }));
+  return chunks;
+}
+
+Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
+                             const std::vector<bool>& is_relocation) {
+  Update update(*this);
+  update.edit_segment(segment).size = batch.end_offset;
+  for (size_t index = 0; index < batch.chunks.size(); ++index) {
+    const auto& [chunk, location] = batch.chunks[index];
+    RETURN_IF_ERROR(
+        update.set_location(chunk, &location, !is_relocation.empty() && is_relocation[index]));
+  }
+  return update.commit_changes();
+}
+
+Status ChunkIndex::erase_chunks(std::span<const ChunkReference> chunks) {
+  Update update(*this);
+  for (const ChunkReference& chunk : chunks) {
+    RETURN_IF_ERROR(update.set_location(chunk, nullptr, /*requires_existence=*/true));
+  }
+  return update.commit_changes();
+}
+
+Status ChunkIndex::seal_segment(SegmentId segment) {
+  Update update(*this);
+  {
+    const std::lock_guard lock(summary_mutex_);
+    segments_[segment].is_sealed = true;
+  }
+  update.edit_segment(segment);
+  return update.commit_changes();
+}
+
+Status ChunkIndex::erase_segments(const std::vector<SegmentId>& segments) {
+  const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
+  for (const SegmentId segment : segments) batch->erase_row(make_segment_key(segment));
+  RETURN_IF_ERROR(batch->commit_writes());
+  const std::lock_guard lock(summary_mutex_);
+  for (const SegmentId segment : segments) {
+    set_segment(segment, {});
+    segments_.erase(segment);
+  }
+  return {};
+}
+
+Status ChunkIndex::flush_to_disk() {
+  const size_t flushed_count = get_unflushed_chunk_count();
+  RETURN_IF_ERROR(store_.flush_to_disk());
+  const std::lock_guard lock(summary_mutex_);
+  unflushed_chunk_count_ -= std::min(flushed_count, unflushed_chunk_count_);
+  return {};
+}
+
+SegmentSummary ChunkIndex::get_segment(SegmentId segment) {
+  const std::lock_guard lock(summary_mutex_);
+  const auto position = segments_.find(segment);
+  return position != segments_.end() ? position->second : SegmentSummary();
+}
+
+std::map<SegmentId, SegmentSummary> ChunkIndex::get_segments() {
+  const std::lock_guard lock(summary_mutex_);
+  return segments_;
+}
+
+SegmentSummary ChunkIndex::get_totals() {
+  const std::lock_guard lock(summary_mutex_);
+  return totals_;
+}
+
+void ChunkIndex::set_segment(SegmentId segment, const SegmentSummary& summary) {
+  const SegmentSummary previous = std::exchange(segments_[segment], summary);
+  totals_.size += summary.size - previous.size;
+  totals_.live_bytes += summary.live_bytes - previous.live_bytes;
+  totals_.chunk_count += summary.chunk_count - previous.chunk_count;
+}
+
+std::vector<ChunkGroupId> ChunkIndex::list_groups() {
+  const std::lock_guard lock(summary_mutex_);
+  std::vector<ChunkGroupId> groups;
+  for (const auto& [group, buckets] : buckets_) {
+    if (std::ranges::any_of(buckets, &BucketSummary::byte_count)) groups.push_back(group);
+  }
+  return groups;
+}
+
+BucketDigests ChunkIndex::get_bucket_digests(ChunkGroupId group) {
+  const std::lock_guard lock(summary_mutex_);
+  BucketDigests digests{};
+  if (const auto position = buckets_.find(group); position != buckets_.end()) {
+    std::ranges::transform(position->second, digests.begin(), &BucketSummary::digest);
+  }
+  return digests;
+}
+
+uint64_t ChunkIndex::get_group_byte_count(ChunkGroupId group) {
+  const std::lock_guard lock(summary_mutex_);
+  uint64_t byte_count = 0;
+  if (const auto position = buckets_.find(group); position != buckets_.end()) {
+    for (const BucketSummary& bucket : position->second) byte_count += bucket.byte_count;
+  }
+  return byte_count;
+}
+
+size_t ChunkIndex::get_unflushed_chunk_count() {
+  const std::lock_guard lock(summary_mutex_);
+  return unflushed_chunk_count_;
+}
+
+}  // namespace reelfs::chunk

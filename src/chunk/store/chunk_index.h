@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "chunk/messages.h"
+#include "chunk/store/index_keys.h"
+#include "chunk/store/segment_format.h"
+#include "storage/key_value_store.h"
+
+namespace reelfs::chunk {
+
+struct SegmentSummary {
+  // The batches before this offset are indexed.
+  uint64_t size = 0;
+  // Includes an allowance for each chunk's share of the headers.
+  uint64_t live_bytes = 0;
+  uint64_t chunk_count = 0;
+  // A sealed segment gets no further batches.
+  bool is_sealed = false;
+};
+
+struct BucketSummary {
+  Digest digest = 0;
+  uint64_t byte_count = 0;
+};
+
+// Maps chunks to their locations. Only the summaries of segments and buckets are in memory; they
+// are stored in the same atomic batches as the locations, so they agree after a crash. Thread-safe.
+// Methods that return a Result may block; the others do not.
+class ChunkIndex {
+ public:
+  explicit ChunkIndex(storage::KeyValueStore& store) : store_(store) {}
+
+  // Checks the format version and loads the summaries. Called first.
+  Status load_summaries();
+
+  Result<std::optional<ChunkLocation>> find_location(const ChunkReference& chunk);
+  Result<std::vector<ChunkReference>> list_chunks(const ChunkRange& range, size_t limit);
+  // Reads the whole index.
+  Result<std::vector<ChunkReference>> scan_for_chunks(const std::set<SegmentId>& segments);
+
+  // Indexes a durable batch of `segment`. Its chunks replace existing copies. If `is_relocation` is
+  // not empty, the chunks that it flags are indexed only if they still exist.
+  Status add_batch(SegmentId segment, const StoredBatch& batch,
+                   const std::vector<bool>& is_relocation = {});
+  Status erase_chunks(std::span<const ChunkReference> chunks);
+  // Takes effect in memory even if it fails.
+  Status seal_segment(SegmentId segment);
+  // Requires that the segments are sealed and empty.
+  Status erase_segments(const std::vector<SegmentId>& segments);
+  Status flush_to_disk();
+
+  [[nodiscard]] SegmentSummary get_segment(SegmentId segment);
+  [[nodiscard]] std::map<SegmentId, SegmentSummary> get_segments();
+  // Returns the sums over all segments.
+  [[nodiscard]] SegmentSummary get_totals();
+  [[nodiscard]] std::vector<ChunkGroupId> list_groups();
+  [[nodiscard]] BucketDigests get_bucket_digests(ChunkGroupId group);
+  [[nodiscard]] uint64_t get_group_byte_count(ChunkGroupId group);
+  [[nodiscard]] size_t get_unflushed_chunk_count();
+
+ private:
+  class Update;
+  using RowVisitor = std::function<Status(const storage::Row&)>;
+
+  Status check_format_version();
+  // Requires summary_mutex_.
+  void set_segment(SegmentId segment, const SegmentSummary& summary);
+  Status visit_table(IndexTable table, const RowVisitor& visit_row);
+
+  storage::KeyValueStore& store_;
+  // Serializes updates, and is held while they block.
+  std::mutex update_mutex_;
+  // Guards the members below, and is never held while blocking.
+  std::mutex summary_mutex_;
+  std::map<SegmentId, SegmentSummary> segments_;
+  SegmentSummary totals_;
+  std::map<ChunkGroupId, std::array<BucketSummary, kBucketCount>> buckets_;
+  size_t unflushed_chunk_count_ = 0;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "runtime/disk.h"
+
+namespace reelfs::chunk {
+
+// The part of a disk that chunks may use. Thread-safe.
+class DiskSpace {
+ public:
+  DiskSpace(Disk& disk, uint64_t reserve_bytes) : disk_(disk), reserve_limit_(reserve_bytes) {}
+
+  // Blocks. Returns the free bytes of the disk, including the reserve.
+  Result<uint64_t> refresh_usage() {
+    ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
+    const uint64_t reserve = std::min(reserve_limit_, usage.total_bytes / kSmallDiskReserveDivisor);
+    reserve_bytes_ = reserve;
+    total_bytes_ = usage.total_bytes - reserve;
+    available_bytes_ = usage.available_bytes - std::min(reserve, usage.available_bytes);
+    return usage.available_bytes;
+  }
+
+  [[nodiscard]] uint64_t get_reserve_bytes() const { return reserve_bytes_; }
+  // These two exclude the reserve.
+  [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
+  [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
+
+ private:
+  static constexpr uint64_t kSmallDiskReserveDivisor = 8;
+
+  Disk& disk_;
+  const uint64_t reserve_limit_;
+  std::atomic<uint64_t> reserve_bytes_ = 0;
+  std::atomic<uint64_t> total_bytes_ = 0;
+  std::atomic<uint64_t> available_bytes_ = 0;
+};
+
+}  // namespace reelfs::chunk

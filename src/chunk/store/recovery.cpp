@@ -1,0 +1,61 @@
+#include "chunk/store/recovery.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+// A batch is written after its predecessor is durable, so only the last one can be torn.
+Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
+  // After a process crash the last batch may be only in the page cache.
+  RETURN_IF_ERROR(file.sync_data());
+  ASSIGN_OR_RETURN(std::optional<StoredBatch> batch,
+                   read_batch(file, segment, index.get_segment(segment).size));
+  while (batch) {
+    ASSIGN_OR_RETURN(std::optional<StoredBatch> next_batch,
+                     read_batch(file, segment, batch->end_offset));
+    const auto is_torn = [&](const LocatedChunk& entry) {
+      return !read_verified_range(file, entry.location, 0, entry.location.size);
+    };
+    if (!next_batch && std::erase_if(batch->chunks, is_torn) > 0) {
+      record_coverage("chunk.torn_batch");
+    }
+    RETURN_IF_ERROR(index.add_batch(segment, *batch));
+    batch = std::move(next_batch);
+  }
+  return {};
+}
+
+// Anti-entropy restores the chunks of a lost file once the index no longer lists them.
+Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, ChunkIndex& index) {
+  std::set<SegmentId> lost_segments;
+  for (const auto& [segment, summary] : index.get_segments()) {
+    if (std::ranges::binary_search(existing_segments, segment)) continue;
+    if (summary.chunk_count > 0) lost_segments.insert(segment);
+    RETURN_IF_ERROR(index.seal_segment(segment));
+  }
+  if (lost_segments.empty()) return {};
+  record_coverage("chunk.lost_segment");
+  ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks, index.scan_for_chunks(lost_segments));
+  return index.erase_chunks(chunks);
+}
+
+}  // namespace
+
+Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
+  RETURN_IF_ERROR(index.load_summaries());
+  ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, files.open_directory());
+  RETURN_IF_ERROR(forget_lost_segments(segments, index));
+  for (const SegmentId segment : segments) {
+    if (index.get_segment(segment).is_sealed) continue;
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
+    RETURN_IF_ERROR(replay_segment(*file, segment, index));
+    RETURN_IF_ERROR(index.seal_segment(segment));
+  }
+  const std::map<SegmentId, SegmentSummary> summaries = index.get_segments();
+  return summaries.empty() ? SegmentId(1) : summaries.rbegin()->first.get_next();
+}
+
+}  // namespace reelfs::chunk

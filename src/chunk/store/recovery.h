@@ -1,0 +1,12 @@
+#pragma once
+
+#include "chunk/store/chunk_index.h"
+#include "chunk/store/segment_files.h"
+
+namespace reelfs::chunk {
+
+// Loads `index`, makes it agree with `files`, and seals every segment. Reads the batch headers that
+// the index lacks, and the data of at most one batch per segment. Returns the first unused id.
+Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index);
+
+}  // namespace reelfs::chunk

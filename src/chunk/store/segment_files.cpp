@@ -1,0 +1,72 @@
+#include "chunk/store/segment_files.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace reelfs::chunk {
+namespace {
+
+constexpr const char* kSegmentDirectory = "chunks";
+constexpr size_t kMaximumOpenSegmentCount = 256;
+
+std::string format_segment_name(SegmentId segment) {
+  return fmt::format("{:016x}.segment", segment.value);
+}
+
+std::string format_segment_path(SegmentId segment) {
+  return fmt::format("{}/{}", kSegmentDirectory, format_segment_name(segment));
+}
+
+}  // namespace
+
+Result<std::vector<SegmentId>> SegmentFiles::open_directory() {
+  RETURN_IF_ERROR(disk_.create_directory(kSegmentDirectory));
+  RETURN_IF_ERROR(disk_.sync_directory(""));
+  RETURN_IF_ERROR(disk_.sync_directory(kSegmentDirectory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk_.list_directory(kSegmentDirectory));
+  std::vector<SegmentId> segments;
+  for (const std::string& name : names) {
+    SegmentId segment;
+    std::from_chars(name.data(), name.data() + name.size(), segment.value, 16);
+    if (name == format_segment_name(segment)) segments.push_back(segment);
+  }
+  return segments;
+}
+
+Result<std::shared_ptr<File>> SegmentFiles::create_segment(SegmentId segment) {
+  ASSIGN_OR_RETURN(std::shared_ptr<File> file,
+                   disk_.open_file(format_segment_path(segment), OpenMode::kCreateIfMissing));
+  RETURN_IF_ERROR(disk_.sync_directory(kSegmentDirectory));
+  return file;
+}
+
+Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
+  // Opening under the mutex keeps a file that is being removed from staying in the cache.
+  const std::lock_guard lock(mutex_);
+  auto position = open_files_.find(segment);
+  if (position == open_files_.end()) {
+    ASSIGN_OR_RETURN(std::shared_ptr<File> file,
+                     disk_.open_file(format_segment_path(segment), OpenMode::kExisting));
+    if (open_files_.size() >= kMaximumOpenSegmentCount) {
+      open_files_.erase(std::ranges::min_element(
+          open_files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+    }
+    position = open_files_.emplace(segment, CachedFile{std::move(file)}).first;
+  }
+  position->second.last_use = ++use_count_;
+  return position->second.file;
+}
+
+Status SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
+  for (const SegmentId segment : segments) {
+    Status status = disk_.remove_file(format_segment_path(segment));
+    if (!status && !has_error(status, ErrorCode::kNotFound)) return status;
+    // Closing a removed file frees its blocks, which is slow, so it happens after the unlock.
+    decltype(open_files_)::node_type cached_file;
+    const std::lock_guard lock(mutex_);
+    cached_file = open_files_.extract(segment);
+  }
+  return disk_.sync_directory(kSegmentDirectory);
+}
+
+}  // namespace reelfs::chunk

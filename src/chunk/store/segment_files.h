@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "chunk/store/segment_format.h"
+#include "runtime/disk.h"
+
+namespace reelfs::chunk {
+
+// The directory of segment files, with a bounded cache of open files. Thread-safe; calls block.
+class SegmentFiles {
+ public:
+  explicit SegmentFiles(Disk& disk) : disk_(disk) {}
+
+  // Creates the directory if it is missing, and makes its entries durable. Returns them in order.
+  Result<std::vector<SegmentId>> open_directory();
+  // The new directory entry is durable.
+  Result<std::shared_ptr<File>> create_segment(SegmentId segment);
+  Result<std::shared_ptr<File>> open_segment(SegmentId segment);
+  // Durable on return. Ignores files that are missing.
+  Status remove_segments(const std::vector<SegmentId>& segments);
+
+ private:
+  struct CachedFile {
+    std::shared_ptr<File> file;
+    uint64_t last_use = 0;
+  };
+
+  Disk& disk_;
+  std::mutex mutex_;
+  std::map<SegmentId, CachedFile> open_files_;
+  uint64_t use_count_ = 0;
+};
+
+}  // namespace reelfs::chunk

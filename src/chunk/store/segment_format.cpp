@@ -1,0 +1,115 @@
+#include "chunk/store/segment_format.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+// A header starts with three little-endian 32-bit fields. The checksum covers all that follows it.
+constexpr size_t kChecksumPosition = 0;
+constexpr size_t kVersionPosition = 4;
+constexpr size_t kBodySizePosition = 8;
+constexpr size_t kPrefixSize = 12;
+constexpr size_t kMaximumBodySize = kMaximumBatchChunkCount * 256;
+
+uint32_t load_prefix_field(std::string_view header, size_t position) {
+  return boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(header.data()) + position);
+}
+
+void store_prefix_field(std::string& header, size_t position, uint32_t value) {
+  boost::endian::store_little_u32(reinterpret_cast<uint8_t*>(header.data()) + position, value);
+}
+
+constexpr uint32_t count_blocks(uint32_t size) { return (size + kBlockSize - 1) / kBlockSize; }
+
+bool is_entry_valid(const BatchEntry& entry) {
+  return entry.chunk.size <= kMaximumChunkSize &&
+         entry.checksums.size() == count_blocks(entry.chunk.size);
+}
+
+}  // namespace
+
+BlockChecksums compute_block_checksums(std::string_view data) {
+  BlockChecksums checksums;
+  checksums.reserve(count_blocks(data.size()));
+  for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    checksums.push_back(compute_crc32c(data.substr(offset, kBlockSize)));
+  }
+  return checksums;
+}
+
+std::string encode_batch_header(const BatchHeader& header) {
+  std::string output(kPrefixSize, '\0');
+  Encoder(output).write_value(header);
+  store_prefix_field(output, kVersionPosition, kStoreFormatVersion);
+  store_prefix_field(output, kBodySizePosition, output.size() - kPrefixSize);
+  store_prefix_field(output, kChecksumPosition,
+                     compute_crc32c(std::string_view(output).substr(kVersionPosition)));
+  return output;
+}
+
+StoredBatch locate_chunks(BatchHeader header, size_t header_size) {
+  StoredBatch batch{.end_offset = header.offset + header_size};
+  batch.chunks.reserve(header.entries.size());
+  for (BatchEntry& entry : header.entries) {
+    batch.chunks.push_back(
+        {entry.chunk,
+         {header.segment, batch.end_offset, entry.chunk.size, std::move(entry.checksums)}});
+    batch.end_offset += entry.chunk.size;
+  }
+  return batch;
+}
+
+Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uint64_t offset) {
+  ASSIGN_OR_RETURN(const Bytes prefix_bytes, file.read_at(offset, kPrefixSize));
+  const std::string_view prefix = prefix_bytes.get_view();
+  if (prefix.size() < kPrefixSize) return std::nullopt;
+  const size_t body_size = load_prefix_field(prefix, kBodySizePosition);
+  if (body_size == 0 || body_size > kMaximumBodySize) return std::nullopt;
+
+  ASSIGN_OR_RETURN(const Bytes body, file.read_at(offset + kPrefixSize, body_size));
+  const uint32_t checksum =
+      compute_crc32c(body.get_view(), compute_crc32c(prefix.substr(kVersionPosition)));
+  if (checksum != load_prefix_field(prefix, kChecksumPosition)) return std::nullopt;
+  if (const uint32_t version = load_prefix_field(prefix, kVersionPosition);
+      version > kStoreFormatVersion) {
+    return make_error(ErrorCode::kNotSupported,
+                      "chunk segment {} has format version {}; the newest supported is {}", segment,
+                      version, kStoreFormatVersion);
+  }
+
+  Result<BatchHeader> header = decode_value<BatchHeader>(body.get_view());
+  if (!header || header->segment != segment || header->offset != offset ||
+      !std::ranges::all_of(header->entries, is_entry_valid)) {
+    return std::nullopt;
+  }
+  return locate_chunks(std::move(*header), kPrefixSize + body_size);
+}
+
+Result<Bytes> read_verified_range(File& file, const ChunkLocation& location, uint32_t offset,
+                                  uint32_t length) {
+  const uint32_t first_block = offset / kBlockSize;
+  const uint32_t begin = first_block * kBlockSize;
+  const uint32_t end = std::min(count_blocks(offset + length) * kBlockSize, location.size);
+  ASSIGN_OR_RETURN(const Bytes blocks, file.read_at(location.offset + begin, end - begin));
+  if (blocks.size() != end - begin) {
+    return make_error(ErrorCode::kCorruptData, "chunk segment {} ends before offset {}",
+                      location.segment, location.offset + end);
+  }
+  const BlockChecksums checksums = compute_block_checksums(blocks.get_view());
+  if (!std::equal(checksums.begin(), checksums.end(), location.checksums.begin() + first_block) &&
+      !is_bug_planted("chunk.skip_checksum")) {
+    record_coverage("chunk.checksum_mismatch");
+    return make_error(ErrorCode::kCorruptData,
+                      "checksum mismatch in chunk segment {} between offsets {} and {}",
+                      location.segment, location.offset + begin, location.offset + end);
+  }
+  return blocks.get_slice(offset - begin, length);
+}
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,69 @@
+// The content of segment files; see docs/formats/chunks.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "chunk/chunk_reference.h"
+#include "runtime/disk.h"
+
+namespace reelfs::chunk {
+
+using SegmentId = StrongId<struct SegmentIdTag, uint64_t>;
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+// Each block of a chunk has its own checksum, so that a small read verifies little.
+inline constexpr uint32_t kBlockSize = 64U << 10;
+inline constexpr size_t kMaximumBatchChunkCount = 1024;
+
+using BlockChecksums = std::vector<uint32_t>;
+
+struct BatchEntry {
+  ChunkReference chunk;
+  BlockChecksums checksums;
+};
+
+// Precedes the data of the chunks that one write call appended.
+struct BatchHeader {
+  // The header's own position, which distinguishes it from stale disk content.
+  SegmentId segment;
+  uint64_t offset = 0;
+  std::vector<BatchEntry> entries;
+};
+
+struct ChunkLocation {
+  SegmentId segment;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  BlockChecksums checksums;
+
+  friend bool operator==(const ChunkLocation&, const ChunkLocation&) = default;
+};
+
+struct LocatedChunk {
+  ChunkReference chunk;
+  ChunkLocation location;
+};
+
+struct StoredBatch {
+  std::vector<LocatedChunk> chunks;
+  uint64_t end_offset = 0;
+};
+
+BlockChecksums compute_block_checksums(std::string_view data);
+std::string encode_batch_header(const BatchHeader& header);
+// Returns the positions of the chunks behind a header whose encoding has `header_size` bytes.
+StoredBatch locate_chunks(BatchHeader header, size_t header_size);
+
+// Reads the header at `offset`, and no chunk data. Returns nothing at the end of the file and at a
+// torn or damaged header. Fails with kNotSupported for a newer format.
+Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uint64_t offset);
+
+// Reads part of a chunk. Fails with kCorruptData if a block that overlaps the range is damaged.
+Result<Bytes> read_verified_range(File& file, const ChunkLocation& location, uint32_t offset,
+                                  uint32_t length);
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,79 @@
+#include "chunk/store/segment_reclaimer.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+// When less than an eighth of the disk is available, copying more to gain less is worthwhile.
+constexpr uint64_t kLowSpaceDivisor = 8;
+constexpr uint32_t kLowSpaceLivePercent = 90;
+
+}  // namespace
+
+bool SegmentReclaimer::is_sparse(const SegmentSummary& summary) const {
+  const bool is_low_on_space =
+      space_.get_available_bytes() < space_.get_total_bytes() / kLowSpaceDivisor;
+  const uint32_t live_percent =
+      is_low_on_space ? kLowSpaceLivePercent : options_.compaction_live_percent;
+  return summary.live_bytes * 100 <= summary.size * live_percent;
+}
+
+Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
+  writer_.seal_idle_segments([this](const SegmentSummary& summary) { return is_sparse(summary); });
+  std::vector<SegmentId> empty_segments;
+  std::multimap<double, SegmentId> segments_by_live_fraction;
+  for (const auto& [segment, summary] : index_.get_segments()) {
+    if (!summary.is_sealed) continue;
+    if (summary.chunk_count == 0) {
+      empty_segments.push_back(segment);
+    } else if (is_sparse(summary)) {
+      segments_by_live_fraction.emplace(
+          static_cast<double>(summary.live_bytes) / static_cast<double>(summary.size), segment);
+    }
+  }
+
+  if (!empty_segments.empty() ||
+      index_.get_unflushed_chunk_count() >= options_.checkpoint_chunk_count) {
+    // The flush keeps recovery from finding locations in removed files. On a full disk they are
+    // removed regardless: recovery then forgets those locations and replays the relocated copies.
+    Status status = index_.flush_to_disk();
+    if (!status && !has_error(status, ErrorCode::kNoSpace)) return make_error(status.error());
+  }
+  if (!empty_segments.empty()) {
+    record_coverage("chunk.segment_removed");
+    RETURN_IF_ERROR(files_.remove_segments(empty_segments));
+    RETURN_IF_ERROR(index_.erase_segments(empty_segments));
+  }
+  RETURN_IF_ERROR(space_.refresh_usage());
+
+  std::vector<SegmentId> sparse_segments;
+  sparse_segments.reserve(segments_by_live_fraction.size());
+  for (const auto& entry : segments_by_live_fraction) sparse_segments.push_back(entry.second);
+  return sparse_segments;
+}
+
+Result<std::vector<ChunkReference>> SegmentReclaimer::list_segment_chunks(SegmentId segment) {
+  Result<std::vector<ChunkReference>> chunks = list_chunks_from_headers(segment);
+  if (chunks && chunks->size() >= index_.get_segment(segment).chunk_count) return chunks;
+  record_coverage("chunk.damaged_batch_header");
+  return index_.scan_for_chunks({segment});
+}
+
+Result<std::vector<ChunkReference>> SegmentReclaimer::list_chunks_from_headers(SegmentId segment) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
+  std::vector<ChunkReference> chunks;
+  for (uint64_t offset = 0;;) {
+    ASSIGN_OR_RETURN(const std::optional<StoredBatch> batch, read_batch(*file, segment, offset));
+    if (!batch) return chunks;
+    for (const auto& [chunk, location] : batch->chunks) {
+      ASSIGN_OR_RETURN(const std::optional<ChunkLocation> current, index_.find_location(chunk));
+      if (current == location) chunks.push_back(chunk);
+    }
+    offset = batch->end_offset;
+  }
+}
+
+}  // namespace reelfs::chunk

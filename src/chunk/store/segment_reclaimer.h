@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "chunk/store/batch_writer.h"
+
+namespace reelfs::chunk {
+
+// Finds sparse segments and removes empty ones. Calls block, and come from one thread at a time.
+class SegmentReclaimer {
+ public:
+  SegmentReclaimer(SegmentFiles& files, ChunkIndex& index, DiskSpace& space, BatchWriter& writer,
+                   const StoreOptions& options)
+      : files_(files), index_(index), space_(space), writer_(writer), options_(options) {}
+
+  // These implement the methods of ChunkStore that have the same names.
+  Result<std::vector<SegmentId>> reclaim_segments();
+  Result<std::vector<ChunkReference>> list_segment_chunks(SegmentId segment);
+
+ private:
+  [[nodiscard]] bool is_sparse(const SegmentSummary& summary) const;
+  Result<std::vector<ChunkReference>> list_chunks_from_headers(SegmentId segment);
+
+  SegmentFiles& files_;
+  ChunkIndex& index_;
+  DiskSpace& space_;
+  BatchWriter& writer_;
+  const StoreOptions options_;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,27 @@
+// Argument checks that chunk clients and servers share.
+#pragma once
+
+#include "base/result.h"
+#include "chunk/messages.h"
+
+namespace reelfs::chunk {
+
+inline Status check_chunk_size(size_t size) {
+  if (size > 0 && size <= kMaximumChunkSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "chunk size {} is not between 1 and {}", size,
+                    kMaximumChunkSize);
+}
+
+inline Status check_chunk_range(const ChunkReference& chunk, uint32_t offset, uint32_t length) {
+  if (uint64_t{offset} + length <= chunk.size) return check_chunk_size(chunk.size);
+  return make_error(ErrorCode::kInvalidArgument, "offset={} and length={} exceed chunk.size={}",
+                    offset, length, chunk.size);
+}
+
+inline Status check_list_length(size_t length) {
+  if (length <= kMaximumListLength) return {};
+  return make_error(ErrorCode::kInvalidArgument, "list length {} exceeds the limit of {}", length,
+                    kMaximumListLength);
+}
+
+}  // namespace reelfs::chunk
