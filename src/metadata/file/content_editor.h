@@ -1,0 +1,69 @@
+#pragma once
+
+#include <vector>
+
+#include "metadata/file/content_rows.h"
+#include "metadata/file/options.h"
+
+namespace reelfs::metadata::file {
+
+struct BlockId {
+  InodeId inode;
+  uint64_t index = 0;
+
+  friend auto operator<=>(const BlockId&, const BlockId&) = default;
+};
+
+// What the leader does after a step that edited content.
+struct EditOutcome {
+  std::vector<chunk::ChunkReference> released_chunks;
+  std::vector<BlockId> fragmented_blocks;
+  bool has_started_erasure = false;
+  // The edit failed with kConflict, and can succeed after an erasure or a compaction has advanced.
+  bool is_blocked = false;
+};
+
+// Makes one change to a file's content within a step, in a bounded number of row writes. It updates
+// the size and the content fields of `row`, which the caller stores.
+class ContentEditor {
+ public:
+  ContentEditor(storage::View& view, InodeId inode, InodeRow& row, const Options& options,
+                EditOutcome& outcome);
+
+  [[nodiscard]] bool can_write_inline(ByteRange range) const;
+  // Requires can_write_inline.
+  void write_inline(uint64_t offset, const Bytes& data);
+  // Requires extent.get_end() >= row.inline_size.
+  Status write_extent(const Extent& extent);
+  // Makes `range` read as zeros, without changing the size.
+  Status erase_range(ByteRange range);
+  Status set_size(uint64_t size);
+  // Erases all content of an inode that is being reclaimed, or schedules the erasure.
+  void discard_content();
+
+  // Erases the next blocks of the pending erasure.
+  void continue_erasure();
+  // See apply_compaction.
+  void commit_compaction(const ExtentList& source, const Extent& compacted);
+
+ private:
+  Status block_edit();
+  Status check_not_being_erased(BlockRange blocks);
+  void store_inline_data(const Bytes& data);
+  void store_block(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents);
+  void erase_within_block(uint64_t index, ByteRange range);
+  Status erase_whole_blocks(BlockRange blocks);
+  // Returns up to erasure_block_count + 1 rows.
+  [[nodiscard]] std::vector<storage::Row> scan_blocks(BlockRange blocks) const;
+  void erase_scanned_blocks(const std::vector<storage::Row>& rows);
+  void store_pending_erasure(BlockRange blocks);
+
+  storage::View& view_;
+  InodeId inode_;
+  InodeRow& row_;
+  const Options& options_;
+  EditOutcome& outcome_;
+  ContentReader reader_;
+};
+
+}  // namespace reelfs::metadata::file

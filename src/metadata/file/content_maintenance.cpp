@@ -1,0 +1,121 @@
+#include "metadata/file/content_maintenance.h"
+
+#include "metadata/file/range_reader.h"
+#include "metadata/file/write_epochs.h"
+#include "metadata/service.h"
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::file {
+namespace {
+
+constexpr size_t kConcurrentErasureCount = 64;
+constexpr size_t kMaximumQueuedCompactionCount = 1024;
+constexpr Duration kCompactionRetryDelay = 200ms;
+
+struct CompactionPlan {
+  RangeLayout source;
+  WriteEpoch epoch;
+};
+
+}  // namespace
+
+void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
+  if (!outcome.is_blocked && !outcome.released_chunks.empty()) {
+    leader_.get_service().get_chunk_client().send_garbage_hints(outcome.released_chunks);
+  }
+  if (outcome.has_started_erasure) {
+    has_erasures_ = true;
+    erasure_waiter_.notify_all();
+  }
+  for (const BlockId& block : outcome.fragmented_blocks) {
+    if (compacting_blocks_.size() < kMaximumQueuedCompactionCount &&
+        compacting_blocks_.insert(block).second) {
+      leader_.spawn_task(run_compaction(block));
+    }
+  }
+}
+
+Task<Status> ContentMaintenance::run_erasures() {
+  const Key table(Table::kPendingErasure);
+  const auto list_erasures = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
+    return view.scan_rows(table, table.get_prefix_end(), kConcurrentErasureCount);
+  };
+  while (true) {
+    while (!has_erasures_) co_await erasure_waiter_.wait();
+    has_erasures_ = false;
+    CO_ASSIGN_OR_RETURN(const auto rows,
+                        co_await leader_.get_leadership().evaluate_step(list_erasures));
+    for (const storage::Row& row : rows) {
+      CO_RETURN_IF_ERROR(co_await continue_erasure(InodeId(Key::parse_integer(row.key, 0))));
+      has_erasures_ = true;
+    }
+  }
+}
+
+Task<Status> ContentMaintenance::continue_erasure(InodeId inode) {
+  EditOutcome outcome;
+  const auto erase_blocks = [&](storage::View& view) -> Status {
+    outcome = {};
+    const Result<InodeRow> stored_row = load_inode(view, inode);
+    // The erasure of a reclaimed inode continues without its row.
+    InodeRow row = stored_row.value_or(InodeRow{.has_pending_erasure = true});
+    ContentEditor(view, inode, row, leader_.get_options().files, outcome).continue_erasure();
+    if (stored_row) view.put_row(make_inode_key(inode), row);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_blocks));
+  handle_outcome(outcome);
+  progress_waiters_.notify_all();
+  co_return Status();
+}
+
+Task<> ContentMaintenance::run_compaction(BlockId block) {
+  const Semaphore::Permit permit = co_await compaction_slots_.acquire();
+  Result<bool> has_compacted = true;
+  while (has_compacted && *has_compacted) {
+    has_compacted = co_await compact_window(block);
+    if (!has_compacted) co_await sleep_for(kCompactionRetryDelay);
+    progress_waiters_.notify_all();
+  }
+  compacting_blocks_.erase(block);
+}
+
+Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
+  storage::Leadership& leadership = leader_.get_leadership();
+  const Options& options = leader_.get_options().files;
+  const auto plan_compaction = [&](storage::View& view) -> Result<CompactionPlan> {
+    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, block.inode));
+    const ExtentList extents = ContentReader(view, block.inode, row).load_block(block.index);
+    if (extents.size() <= options.compaction_extent_count) return CompactionPlan();
+    return CompactionPlan{{.extents = select_compaction_source(extents)},
+                          load_write_epochs(view).current};
+  };
+  CO_ASSIGN_OR_RETURN(const CompactionPlan plan,
+                      co_await leadership.evaluate_step(plan_compaction));
+  const ExtentList& source = plan.source.extents;
+  if (source.size() < 2) co_return false;
+
+  chunk::ChunkClient& chunk_client = leader_.get_service().get_chunk_client();
+  const ByteRange range{source.front().offset, source.back().get_end()};
+  CO_ASSIGN_OR_RETURN(Bytes data, co_await read_range(chunk_client, range, plan.source));
+  CO_ASSIGN_OR_RETURN(const chunk::ChunkReference chunk,
+                      co_await chunk_client.write_chunk(block.inode, plan.epoch, std::move(data)));
+
+  EditOutcome outcome;
+  const auto commit_compaction = [&](storage::View& view) -> Status {
+    outcome = {};
+    if (!is_chunk_committable(load_write_epochs(view), chunk.id)) return {};
+    ASSIGN_OR_RETURN(InodeRow row, load_inode(view, block.inode));
+    ContentEditor(view, block.inode, row, options, outcome)
+        .commit_compaction(source, {range.begin, chunk.size, 0, chunk});
+    view.put_row(make_inode_key(block.inode), row);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await leadership.execute_step(commit_compaction));
+  record_coverage("file.block_compacted");
+  handle_outcome(outcome);
+  co_return true;
+}
+
+}  // namespace reelfs::metadata::file

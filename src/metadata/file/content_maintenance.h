@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "metadata/file/content_editor.h"
+#include "runtime/semaphore.h"
+#include "runtime/task.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs::metadata {
+class ShardLeader;
+}
+
+namespace reelfs::metadata::file {
+
+// A leader's background work on file content: pending erasures and the compaction of blocks.
+class ContentMaintenance {
+ public:
+  explicit ContentMaintenance(ShardLeader& leader) : leader_(leader) {}
+
+  // Runs for the whole term, and begins with the erasures that earlier leaders left.
+  Task<Status> run_erasures();
+  // Called after the edit is committed, or was blocked.
+  void handle_outcome(const EditOutcome& outcome);
+  // Resumes when an erasure or a compaction has advanced.
+  Waiter wait_for_progress(Duration timeout) { return progress_waiters_.wait_for(timeout); }
+
+ private:
+  static constexpr size_t kCompactionConcurrency = 4;
+
+  Task<Status> continue_erasure(InodeId inode);
+  Task<> run_compaction(BlockId block);
+  // Returns false if the block needs no compaction.
+  Task<Result<bool>> compact_window(BlockId block);
+
+  ShardLeader& leader_;
+  bool has_erasures_ = true;
+  WaitList erasure_waiter_;
+  // The blocks that are queued or being compacted. A dropped one is queued by its next write.
+  std::set<BlockId> compacting_blocks_;
+  Semaphore compaction_slots_{kCompactionConcurrency};
+  WaitList progress_waiters_;
+};
+
+}  // namespace reelfs::metadata::file

@@ -1,0 +1,120 @@
+#include "metadata/file/data_operations.h"
+
+#include "metadata/file/attribute_rules.h"
+#include "metadata/file/edit_file.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::file {
+namespace {
+
+Result<ByteRange> make_writable_range(uint64_t offset, uint64_t length) {
+  if (offset > kMaximumFileSize || length > kMaximumFileSize - offset) {
+    return make_error(ErrorCode::kFileTooLarge);
+  }
+  return ByteRange{offset, offset + length};
+}
+
+Status store_data(const CommitWriteRequest& request, ByteRange range, storage::View& view,
+                  const InodeRow& row, ContentEditor& editor) {
+  if (!request.write.data.empty() && editor.can_write_inline(range)) {
+    editor.write_inline(range.begin, request.write.data);
+    return {};
+  }
+  const WriteEpochs epochs = load_write_epochs(view);
+  if (request.chunk) {
+    ASSIGN_OR_RETURN(const chunk::ChunkReference chunk,
+                     Result<chunk::ChunkReference>(*request.chunk));
+    if (!is_chunk_committable(epochs, chunk.id)) {
+      record_coverage("file.stale_epoch_refused");
+    } else if (range.end >= row.inline_size) {
+      return editor.write_extent({range.begin, chunk.size, 0, chunk});
+    }
+  }
+  return make_error(Error{.code = ErrorCode::kConflict, .detail = epochs.current.value});
+}
+
+}  // namespace
+
+Task<Result<FileLayout>> read_layout(ShardLeader& leader, ReadLayoutRequest request) {
+  return leader.read_inode(request.inode, [request](storage::View& view) -> Result<FileLayout> {
+    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, request.inode));
+    RETURN_IF_ERROR(check_regular_file(row.type));
+    FileLayout layout{make_attributes(request.inode, row)};
+    if (request.offset < row.size && (!request.is_inline_only || row.size == row.inline_size)) {
+      const uint32_t length = std::min(request.length, kMaximumTransferSize);
+      layout.range = ContentReader(view, request.inode, row)
+                         .load_range({request.offset, request.offset + length});
+    }
+    return layout;
+  });
+}
+
+Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest request) {
+  const WriteRequest& write = request.write;
+  const uint64_t length =
+      request.chunk && *request.chunk ? (*request.chunk)->size : write.data.size();
+  co_return co_await edit_file(
+      leader, write.id, write.inode,
+      [&](storage::View& view, InodeRow& row, ContentEditor& editor) -> Result<WriteResponse> {
+        RETURN_IF_ERROR(check_regular_file(row.type));
+        RETURN_IF_ERROR(
+            check_data_access(write.credentials, write.token, row.permissions, kAccessWrite));
+        ASSIGN_OR_RETURN(const ByteRange range,
+                         make_writable_range(write.offset.value_or(row.size), length));
+        if (!range.is_empty() || request.chunk) {
+          if (leader.get_leadership().is_low_on_space()) return make_error(ErrorCode::kNoSpace);
+          RETURN_IF_ERROR(store_data(request, range, view, row, editor));
+          record_content_change(row, write.credentials, leader.get_time());
+        }
+        return WriteResponse{make_attributes(write.inode, row), range.begin};
+      });
+}
+
+Task<Result<WriteEpoch>> get_write_epoch(ShardLeader& leader, GetWriteEpochRequest /*request*/) {
+  return leader.get_leadership().evaluate_step(
+      [](storage::View& view) -> Result<WriteEpoch> { return load_write_epochs(view).current; });
+}
+
+Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest request) {
+  if (request.length == 0) co_return make_error(ErrorCode::kInvalidArgument, "length is 0");
+  CO_ASSIGN_OR_RETURN(const ByteRange range, make_writable_range(request.offset, request.length));
+  co_return co_await edit_file(
+      leader, request.id, request.inode,
+      [&](storage::View& /*view*/, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
+        RETURN_IF_ERROR(check_regular_file(row.type));
+        RETURN_IF_ERROR(
+            check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
+        if (request.zeroes_range) {
+          RETURN_IF_ERROR(editor.erase_range(range));
+        } else if (leader.get_leadership().is_low_on_space()) {
+          return make_error(ErrorCode::kNoSpace);
+        }
+        if (!request.keeps_size) row.size = std::max(row.size, range.end);
+        record_content_change(row, request.credentials, leader.get_time());
+        return make_attributes(request.inode, row);
+      });
+}
+
+Task<Result<uint64_t>> seek_offset(ShardLeader& leader, SeekRequest request) {
+  ContentReader::SeekProgress progress{request.offset};
+  const auto continue_search = [&](storage::View& view) -> Result<ContentReader::SeekProgress> {
+    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, request.inode));
+    RETURN_IF_ERROR(check_regular_file(row.type));
+    return ContentReader(view, request.inode, row).seek_offset(progress.offset, request.seeks_hole);
+  };
+  while (!progress.is_found) {
+    CO_ASSIGN_OR_RETURN(progress, co_await leader.read_inode(request.inode, continue_search));
+  }
+  co_return progress.offset;
+}
+
+Task<Result<std::string>> read_symlink(ShardLeader& leader, ReadSymlinkRequest request) {
+  return leader.read_inode(request.inode, [request](storage::View& view) -> Result<std::string> {
+    ASSIGN_OR_RETURN(InodeRow row, load_inode(view, request.inode));
+    if (row.type == FileType::kSymlink) return std::move(row.symlink_target);
+    return make_error(ErrorCode::kInvalidArgument, "inode {} is not a symbolic link",
+                      request.inode);
+  });
+}
+
+}  // namespace reelfs::metadata::file

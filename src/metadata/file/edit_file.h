@@ -1,0 +1,36 @@
+#pragma once
+
+#include <type_traits>
+
+#include "metadata/file/leader_state.h"
+#include "metadata/shard_leader.h"
+
+namespace reelfs::metadata::file {
+
+// Runs `edit`, a function Result<Response>(View&, InodeRow&, ContentEditor&), exactly once for `id`
+// and stores the row. An edit that is blocked by background work waits for it and runs again.
+template <typename Edit,
+          typename Reply = std::invoke_result_t<Edit&, storage::View&, InodeRow&, ContentEditor&>>
+Task<Reply> edit_file(ShardLeader& leader, RequestId id, InodeId inode, Edit edit) {
+  ContentMaintenance& maintenance = leader.get_files().get_maintenance();
+  const TimePoint deadline = get_loop().get_time() + kLockTimeout;
+  while (true) {
+    EditOutcome outcome;
+    Reply reply = co_await leader.mutate_inode(id, inode, [&](storage::View& view) -> Reply {
+      outcome = {};
+      ASSIGN_OR_RETURN(InodeRow row, load_inode(view, inode));
+      ContentEditor editor(view, inode, row, leader.get_options().files, outcome);
+      Reply edit_reply = edit(view, row, editor);
+      if (edit_reply) view.put_row(make_inode_key(inode), row);
+      return edit_reply;
+    });
+    if (reply || outcome.is_blocked) maintenance.handle_outcome(outcome);
+    if (!outcome.is_blocked ||
+        !co_await maintenance.wait_for_progress(deadline - get_loop().get_time()) ||
+        get_loop().get_time() >= deadline) {
+      co_return reply;
+    }
+  }
+}
+
+}  // namespace reelfs::metadata::file

@@ -1,0 +1,34 @@
+#include "metadata/file/handlers.h"
+
+#include "metadata/file/data_operations.h"
+#include "metadata/file/extended_attributes.h"
+#include "metadata/file/leader_state.h"
+#include "metadata/file/lock_operations.h"
+#include "metadata/service.h"
+
+namespace reelfs::metadata::file {
+namespace {
+
+Task<Result<std::vector<chunk::ChunkVerdict>>> find_unreferenced_chunks(
+    ShardLeader& leader, chunk::FindUnreferencedChunksRequest request) {
+  return leader.get_files().get_classifier().classify_chunks(std::move(request));
+}
+
+}  // namespace
+
+void register_handlers(MetadataService& service) {
+  service.register_handler(&read_layout);
+  service.register_handler(&commit_write);
+  service.register_handler(&get_write_epoch);
+  service.register_handler(&allocate_range);
+  service.register_handler(&seek_offset);
+  service.register_handler(&read_symlink);
+  service.register_handler(&find_unreferenced_chunks);
+  service.register_handler(&set_lock);
+  service.register_handler(&test_lock);
+  service.register_handler(&get_extended_attribute);
+  service.register_handler(&list_extended_attributes);
+  service.register_handler(&set_extended_attribute);
+}
+
+}  // namespace reelfs::metadata::file

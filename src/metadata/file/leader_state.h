@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+
+#include "metadata/file/content_maintenance.h"
+#include "metadata/file/write_epochs.h"
+
+namespace reelfs::metadata::file {
+
+// Wakes the requests that wait for a file lock. Inodes share signals, so a wakeup can be spurious.
+struct LockSignal {
+  void notify_change() {
+    ++change_count;
+    waiters.notify_all();
+  }
+
+  uint64_t change_count = 0;
+  WaitList waiters;
+};
+
+// What a shard leader keeps in memory for files.
+class LeaderState {
+ public:
+  explicit LeaderState(ShardLeader& leader)
+      : leader_(leader), maintenance_(leader), classifier_(leader) {}
+
+  Task<Status> recover_state();
+
+  ContentMaintenance& get_maintenance() { return maintenance_; }
+  ChunkClassifier& get_classifier() { return classifier_; }
+  LockSignal& get_lock_signal(InodeId inode) {
+    return lock_signals_[inode.value % lock_signals_.size()];
+  }
+
+ private:
+  ShardLeader& leader_;
+  ContentMaintenance maintenance_;
+  ChunkClassifier classifier_;
+  std::array<LockSignal, 64> lock_signals_;
+};
+
+}  // namespace reelfs::metadata::file

@@ -1,0 +1,114 @@
+#include "metadata/file/lock_operations.h"
+
+#include "metadata/file/leader_state.h"
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::file {
+namespace {
+
+using LockReply = Result<std::optional<FileLock>>;
+
+constexpr Duration kMaximumLockWait = 1s;
+
+Key make_locks_key(InodeId inode) { return {Table::kFileLocks, inode.value}; }
+Key make_locked_inode_key(SessionId session, InodeId inode) {
+  return {Table::kLockedInode, session.value, inode.value};
+}
+
+Status check_lock(const FileLock& lock) {
+  if (lock.first_byte <= lock.last_byte && lock.type <= LockType::kExclusive &&
+      lock.family <= LockFamily::kFlock) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument, "invalid lock: type={} family={} first_byte={} last_byte={}",
+      static_cast<int>(lock.type), static_cast<int>(lock.family), lock.first_byte, lock.last_byte);
+}
+
+// Stores `locks`, in which only those of `session` have changed.
+void store_locks(storage::View& view, SessionId session, InodeId inode, const LockList& locks) {
+  if (locks.empty()) {
+    view.erase_row(make_locks_key(inode));
+  } else {
+    view.put_row(make_locks_key(inode), locks);
+  }
+  if (std::ranges::find(locks, session, &FileLock::session) == locks.end()) {
+    view.erase_row(make_locked_inode_key(session, inode));
+  } else {
+    view.put_row(make_locked_inode_key(session, inode), rpc::Empty());
+  }
+}
+
+LockReply change_lock(storage::View& view, const SetLockRequest& request, size_t lock_limit) {
+  ASSIGN_OR_RETURN(InodeRow row, load_inode(view, request.inode));
+  LockList locks = row.was_ever_locked ? load_locks(view, request.inode) : LockList();
+  const std::optional<FileLock> conflict = find_conflicting_lock(locks, request.lock);
+  if (conflict && !is_bug_planted("file.ignore_lock_conflict")) return conflict;
+
+  const size_t old_count = locks.size();
+  apply_lock(locks, request.lock);
+  if (locks.size() > std::max(old_count, lock_limit)) {
+    return make_error(ErrorCode::kTooManyLocks, "inode {} has the maximum of {} locks",
+                      request.inode, lock_limit);
+  }
+  store_locks(view, request.lock.session, request.inode, locks);
+  if (!std::exchange(row.was_ever_locked, true)) view.put_row(make_inode_key(request.inode), row);
+  return std::nullopt;
+}
+
+}  // namespace
+
+LockList load_locks(storage::View& view, InodeId inode) {
+  return view.get_row<LockList>(make_locks_key(inode)).value_or(LockList());
+}
+
+Task<LockReply> set_lock(ShardLeader& leader, SetLockRequest request) {
+  CO_RETURN_IF_ERROR(check_lock(request.lock));
+  if (request.lock.session != request.id.session) {
+    co_return make_error(ErrorCode::kInvalidArgument, "lock.session={} differs from id.session={}",
+                         request.lock.session, request.id.session);
+  }
+  LockReply reply =
+      co_await leader.mutate_inode(request.id, request.inode, [&](storage::View& view) {
+        return change_lock(view, request, leader.get_options().files.lock_limit_per_inode);
+      });
+  if (reply && !*reply && request.lock.type != LockType::kExclusive) {
+    leader.get_files().get_lock_signal(request.inode).notify_change();
+  }
+  co_return reply;
+}
+
+Task<LockReply> test_lock(ShardLeader& leader, TestLockRequest request) {
+  CO_RETURN_IF_ERROR(check_lock(request.lock));
+  const TimePoint deadline =
+      get_loop().get_time() + std::clamp(request.wait_timeout, Duration(), kMaximumLockWait);
+  LockSignal& signal = leader.get_files().get_lock_signal(request.inode);
+  const auto find_conflict = [&](storage::View& view) -> LockReply {
+    RETURN_IF_ERROR(load_inode(view, request.inode));
+    return find_conflicting_lock(load_locks(view, request.inode), request.lock);
+  };
+  while (true) {
+    const uint64_t change_count = signal.change_count;
+    LockReply reply = co_await leader.read_inode(request.inode, find_conflict);
+    const Duration remaining = deadline - get_loop().get_time();
+    if (!reply || !*reply || remaining <= Duration()) co_return reply;
+    if (signal.change_count == change_count && !co_await signal.waiters.wait_for(remaining)) {
+      co_return reply;
+    }
+  }
+}
+
+void release_session_locks(storage::View& view, SessionId session, InodeId inode) {
+  LockList locks = load_locks(view, inode);
+  std::erase_if(locks, [&](const FileLock& lock) { return lock.session == session; });
+  store_locks(view, session, inode, locks);
+}
+
+void erase_all_locks(storage::View& view, InodeId inode) {
+  const LockList locks = load_locks(view, inode);
+  for (const FileLock& lock : locks) view.erase_row(make_locked_inode_key(lock.session, inode));
+  if (!locks.empty()) view.erase_row(make_locks_key(inode));
+}
+
+}  // namespace reelfs::metadata::file

@@ -1,0 +1,41 @@
+// The fence between the chunk collector and slow writers (I10).
+#pragma once
+
+#include "chunk/garbage_query.h"
+#include "runtime/event_loop.h"
+#include "runtime/task.h"
+#include "storage/view.h"
+
+namespace reelfs::metadata {
+class ShardLeader;
+}
+
+namespace reelfs::metadata::file {
+
+struct WriteEpochs {
+  // New chunks are written with this epoch.
+  WriteEpoch current{1};
+  // A chunk of a lower epoch can never be committed. Equal to `current` or one below it.
+  WriteEpoch minimum{1};
+};
+
+[[nodiscard]] WriteEpochs load_write_epochs(storage::View& view);
+[[nodiscard]] bool is_chunk_committable(const WriteEpochs& epochs, const chunk::ChunkId& chunk);
+
+class ChunkClassifier {
+ public:
+  explicit ChunkClassifier(ShardLeader& leader) : leader_(leader) {}
+
+  Task<Result<std::vector<chunk::ChunkVerdict>>> classify_chunks(
+      chunk::FindUnreferencedChunksRequest request);
+
+ private:
+  // Raises the minimum if the grace period has passed, or else starts a new epoch if `is_needed`.
+  Task<Status> advance_epochs(bool is_needed);
+
+  ShardLeader& leader_;
+  // Not earlier than the time when the epoch below the current one was superseded.
+  TimePoint supersession_time_ = get_loop().get_time();
+};
+
+}  // namespace reelfs::metadata::file

@@ -1,0 +1,35 @@
+#include "metadata/session/expiry_broadcaster.h"
+
+#include "metadata/shard_leader.h"
+
+namespace reelfs::metadata::session {
+
+Task<> ExpiryBroadcaster::run_broadcasts() {
+  while (true) {
+    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+    const uint64_t version = registry_.get_expiry_version();
+    recipients_.resize(std::max(recipients_.size(), leader_.get_router().get_map().shards.size()));
+    std::shared_ptr<const FenceSessionsRequest> request;
+    for (uint32_t index = 0; index < recipients_.size(); ++index) {
+      Recipient& recipient = recipients_[index];
+      if (recipient.is_sending || recipient.acknowledged_version == version) continue;
+      if (!request) {
+        request = std::make_shared<FenceSessionsRequest>(
+            FenceSessionsRequest{leader_.get_shard_id(), registry_.list_expired_sessions()});
+      }
+      recipient.is_sending = true;
+      leader_.spawn_task(send_to_shard(ShardId(index), request, version));
+    }
+  }
+}
+
+Task<> ExpiryBroadcaster::send_to_shard(ShardId shard,
+                                        std::shared_ptr<const FenceSessionsRequest> request,
+                                        uint64_t version) {
+  const Result<rpc::Empty> reply = co_await leader_.get_router().call_leader(shard, *request);
+  Recipient& recipient = recipients_[shard.value];
+  recipient.is_sending = false;
+  if (reply) recipient.acknowledged_version = version;
+}
+
+}  // namespace reelfs::metadata::session

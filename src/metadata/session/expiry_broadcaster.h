@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "metadata/session/session_registry.h"
+
+namespace reelfs::metadata::session {
+
+// Brings a home shard's expired sessions to every shard. Each message has the whole set, so a new
+// leader, a new shard and a lost message all need only one more message.
+class ExpiryBroadcaster {
+ public:
+  ExpiryBroadcaster(ShardLeader& leader, const SessionRegistry& registry)
+      : leader_(leader), registry_(registry) {}
+
+  // Runs for the whole term.
+  Task<> run_broadcasts();
+
+ private:
+  struct Recipient {
+    uint64_t acknowledged_version = 0;
+    bool is_sending = false;
+  };
+
+  Task<> send_to_shard(ShardId shard, std::shared_ptr<const FenceSessionsRequest> request,
+                       uint64_t version);
+
+  ShardLeader& leader_;
+  const SessionRegistry& registry_;
+  // Indexed by shard id.
+  std::vector<Recipient> recipients_;
+};
+
+}  // namespace reelfs::metadata::session

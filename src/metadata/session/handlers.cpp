@@ -1,0 +1,54 @@
+#include "metadata/session/handlers.h"
+
+#include "metadata/service.h"
+#include "metadata/session/leader_state.h"
+
+namespace reelfs::metadata::session {
+namespace {
+
+SessionRegistry& get_registry(ShardLeader& leader) { return leader.get_sessions().get_registry(); }
+
+Task<Result<CreateSessionResponse>> create_session(ShardLeader& leader,
+                                                   CreateSessionRequest request) {
+  return get_registry(leader).create_session(std::move(request));
+}
+
+Task<Result<ReportRound>> renew_session(ShardLeader& leader, KeepAliveRequest request) {
+  return get_registry(leader).renew_session(std::move(request));
+}
+
+Task<Result<rpc::Empty>> close_session(ShardLeader& leader, CloseSessionRequest request) {
+  return get_registry(leader).close_session(request.session);
+}
+
+Task<Result<ReportRound>> begin_round(ShardLeader& leader, BeginReportRoundRequest /*request*/) {
+  return get_registry(leader).begin_round();
+}
+
+Task<Result<ListHeldInodesRequest::Response>> list_held_inodes(ShardLeader& leader,
+                                                               ListHeldInodesRequest request) {
+  return get_registry(leader).list_held_inodes(request);
+}
+
+Task<Result<std::vector<SessionSummary>>> list_sessions(ShardLeader& leader,
+                                                        ListSessionsRequest request) {
+  return get_registry(leader).list_sessions(request.after);
+}
+
+Task<Result<rpc::Empty>> fence_sessions(ShardLeader& leader, FenceSessionsRequest request) {
+  return leader.get_sessions().get_fence().fence_sessions(std::move(request));
+}
+
+}  // namespace
+
+void register_handlers(MetadataService& service) {
+  service.register_handler(&create_session);
+  service.register_handler(&renew_session);
+  service.register_handler(&close_session, PeerRole::kAdministrator);
+  service.register_handler(&begin_round);
+  service.register_handler(&list_held_inodes);
+  service.register_handler(&list_sessions, PeerRole::kAdministrator);
+  service.register_handler(&fence_sessions);
+}
+
+}  // namespace reelfs::metadata::session

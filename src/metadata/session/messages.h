@@ -1,0 +1,57 @@
+// Requests about sessions between shards, and from administrators. Each is sent as a ShardRequest.
+// To evict a session, an administrator sends CloseSessionRequest to its home shard.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "metadata/session/interval_set.h"
+#include "protocol/session_operations.h"
+
+namespace reelfs::metadata::session {
+
+// From a home shard to every shard, itself included. Answered when the sessions are fenced.
+struct FenceSessionsRequest {
+  static constexpr MethodId kMethod{450};
+  using Response = rpc::Empty;
+
+  ShardId home_shard;
+  // All ids that the home shard has issued and ended.
+  IntervalSet expired_sessions;
+};
+
+// Returns a round of the home shard that began after this request was sent.
+struct BeginReportRoundRequest {
+  static constexpr MethodId kMethod{451};
+  using Response = ReportRound;
+};
+
+// Returns the held inodes of `inode_shard`, sorted, or nothing while some session of the home shard
+// has not reported `round` or a later one.
+struct ListHeldInodesRequest {
+  static constexpr MethodId kMethod{452};
+  using Response = std::optional<std::vector<InodeId>>;
+
+  ReportRound round;
+  ShardId inode_shard;
+};
+
+struct SessionSummary {
+  SessionId session;
+  std::string client_name;
+  WallTime creation_time;
+  // Since the last keep-alive or leader change.
+  Duration idle_time{};
+  uint64_t held_inode_count = 0;
+};
+
+// Returns the home shard's next sessions in id order, and none at the end.
+struct ListSessionsRequest {
+  static constexpr MethodId kMethod{453};
+  using Response = std::vector<SessionSummary>;
+
+  SessionId after;
+};
+
+}  // namespace reelfs::metadata::session

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace reelfs::metadata::session {
+
+// See journal/sessions.md for the reasons behind the defaults.
+struct Options {
+  Duration keep_alive_interval = 3s;
+  // Measured from the last keep-alive, in time during which the home shard had a quorum. It exceeds
+  // the promised 60 s by the keep-alive interval and by the delay of a keep-alive in a failover.
+  Duration expiry_timeout = 70s;
+  // The resolution of expiry, and the shortest time between two broadcasts of expired sessions.
+  Duration tick_interval = 1s;
+  size_t session_limit_per_shard = 1'000'000;
+  size_t held_inode_limit = 1 << 20;
+  // The number of orphans that share one report round.
+  size_t orphan_batch_size = 1 << 20;
+};
+
+}  // namespace reelfs::metadata::session

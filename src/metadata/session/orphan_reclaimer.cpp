@@ -1,0 +1,110 @@
+#include "metadata/session/orphan_reclaimer.h"
+
+#include "metadata/file/leader_state.h"
+#include "metadata/file/reclaim_inode.h"
+#include "metadata/session/messages.h"
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::metadata::session {
+namespace {
+
+constexpr size_t kOrphanPageSize = 2048;
+// A step restarts after each row that is not cached, so steps are short, and many share a commit.
+constexpr size_t kOrphansPerStep = 4;
+constexpr size_t kOrphansPerCommit = 256;
+
+}  // namespace
+
+Task<Status> OrphanReclaimer::run_cycles() {
+  while (true) {
+    while (!has_orphans_) co_await orphan_waiter_.wait();
+    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+    has_orphans_ = next_orphan_ != InodeId();
+    CO_ASSIGN_OR_RETURN(std::vector<InodeId> orphans, co_await list_orphans());
+    if (orphans.empty()) continue;
+
+    std::vector<Task<std::vector<InodeId>>> queries;
+    for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home) {
+      queries.push_back(fetch_held_inodes(ShardId(home)));
+    }
+    for (const std::vector<InodeId>& held : co_await wait_for_all(std::move(queries))) {
+      const auto is_held = [&](InodeId inode) { return std::ranges::binary_search(held, inode); };
+      if (!is_bug_planted("session.reclaim_held_inode") && std::erase_if(orphans, is_held) > 0) {
+        record_coverage("session.orphan_held");
+        has_orphans_ = true;
+      }
+    }
+    for (size_t begin = 0; begin < orphans.size(); begin += kOrphansPerCommit) {
+      const size_t count = std::min(kOrphansPerCommit, orphans.size() - begin);
+      CO_RETURN_IF_ERROR(co_await reclaim_inodes(std::span(orphans).subspan(begin, count)));
+    }
+  }
+}
+
+Task<Result<std::vector<InodeId>>> OrphanReclaimer::list_orphans() {
+  const size_t batch_size = leader_.get_options().sessions.orphan_batch_size;
+  const size_t page_size = std::min(kOrphanPageSize, batch_size);
+  const auto scan_page = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
+    return view.scan_rows(Key(Table::kOrphan, next_orphan_.value),
+                          Key(Table::kOrphan).get_prefix_end(), page_size);
+  };
+  std::vector<InodeId> orphans;
+  while (orphans.size() < batch_size) {
+    // The rounds must begin after the unlinks are committed, which execute_step waits for.
+    CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.get_leadership().execute_step(scan_page));
+    for (const storage::Row& row : rows) orphans.emplace_back(Key::parse_integer(row.key, 0));
+    if (rows.size() < page_size) {
+      next_orphan_ = InodeId();
+      co_return orphans;
+    }
+    next_orphan_ = orphans.back().get_next();
+  }
+  has_orphans_ = true;
+  co_return orphans;
+}
+
+Task<std::vector<InodeId>> OrphanReclaimer::fetch_held_inodes(ShardId home_shard) {
+  ShardRouter& router = leader_.get_router();
+  Result<ReportRound> round = make_error(ErrorCode::kUnavailable);
+  while (true) {
+    if (!round) round = co_await router.call_leader(home_shard, BeginReportRoundRequest());
+    if (round) {
+      auto held = co_await router.call_leader(
+          home_shard, ListHeldInodesRequest{*round, leader_.get_shard_id()});
+      if (held && *held) co_return std::move(**held);
+    }
+    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+  }
+}
+
+Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
+  storage::Leadership& leadership = leader_.get_leadership();
+  std::vector<file::EditOutcome> outcomes;
+  storage::StepReceipt receipt;
+  while (!inodes.empty()) {
+    const std::span<const InodeId> batch = inodes.first(std::min(kOrphansPerStep, inodes.size()));
+    inodes = inodes.subspan(batch.size());
+    const auto reclaim_batch = [&](storage::View& view) -> Result<file::EditOutcome> {
+      file::EditOutcome outcome;
+      for (const InodeId inode : batch) {
+        view.erase_row(Key(Table::kOrphan, inode.value));
+        Result<InodeRow> row = load_inode(view, inode);
+        if (!row || row->link_count > 0) continue;
+        file::reclaim_inode(view, inode, std::move(*row), leader_.get_options().files, outcome);
+      }
+      return outcome;
+    };
+    CO_ASSIGN_OR_RETURN(outcomes.emplace_back(),
+                        co_await leadership.evaluate_step(reclaim_batch, &receipt));
+  }
+  CO_RETURN_IF_ERROR(co_await leadership.confirm_step(receipt));
+  record_coverage("session.orphan_reclaimed");
+  for (const file::EditOutcome& outcome : outcomes) {
+    leader_.get_files().get_maintenance().handle_outcome(outcome);
+  }
+  co_return Status();
+}
+
+}  // namespace reelfs::metadata::session

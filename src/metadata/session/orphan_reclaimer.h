@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "runtime/task.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs::metadata {
+class ShardLeader;
+}
+
+namespace reelfs::metadata::session {
+
+// Erases the inodes that have no link and that no session holds (I9). A cycle lists the committed
+// orphans, then waits for a report round of each home shard, so its messages do not depend on the
+// number of orphans. It is idle while there are none.
+class OrphanReclaimer {
+ public:
+  explicit OrphanReclaimer(ShardLeader& leader) : leader_(leader) {}
+
+  // Runs for the whole term, and begins with the orphans that earlier leaders left.
+  Task<Status> run_cycles();
+  void notify_orphan_added() {
+    has_orphans_ = true;
+    orphan_waiter_.notify_all();
+  }
+
+ private:
+  Task<Result<std::vector<InodeId>>> list_orphans();
+  // Waits until `home_shard` has answered, however long that takes.
+  Task<std::vector<InodeId>> fetch_held_inodes(ShardId home_shard);
+  Task<Status> reclaim_inodes(std::span<const InodeId> inodes);
+
+  ShardLeader& leader_;
+  bool has_orphans_ = true;
+  WaitList orphan_waiter_;
+  // Where the next cycle starts, so that a full batch of held orphans cannot hide the others.
+  InodeId next_orphan_;
+};
+
+}  // namespace reelfs::metadata::session

@@ -1,0 +1,115 @@
+#include "metadata/session/session_fence.h"
+
+#include "metadata/file/leader_state.h"
+#include "metadata/file/lock_operations.h"
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::session {
+namespace {
+
+// Intervals within this many ids are purged by one scan, which skips the live sessions between.
+constexpr uint64_t kPurgeIdSpan = 256;
+constexpr size_t kPurgedRecordsPerStep = 512;
+// Each of these reads another row.
+constexpr size_t kPurgedLocksPerStep = 16;
+
+Key make_expired_key(ShardId home_shard) { return {Table::kExpiredSessions, home_shard.value}; }
+
+IntervalSet load_interval_set(storage::View& view, const Key& key) {
+  return view.get_row<IntervalSet>(key).value_or(IntervalSet());
+}
+
+}  // namespace
+
+bool SessionFence::is_session_expired(storage::View& view, SessionId session) {
+  const ShardId home_shard = get_home_shard(session);
+  auto position = expired_by_home_.find(home_shard);
+  if (position == expired_by_home_.end()) {
+    IntervalSet expired = load_interval_set(view, make_expired_key(home_shard));
+    position = expired_by_home_.emplace(home_shard, std::move(expired)).first;
+  }
+  if (!contains_value(position->second, session.value)) return false;
+  if (is_bug_planted("session.skip_fencing")) return false;
+  // The read makes the step's reply wait for the commit of the row.
+  view.get_value(make_expired_key(home_shard));
+  record_coverage("session.request_fenced");
+  return true;
+}
+
+Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest request) {
+  const auto log_sessions = [&](storage::View& view) -> Result<rpc::Empty> {
+    const Key expired_key = make_expired_key(request.home_shard);
+    const IntervalSet known = load_interval_set(view, expired_key);
+    const IntervalSet added = compute_difference(request.expired_sessions, known);
+    if (added.empty()) return rpc::Empty();
+    const Key unpurged_key(Table::kUnpurgedSessions);
+    view.put_row(unpurged_key, compute_union(load_interval_set(view, unpurged_key), added));
+    view.put_row(expired_key, compute_union(known, added));
+    expired_by_home_.erase(request.home_shard);
+    has_unpurged_sessions_ = true;
+    purge_waiter_.notify_all();
+    return rpc::Empty();
+  };
+  co_return co_await leader_.get_leadership().execute_step(log_sessions);
+}
+
+Task<Status> SessionFence::run_purges() {
+  const auto select_sessions = [](storage::View& view) -> Result<IntervalSet> {
+    IntervalSet sessions = load_interval_set(view, Key(Table::kUnpurgedSessions));
+    if (sessions.empty()) return sessions;
+    const uint64_t span_end = sessions.front().first + kPurgeIdSpan;
+    std::erase_if(sessions, [&](const Interval& interval) { return interval.first >= span_end; });
+    return sessions;
+  };
+  while (true) {
+    while (!has_unpurged_sessions_) co_await purge_waiter_.wait();
+    has_unpurged_sessions_ = false;
+    CO_ASSIGN_OR_RETURN(IntervalSet sessions,
+                        co_await leader_.get_leadership().evaluate_step(select_sessions));
+    if (sessions.empty()) continue;
+    has_unpurged_sessions_ = true;
+    CO_RETURN_IF_ERROR(co_await purge_sessions(std::move(sessions)));
+  }
+}
+
+Task<Status> SessionFence::purge_sessions(IntervalSet sessions) {
+  CO_RETURN_IF_ERROR(co_await purge_table(Table::kLockedInode, sessions));
+  reach_crash_point("session.locks_purged");
+  CO_RETURN_IF_ERROR(co_await purge_table(Table::kRequestRecord, sessions));
+  co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Status {
+    const Key key(Table::kUnpurgedSessions);
+    view.put_row(key, compute_difference(load_interval_set(view, key), sessions));
+    return {};
+  });
+}
+
+Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions) {
+  const bool has_locks = table == Table::kLockedInode;
+  const size_t row_limit = has_locks ? kPurgedLocksPerStep : kPurgedRecordsPerStep;
+  std::string begin(std::string_view(Key(table, sessions.front().first)));
+  const Key end = Key(table, sessions.back().last).get_prefix_end();
+  const auto purge_page = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
+    std::vector<storage::Row> rows = view.scan_rows(begin, end, row_limit);
+    for (const storage::Row& row : rows) {
+      const SessionId session(Key::parse_integer(row.key, 0));
+      if (!contains_value(sessions, session.value)) continue;
+      if (has_locks) {
+        const InodeId inode(Key::parse_integer(row.key, 1));
+        file::release_session_locks(view, session, inode);
+        leader_.get_files().get_lock_signal(inode).notify_change();
+      } else {
+        view.erase_row(row.key);
+      }
+    }
+    return rows;
+  };
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto rows,
+                        co_await leader_.get_leadership().execute_step(purge_page));
+    if (rows.size() < row_limit) co_return Status();
+    begin = storage::get_successor_key(rows.back().key);
+  }
+}
+
+}  // namespace reelfs::metadata::session

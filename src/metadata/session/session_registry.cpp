@@ -1,0 +1,183 @@
+#include "metadata/session/session_registry.h"
+
+#include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::session {
+namespace {
+
+constexpr int kRoundCounterBits = 36;
+constexpr size_t kMaximumClientNameLength = 255;
+constexpr size_t kSessionPageSize = 1024;
+
+Key make_session_key(SessionId session) { return {Table::kSession, session.value}; }
+
+}  // namespace
+
+SessionRegistry::SessionRegistry(ShardLeader& leader) : leader_(leader) {}
+
+Task<Status> SessionRegistry::load_sessions() {
+  storage::Leadership& leadership = leader_.get_leadership();
+  round_ = ReportRound(leadership.get_term().value << kRoundCounterBits);
+  CO_ASSIGN_OR_RETURN(
+      issued_count_, co_await leadership.evaluate_step([](storage::View& view) -> Result<uint64_t> {
+        return view.get_row<uint64_t>(Key(Table::kSessionCounter)).value_or(0);
+      }));
+  if (issued_count_ == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kSession));
+  for (const storage::Row& row : rows) {
+    sessions_[SessionId(Key::parse_integer(row.key, 0))].row =
+        storage::decode_row<SessionRow>(row.value);
+  }
+  if (sessions_.size() < issued_count_) ++expiry_version_;
+  co_return Status();
+}
+
+Task<Result<CreateSessionResponse>> SessionRegistry::create_session(CreateSessionRequest request) {
+  const Options& options = leader_.get_options().sessions;
+  request.client_name.resize(std::min(request.client_name.size(), kMaximumClientNameLength));
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<CreateSessionResponse> {
+        if (sessions_.size() >= options.session_limit_per_shard) {
+          return make_error(ErrorCode::kNoSpace, "shard {} has the maximum of {} sessions",
+                            leader_.get_shard_id(), options.session_limit_per_shard);
+        }
+        const auto session =
+            make_shard_scoped_id<SessionId>(leader_.get_shard_id(), issued_count_ + 1);
+        SessionRow row{request.client_name, leader_.get_time()};
+        view.put_row(Key(Table::kSessionCounter), issued_count_ + 1);
+        view.insert_row(make_session_key(session), row);
+        ++issued_count_;
+        // A new session cannot open what was unlinked before the current round began.
+        sessions_[session] = {std::move(row), tick_, round_};
+        first_session_waiter_.notify_all();
+        return CreateSessionResponse{session, options.keep_alive_interval};
+      });
+}
+
+Task<Result<ReportRound>> SessionRegistry::renew_session(KeepAliveRequest request) {
+  const size_t held_inode_limit = leader_.get_options().sessions.held_inode_limit;
+  if (request.held_inodes.size() > held_inode_limit) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a session may hold at most {} inodes",
+                         held_inode_limit);
+  }
+  std::ranges::sort(request.held_inodes);
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<ReportRound> {
+        // The row decides, because the session's end may be proposed and not yet committed.
+        if (!view.get_value(make_session_key(request.session))) {
+          return make_error(ErrorCode::kSessionExpired);
+        }
+        LiveSession& session = sessions_.at(request.session);
+        session.last_contact_tick = tick_;
+        if (request.round >= session.reported_round && request.round <= round_) {
+          session.reported_round = request.round;
+          session.held_inodes = std::move(request.held_inodes);
+        }
+        return round_;
+      });
+}
+
+Task<Result<rpc::Empty>> SessionRegistry::close_session(SessionId session) {
+  CO_RETURN_IF_ERROR(co_await end_sessions({&session, 1}, /*requires_timeout=*/false));
+  co_return rpc::Empty();
+}
+
+Task<Status> SessionRegistry::end_sessions(std::span<const SessionId> sessions,
+                                           bool requires_timeout) {
+  std::vector<SessionId> ended;
+  const auto erase_rows = [&](storage::View& view) -> Status {
+    ended.clear();
+    for (const SessionId session : sessions) {
+      if (!sessions_.contains(session) || (requires_timeout && !has_timed_out(session))) continue;
+      view.erase_row(make_session_key(session));
+      ended.push_back(session);
+    }
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_rows));
+  for (const SessionId session : ended) expiry_version_ += sessions_.erase(session);
+  co_return Status();
+}
+
+Duration SessionRegistry::get_idle_time(const LiveSession& session) const {
+  // The contact may have come at the very end of its tick.
+  const auto full_tick_count = static_cast<int64_t>(tick_ - session.last_contact_tick) - 1;
+  return std::max<int64_t>(full_tick_count, 0) * leader_.get_options().sessions.tick_interval;
+}
+
+bool SessionRegistry::has_timed_out(SessionId session) const {
+  return get_idle_time(sessions_.at(session)) >= leader_.get_options().sessions.expiry_timeout;
+}
+
+Task<Status> SessionRegistry::run_expiry() {
+  const Options& options = leader_.get_options().sessions;
+  while (true) {
+    while (sessions_.empty()) co_await first_session_waiter_.wait();
+    co_await sleep_for(options.tick_interval);
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+    ++tick_;
+    std::vector<SessionId> timed_out;
+    for (const auto& [id, session] : sessions_) {
+      if (get_idle_time(session) >= options.expiry_timeout) timed_out.push_back(id);
+    }
+    for (size_t begin = 0; begin < timed_out.size(); begin += kSessionPageSize) {
+      record_coverage("session.expired");
+      const size_t count = std::min(kSessionPageSize, timed_out.size() - begin);
+      CO_RETURN_IF_ERROR(co_await end_sessions(std::span(timed_out).subspan(begin, count),
+                                               /*requires_timeout=*/true));
+    }
+  }
+}
+
+IntervalSet SessionRegistry::list_expired_sessions() const {
+  IntervalSet expired;
+  const uint64_t base = make_shard_scoped_id<SessionId>(leader_.get_shard_id(), 0).value;
+  uint64_t next = base + 1;
+  for (const auto& [id, session] : sessions_) {
+    if (id.value > next) expired.push_back({next, id.value - 1});
+    next = id.value + 1;
+  }
+  if (next <= base + issued_count_) expired.push_back({next, base + issued_count_});
+  return expired;
+}
+
+Task<Result<ReportRound>> SessionRegistry::begin_round() {
+  const ReportRound round = round_ = round_.get_next();
+  // Proves that no later leader, whose rounds are higher, had begun one before the request arrived.
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+  co_return round;
+}
+
+Task<Result<ListHeldInodesRequest::Response>> SessionRegistry::list_held_inodes(
+    ListHeldInodesRequest request) {
+  for (const auto& [id, session] : sessions_) {
+    if (session.reported_round < request.round) co_return ListHeldInodesRequest::Response();
+  }
+  std::vector<InodeId> held;
+  for (const auto& [id, session] : sessions_) {
+    const auto inodes =
+        std::ranges::equal_range(session.held_inodes, request.inode_shard, {},
+                                 [](InodeId inode) { return get_home_shard(inode); });
+    held.insert(held.end(), inodes.begin(), inodes.end());
+  }
+  std::ranges::sort(held);
+  held.erase(std::ranges::unique(held).begin(), held.end());
+  // A deposed leader would not know the sessions that its successor has created.
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+  co_return held;
+}
+
+Task<Result<std::vector<SessionSummary>>> SessionRegistry::list_sessions(SessionId after) {
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+  std::vector<SessionSummary> page;
+  for (auto position = sessions_.upper_bound(after);
+       position != sessions_.end() && page.size() < kSessionPageSize; ++position) {
+    const auto& [id, session] = *position;
+    page.push_back({id, session.row.client_name, session.row.creation_time, get_idle_time(session),
+                    session.held_inodes.size()});
+  }
+  co_return page;
+}
+
+}  // namespace reelfs::metadata::session
