@@ -18,6 +18,8 @@ struct DiskImage {
 
 class SimulatedDisk final : public Disk {
  public:
+  static constexpr uint64_t kDefaultCapacity = uint64_t{1} << 40;
+
   explicit SimulatedDisk(Random& random) : random_(random) {}
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
@@ -73,7 +75,7 @@ class SimulatedDisk final : public Disk {
   Entries entries_;
   Entries durable_entries_;
   std::vector<EntryChange> unsynced_changes_;
-  uint64_t capacity_ = uint64_t{1} << 40;
+  uint64_t capacity_ = kDefaultCapacity;
   uint64_t sync_count_ = 0;
   bool is_next_sync_failing_ = false;
   bool is_offline_ = false;

@@ -1,5 +1,7 @@
 #include "runtime/simulated/hooks.h"
 
+#include <algorithm>
+
 #include "runtime/simulated/host.h"
 
 namespace reelfs {
@@ -28,12 +30,22 @@ bool SimulatedHooks::is_bug_planted(std::string_view name) {
 
 void SimulatedHooks::reach_crash_point(std::string_view name) {
   Site& site = get_site(name);
+  site.is_crash_point = true;
   SimulatedProcess& process = get_simulated_loop().get_process();
   if (!armed_crash_point_ || !process.is_alive()) return;
   if (!armed_crash_point_->empty() && *armed_crash_point_ != name) return;
   armed_crash_point_.reset();
   ++site.hit_count;
   process.get_host().kill_process();
+}
+
+std::vector<std::string> SimulatedHooks::list_reached_crash_points() const {
+  std::vector<std::string> names;
+  for (const auto& [name, site] : sites_) {
+    if (site.is_crash_point) names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
 }
 
 std::map<std::string, uint64_t> SimulatedHooks::get_coverage() const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/simulated/random.h"
 #include "runtime/test_hooks.h"
@@ -31,6 +32,8 @@ class SimulatedHooks final : public TestHooks {
   // Kills the next process that reaches the crash point `name`, or any crash point if it is empty.
   void arm_crash_point(std::string_view name) { armed_crash_point_ = name; }
   void disarm_crash_point() { armed_crash_point_.reset(); }
+  // Sorted.
+  [[nodiscard]] std::vector<std::string> list_reached_crash_points() const;
 
   // Counts record_coverage calls, forced paths, executions of the planted bug and crashes.
   [[nodiscard]] uint64_t get_coverage_count(std::string_view name) {
@@ -42,6 +45,7 @@ class SimulatedHooks final : public TestHooks {
  private:
   struct Site {
     uint64_t hit_count = 0;
+    bool is_crash_point = false;
     std::optional<double> path_probability;
     std::optional<double> drawn_probability;
   };

@@ -14,6 +14,8 @@ SimulatedHost::SimulatedHost(SimulatedNetwork& network, std::string name)
   network.bind_address(name_, *this);
 }
 
+Duration SimulatedHost::get_true_time() const { return network_.get_scheduler().get_time(); }
+
 SimulatedProcess& SimulatedHost::start_process(PeerRole role, const std::string& certificate_name) {
   REELFS_CHECK(get_process() == nullptr, "host {} already has a live process", name_);
   finish_ending_process();

@@ -20,6 +20,8 @@ class SimulatedHost {
   SimulatedDisk& get_data_disk() { return data_disk_; }
   SimulatedDisk& get_volatile_disk() { return volatile_disk_; }
   [[nodiscard]] const SimulatedClock& get_clock() const { return clock_; }
+  // For logs and checkers. Simulated programs use the clock of their loop.
+  [[nodiscard]] Duration get_true_time() const;
 
   // Powers the host on if necessary. Requires that it has no live process. The process's
   // certificate has `role`, and `certificate_name` or else the name of the host.

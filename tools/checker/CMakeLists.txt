@@ -1,0 +1,1 @@
+add_reelfs_module(checker DEPENDS reelfs_client absl::hash)

@@ -1,0 +1,208 @@
+// What clients sent and received. docs/formats/history.md describes the file format.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "protocol/lock_operations.h"
+#include "protocol/namespace_operations.h"
+
+namespace reelfs::checker {
+
+// A machine with one or more sessions.
+using ClientId = StrongId<struct ClientIdTag, uint32_t>;
+// An index into History::scopes.
+using ScopeId = StrongId<struct ScopeIdTag, uint32_t>;
+
+// Calls of a namespace scope. One user makes them all and owns every inode.
+struct LookupCall {
+  static constexpr std::string_view kName = "lookup";
+  EntryName entry;
+};
+struct CreateCall {
+  static constexpr std::string_view kName = "create";
+  EntryName entry;
+  FileType type = FileType::kRegular;
+  uint16_t mode = 0755;
+  bool is_exclusive = true;
+};
+struct LinkCall {
+  static constexpr std::string_view kName = "link";
+  EntryName entry;
+  InodeId inode;
+};
+struct RemoveCall {
+  static constexpr std::string_view kName = "remove";
+  EntryName entry;
+  RemoveKind kind = RemoveKind::kFile;
+};
+struct RenameCall {
+  static constexpr std::string_view kName = "rename";
+  EntryName source;
+  EntryName destination;
+  RenameMode mode = RenameMode::kReplace;
+};
+struct ChangeModeCall {
+  static constexpr std::string_view kName = "change_mode";
+  InodeId inode;
+  uint16_t mode = 0;
+};
+struct GetAttributesCall {
+  static constexpr std::string_view kName = "get_attributes";
+  InodeId inode;
+};
+struct ListCall {
+  static constexpr std::string_view kName = "list";
+  InodeId directory;
+};
+
+// Calls of a file scope. A buffered write lasts until the call that flushes it returns.
+struct ReadCall {
+  static constexpr std::string_view kName = "read";
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+struct WriteCall {
+  static constexpr std::string_view kName = "write";
+  // Absent for O_APPEND.
+  std::optional<uint64_t> offset;
+  Bytes data;
+};
+struct TruncateCall {
+  static constexpr std::string_view kName = "truncate";
+  uint64_t size = 0;
+};
+struct PunchHoleCall {
+  static constexpr std::string_view kName = "punch_hole";
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+// A byte-range lock whose owner is the session.
+struct LockCall {
+  static constexpr std::string_view kName = "lock";
+  LockType type = LockType::kUnlock;
+  uint64_t first_byte = 0;
+  uint64_t last_byte = 0;
+};
+// Never recorded. The checker inserts it where a session may have expired.
+struct ExpireCall {
+  static constexpr std::string_view kName = "expire";
+};
+
+// Calls of a frame scope. A digest stands for the whole content of a file.
+struct PublishCall {
+  static constexpr std::string_view kName = "publish";
+  std::string name;
+  // Absent to remove the frame.
+  std::optional<uint64_t> digest;
+};
+struct FetchCall {
+  static constexpr std::string_view kName = "fetch";
+  std::string name;
+};
+
+// A fresh read or a write that is sent to one node, without failover.
+struct ProbeCall {
+  static constexpr std::string_view kName = "probe";
+  NodeId node;
+};
+
+using Call = std::variant<LookupCall, CreateCall, LinkCall, RemoveCall, RenameCall, ChangeModeCall,
+                          GetAttributesCall, ListCall, ReadCall, WriteCall, TruncateCall,
+                          PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall, ProbeCall>;
+
+struct ObservedInode {
+  InodeId inode;
+  FileType type = FileType::kRegular;
+  uint16_t mode = 0;
+  uint32_t link_count = 0;
+  InodeId parent;
+};
+
+struct ListedEntry {
+  std::string name;
+  InodeId inode;
+  LinkId link;
+};
+
+// Each call sets the fields that apply to it. A lock conflict is the error kLockConflict.
+struct Outcome {
+  std::optional<Error> error;
+  std::optional<ObservedInode> inode;
+  // A create without is_exclusive found the entry.
+  bool has_found_entry = false;
+  std::vector<ListedEntry> entries;
+  Bytes data;
+  // The offset of an append, or the digest of a fetched frame.
+  std::optional<uint64_t> value;
+};
+
+// Times come from one clock that all clients share.
+struct Interval {
+  Duration start{};
+  Duration end = Duration::max();
+};
+
+struct Operation {
+  // False if the call did not return, or returned an error that leaves its effect unknown.
+  [[nodiscard]] bool is_outcome_known() const;
+  [[nodiscard]] bool has_succeeded() const { return outcome && !outcome->error; }
+  [[nodiscard]] bool has_failed() const { return is_outcome_known() && outcome->error; }
+  // The latest time at which the operation can take effect.
+  [[nodiscard]] Duration get_effect_deadline() const {
+    return is_outcome_known() ? time.end : Duration::max();
+  }
+
+  ScopeId scope;
+  ClientId client;
+  SessionId session;
+  Interval time;
+  Call call;
+  std::optional<Outcome> outcome;
+};
+
+enum class ScopeKind : uint8_t { kNamespace, kFile, kFrames, kProbes };
+
+// A part of the file system that no operation of another scope touches. It starts empty.
+struct Scope {
+  // Names the promise in reports.
+  std::string name;
+  ScopeKind kind = ScopeKind::kNamespace;
+  // The top directory of a namespace scope. It has the mode 0755.
+  InodeId root;
+};
+
+// The client was dead, paused or cut off from the cluster.
+struct ClientAbsence {
+  ClientId client;
+  Interval time;
+};
+
+// The node ran and was reachable by the probing client, but was in a minority of every shard.
+struct NodeIsolation {
+  NodeId node;
+  Interval time;
+};
+
+struct History {
+  std::vector<Scope> scopes;
+  std::vector<Operation> operations;
+  std::vector<ClientAbsence> absences;
+  std::vector<NodeIsolation> isolations;
+  // Makes kNoSpace a legal outcome of every mutation.
+  bool has_full_disks = false;
+};
+
+// Returns the content of a history file.
+[[nodiscard]] std::string encode_history(const History& history);
+Result<History> decode_history(std::string_view content);
+
+[[nodiscard]] std::string describe_operation(const Operation& operation);
+// Prints short data in full, and otherwise its length and checksum.
+[[nodiscard]] std::string describe_data(std::string_view data);
+
+}  // namespace reelfs::checker

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "checker/history.h"
+
+namespace reelfs::checker {
+
+using OperationIndex = StrongId<struct OperationIndexTag, size_t>;
+
+// Builds a History. All clients that use it run on one thread.
+class Recorder {
+ public:
+  // `clock` is monotonic and runs at the true rate.
+  explicit Recorder(std::function<Duration()> clock) : clock_(std::move(clock)) {}
+
+  // Strictly increasing, so that it also orders the events of one instant.
+  Duration get_time() { return last_time_ = std::max(last_time_ + Duration(1), clock_()); }
+  History& get_history() { return history_; }
+
+  ScopeId add_scope(Scope scope) {
+    history_.scopes.push_back(std::move(scope));
+    return ScopeId(history_.scopes.size() - 1);
+  }
+  OperationIndex begin_operation(ScopeId scope, ClientId client, SessionId session, Call call) {
+    history_.operations.push_back({scope, client, session, {get_time()}, std::move(call)});
+    return OperationIndex(history_.operations.size() - 1);
+  }
+  void finish_operation(OperationIndex index, Outcome outcome) {
+    Operation& operation = history_.operations[index.value];
+    operation.time.end = get_time();
+    operation.outcome = std::move(outcome);
+  }
+
+ private:
+  std::function<Duration()> clock_;
+  Duration last_time_{};
+  History history_;
+};
+
+}  // namespace reelfs::checker

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "checker/workloads/workload.h"
+
+namespace reelfs::checker {
+
+// The base of the workloads whose scope is one file.
+class FileWorkload : public Workload {
+ public:
+  Task<> read_final_state(Worker& worker) override;
+
+ protected:
+  using File = std::unique_ptr<client::OpenFile>;
+  static constexpr uint8_t kReadAndWrite = kAccessRead | kAccessWrite;
+
+  explicit FileWorkload(std::string name) : Workload(std::move(name), ScopeKind::kFile) {}
+
+  Task<Status> create_files(Worker& worker) override;
+  // Returns nullptr after a failure, which it records as a failed read.
+  Task<File> open_file(Worker& worker, client::OpenOptions options);
+  // Performs and records `call`, which must be a call of a file scope. Writes are flushed.
+  Task<Outcome> record_call(Worker& worker, client::OpenFile& file, Call call);
+  // Records `call` around an open, the call and a close.
+  Task<Outcome> record_call_with_open(Worker& worker, Call call);
+
+  static FileLock convert_to_lock(const LockCall& call);
+  static Task<Outcome> perform_call(client::OpenFile& file, Call call);
+
+ private:
+  Task<Outcome> perform_call_with_open(Worker& worker, Call call);
+
+  InodeId inode_;
+};
+
+}  // namespace reelfs::checker

@@ -1,0 +1,96 @@
+#include "checker/workloads/file_workload.h"
+
+namespace reelfs::checker {
+namespace {
+
+// Workers read and write only the bytes that they have locked, which makes cached reads and
+// buffered writes linearizable. They keep some locks between steps, so that faults find locks held.
+class LockWorkload final : public FileWorkload {
+ public:
+  explicit LockWorkload(uint64_t byte_count)
+      : FileWorkload("locks (P4)"), byte_count_(byte_count) {}
+
+  // Every lock must become available, including those of dead clients.
+  Task<> read_final_state(Worker& worker) override {
+    const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
+    if (!file) co_return;
+    const LockCall lock{LockType::kExclusive, 0, byte_count_ - 1};
+    co_await worker.record_operation(get_scope(), lock, wait_for_lock(*file, lock));
+    co_await record_call(worker, *file, ReadCall{0, byte_count_});
+    co_await release_all_locks(worker, *file);
+  }
+
+ private:
+  Task<Status> create_files(Worker& worker) override {
+    CO_RETURN_IF_ERROR(co_await FileWorkload::create_files(worker));
+    const Outcome outcome = co_await record_call_with_open(worker, TruncateCall{byte_count_});
+    co_return outcome.error ? make_error(*outcome.error) : Status();
+  }
+
+  Task<> run_session(Worker& worker) override {
+    const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
+    if (!file) co_return;
+    while (co_await worker.wait_for_next_step()) co_await run_step(worker, *file);
+    co_await release_all_locks(worker, *file);
+  }
+
+  Task<> run_step(Worker& worker, client::OpenFile& file) {
+    Random& random = worker.get_random();
+    const uint64_t first_byte = random.generate_below(byte_count_);
+    const LockCall lock{
+        random.choose_value({LockType::kUnlock, LockType::kShared, LockType::kExclusive}),
+        first_byte, random.generate_between(first_byte, byte_count_ - 1)};
+    Outcome outcome;
+    if (lock.type != LockType::kUnlock && random.generate_bool(0.1)) {
+      // A waiter that holds nothing cannot deadlock.
+      if ((co_await release_all_locks(worker, file)).error) co_return;
+      outcome = co_await worker.record_operation(get_scope(), lock, wait_for_lock(file, lock));
+    } else {
+      outcome = co_await record_call(worker, file, lock);
+    }
+    if (outcome.error || lock.type == LockType::kUnlock) co_return;
+    const uint64_t length = lock.last_byte - first_byte + 1;
+    co_await record_call(worker, file, ReadCall{first_byte, length});
+    if (lock.type != LockType::kExclusive || !co_await worker.wait_for_next_step()) co_return;
+    const WriteCall write{first_byte, worker.generate_data(length)};
+    if (random.generate_bool()) {
+      co_await record_call(worker, file, write);
+    } else {
+      co_await write_and_unlock(worker, file, write);
+    }
+  }
+
+  // The unlock is what flushes the write. If it fails, either of them may have taken effect.
+  Task<> write_and_unlock(Worker& worker, client::OpenFile& file, WriteCall write) {
+    const OperationIndex write_index = worker.begin_operation(get_scope(), write);
+    const Status status = co_await file.write_at(*write.offset, write.data);
+    if (!status) {
+      worker.get_recorder().finish_operation(write_index, convert_to_outcome(status));
+      co_return;
+    }
+    const LockCall unlock{LockType::kUnlock, 0, byte_count_ - 1};
+    const OperationIndex unlock_index = worker.begin_operation(get_scope(), unlock);
+    const Outcome outcome = co_await perform_call(file, unlock);
+    worker.get_recorder().finish_operation(write_index, outcome);
+    if (outcome.error && outcome.error->code == ErrorCode::kNoSpace) co_return;
+    worker.get_recorder().finish_operation(unlock_index, outcome);
+  }
+
+  Task<Outcome> release_all_locks(Worker& worker, client::OpenFile& file) {
+    return record_call(worker, file, LockCall{LockType::kUnlock, 0, byte_count_ - 1});
+  }
+
+  static Task<Outcome> wait_for_lock(client::OpenFile& file, LockCall lock) {
+    co_return convert_to_outcome(co_await file.wait_for_lock(convert_to_lock(lock)));
+  }
+
+  uint64_t byte_count_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> create_lock_workload(Random& random) {
+  return std::make_unique<LockWorkload>(random.generate_between(1, 12));
+}
+
+}  // namespace reelfs::checker

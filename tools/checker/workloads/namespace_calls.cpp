@@ -1,0 +1,99 @@
+#include "checker/workloads/namespace_calls.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "client/directory_reader.h"
+
+namespace reelfs::checker {
+namespace {
+
+Outcome observe_inode(const Result<Attributes>& result) {
+  if (!result.has_value()) return convert_to_outcome(result);
+  return {.inode = ObservedInode{result->inode, result->type, result->mode, result->link_count,
+                                 result->parent}};
+}
+
+class NamespaceCaller {
+ public:
+  explicit NamespaceCaller(client::Session& session) : session_(session) {}
+
+  static Task<Outcome> perform_call(const auto& call) {
+    REELFS_CHECK(false, "{} is not a namespace call", call.kName);
+  }
+  Task<Outcome> perform_call(const LookupCall& call) {
+    co_return observe_inode(co_await session_.lookup_entry(credentials_, call.entry));
+  }
+  Task<Outcome> perform_call(const CreateCall& call) {
+    const auto response = co_await session_.call(CreateRequest{.credentials = credentials_,
+                                                               .entry = call.entry,
+                                                               .type = call.type,
+                                                               .mode = call.mode,
+                                                               .is_exclusive = call.is_exclusive});
+    if (!response.has_value()) co_return convert_to_outcome(response);
+    Outcome outcome = observe_inode(response->attributes);
+    outcome.has_found_entry = !response->was_created;
+    co_return outcome;
+  }
+  Task<Outcome> perform_call(const LinkCall& call) {
+    co_return observe_inode(co_await session_.link_inode(credentials_, call.inode, call.entry));
+  }
+  Task<Outcome> perform_call(const RemoveCall& call) {
+    co_return convert_to_outcome(
+        co_await session_.remove_entry(credentials_, call.entry, call.kind));
+  }
+  Task<Outcome> perform_call(const RenameCall& call) {
+    co_return convert_to_outcome(
+        co_await session_.rename_entry(credentials_, call.source, call.destination, call.mode));
+  }
+  Task<Outcome> perform_call(const ChangeModeCall& call) {
+    co_return convert_to_outcome(co_await session_.set_attributes(
+        {.credentials = credentials_, .inode = call.inode, .mode = call.mode}));
+  }
+  Task<Outcome> perform_call(const GetAttributesCall& call) {
+    co_return observe_inode(co_await session_.get_attributes(call.inode));
+  }
+  Task<Outcome> perform_call(const ListCall& call) {
+    const bool with_attributes = get_loop().generate_random() % 2 == 0;
+    const auto entries =
+        co_await client::list_directory(session_, credentials_, call.directory, with_attributes);
+    Outcome outcome = convert_to_outcome(entries);
+    for (const DirectoryEntry& entry : entries.value_or(std::vector<DirectoryEntry>())) {
+      outcome.entries.push_back({entry.name, entry.inode, entry.link});
+    }
+    co_return outcome;
+  }
+
+ private:
+  client::Session& session_;
+  Credentials credentials_ = Worker::get_credentials();
+};
+
+}  // namespace
+
+Task<Outcome> record_namespace_call(Worker& worker, ScopeId scope, Call call) {
+  NamespaceCaller caller(worker.get_session());
+  co_return co_await worker.record_operation(
+      scope, call, std::visit([&](const auto& typed) { return caller.perform_call(typed); }, call));
+}
+
+Task<> record_tree_walk(Worker& worker, ScopeId scope, InodeId root) {
+  // The set ends the walk even if the tree has a loop.
+  std::set<InodeId> visited_inodes;
+  for (std::vector directories{root}; !directories.empty();) {
+    const InodeId directory = directories.back();
+    directories.pop_back();
+    const Outcome listing = co_await record_namespace_call(worker, scope, ListCall{directory});
+    for (const ListedEntry& entry : listing.entries) {
+      co_await record_namespace_call(worker, scope, LookupCall{{directory, entry.name}});
+      if (!visited_inodes.insert(entry.inode).second) continue;
+      const Outcome status =
+          co_await record_namespace_call(worker, scope, GetAttributesCall{entry.inode});
+      if (status.inode && status.inode->type == FileType::kDirectory) {
+        directories.push_back(entry.inode);
+      }
+    }
+  }
+}
+
+}  // namespace reelfs::checker

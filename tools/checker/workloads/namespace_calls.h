@@ -1,0 +1,13 @@
+#pragma once
+
+#include "checker/workloads/worker.h"
+
+namespace reelfs::checker {
+
+// Performs and records `call`, which must be a call of a namespace scope.
+Task<Outcome> record_namespace_call(Worker& worker, ScopeId scope, Call call);
+
+// Records a listing of every directory below `root`, and the lookup and attributes of every entry.
+Task<> record_tree_walk(Worker& worker, ScopeId scope, InodeId root);
+
+}  // namespace reelfs::checker

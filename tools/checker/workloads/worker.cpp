@@ -1,0 +1,43 @@
+#include "checker/workloads/worker.h"
+
+#include <cstring>
+
+namespace reelfs::checker {
+
+Task<Status> Worker::open_session() {
+  CO_ASSIGN_OR_RETURN(session_, co_await client::Session::create_session(client_));
+  co_return Status();
+}
+
+Task<bool> Worker::wait_for_next_step() {
+  constexpr uint64_t kMaximumBurstLength = 6;
+  constexpr Duration kMaximumStartJitter = 1ms;
+  if (remaining_burst_length_ == 0) {
+    remaining_burst_length_ = random_.generate_between(1, kMaximumBurstLength);
+    Duration delay = random_.generate_duration({}, kMaximumStartJitter);
+    if (run_.burst_period > Duration()) {
+      delay += run_.burst_period - run_.recorder.get_time() % run_.burst_period;
+    }
+    co_await sleep_for(delay);
+  }
+  --remaining_burst_length_;
+  co_return !run_.is_stopping && !session_->has_ended();
+}
+
+Bytes Worker::generate_data(size_t length) {
+  std::string data(length, '\0');
+  for (size_t offset = 0; offset < length; offset += sizeof(uint64_t)) {
+    const uint64_t bits = random_.generate_bits();
+    std::memcpy(data.data() + offset, &bits, std::min(sizeof(bits), length - offset));
+  }
+  return Bytes(std::move(data));
+}
+
+Task<Outcome> Worker::record_operation(ScopeId scope, Call call, Task<Outcome> task) {
+  const OperationIndex index = begin_operation(scope, std::move(call));
+  Outcome outcome = co_await task;
+  run_.recorder.finish_operation(index, outcome);
+  co_return outcome;
+}
+
+}  // namespace reelfs::checker

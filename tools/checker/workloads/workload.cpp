@@ -1,0 +1,61 @@
+#include "checker/workloads/workload.h"
+
+#include <array>
+
+#include "checker/check_history.h"
+
+namespace reelfs::checker {
+
+Task<Status> Workload::create_scope(Worker& worker, EntryName entry) {
+  client::Session& session = worker.get_session();
+  CO_ASSIGN_OR_RETURN(const Attributes root, co_await session.create_directory({}, entry, 0755));
+  root_ = root.inode;
+  CO_RETURN_IF_ERROR(
+      co_await session.set_attributes({.inode = root_, .user = Worker::get_credentials().user}));
+  scope_ =
+      worker.get_recorder().add_scope({fmt::format("{}: {}", entry.name, name_), kind_, root_});
+  co_return co_await create_files(worker);
+}
+
+Task<Status> Workload::run_worker(Worker& worker) {
+  constexpr Duration kFullDiskRetryDelay = 100ms;
+  while (!worker.is_run_stopping()) {
+    const Status status = co_await worker.open_session();
+    if (has_error(status, ErrorCode::kNoSpace)) {
+      co_await sleep_for(kFullDiskRetryDelay);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(status);
+    co_await run_session(worker);
+    if (worker.get_session().has_ended()) continue;
+    co_return co_await worker.get_session().close_session();
+  }
+  co_return Status();
+}
+
+std::span<const WorkloadFactory> get_workload_factories() {
+  static constexpr std::array<WorkloadFactory, 7> kFactories{
+      create_namespace_workload, create_move_workload,   create_hot_directory_workload,
+      create_content_workload,   create_append_workload, create_lock_workload,
+      create_frame_workload};
+  return kFactories;
+}
+
+Task<> probe_node(Worker& worker, ScopeId scope, InodeId directory, NodeId node,
+                  std::string address) {
+  constexpr Duration kProbeTimeout = 2 * kRefusalTimeout;
+  client::Session& session = worker.get_session();
+  const EntryName entry{directory, fmt::format("probe-{}", worker.get_random().generate_bits())};
+  const OperationIndex index = worker.begin_operation(scope, ProbeCall{node});
+  Outcome outcome;
+  if (worker.get_random().generate_bool()) {
+    outcome = convert_to_outcome(
+        co_await session.call_node(address, LookupRequest{.entry = entry}, kProbeTimeout));
+  } else {
+    outcome = convert_to_outcome(
+        co_await session.call_node(address, CreateRequest{.entry = entry}, kProbeTimeout));
+  }
+  worker.get_recorder().finish_operation(index, std::move(outcome));
+}
+
+}  // namespace reelfs::checker
