@@ -21,7 +21,8 @@ struct NodeCheck {
 };
 
 Task<> probe_node(rpc::Channel& channel, Duration timeout, NodeCheck& check) {
-  check.is_reachable = (co_await channel.call(GetChunkUsageRequest(), timeout)).has_value();
+  check.is_reachable =
+      (co_await call_with_one_retry(channel, GetChunkUsageRequest(), timeout)).has_value();
 }
 
 Task<> check_node(rpc::Channel& channel, Duration timeout, std::vector<NodeId> unreachable_nodes,
@@ -60,7 +61,7 @@ Task<> verify_copies_on_node(rpc::Channel& channel, Duration timeout,
     const auto page = checks.first(std::min(checks.size(), kVerificationPageSize));
     VerifyChunksRequest request;
     for (const CopyCheck& check : page) request.chunks.push_back(check.chunk);
-    const auto states = co_await channel.call(std::move(request), timeout);
+    const auto states = co_await call_with_one_retry(channel, std::move(request), timeout);
     if (!states || states->size() != page.size()) co_return;
     for (size_t index = 0; index < page.size(); ++index)
       page[index].report->state = (*states)[index];

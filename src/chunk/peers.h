@@ -14,6 +14,18 @@ inline LaneIndex get_maintenance_lane(const ClusterMap& map) {
 
 rpc::Channel& get_maintenance_channel(rpc::Endpoint& endpoint, const ClusterMap& map, NodeId node);
 
+// An idle connection to a node that has rebooted fails at its next use. The second call, after the
+// channel's reconnection delay, tells whether the node is reachable.
+template <typename Request>
+Task<Result<typename Request::Response>> call_with_one_retry(rpc::Channel& channel, Request request,
+                                                             Duration timeout) {
+  constexpr Duration kReconnectionDelay = 150ms;
+  auto response = co_await channel.call(request, timeout);
+  if (!has_error(response, ErrorCode::kUnavailable)) co_return response;
+  co_await sleep_for(kReconnectionDelay);
+  co_return co_await channel.call(std::move(request), timeout);
+}
+
 // Returns no members for a group that `map` lacks.
 const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId group);
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node);

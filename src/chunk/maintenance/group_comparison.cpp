@@ -28,8 +28,9 @@ Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(std::vector<ChunkGr
 
 Task<std::vector<ChunkGroupId>> GroupComparison::compare_with_peer(
     NodeId peer, std::vector<ChunkGroupId> groups) {
-  const auto digests = co_await context_.peers.get_maintenance_channel(peer).call(
-      GetGroupDigestsRequest{groups}, context_.options.call_timeout);
+  const auto digests =
+      co_await call_with_one_retry(context_.peers.get_maintenance_channel(peer),
+                                   GetGroupDigestsRequest{groups}, context_.options.call_timeout);
   if (!digests || digests->size() != groups.size()) co_return groups;
 
   std::vector<ChunkGroupId> failed_groups;

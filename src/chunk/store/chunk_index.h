@@ -52,7 +52,7 @@ class ChunkIndex {
   Status erase_chunks(std::span<const ChunkReference> chunks);
   // Takes effect in memory even if it fails.
   Status seal_segment(SegmentId segment);
-  // Requires that the segments are sealed and empty.
+  // Requires that the segments are empty and get no further batches.
   Status erase_segments(const std::vector<SegmentId>& segments);
   Status flush_to_disk();
 

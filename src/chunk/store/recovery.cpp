@@ -30,16 +30,19 @@ Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
 
 // Anti-entropy restores the chunks of a lost file once the index no longer lists them.
 Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, ChunkIndex& index) {
+  std::vector<SegmentId> missing_segments;
   std::set<SegmentId> lost_segments;
   for (const auto& [segment, summary] : index.get_segments()) {
     if (std::ranges::binary_search(existing_segments, segment)) continue;
+    missing_segments.push_back(segment);
     if (summary.chunk_count > 0) lost_segments.insert(segment);
-    RETURN_IF_ERROR(index.seal_segment(segment));
   }
-  if (lost_segments.empty()) return {};
-  record_coverage("chunk.lost_segment");
-  ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks, index.scan_for_chunks(lost_segments));
-  return index.erase_chunks(chunks);
+  if (!lost_segments.empty()) {
+    record_coverage("chunk.lost_segment");
+    ASSIGN_OR_RETURN(const auto chunks, index.scan_for_chunks(lost_segments));
+    RETURN_IF_ERROR(index.erase_chunks(chunks));
+  }
+  return index.erase_segments(missing_segments);
 }
 
 }  // namespace
@@ -47,14 +50,15 @@ Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, Chu
 Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
   RETURN_IF_ERROR(index.load_summaries());
   ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, files.open_directory());
-  RETURN_IF_ERROR(forget_lost_segments(segments, index));
   for (const SegmentId segment : segments) {
     if (index.get_segment(segment).is_sealed) continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
     RETURN_IF_ERROR(replay_segment(*file, segment, index));
     RETURN_IF_ERROR(index.seal_segment(segment));
   }
+  // The ids of forgotten segments are not reused, because a crash can bring their rows back.
   const std::map<SegmentId, SegmentSummary> summaries = index.get_segments();
+  RETURN_IF_ERROR(forget_lost_segments(segments, index));
   return summaries.empty() ? SegmentId(1) : summaries.rbegin()->first.get_next();
 }
 

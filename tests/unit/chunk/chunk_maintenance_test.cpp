@@ -1,0 +1,176 @@
+#include "chunk/peers.h"
+#include "unit/chunk/chunk_cluster.h"
+
+namespace reelfs::chunk {
+namespace {
+
+class ChunkMaintenanceTest : public ChunkClusterTest {
+ protected:
+  void release_chunks(const std::vector<ChunkReference>& chunks) {
+    for (const ChunkReference& chunk : chunks) shard_->release_chunk(chunk);
+  }
+  void send_hints(const std::vector<ChunkReference>& chunks) {
+    get_process(0).get_main_loop().call_function(
+        [&] { nodes_[0]->client.send_garbage_hints(chunks); });
+  }
+  void restart_with_disk(uint32_t index, const DiskImage& image) {
+    hosts_[index]->cut_power();
+    get_disk(index).restore_image(image);
+    start_node(index);
+  }
+};
+
+TEST_F(ChunkMaintenanceTest, EmptyDiskIsRefilledAtTheConfiguredRate) {
+  options_.maintenance.repair_bytes_per_second = 1'000'000;
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 100, 50'000);
+  restart_with_disk(1, {});
+  simulator_.run_for(2s);
+  const std::vector<DegradedGroup> groups = get_degraded_groups();
+  ASSERT_FALSE(groups.empty());
+  EXPECT_EQ(groups.front().incomplete_members, std::vector{NodeId(1)});
+  simulator_.run_for(5s);
+  EXPECT_TRUE(get_degraded_groups().empty());
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 300);
+}
+
+TEST_F(ChunkMaintenanceTest, EmptyDiskIsRefilledWhileTheShardIsUnreachable) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 10);
+  simulator_.get_network().isolate_host(*shard_host_);
+  restart_with_disk(1, {});
+  simulator_.run_for(2min);
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 30);
+}
+
+TEST_F(ChunkMaintenanceTest, OldDiskCatchesUpWithoutSpreadingItsGarbage) {
+  start_cluster(3);
+  const std::vector<ChunkReference> old_chunks = commit_chunks(0, 30);
+  const DiskImage image = get_disk(1).copy_image();
+  release_chunks(old_chunks);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 20);
+  simulator_.run_for(2min);
+  restart_with_disk(1, image);
+  simulator_.run_for(40s);
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 60);
+  EXPECT_EQ(count_stored_chunks(), 60);
+  EXPECT_EQ(get_coverage_count("chunk.copy_restored"), 20);
+}
+
+TEST_F(ChunkMaintenanceTest, StatusNamesUnreachableMembersAndIgnoresUncommittedChunks) {
+  start_cluster(5);
+  const ChunkReference chunk = *run_on_node(0, write_content(0, 100));
+  const uint32_t member = chunk.group.value;
+  ASSERT_TRUE(is_ok(run_on_node(member, nodes_[member]->store->delete_chunks({chunk}))));
+  EXPECT_TRUE(get_degraded_groups().empty());
+
+  hosts_[4]->kill_process();
+  const std::vector<DegradedGroup> groups = get_degraded_groups();
+  EXPECT_EQ(groups.size(), 3);
+  for (const DegradedGroup& group : groups) {
+    EXPECT_EQ(group.unreachable_members, std::vector{NodeId(4)});
+    EXPECT_TRUE(group.incomplete_members.empty());
+  }
+}
+
+TEST_F(ChunkMaintenanceTest, IdleClusterNeitherQueriesShardsNorSyncs) {
+  start_cluster(3);
+  commit_chunks(0, 30);
+  simulator_.run_for(1min);
+  const size_t query_count = shard_->get_query_count();
+  const uint64_t sync_count = get_disk(0).get_sync_count();
+  simulator_.run_for(5min);
+  EXPECT_EQ(shard_->get_query_count(), query_count);
+  EXPECT_EQ(get_disk(0).get_sync_count(), sync_count);
+}
+
+TEST_F(ChunkMaintenanceTest, ChunksFollowAMembershipChange) {
+  start_cluster(5);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 60);
+  map_.chunk_groups[0].members[0] = NodeId(3);
+  publish_map();
+  simulator_.run_for(10s);
+  EXPECT_TRUE(get_degraded_groups().empty());
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 180);
+  EXPECT_EQ(count_stored_chunks(), 180);
+}
+
+TEST_F(ChunkMaintenanceTest, FormerMemberHandsOverTheOnlyCopy) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 20);
+  for (ChunkGroupInfo& group : map_.chunk_groups) group.members = {NodeId(1), NodeId(2)};
+  for (const uint32_t index : {1, 2}) {
+    hosts_[index]->cut_power();
+    get_disk(index).wipe_content();
+  }
+  publish_map();
+  simulator_.run_for(10s);
+  for (const uint32_t index : {1, 2}) start_node(index);
+  simulator_.run_for(10s);
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 40);
+  EXPECT_EQ(nodes_[0]->store->get_usage().chunk_count, 0);
+}
+
+TEST_F(ChunkMaintenanceTest, WriterWithAStaleMapIsFenced) {
+  start_cluster(5);
+  map_.chunk_groups[0].members[2] = NodeId(3);
+  publish_map(/*stale_node=*/0);
+  EXPECT_EQ(count_copies(commit_chunks(0, 30), CopyState::kIntact), 90);
+  EXPECT_GT(get_coverage_count("chunk.writer_fenced"), 0);
+}
+
+TEST_F(ChunkMaintenanceTest, ScrubberRepairsACopyThatNobodyReads) {
+  options_.maintenance.scrub_period = 1min;
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 30);
+  ASSERT_TRUE(corrupt_content(get_disk(2), contents_.at(chunks[17].id), 0));
+  simulator_.run_for(70s);
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 90);
+}
+
+TEST_F(ChunkMaintenanceTest, AbandonedWritesAreFreedWithinTwoMinutes) {
+  start_cluster(3);
+  simulator_.run_for(1min);
+  const ChunkReference chunk = *run_on_node(0, write_content(0, 10'000));
+  simulator_.run_for(25s);
+  EXPECT_EQ(shard_->get_epoch(), chunk.id.epoch);
+  simulator_.run_for(95s);
+  EXPECT_EQ(sum_segment_bytes(), 0);
+  EXPECT_FALSE(shard_->commit_chunk(chunk));
+}
+
+TEST_F(ChunkMaintenanceTest, HintsFreeReleasedChunksAndSpareReferencedOnes) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 100);
+  simulator_.run_for(1min);
+  const std::vector<ChunkReference> kept_chunks{chunks[5], chunks[50], chunks[95]};
+  for (const ChunkReference& chunk : chunks) {
+    if (std::ranges::count(kept_chunks, chunk) == 0) shard_->release_chunk(chunk);
+  }
+  send_hints(chunks);
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_copies(kept_chunks, CopyState::kIntact), 9);
+  EXPECT_LT(sum_segment_bytes(), 9 * 3100);
+}
+
+TEST_F(ChunkMaintenanceTest, MemberThatMissedAHintIsHintedByRepair) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 20);
+  simulator_.run_for(1min);
+  release_chunks(chunks);
+  ASSERT_TRUE(is_ok(run_on_node(0, nodes_[0]->store->delete_chunks(chunks))));
+  simulator_.run_for(35s);
+  EXPECT_EQ(count_stored_chunks(), 0);
+}
+
+TEST_F(ChunkMaintenanceTest, SweepFindsGarbageWithoutAHint) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
+  simulator_.run_for(1min);
+  release_chunks(chunks);
+  simulator_.run_for(options_.maintenance.sweep_period + 20s);
+  EXPECT_EQ(sum_segment_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace reelfs::chunk

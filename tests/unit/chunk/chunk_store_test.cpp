@@ -1,0 +1,315 @@
+#include "chunk/chunk_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "chunk/store/index_keys.h"
+#include "runtime/wait_for_all.h"
+#include "storage/simulated_store.h"
+#include "support/simulated_test.h"
+#include "unit/chunk/chunk_test_support.h"
+
+namespace reelfs::chunk {
+namespace {
+
+constexpr ChunkGroupId kStoreTestGroup{3};
+
+class ChunkStoreTest : public SimulatedTest {
+ protected:
+  ChunkStoreTest() { start_store(); }
+
+  Status try_start_store() {
+    SimulatedProcess& process = host_.start_process();
+    index_store_ = &process.adopt_object(*storage::open_simulated_store(disk_));
+    ASSIGN_OR_RETURN(auto store, ChunkStore::open_store(process, *index_store_, options_));
+    store_ = &process.adopt_object(std::move(store));
+    return {};
+  }
+  void start_store() { ASSERT_TRUE(is_ok(try_start_store())); }
+  void restart_after_power_loss(std::optional<UnsyncedDataFate> fate = std::nullopt) {
+    host_.cut_power(fate);
+    start_store();
+  }
+
+  SimulatedLoop& get_store_loop() { return host_.get_latest_process().get_main_loop(); }
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulator_.run_task(get_store_loop(), std::move(task));
+  }
+
+  ChunkReference make_chunk(uint32_t size) {
+    return {{InodeId(7), WriteEpoch(1), get_loop().generate_random()}, kStoreTestGroup, size};
+  }
+  static Bytes get_content(const ChunkReference& chunk) {
+    return generate_content(chunk.id.nonce, chunk.size);
+  }
+  Task<Status> write_content(const ChunkReference& chunk) {
+    return store_->write_chunk(chunk, get_content(chunk));
+  }
+  std::vector<ChunkReference> write_chunks(size_t count, uint32_t size) {
+    std::vector<ChunkReference> chunks;
+    for (size_t index = 0; index < count; ++index) {
+      chunks.push_back(make_chunk(size));
+      EXPECT_TRUE(is_ok(run_task(write_content(chunks.back()))));
+    }
+    return chunks;
+  }
+  Result<Bytes> read_content(const ChunkReference& chunk) {
+    return run_task(store_->read_chunk(chunk, 0, chunk.size));
+  }
+  void expect_intact(const std::vector<ChunkReference>& chunks) {
+    for (const ChunkReference& chunk : chunks) {
+      const Result<Bytes> content = read_content(chunk);
+      ASSERT_TRUE(is_ok(content));
+      ASSERT_TRUE(*content == get_content(chunk));
+    }
+  }
+  // Deletes all but every `stride`th chunk, and returns the others.
+  std::vector<ChunkReference> keep_every_nth(const std::vector<ChunkReference>& chunks,
+                                             size_t stride) {
+    std::vector<ChunkReference> kept_chunks;
+    std::vector<ChunkReference> deleted_chunks;
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      (index % stride == 0 ? kept_chunks : deleted_chunks).push_back(chunks[index]);
+    }
+    EXPECT_TRUE(is_ok(run_task(store_->delete_chunks(deleted_chunks))));
+    return kept_chunks;
+  }
+  void compact_segments() {
+    const std::vector<SegmentId> segments = run_task(store_->reclaim_segments()).value();
+    for (const SegmentId segment : segments) {
+      const auto chunks = run_task(store_->list_segment_chunks(segment)).value();
+      for (const ChunkReference& chunk : chunks) {
+        ASSERT_TRUE(is_ok(run_task(store_->relocate_chunk(chunk))));
+      }
+    }
+    ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
+  }
+
+  StoreOptions options_{.segment_bytes = 100'000};
+  SimulatedHost& host_ = simulator_.create_host("node0");
+  SimulatedDisk& disk_ = host_.get_data_disk();
+  storage::KeyValueStore* index_store_ = nullptr;
+  ChunkStore* store_ = nullptr;
+};
+
+TEST_F(ChunkStoreTest, ReadsRangesAtBlockBoundaries) {
+  for (const uint32_t size : {1U, kBlockSize, kBlockSize + 1, kMaximumChunkSize}) {
+    const ChunkReference chunk = write_chunks(1, size).front();
+    for (const uint32_t offset : {0U, size / 2, size - 1, size}) {
+      for (const uint32_t length : {0U, std::min(2U, size - offset), size - offset}) {
+        EXPECT_TRUE(run_task(store_->read_chunk(chunk, offset, length)).value() ==
+                    get_content(chunk).get_slice(offset, length));
+      }
+    }
+  }
+}
+
+TEST_F(ChunkStoreTest, RejectsInvalidSizesAndRanges) {
+  constexpr ErrorCode kExpected = ErrorCode::kInvalidArgument;
+  EXPECT_TRUE(has_error(run_task(write_content(make_chunk(0))), kExpected));
+  EXPECT_TRUE(has_error(run_task(write_content(make_chunk(kMaximumChunkSize + 1))), kExpected));
+  EXPECT_TRUE(has_error(run_task(store_->write_chunk(make_chunk(2), Bytes("x"))), kExpected));
+  const ChunkReference chunk = write_chunks(1, 10).front();
+  EXPECT_TRUE(has_error(run_task(store_->read_chunk(chunk, 5, 6)), kExpected));
+  EXPECT_TRUE(has_error(run_task(store_->read_chunk(chunk, UINT32_MAX, 2)), kExpected));
+}
+
+TEST_F(ChunkStoreTest, ConcurrentWritesShareASync) {
+  write_chunks(1, 10);
+  const uint64_t initial_sync_count = disk_.get_sync_count();
+  std::vector<Task<Status>> writes;
+  writes.reserve(100);
+  for (int index = 0; index < 100; ++index) writes.push_back(write_content(make_chunk(100)));
+  for (const Status& status : run_task(wait_for_all(std::move(writes)))) EXPECT_TRUE(is_ok(status));
+  EXPECT_LE(disk_.get_sync_count() - initial_sync_count, 3);
+}
+
+TEST_F(ChunkStoreTest, FullQueueRefusesWrites) {
+  options_.queue_bytes = 10'000;
+  restart_after_power_loss();
+  std::vector<Task<Status>> writes;
+  writes.reserve(3);
+  for (int index = 0; index < 3; ++index) writes.push_back(write_content(make_chunk(6000)));
+  const std::vector<Status> statuses = run_task(wait_for_all(std::move(writes)));
+  EXPECT_TRUE(statuses[0] && statuses[1] && has_error(statuses[2], ErrorCode::kUnavailable));
+}
+
+TEST_F(ChunkStoreTest, AcknowledgedChunksSurviveTornTails) {
+  std::vector<ChunkReference> chunks;
+  for (int round = 0; round < 60; ++round) {
+    std::ranges::copy(write_chunks(2, 9000), std::back_inserter(chunks));
+    if (round % 7 == 0) ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
+    const ChunkReference interrupted_chunk = make_chunk(20'000);
+    disk_.call_before_next_sync([this] { host_.cut_power(); });
+    const auto write = start_on_loop(get_store_loop(), write_content(interrupted_chunk));
+    simulator_.run_for(1s);
+    ASSERT_FALSE(write.is_ready());
+    start_store();
+    ASSERT_NE(run_task(store_->verify_chunk(interrupted_chunk)), CopyState::kCorrupt);
+  }
+  expect_intact(chunks);
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("chunk.torn_batch"), 0);
+}
+
+TEST_F(ChunkStoreTest, ChunkRecoveredFromPageCacheSurvivesLaterPowerLoss) {
+  write_chunks(1, 10);
+  const ChunkReference chunk = make_chunk(5000);
+  disk_.call_before_next_sync([this] { host_.kill_process(); });
+  start_on_loop(get_store_loop(), write_content(chunk));
+  simulator_.run_for(1s);
+  start_store();
+  ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
+  restart_after_power_loss(UnsyncedDataFate::kLost);
+  expect_intact({chunk});
+}
+
+TEST_F(ChunkStoreTest, PlantedAcknowledgementBeforeSyncLosesAChunk) {
+  simulator_.get_hooks().plant_bug("chunk.acknowledge_before_sync");
+  const ChunkReference chunk = write_chunks(1, 5000).front();
+  restart_after_power_loss(UnsyncedDataFate::kLost);
+  EXPECT_TRUE(has_error(read_content(chunk), ErrorCode::kNotFound));
+}
+
+TEST_F(ChunkStoreTest, FailedSyncEndsTheProcessWithoutAcknowledging) {
+  write_chunks(1, 10);
+  disk_.set_next_sync_failing(true);
+  const auto write = start_on_loop(get_store_loop(), write_content(make_chunk(5000)));
+  simulator_.run_for(1s);
+  EXPECT_FALSE(write.is_ready());
+  EXPECT_THAT(host_.get_latest_process().get_exit_message(), testing::HasSubstr("fdatasync"));
+}
+
+TEST_F(ChunkStoreTest, DamageAffectsOnlyReadsOfItsBlock) {
+  const ChunkReference chunk = write_chunks(1, 3 * kBlockSize).front();
+  ASSERT_TRUE(corrupt_content(disk_, get_content(chunk), kBlockSize + 5));
+  EXPECT_TRUE(is_ok(run_task(store_->read_chunk(chunk, 0, kBlockSize))));
+  EXPECT_TRUE(store_->take_damaged_chunks().empty());
+  EXPECT_TRUE(
+      has_error(run_task(store_->read_chunk(chunk, kBlockSize, 1)), ErrorCode::kCorruptData));
+  EXPECT_EQ(store_->take_damaged_chunks(), std::vector{chunk});
+
+  simulator_.get_hooks().plant_bug("chunk.skip_checksum");
+  EXPECT_FALSE(read_content(chunk).value() == get_content(chunk));
+}
+
+TEST_F(ChunkStoreTest, RewriteReplacesTheCopyAndKeepsTheDigest) {
+  const ChunkReference chunk = write_chunks(1, 5000).front();
+  const Digest digest = store_->get_group_digest(kStoreTestGroup);
+  ASSERT_TRUE(corrupt_content(disk_, get_content(chunk), 0));
+  std::vector<Task<Status>> writes;
+  writes.push_back(write_content(chunk));
+  writes.push_back(write_content(chunk));
+  run_task(wait_for_all(std::move(writes)));
+  restart_after_power_loss();
+  expect_intact({chunk});
+  EXPECT_EQ(store_->get_group_digest(kStoreTestGroup), digest);
+  EXPECT_EQ(store_->get_group_byte_count(kStoreTestGroup), 5000);
+  EXPECT_EQ(store_->get_usage().chunk_count, 1);
+}
+
+TEST_F(ChunkStoreTest, ListsEachChunkOnceAcrossPages) {
+  const std::vector<ChunkReference> chunks = write_chunks(50, 10);
+  std::vector<ChunkReference> listed_chunks;
+  for (ChunkRange range : {ChunkRange{kStoreTestGroup, 0, 99}, {kStoreTestGroup, 100, 255}}) {
+    for (auto page = *run_task(store_->list_chunks(range, 7)); !page.empty();
+         page = *run_task(store_->list_chunks(range, 7))) {
+      range.cursor = page.back().id;
+      std::ranges::copy(page, std::back_inserter(listed_chunks));
+    }
+  }
+  EXPECT_THAT(listed_chunks, testing::UnorderedElementsAreArray(chunks));
+  EXPECT_TRUE(run_task(store_->list_chunks({ChunkGroupId(2)}, 7))->empty());
+}
+
+TEST_F(ChunkStoreTest, DeletingAllChunksRemovesAllSegments) {
+  ASSERT_TRUE(is_ok(run_task(store_->delete_chunks(write_chunks(25, 9000)))));
+  compact_segments();
+  restart_after_power_loss();
+  EXPECT_TRUE(list_segment_paths(disk_).empty());
+  EXPECT_TRUE(store_->list_groups().empty());
+  EXPECT_EQ(store_->get_group_digest(kStoreTestGroup), 0);
+  EXPECT_EQ(store_->get_usage().segment_bytes, 0);
+}
+
+TEST_F(ChunkStoreTest, CompactionFreesSparseSegmentsDespiteADamagedHeader) {
+  const std::vector<ChunkReference> chunks = keep_every_nth(write_chunks(60, 9000), 4);
+  ASSERT_TRUE(disk_.corrupt_byte(list_segment_paths(disk_).front(), 14));
+  compact_segments();
+  restart_after_power_loss();
+  expect_intact(chunks);
+  EXPECT_EQ(store_->get_usage().chunk_count, chunks.size());
+  EXPECT_LT(store_->get_usage().segment_bytes, chunks.size() * 9100);
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("chunk.damaged_batch_header"), 1);
+}
+
+TEST_F(ChunkStoreTest, SegmentOfTinyLiveChunksIsNotSparse) {
+  write_chunks(20, 1);
+  restart_after_power_loss();
+  EXPECT_TRUE(run_task(store_->reclaim_segments())->empty());
+}
+
+TEST_F(ChunkStoreTest, RelocationKeepsDamageDetectable) {
+  const ChunkReference chunk = keep_every_nth(write_chunks(4, 9000), 4).front();
+  ASSERT_TRUE(corrupt_content(disk_, get_content(chunk), 100));
+  compact_segments();
+  EXPECT_EQ(run_task(store_->verify_chunk(chunk)), CopyState::kCorrupt);
+}
+
+TEST_F(ChunkStoreTest, RelocationDoesNotResurrectADeletedChunk) {
+  for (const ChunkReference& chunk : write_chunks(10, 100)) {
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(store_->relocate_chunk(chunk));
+    tasks.push_back(store_->delete_chunks({chunk}));
+    run_task(wait_for_all(std::move(tasks)));
+  }
+  EXPECT_EQ(store_->get_usage().chunk_count, 0);
+}
+
+TEST_F(ChunkStoreTest, LostSegmentIsForgottenAtStartup) {
+  const std::vector<ChunkReference> chunks = write_chunks(2, 100'000);
+  ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
+  host_.kill_process();
+  disk_.set_offline(false);
+  ASSERT_TRUE(is_ok(disk_.remove_file(list_segment_paths(disk_).front())));
+  start_store();
+  EXPECT_EQ(*run_task(store_->find_missing_chunks(chunks)), std::vector{chunks.front()});
+}
+
+TEST_F(ChunkStoreTest, FullDiskKeepsTheReserveAndRecoversThroughCompaction) {
+  constexpr uint64_t kCapacity = 800'000;
+  disk_.set_capacity(kCapacity);
+  std::vector<ChunkReference> chunks;
+  Status status;
+  while (status) {
+    chunks.push_back(make_chunk(9000));
+    status = run_task(write_content(chunks.back()));
+  }
+  chunks.pop_back();
+  EXPECT_TRUE(has_error(status, ErrorCode::kNoSpace));
+  EXPECT_NEAR(kCapacity - disk_.get_used_bytes(), kCapacity / 8.0, 10'000);
+
+  chunks = keep_every_nth(chunks, 4);
+  const std::vector<SegmentId> segments = run_task(store_->reclaim_segments()).value();
+  for (const SegmentId segment : segments) {
+    const auto live_chunks = run_task(store_->list_segment_chunks(segment)).value();
+    for (const ChunkReference& chunk : live_chunks) {
+      ASSERT_TRUE(is_ok(run_task(store_->relocate_chunk(chunk))));
+    }
+    ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
+  }
+  expect_intact(chunks);
+  expect_intact(write_chunks(40, 9000));
+}
+
+TEST_F(ChunkStoreTest, RefusesANewerFormat) {
+  auto batch = index_store_->create_batch();
+  batch->put_value(make_index_key(IndexTable::kVersion), encode_value(kStoreFormatVersion + 1));
+  ASSERT_TRUE(batch->commit_writes() && index_store_->flush_to_disk());
+  batch.reset();
+  host_.kill_process();
+  EXPECT_TRUE(has_error(try_start_store(), ErrorCode::kNotSupported));
+}
+
+}  // namespace
+}  // namespace reelfs::chunk
