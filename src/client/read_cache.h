@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/result.h"
 #include "client/memory_budget.h"
 #include "protocol/data_operations.h"
 #include "runtime/task_scope.h"

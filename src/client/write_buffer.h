@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/result.h"
 #include "client/file_authority.h"
 #include "client/memory_budget.h"
 #include "protocol/data_operations.h"

@@ -1,0 +1,146 @@
+// The FUSE operations on attributes, extended attributes and the whole file system.
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "fuse/conversions.h"
+#include "fuse/dispatch.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// The server stores only this namespace. Refusing the others here saves a round trip for each of
+// the kernel's and ls's queries for capabilities, labels and ACLs.
+Status check_attribute_namespace(std::string_view name) {
+  if (!name.starts_with("user.")) return make_error(ErrorCode::kNotSupported);
+  return {};
+}
+
+// A `capacity` of zero asks for the size of the value.
+Status reply_with_value(Request& request, std::string_view value, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.take_handle(), value.size());
+    return {};
+  }
+  if (value.size() > capacity) return make_error(ErrorCode::kOutOfRange);
+  request.reply_with_data(value);
+  return {};
+}
+
+// The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
+Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
+  client::Session& session = *request.get_session();
+  const InodeId inode = request.get_inode(node);
+  // git and rsync rely on a modification time that does not change again without a new write.
+  if (!has_handle) co_await session.flush_inode(inode);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(inode));
+  request.reply_with_attributes(attributes);
+  co_return Status();
+}
+
+Task<Result<Attributes>> change_attributes(Request& request, SetAttributesRequest changes,
+                                           std::optional<HandleId> handle) {
+  if (!handle || !changes.size) {
+    co_return co_await request.get_session()->set_attributes(std::move(changes));
+  }
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(*handle));
+  co_return co_await open->file->set_attributes(std::move(changes));
+}
+
+Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttributesRequest changes,
+                                  std::optional<HandleId> handle) {
+  changes.credentials = request.read_credentials();
+  changes.inode = request.get_inode(node);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await change_attributes(request, std::move(changes), handle));
+  request.reply_with_attributes(attributes);
+  co_return Status();
+}
+
+Task<Status> serve_check_access(Request& request, KernelNodeId node, int mask) {
+  CO_RETURN_IF_ERROR(co_await request.get_session()->call(
+      CheckAccessRequest{request.read_credentials(), request.get_inode(node),
+                         static_cast<uint8_t>(mask & (R_OK | W_OK | X_OK))}));
+  co_return Status();
+}
+
+Task<Status> serve_get_extended_attribute(Request& request, KernelNodeId node, std::string name,
+                                          size_t capacity) {
+  CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  CO_ASSIGN_OR_RETURN(const std::string value,
+                      co_await request.get_session()->call(GetExtendedAttributeRequest{
+                          request.read_credentials(), request.get_inode(node), std::move(name)}));
+  co_return reply_with_value(request, value, capacity);
+}
+
+Task<Status> serve_list_extended_attributes(Request& request, KernelNodeId node, size_t capacity) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await request.get_session()->call(ListExtendedAttributesRequest{
+                          request.read_credentials(), request.get_inode(node)}));
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  co_return reply_with_value(request, list, capacity);
+}
+
+Task<Status> serve_set_extended_attribute(Request& request, KernelNodeId node,
+                                          SetExtendedAttributeRequest change) {
+  CO_RETURN_IF_ERROR(check_attribute_namespace(change.name));
+  change.credentials = request.read_credentials();
+  change.inode = request.get_inode(node);
+  CO_RETURN_IF_ERROR(co_await request.get_session()->call(std::move(change)));
+  co_return Status();
+}
+
+ExtendedAttributeMode convert_to_attribute_mode(int setxattr_flags) {
+  if ((setxattr_flags & XATTR_CREATE) != 0) return ExtendedAttributeMode::kCreate;
+  if ((setxattr_flags & XATTR_REPLACE) != 0) return ExtendedAttributeMode::kReplace;
+  return ExtendedAttributeMode::kSet;
+}
+
+Task<Status> serve_get_usage(Request& request) {
+  CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
+                      co_await request.get_session()->call(GetUsageRequest()));
+  const struct statvfs converted = convert_to_statvfs(usage);
+  fuse_reply_statfs(request.take_handle(), &converted);
+  co_return Status();
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+    dispatch_request(handle, serve_get_attributes, KernelNodeId(node), file != nullptr);
+  };
+  operations.setattr = [](fuse_req_t handle, fuse_ino_t node, struct stat* values, int field_mask,
+                          fuse_file_info* file) {
+    dispatch_request(handle, serve_set_attributes, KernelNodeId(node),
+                     convert_to_changes(*values, field_mask),
+                     file != nullptr ? std::optional(HandleId(file->fh)) : std::nullopt);
+  };
+  operations.access = [](fuse_req_t handle, fuse_ino_t node, int mask) {
+    dispatch_request(handle, serve_check_access, KernelNodeId(node), mask);
+  };
+  operations.getxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, size_t capacity) {
+    dispatch_request(handle, serve_get_extended_attribute, KernelNodeId(node), std::string(name),
+                     capacity);
+  };
+  operations.listxattr = [](fuse_req_t handle, fuse_ino_t node, size_t capacity) {
+    dispatch_request(handle, serve_list_extended_attributes, KernelNodeId(node), capacity);
+  };
+  operations.setxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, const char* value,
+                           size_t size, int flags) {
+    dispatch_request(handle, serve_set_extended_attribute, KernelNodeId(node),
+                     SetExtendedAttributeRequest{.name = name,
+                                                 .value = std::string(value, size),
+                                                 .mode = convert_to_attribute_mode(flags)});
+  };
+  operations.removexattr = [](fuse_req_t handle, fuse_ino_t node, const char* name) {
+    dispatch_request(
+        handle, serve_set_extended_attribute, KernelNodeId(node),
+        SetExtendedAttributeRequest{.name = name, .mode = ExtendedAttributeMode::kRemove});
+  };
+  operations.statfs = [](fuse_req_t handle, fuse_ino_t /*node*/) {
+    dispatch_request(handle, serve_get_usage);
+  };
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,211 @@
+// The FUSE operations on open files.
+#include <syslog.h>
+#include <unistd.h>
+
+#include "fuse/conversions.h"
+#include "fuse/dispatch.h"
+#include "protocol/permissions.h"
+
+namespace reelfs::fuse {
+namespace {
+
+PageCacheState& get_page_cache(Request& request, KernelNodeId node) {
+  return request.get_state().nodes.get_node(node).page_cache;
+}
+
+// Adds the handle, and fills in the fields of `file_info` that the reply to an open carries.
+void register_handle(Request& request, KernelNodeId node, Credentials credentials,
+                     std::unique_ptr<client::OpenFile> file, fuse_file_info& file_info) {
+  FileHandle handle{.node = node,
+                    .credentials = std::move(credentials),
+                    .options = convert_to_open_options(file_info.flags & ~O_TRUNC)};
+  PageCacheState& page_cache = get_page_cache(request, node);
+  // The page cache would split an append at page boundaries, and store it at the wrong offset.
+  handle.bypasses_cache =
+      (file_info.flags & O_APPEND) != 0 && (handle.options.access_mask & kAccessWrite) != 0;
+  handle.unconfirmed_refresh = page_cache.begin_open(file->get_opened_attributes().change_counter);
+  file_info.keep_cache = handle.unconfirmed_refresh ? 0 : 1;
+  file_info.direct_io = handle.bypasses_cache ? 1 : 0;
+  // Some kernels do not drop the pages for an open that bypasses them.
+  if (handle.bypasses_cache) handle.unconfirmed_refresh.reset();
+  handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
+  file_info.fh = request.get_state().files.add_handle(std::move(handle)).value;
+}
+
+Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file_info) {
+  client::Session& session = *request.get_session();
+  client::OpenOptions options = convert_to_open_options(file_info.flags);
+  const auto& observation = request.get_state().nodes.get_node(node).link_observation;
+  if (observation && observation->session == session.get_id()) {
+    options.round_count_before_lookup = observation->round_count;
+  }
+  Credentials credentials = request.read_credentials();
+  CO_ASSIGN_OR_RETURN(auto file,
+                      co_await session.open_file(credentials, request.get_inode(node), options));
+  register_handle(request, node, std::move(credentials), std::move(file), file_info);
+  if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
+    request.get_state().files.take_handle(HandleId(file_info.fh));
+  }
+  co_return Status();
+}
+
+Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
+                          fuse_file_info file_info) {
+  const client::CreateFileOptions options{.mode = static_cast<uint16_t>(mode & kModeMask),
+                                          .is_exclusive = (file_info.flags & O_EXCL) != 0,
+                                          .open = convert_to_open_options(file_info.flags)};
+  Credentials credentials = request.read_credentials();
+  auto file = convert_stale_to_not_found(
+      co_await request.get_session()->create_file(credentials, request.get_entry(name), options));
+  // Another client has created a symbolic link or a special file since the kernel's lookup.
+  if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
+    co_return make_error(ErrorCode::kStaleInode);
+  }
+  if (!file) co_return make_error(std::move(file.error()));
+
+  const fuse_entry_param entry =
+      request.register_observed_entry(name, (*file)->get_opened_attributes());
+  const KernelNodeId node(entry.ino);
+  register_handle(request, node, std::move(credentials), std::move(*file), file_info);
+  if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
+    request.get_state().files.take_handle(HandleId(file_info.fh));
+    request.get_state().nodes.forget_lookups(node, 1);
+  }
+  co_return Status();
+}
+
+Task<Status> serve_read(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                        size_t length) {
+  get_page_cache(request, node).mark_populated();
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_ASSIGN_OR_RETURN(const Bytes data, co_await open->file->read_at(offset, length));
+  request.reply_with_data(data.get_view());
+  co_return Status();
+}
+
+Task<Status> serve_write(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                         Bytes data) {
+  const size_t size = data.size();
+  get_page_cache(request, node).mark_populated();
+  get_page_cache(request, node).mark_modified();
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_RETURN_IF_ERROR(co_await open->file->write_at(offset, std::move(data)));
+  fuse_reply_write(request.take_handle(), size);
+  co_return Status();
+}
+
+// `kernel_offset` is where the kernel believes that the file ends.
+Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint64_t kernel_offset,
+                          Bytes data) {
+  const size_t size = data.size();
+  MountState& state = request.get_state();
+  // O_APPEND that was set by fcntl leaves the handle cached. The kernel then holds the written
+  // pages locked until the reply, so invalidating them first would deadlock.
+  const bool bypasses_cache = state.files.get_handle(id).bypasses_cache;
+  PageCacheState& page_cache = get_page_cache(request, node);
+  page_cache.mark_modified();
+  if (!bypasses_cache) page_cache.mark_populated();
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await open->file->append_data(std::move(data)));
+  const uint64_t first_stale_offset = std::min(offset, kernel_offset);
+  // Another handle may have cached the last page, with zeros where the file has now grown.
+  if (bypasses_cache && page_cache.may_have_pages()) {
+    co_await state.kernel.invalidate_pages(node, first_stale_offset);
+  }
+  fuse_reply_write(request.take_handle(), size);
+  if (!bypasses_cache && offset != kernel_offset) {
+    co_await state.kernel.invalidate_pages(node, first_stale_offset);
+  }
+  co_return Status();
+}
+
+// Sent for each close of a descriptor.
+Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
+  const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
+  const bool is_writable =
+      (request.get_state().files.get_handle(id).options.access_mask & kAccessWrite) != 0;
+  Status flush_status;
+  if (is_writable) flush_status = co_await open->file->flush_writes();
+  Status release_status = co_await open->file->release_owner_locks(owner);
+  co_return flush_status ? release_status : flush_status;
+}
+
+// Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
+Task<Status> serve_release(Request& request, HandleId id) {
+  const std::unique_ptr<FileHandle> handle = request.get_state().files.take_handle(id);
+  if (handle->unconfirmed_refresh) {
+    get_page_cache(request, handle->node).confirm_refresh(*handle->unconfirmed_refresh);
+  }
+  client::OpenFile& file = *handle->current->file;
+  if (const Status status = co_await file.close_file(); !status) {
+    // The kernel discards this error. It can concern writes through a mapping.
+    const std::string message = fmt::format("closing inode {} failed: {}", file.get_inode(),
+                                            describe_error(status.error()));
+    syslog(LOG_ERR, "%s", message.c_str());
+  }
+  co_return Status();
+}
+
+Task<Status> serve_synchronize(Request& request, HandleId id) {
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  co_return co_await open->file->flush_writes();
+}
+
+Task<Status> serve_allocate(Request& request, HandleId id, int mode, off_t offset, off_t length) {
+  CO_ASSIGN_OR_RETURN(AllocateRequest allocation, convert_to_allocation(mode, offset, length));
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  co_return co_await open->file->allocate_range(std::move(allocation));
+}
+
+Task<Status> serve_seek(Request& request, HandleId id, off_t offset, int whence) {
+  if (whence != SEEK_HOLE && whence != SEEK_DATA) co_return make_error(ErrorCode::kInvalidArgument);
+  if (offset < 0) co_return make_error(ErrorCode::kBeyondEndOfFile);
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
+                      co_await open->file->seek_offset(offset, whence == SEEK_HOLE));
+  fuse_reply_lseek(request.take_handle(), static_cast<off_t>(found_offset));
+  co_return Status();
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+    dispatch_request(handle, serve_open, KernelNodeId(node), *file);
+  };
+  operations.create = [](fuse_req_t handle, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    dispatch_request(handle, serve_create, KernelName{KernelNodeId(parent), name}, mode, *file);
+  };
+  operations.read = [](fuse_req_t handle, fuse_ino_t node, size_t length, off_t offset,
+                       fuse_file_info* file) {
+    dispatch_request(handle, serve_read, KernelNodeId(node), HandleId(file->fh), offset, length);
+  };
+  operations.write = [](fuse_req_t handle, fuse_ino_t node, const char* data, size_t size,
+                        off_t offset, fuse_file_info* file) {
+    const bool appends = (file->flags & O_APPEND) != 0 && file->writepage == 0;
+    dispatch_request(handle, appends ? serve_append : serve_write, KernelNodeId(node),
+                     HandleId(file->fh), offset,
+                     get_mount_state(handle).kernel.share_request_data({data, size}));
+  };
+  operations.flush = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
+    dispatch_request(handle, serve_flush, HandleId(file->fh), LockOwnerId(file->lock_owner));
+  };
+  operations.release = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
+    dispatch_request(handle, serve_release, HandleId(file->fh));
+  };
+  operations.fsync = [](fuse_req_t handle, fuse_ino_t /*node*/, int /*is_data_only*/,
+                        fuse_file_info* file) {
+    dispatch_request(handle, serve_synchronize, HandleId(file->fh));
+  };
+  operations.fallocate = [](fuse_req_t handle, fuse_ino_t /*node*/, int mode, off_t offset,
+                            off_t length, fuse_file_info* file) {
+    dispatch_request(handle, serve_allocate, HandleId(file->fh), mode, offset, length);
+  };
+  operations.lseek = [](fuse_req_t handle, fuse_ino_t /*node*/, off_t offset, int whence,
+                        fuse_file_info* file) {
+    dispatch_request(handle, serve_seek, HandleId(file->fh), offset, whence);
+  };
+}
+
+}  // namespace reelfs::fuse

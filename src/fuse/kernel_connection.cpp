@@ -1,0 +1,140 @@
+#include "fuse/kernel_connection.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+
+#include "runtime/future.h"
+#include "runtime/real/file_descriptor.h"
+#include "runtime/real/real_event_loop.h"
+
+namespace reelfs::fuse {
+namespace {
+
+constexpr size_t kRequestHeaderCapacity = 4096;
+constexpr size_t kRequestBufferSize = kMaximumTransferSize + kRequestHeaderCapacity;
+// Keeps a busy device from delaying the replies that arrive from the cluster.
+constexpr int kMaximumRequestsPerBatch = 32;
+
+// libfuse 3.14 never sets these in its reply to FUSE_INIT. The first lets lookups in one directory
+// run in parallel. The others leave the clearing of setuid and setgid bits to the server, which
+// saves the kernel's getattr before a chown and its getxattr before every write.
+constexpr uint32_t kAddedInitializationFlags =
+    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2;
+
+ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
+  return read(descriptor, buffer, size);
+}
+
+}  // namespace
+
+KernelConnection::~KernelConnection() {
+  watcher_.reset();
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Status KernelConnection::mount_device(const std::string& mount_point,
+                                      const fuse_lowlevel_ops& operations, Callback on_unmount) {
+  std::string program_name = "reelfs";
+  std::string mount_options = "-ofsname=reelfs,subtype=reelfs";
+  if (geteuid() == 0) mount_options += ",allow_other";
+  std::array argument_values = {program_name.data(), mount_options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError,
+                      "cannot mount FUSE at {}; it needs /dev/fuse, and root or fusermount3",
+                      mount_point);
+  }
+
+  const int descriptor = fuse_session_fd(session_);
+  const fuse_custom_io custom_io{.writev = write_reply, .read = read_device};
+  if (const int result = fuse_session_custom_io(session_, &custom_io, descriptor); result != 0) {
+    return make_system_error("configure", "/dev/fuse", -result);
+  }
+  if (fcntl(descriptor, F_SETFL, fcntl(descriptor, F_GETFL) | O_NONBLOCK) != 0) {
+    return make_system_error("configure", "/dev/fuse");
+  }
+  on_unmount_ = std::move(on_unmount);
+  watcher_.emplace(RealEventLoop::get_current().get_poller(), descriptor);
+  watch_device();
+  return {};
+}
+
+// The kernel waits for the pages' pending reads and writes, which the event loop must answer.
+Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
+  const Future<bool> completion;
+  ++pending_invalidation_count_;
+  invalidation_pool_.submit_work(
+      [session = session_, node, offset] {
+        fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
+      },
+      [this, completion] {
+        --pending_invalidation_count_;
+        invalidation_waiters_.notify_all();
+        completion.set_value(true);
+      });
+  co_await completion.get_value();
+}
+
+Task<> KernelConnection::wait_for_invalidations() {
+  while (pending_invalidation_count_ > 0) co_await invalidation_waiters_.wait();
+}
+
+ssize_t KernelConnection::write_reply(int descriptor, iovec* buffers, int buffer_count,
+                                      void* user_data) {
+  const auto& connection = *static_cast<KernelConnection*>(user_data);
+  // Notifications, which come from other threads, have the request id 0.
+  const uint64_t request_id = static_cast<fuse_out_header*>(buffers[0].iov_base)->unique;
+  if (request_id != 0 && request_id == connection.initialization_request_id_ && buffer_count == 2 &&
+      buffers[1].iov_len >= FUSE_COMPAT_22_INIT_OUT_SIZE) {
+    static_cast<fuse_init_out*>(buffers[1].iov_base)->flags |=
+        connection.offered_flags_ & kAddedInitializationFlags;
+  }
+  return writev(descriptor, buffers, buffer_count);
+}
+
+void KernelConnection::watch_device() {
+  watcher_->wait_until_readable([this] { read_requests(); });
+}
+
+void KernelConnection::read_requests() {
+  for (int request_count = 0; request_count < kMaximumRequestsPerBatch; ++request_count) {
+    // A write that is still buffered owns the previous buffer.
+    if (buffer_.use_count() != 1) {
+      buffer_ = std::make_unique_for_overwrite<char[]>(kRequestBufferSize);
+    }
+    const ssize_t size = read(fuse_session_fd(session_), buffer_.get(), kRequestBufferSize);
+    if (size < 0 && errno == EAGAIN) break;
+    // ENOENT means that the request was interrupted before it could be read.
+    if (size < 0 && (errno == EINTR || errno == ENOENT)) continue;
+    if (size <= 0) {
+      on_unmount_();
+      return;
+    }
+    if (initialization_request_id_ == 0) record_initialization(size);
+    const fuse_buf request{.size = static_cast<size_t>(size), .mem = buffer_.get()};
+    fuse_session_process_buf(session_, &request);
+  }
+  watch_device();
+}
+
+void KernelConnection::record_initialization(size_t request_size) {
+  struct {
+    fuse_in_header header;
+    fuse_init_in body;
+  } request = {};
+  std::memcpy(&request, buffer_.get(), std::min(request_size, sizeof(request)));
+  if (request.header.opcode != FUSE_INIT) return;
+  initialization_request_id_ = request.header.unique;
+  offered_flags_ = request.body.flags;
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "fuse/node_table.h"
+#include "runtime/real/poller.h"
+#include "runtime/task.h"
+#include "runtime/wait_list.h"
+#include "runtime/worker_pool.h"
+
+namespace reelfs::fuse {
+
+struct MountState;
+
+// A mounted FUSE device, served on the calling event loop: a request is read, sent to the cluster
+// and answered without a handoff between threads. Destroying it unmounts.
+class KernelConnection {
+ public:
+  // `invalidation_pool` runs the calls that block in the kernel.
+  KernelConnection(MountState& state, WorkerPool& invalidation_pool)
+      : state_(state), invalidation_pool_(invalidation_pool) {}
+  KernelConnection(const KernelConnection&) = delete;
+  KernelConnection& operator=(const KernelConnection&) = delete;
+  // Requires that every request is answered and wait_for_invalidations has returned.
+  ~KernelConnection();
+
+  // `on_unmount` is called when the kernel ends the connection.
+  Status mount_device(const std::string& mount_point, const fuse_lowlevel_ops& operations,
+                      Callback on_unmount);
+
+  // Returns the state of the mount to which a callback's user data belongs.
+  static MountState& get_state(void* user_data) {
+    return static_cast<KernelConnection*>(user_data)->state_;
+  }
+  // Returns `data`, which is part of the request being dispatched, without a copy.
+  [[nodiscard]] Bytes share_request_data(std::string_view data) const { return {buffer_, data}; }
+
+  // Makes the kernel write back and drop the node's pages from `offset` on.
+  Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
+  Task<> wait_for_invalidations();
+
+ private:
+  static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
+
+  void watch_device();
+  void read_requests();
+  void record_initialization(size_t request_size);
+
+  MountState& state_;
+  WorkerPool& invalidation_pool_;
+  fuse_session* session_ = nullptr;
+  std::optional<DescriptorWatcher> watcher_;
+  Callback on_unmount_;
+  std::shared_ptr<char[]> buffer_;
+  uint64_t initialization_request_id_ = 0;
+  uint32_t offered_flags_ = 0;
+  size_t pending_invalidation_count_ = 0;
+  WaitList invalidation_waiters_;
+};
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,146 @@
+#include "fuse/mount.h"
+
+#include <pthread.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <syslog.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "fuse/daemon.h"
+#include "fuse/dispatch.h"
+#include "runtime/future.h"
+#include "runtime/real/run_on_loop.h"
+
+namespace reelfs::fuse {
+namespace {
+
+constexpr size_t kInvalidationThreadCount = 4;
+// Bounds the kernel's concurrent read-ahead, write-back and release requests.
+constexpr unsigned kMaximumBackgroundRequests = 256;
+constexpr Duration kCloseTimeout = 30s;
+
+void negotiate_features(void* user_data, fuse_conn_info* connection) {
+  // An inode is never reused and a symbolic link never changes, so its target may be cached.
+  // FUSE_CAP_AUTO_INVAL_DATA is left out: it would put a getattr before every read.
+  unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
+                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
+                      FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS;
+  if (KernelConnection::get_state(user_data).options.uses_readdirplus) {
+    features |= FUSE_CAP_READDIRPLUS;
+  }
+  connection->want = features & connection->capable;
+  connection->max_write = std::min(connection->max_write, kMaximumTransferSize);
+  connection->max_background = kMaximumBackgroundRequests;
+}
+
+fuse_lowlevel_ops build_operation_table() {
+  fuse_lowlevel_ops operations = {.init = negotiate_features};
+  add_namespace_operations(operations);
+  add_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_file_operations(operations);
+  add_lock_operations(operations);
+  return operations;
+}
+
+Task<Status> start_serving(MountState& state, pthread_t main_thread) {
+  const auto session = co_await state.sessions.obtain_session(state.options.connect_timeout);
+  if (!session) {
+    co_return make_error(session.error().code, "cannot start a session in the cluster: {}",
+                         describe_error(session.error()));
+  }
+  co_return state.kernel.mount_device(state.options.mount_point, build_operation_table(),
+                                      [main_thread] { pthread_kill(main_thread, SIGHUP); });
+}
+
+Task<> close_and_report(std::shared_ptr<client::Session> session, Future<Status> outcome) {
+  outcome.set_value(co_await session->close_session());
+}
+
+Task<Status> close_with_timeout(std::shared_ptr<client::Session> session) {
+  const Future<Status> outcome;
+  TaskScope scope;
+  scope.spawn_task(close_and_report(std::move(session), outcome));
+  if (co_await outcome.wait_for(kCloseTimeout)) co_return co_await outcome.take_value();
+  co_return make_error(ErrorCode::kTimeout,
+                       "the session was not closed within {} s; it will expire",
+                       kCloseTimeout / 1s);
+}
+
+Task<Status> stop_serving(MountState& state) {
+  state.is_stopping = true;
+  Status status;
+  if (auto session = state.sessions.find_live_session()) {
+    status = co_await close_with_timeout(std::move(session));
+  }
+  state.requests.cancel_tasks();
+  co_await state.kernel.wait_for_invalidations();
+  co_return status;
+}
+
+// The kernel reads ahead 128 KiB at most, and FUSE can only lower that. Only root can raise it.
+void raise_kernel_read_ahead(const std::string& mount_point) {
+  struct stat root = {};
+  if (stat(mount_point.c_str(), &root) != 0) return;
+  std::ofstream(
+      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(root.st_dev), minor(root.st_dev)))
+      << (kMaximumTransferSize >> 10);
+}
+
+// Threads that are started later inherit the mask, so only sigwait receives these signals.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Status serve_mount(const MountOptions& options, const ProcessFactory& create_process,
+                   const std::function<void()>& report_ready) {
+  const sigset_t stop_signals = block_stop_signals();
+  openlog("reelfs", LOG_PID | LOG_PERROR, LOG_DAEMON);
+  ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
+  EventLoop& loop = process->create_loop("mount");
+  WorkerPool& pool = process->create_worker_pool("invalidate", kInvalidationThreadCount);
+  std::unique_ptr<MountState> state = run_on_loop(
+      loop, [&] { return std::make_unique<MountState>(options, process->get_network(), pool); });
+
+  const Status start_status = run_task_on_loop(loop, start_serving(*state, pthread_self()));
+  if (start_status) {
+    raise_kernel_read_ahead(options.mount_point);
+    report_ready();
+    int signal_number = 0;
+    sigwait(&stop_signals, &signal_number);
+  }
+  const Status stop_status = run_task_on_loop(loop, stop_serving(*state));
+  run_on_loop(loop, [&] { state.reset(); });
+  process->stop_threads();
+  return start_status ? stop_status : start_status;
+}
+
+Result<std::string> resolve_mount_point(const std::string& mount_point) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
+  if (error) return make_system_error("use the mount point", mount_point, error.value());
+  if (!std::filesystem::is_directory(path, error)) {
+    return make_system_error("use the mount point", mount_point, ENOTDIR);
+  }
+  return path.string();
+}
+
+}  // namespace
+
+Status run_mount(const MountOptions& options, const ProcessFactory& create_process) {
+  MountOptions resolved_options = options;
+  ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
+  if (options.runs_in_foreground) return serve_mount(resolved_options, create_process, [] {});
+  return start_daemon([&](const std::function<void()>& report_ready) {
+    return serve_mount(resolved_options, create_process, report_ready);
+  });
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "client/client.h"
+#include "runtime/real/real_process.h"
+
+namespace reelfs::fuse {
+
+struct MountOptions {
+  std::string mount_point;
+  client::ClientOptions client;
+  bool runs_in_foreground = false;
+  // How long to try to reach the cluster before the mount fails.
+  Duration connect_timeout = 30s;
+  // Lets a listing pass attributes to the kernel. It is off because the kernel may not cache them,
+  // so they save no later call; turn it on together with a kernel cache timeout above zero. See
+  // journal/fuse-mount.md.
+  bool uses_readdirplus = false;
+};
+
+using ProcessFactory = std::function<Result<std::unique_ptr<RealProcess>>()>;
+
+// Mounts the file system. Without runs_in_foreground it forks a daemon and returns when that has
+// mounted or failed, so the caller must not have started a thread; `create_process` is called in
+// the daemon. With it, it returns after the unmount. umount, SIGTERM and SIGINT end the mount and
+// close its session.
+Status run_mount(const MountOptions& options, const ProcessFactory& create_process);
+
+}  // namespace reelfs::fuse

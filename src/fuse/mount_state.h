@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "client/directory_reader.h"
+#include "fuse/group_reader.h"
+#include "fuse/kernel_connection.h"
+#include "fuse/mount.h"
+#include "fuse/node_table.h"
+#include "fuse/session_provider.h"
+
+namespace reelfs::fuse {
+
+using HandleId = StrongId<struct HandleIdTag, uint64_t>;
+
+struct SessionFile {
+  std::shared_ptr<client::Session> session;
+  std::unique_ptr<client::OpenFile> file;
+};
+
+struct FileHandle {
+  KernelNodeId node;
+  // For opening the file again in a new session.
+  Credentials credentials;
+  client::OpenOptions options;
+  std::shared_ptr<SessionFile> current;
+  // Reads and writes do not go through the page cache.
+  bool bypasses_cache = false;
+  std::optional<PageCacheState::Refresh> unconfirmed_refresh;
+};
+
+struct DirectoryHandle {
+  // Owns the session that `reader` uses.
+  std::shared_ptr<client::Session> session;
+  client::DirectoryReader reader;
+};
+
+// The open handles of one kind. The kernel releases a handle after its last request has a reply.
+template <typename Handle>
+class HandleTable {
+ public:
+  HandleId add_handle(Handle handle) {
+    last_id_ = last_id_.get_next();
+    handles_.emplace(last_id_, std::make_unique<Handle>(std::move(handle)));
+    return last_id_;
+  }
+  [[nodiscard]] Handle& get_handle(HandleId id) const { return *handles_.at(id); }
+  std::unique_ptr<Handle> take_handle(HandleId id) {
+    return std::move(handles_.extract(id).mapped());
+  }
+
+ private:
+  absl::flat_hash_map<HandleId, std::unique_ptr<Handle>> handles_;
+  HandleId last_id_;
+};
+
+// Everything that the operations of one mount share. It belongs to one event loop.
+struct MountState {
+  MountState(const MountOptions& mount_options, Network& network, WorkerPool& invalidation_pool)
+      : options(mount_options),
+        client(network, options.client),
+        sessions(client),
+        kernel(*this, invalidation_pool) {}
+
+  const MountOptions options;
+  client::Client client;
+  SessionProvider sessions;
+  KernelConnection kernel;
+  NodeTable nodes;
+  HandleTable<FileHandle> files;
+  HandleTable<DirectoryHandle> directories;
+  GroupReader groups;
+  // New requests are refused.
+  bool is_stopping = false;
+  TaskScope requests;
+};
+
+}  // namespace reelfs::fuse

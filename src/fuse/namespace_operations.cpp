@@ -1,0 +1,119 @@
+// The FUSE operations on directory entries.
+#include <span>
+
+#include "fuse/conversions.h"
+#include "fuse/dispatch.h"
+#include "protocol/permissions.h"
+
+namespace reelfs::fuse {
+namespace {
+
+KernelName make_name(fuse_ino_t parent, const char* name) { return {KernelNodeId(parent), name}; }
+
+Status reply_with_found_entry(Request& request, const KernelName& name, Result<Attributes> result) {
+  ASSIGN_OR_RETURN(const Attributes attributes, convert_stale_to_not_found(std::move(result)));
+  request.reply_with_entry(name, attributes);
+  return {};
+}
+
+Task<Status> serve_lookup(Request& request, KernelName name) {
+  co_return reply_with_found_entry(request, name,
+                                   co_await request.get_session()->lookup_entry(
+                                       request.read_credentials(), request.get_entry(name)));
+}
+
+// `mode` includes the file type.
+Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev_t device_number,
+                             std::string symlink_target) {
+  CO_ASSIGN_OR_RETURN(const FileType type, convert_to_file_type(mode));
+  co_return reply_with_found_entry(
+      request, name,
+      co_await request.get_session()->create_entry({.credentials = request.read_credentials(),
+                                                    .entry = request.get_entry(name),
+                                                    .type = type,
+                                                    .mode = static_cast<uint16_t>(mode & kModeMask),
+                                                    .device_number = device_number,
+                                                    .symlink_target = std::move(symlink_target)}));
+}
+
+Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
+  co_return reply_with_found_entry(
+      request, name,
+      co_await request.get_session()->link_inode(request.read_credentials(),
+                                                 request.get_inode(node), request.get_entry(name)));
+}
+
+Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
+  co_return convert_stale_to_not_found(co_await request.get_session()->remove_entry(
+      request.read_credentials(), request.get_entry(name), kind));
+}
+
+Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
+                          unsigned flags) {
+  CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
+  CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
+      request.read_credentials(), request.get_entry(source), request.get_entry(destination),
+      mode)));
+  request.get_state().nodes.apply_rename(source, destination, mode == RenameMode::kExchange);
+  co_return Status();
+}
+
+Task<Status> serve_read_symlink(Request& request, KernelNodeId node) {
+  CO_ASSIGN_OR_RETURN(const std::string target,
+                      co_await request.get_session()->read_symlink(request.get_inode(node)));
+  fuse_reply_readlink(request.take_handle(), target.c_str());
+  co_return Status();
+}
+
+void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* nodes) {
+  for (const fuse_forget_data& node : std::span(nodes, count)) {
+    get_mount_state(handle).nodes.forget_lookups(KernelNodeId(node.ino), node.nlookup);
+  }
+  fuse_reply_none(handle);
+}
+
+}  // namespace
+
+void add_namespace_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
+    dispatch_request(handle, serve_lookup, make_name(parent, name));
+  };
+  operations.forget_multi = forget_nodes;
+  operations.forget = [](fuse_req_t handle, fuse_ino_t node, uint64_t lookup_count) {
+    fuse_forget_data forgotten_node{node, lookup_count};
+    forget_nodes(handle, 1, &forgotten_node);
+  };
+  operations.mknod = [](fuse_req_t handle, fuse_ino_t parent, const char* name, mode_t mode,
+                        dev_t device_number) {
+    dispatch_request(handle, serve_make_node, make_name(parent, name), mode, device_number,
+                     std::string());
+  };
+  operations.mkdir = [](fuse_req_t handle, fuse_ino_t parent, const char* name, mode_t mode) {
+    dispatch_request(handle, serve_make_node, make_name(parent, name), S_IFDIR | mode, dev_t(),
+                     std::string());
+  };
+  operations.symlink = [](fuse_req_t handle, const char* target, fuse_ino_t parent,
+                          const char* name) {
+    dispatch_request(handle, serve_make_node, make_name(parent, name), S_IFLNK | ACCESSPERMS,
+                     dev_t(), std::string(target));
+  };
+  operations.link = [](fuse_req_t handle, fuse_ino_t node, fuse_ino_t parent, const char* name) {
+    dispatch_request(handle, serve_link, KernelNodeId(node), make_name(parent, name));
+  };
+  operations.unlink = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
+    dispatch_request(handle, serve_remove, make_name(parent, name), RemoveKind::kFile);
+  };
+  operations.rmdir = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
+    dispatch_request(handle, serve_remove, make_name(parent, name), RemoveKind::kDirectory);
+  };
+  operations.rename = [](fuse_req_t handle, fuse_ino_t parent, const char* name,
+                         fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+    dispatch_request(handle, serve_rename, make_name(parent, name), make_name(new_parent, new_name),
+                     flags);
+  };
+  operations.readlink = [](fuse_req_t handle, fuse_ino_t node) {
+    dispatch_request(handle, serve_read_symlink, KernelNodeId(node));
+  };
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,79 @@
+#include "fuse/node_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace reelfs::fuse {
+namespace {
+
+template <typename Index, typename Key>
+void erase_if_mapped_to(Index& index, const Key& key, KernelNodeId id) {
+  const auto position = index.find(key);
+  if (position != index.end() && position->second == id) index.erase(position);
+}
+
+}  // namespace
+
+NodeTable::NodeTable() { nodes_[kRootNode.value].inode = kRootInode; }
+
+KernelNodeId NodeTable::add_lookup(const KernelName& name, InodeId inode, FileType type) {
+  const bool is_directory = type == FileType::kDirectory;
+  const auto [position, is_new] = ids_by_identity_.try_emplace(
+      IdentityKey(is_directory ? name.parent : KernelNodeId(), inode), last_id_.get_next());
+  const KernelNodeId id = position->second;
+  if (is_new) last_id_ = id;
+  KernelNode& node = nodes_[id.value];
+  node.inode = inode;
+  ++node.lookup_count;
+  if (is_directory && (is_new || find_directory(name) != id)) attach_directory(id, name);
+  return id;
+}
+
+void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {
+  if (id == kRootNode) return;
+  KernelNode& node = get_node(id);
+  node.lookup_count -= std::min(lookup_count, node.lookup_count);
+  if (node.lookup_count > 0) return;
+  remove_from_indexes(id, node);
+  nodes_.erase(id.value);
+}
+
+void NodeTable::apply_rename(const KernelName& source, const KernelName& destination,
+                             bool is_exchange) {
+  const std::optional<KernelNodeId> source_id = find_directory(source);
+  const std::optional<KernelNodeId> destination_id = find_directory(destination);
+  if (source_id) attach_directory(*source_id, destination);
+  if (destination_id && is_exchange) attach_directory(*destination_id, source);
+}
+
+KernelNode& NodeTable::get_node(KernelNodeId id) {
+  const auto position = nodes_.find(id.value);
+  REELFS_CHECK(position != nodes_.end(), "the kernel used the forgotten node id {}", id);
+  return position->second;
+}
+
+std::optional<KernelNodeId> NodeTable::find_directory(const KernelName& name) const {
+  const auto position = directories_by_name_.find(NameKey(name.parent, name.name));
+  if (position == directories_by_name_.end()) return std::nullopt;
+  return position->second;
+}
+
+void NodeTable::attach_directory(KernelNodeId id, const KernelName& name) {
+  KernelNode& node = get_node(id);
+  remove_from_indexes(id, node);
+  node.location = name;
+  node.parent_inode = get_node(name.parent).inode;
+  ids_by_identity_[IdentityKey(name.parent, node.inode)] = id;
+  directories_by_name_[NameKey(name.parent, name.name)] = id;
+}
+
+void NodeTable::remove_from_indexes(KernelNodeId id, const KernelNode& node) {
+  const KernelNodeId parent = node.location ? node.location->parent : KernelNodeId();
+  erase_if_mapped_to(ids_by_identity_, IdentityKey(parent, node.inode), id);
+  if (node.location) {
+    erase_if_mapped_to(directories_by_name_, NameKey(parent, node.location->name), id);
+  }
+}
+
+}  // namespace reelfs::fuse

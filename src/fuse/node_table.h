@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <utility>
+
+#include "client/report_tracker.h"
+#include "fuse/page_cache_state.h"
+#include "protocol/types.h"
+
+namespace reelfs::fuse {
+
+// The kernel's name for one of its inodes, called a node id in FUSE.
+using KernelNodeId = StrongId<struct KernelNodeIdTag, uint64_t>;
+inline constexpr KernelNodeId kRootNode{1};
+
+// When an inode was last seen to have a link; see client::OpenOptions::round_count_before_lookup.
+struct LinkObservation {
+  SessionId session;
+  client::RoundCount round_count;
+};
+
+struct KernelName {
+  KernelNodeId parent;
+  std::string name;
+};
+
+struct KernelNode {
+  InodeId inode;
+  uint64_t lookup_count = 0;
+  // Directories other than the root: where the kernel has attached the node.
+  std::optional<KernelName> location;
+  InodeId parent_inode = kRootInode;
+  std::optional<LinkObservation> link_observation;
+  PageCacheState page_cache;
+};
+
+// The inodes that the kernel knows. A file has one node. A directory gets another node when it is
+// found under another parent, because the kernel would otherwise move its existing dentry, which
+// fails with ELOOP or ESTALE when its view of the tree is old or a rename is in progress.
+class NodeTable {
+ public:
+  NodeTable();
+
+  // Counts one reply that tells the kernel that `name` refers to `inode`.
+  KernelNodeId add_lookup(const KernelName& name, InodeId inode, FileType type);
+  void forget_lookups(KernelNodeId id, uint64_t lookup_count);
+  // Mirrors a rename that the kernel has made itself, so that the moved directories keep their
+  // nodes.
+  void apply_rename(const KernelName& source, const KernelName& destination, bool is_exchange);
+
+  // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
+  [[nodiscard]] KernelNode& get_node(KernelNodeId id);
+  [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
+
+ private:
+  // The parent is KernelNodeId() for a node that is not a directory.
+  using IdentityKey = std::pair<KernelNodeId, InodeId>;
+  using NameKey = std::pair<KernelNodeId, std::string>;
+
+  [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
+  void attach_directory(KernelNodeId id, const KernelName& name);
+  void remove_from_indexes(KernelNodeId id, const KernelNode& node);
+
+  std::unordered_map<uint64_t, KernelNode> nodes_;
+  absl::flat_hash_map<IdentityKey, KernelNodeId> ids_by_identity_;
+  absl::flat_hash_map<NameKey, KernelNodeId> directories_by_name_;
+  KernelNodeId last_id_ = kRootNode;
+};
+
+}  // namespace reelfs::fuse

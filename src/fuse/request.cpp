@@ -1,0 +1,85 @@
+#include "fuse/request.h"
+
+#include "fuse/conversions.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// How long the kernel may cache a name or attributes. Zero makes every call linearizable.
+constexpr double kKernelCacheSeconds = 0;
+
+}  // namespace
+
+Request::~Request() {
+  if (!is_answered()) fuse_reply_err(handle_, ENOTCONN);
+}
+
+void Request::set_session(std::shared_ptr<client::Session> session) {
+  session_ = std::move(session);
+  start_observation_ = {session_->get_id(), session_->get_round_count()};
+}
+
+Credentials Request::read_credentials() const {
+  const fuse_ctx& caller = *fuse_req_ctx(handle_);
+  Credentials credentials{UserId(caller.uid), GroupId(caller.gid)};
+  // No check of root depends on its groups.
+  if (credentials.user != kRootUser) {
+    credentials.supplementary_groups = state_.groups.read_groups(caller.pid);
+  }
+  return credentials;
+}
+
+Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
+  FileHandle& handle = state_.files.get_handle(id);
+  if (const auto refresh = std::exchange(handle.unconfirmed_refresh, std::nullopt)) {
+    state_.nodes.get_node(handle.node).page_cache.confirm_refresh(*refresh);
+  }
+  const std::shared_ptr<SessionFile> previous = handle.current;
+  if (!previous->session->has_ended()) co_return previous;
+  if (!previous->file->is_replaceable()) co_return make_error(ErrorCode::kSessionExpired);
+
+  auto file =
+      co_await session_->open_file(handle.credentials, previous->file->get_inode(), handle.options);
+  if (!file) co_return make_error(ErrorCode::kSessionExpired);
+  if (handle.current == previous) {
+    handle.current = std::make_shared<SessionFile>(session_, std::move(*file));
+  }
+  co_return handle.current;
+}
+
+fuse_entry_param Request::register_entry(const KernelName& name,
+                                         const Attributes& attributes) const {
+  return {.ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
+          .attr = convert_to_stat(attributes),
+          .attr_timeout = kKernelCacheSeconds,
+          .entry_timeout = kKernelCacheSeconds};
+}
+
+fuse_entry_param Request::register_observed_entry(const KernelName& name,
+                                                  const Attributes& attributes) const {
+  const fuse_entry_param entry = register_entry(name, attributes);
+  auto& observation = state_.nodes.get_node(KernelNodeId(entry.ino)).link_observation;
+  if (!observation || observation->session != start_observation_.session ||
+      observation->round_count < start_observation_.round_count) {
+    observation = start_observation_;
+  }
+  return entry;
+}
+
+void Request::reply_with_entry(const KernelName& name, const Attributes& attributes) {
+  const fuse_entry_param entry = register_observed_entry(name, attributes);
+  if (fuse_reply_entry(take_handle(), &entry) != 0) {
+    state_.nodes.forget_lookups(KernelNodeId(entry.ino), 1);
+  }
+}
+
+void Request::reply_with_attributes(const Attributes& attributes) {
+  const struct stat converted = convert_to_stat(attributes);
+  fuse_reply_attr(take_handle(), &converted, kKernelCacheSeconds);
+}
+
+void Request::reply_with_data(std::string_view data) {
+  fuse_reply_buf(take_handle(), data.data(), data.size());
+}
+
+}  // namespace reelfs::fuse

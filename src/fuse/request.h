@@ -1,0 +1,69 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <memory>
+#include <string_view>
+#include <utility>
+
+#include "fuse/mount_state.h"
+
+namespace reelfs::fuse {
+
+// One request of the kernel. An operation answers it with a reply function, or returns an error,
+// or returns success to send an empty reply. Destroying an unanswered request fails it.
+class Request {
+ public:
+  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {}
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  ~Request();
+
+  [[nodiscard]] MountState& get_state() const { return state_; }
+  // The session that was live when the operation started.
+  [[nodiscard]] const std::shared_ptr<client::Session>& get_session() const { return session_; }
+  void set_session(std::shared_ptr<client::Session> session);
+
+  [[nodiscard]] Credentials read_credentials() const;
+  [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
+  [[nodiscard]] InodeId get_inode(KernelNodeId node) const {
+    return state_.nodes.get_node(node).inode;
+  }
+  [[nodiscard]] EntryName get_entry(const KernelName& name) const {
+    return {get_inode(name.parent), name.name};
+  }
+  // Returns the open file of a handle. After a session expiry it opens the file again if the handle
+  // has lost nothing, and fails otherwise.
+  Task<Result<std::shared_ptr<SessionFile>>> obtain_file(HandleId id);
+
+  // Counts a lookup of the entry, which the caller must pass to the kernel or forget.
+  [[nodiscard]] fuse_entry_param register_entry(const KernelName& name,
+                                                const Attributes& attributes) const;
+  // As register_entry, for an entry whose existence this request itself has observed.
+  [[nodiscard]] fuse_entry_param register_observed_entry(const KernelName& name,
+                                                         const Attributes& attributes) const;
+
+  [[nodiscard]] bool is_answered() const { return handle_ == nullptr; }
+  [[nodiscard]] fuse_req_t get_handle() const { return handle_; }
+  // Returns the handle for exactly one call of a fuse_reply function.
+  [[nodiscard]] fuse_req_t take_handle() { return std::exchange(handle_, nullptr); }
+  void reply_with_entry(const KernelName& name, const Attributes& attributes);
+  void reply_with_attributes(const Attributes& attributes);
+  void reply_with_data(std::string_view data);
+
+ private:
+  MountState& state_;
+  fuse_req_t handle_;
+  std::shared_ptr<client::Session> session_;
+  LinkObservation start_observation_;
+};
+
+// A removed directory is empty, so an operation on one of its names gives ENOENT, as it does in a
+// local file system. Other operations return ESTALE, which makes the kernel walk the path again.
+template <typename T>
+Result<T> convert_stale_to_not_found(Result<T> result) {
+  if (has_error(result, ErrorCode::kStaleInode)) return make_error(ErrorCode::kNotFound);
+  return result;
+}
+
+}  // namespace reelfs::fuse
