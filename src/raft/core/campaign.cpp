@@ -10,6 +10,8 @@ namespace {
 // Each failed term doubles the election timeout up to this many times, so that a group with slow
 // disks still elects a leader.
 constexpr uint64_t kMaximumTimeoutDoublings = 3;
+// A refusal ends this many elections early. Later ones wait for the votes of slow disks.
+constexpr uint64_t kQuickRetryCount = 2;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ void Core::set_election_timeout(TickCount minimum_ticks) {
 }
 
 void Core::confirm_leader() {
-  if (leader_member_) elapsed_ticks_ = 0;
+  if (leader_member_) set_election_timeout(kElectionTicks);
 }
 
 void Core::suspect_leader() {
@@ -129,18 +131,49 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
     return;
   }
   send_message(sender, response);
-  const bool awaits_candidate = hard_state_.vote != Member() && !leader_member_;
-  if (!is_log_current && role_ == Role::kFollower && !has_live_leader() && !awaits_candidate &&
-      can_campaign()) {
-    // The sender cannot win, and this replica may.
-    start_election(Role::kPreCandidate);
+  if (!is_log_current) {
+    expedite_campaign();
+  } else if (response.is_granted) {
+    yield_to_rival(request);
   }
+}
+
+// Called when a candidate with a worse log has asked: it cannot win, and this replica may.
+void Core::expedite_campaign() {
+  const bool awaits_candidate = hard_state_.vote != Member() && !leader_member_;
+  if (role_ == Role::kPreCandidate) {
+    request_votes(*election_);
+  } else if (role_ == Role::kFollower && !has_live_leader() && !awaits_candidate &&
+             can_campaign()) {
+    // Waiting for a tick bounds the election rate.
+    election_timeout_ticks_ = elapsed_ticks_ + 1;
+  }
+}
+
+// The followers of a killed leader start their pre-votes at the same instant, and would then split
+// the vote. A replica yields only once, because its rival may be unable to win.
+void Core::yield_to_rival(const VoteRequest& request) {
+  if (role_ != Role::kPreCandidate || has_yielded_ ||
+      (request.last_position == log_.get_last_position() &&
+       request.election < election_->get_id())) {
+    return;
+  }
+  has_yielded_ = true;
+  become_follower(std::nullopt);
+  set_election_timeout(kHeartbeatTicks);
+}
+
+void Core::reset_campaign_history() {
+  failed_round_count_ = 0;
+  failed_term_count_ = 0;
+  has_yielded_ = false;
+  awaited_voters_.clear();
 }
 
 void Core::handle_vote_response(Member sender, const VoteResponse& response) {
   if (!election_ || election_->get_id() != response.election) return;
   election_->record_vote(sender, response);
-  if (role_ == Role::kCandidate && !response.is_granted && failed_term_count_ == 0) {
+  if (role_ == Role::kCandidate && !response.is_granted && failed_term_count_ < kQuickRetryCount) {
     record_coverage("raft.split_vote");
     election_timeout_ticks_ = std::min<TickCount>(
         election_timeout_ticks_, elapsed_ticks_ + 1 + (random_() % kElectionJitterTicks));
@@ -159,9 +192,7 @@ void Core::become_leader(const std::optional<Configuration>& forced_configuratio
   role_ = Role::kLeader;
   leader_member_ = self_;
   hard_state_.is_verified = true;
-  failed_round_count_ = 0;
-  failed_term_count_ = 0;
-  awaited_voters_.clear();
+  reset_campaign_history();
   Leader& leader = leader_.emplace(self_, hard_state_.term, log_, output_, forced_configuration);
   if (election_ && election_->is_unanimous()) {
     record_coverage("raft.unanimous_election");

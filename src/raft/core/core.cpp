@@ -119,8 +119,7 @@ void Core::advance_tick() {
     become_follower(std::nullopt);
     set_election_timeout(1);
   } else if (!can_lead_) {
-    // Without a better candidate, a slow leader is better than none.
-    static_cast<void>(leader_->start_transfer(std::nullopt));
+    leader_->resign_if_replaceable();
   }
 }
 

@@ -93,6 +93,9 @@ class Core {
   void conclude_election();
   void request_votes(const Election& election);
   void handle_vote_request(Member sender, Term term, const VoteRequest& request);
+  void expedite_campaign();
+  void yield_to_rival(const VoteRequest& request);
+  void reset_campaign_history();
   void handle_vote_response(Member sender, const VoteResponse& response);
   void handle_transfer_request(const TransferRequest& request);
   void become_leader(const std::optional<Configuration>& forced_configuration);
@@ -139,6 +142,7 @@ class Core {
   // The rounds, and among them the real elections, since the replica last had a leader.
   uint64_t failed_round_count_ = 0;
   uint64_t failed_term_count_ = 0;
+  bool has_yielded_ = false;
   std::vector<Member> awaited_voters_;
 };
 

@@ -10,13 +10,11 @@ namespace reelfs::raft {
 void Core::follow_leader(Member leader) {
   REELFS_CHECK(!leader_, "node={} and node={} both lead term={}", self_.node, leader.node,
                hard_state_.term);
-  elapsed_ticks_ = 0;
+  confirm_leader();
   if (leader_member_ == leader) return;
   become_follower(leader);
   last_leader_member_ = leader;
-  failed_round_count_ = 0;
-  failed_term_count_ = 0;
-  awaited_voters_.clear();
+  reset_campaign_history();
 }
 
 void Core::handle_append_request(Member sender, AppendRequest request) {

@@ -247,6 +247,15 @@ Status Leader::start_transfer(std::optional<NodeId> node) {
   return {};
 }
 
+void Leader::resign_if_replaceable() {
+  for (const Progress& follower : followers_) {
+    if (!transfer_ && can_succeed_leader(follower) &&
+        follower.match_index >= last_index_at_previous_tick_) {
+      transfer_ = Transfer{follower.member, log_.get_last_index()};
+    }
+  }
+}
+
 // Proposals are never blocked. The request follows the remaining entries on the same connection, so
 // the successor has the whole log when it campaigns.
 bool Leader::try_hand_over() {

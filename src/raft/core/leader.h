@@ -59,6 +59,8 @@ class Leader {
   // them, with the disks of those that are reachable.
   void reconcile_members(std::map<NodeId, DiskId> current_disks);
   Status start_transfer(std::optional<NodeId> node);
+  // Starts a transfer if another voter keeps up with the log. If every disk is slow, none does.
+  void resign_if_replaceable();
 
  private:
   struct Transfer {

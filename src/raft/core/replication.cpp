@@ -99,6 +99,8 @@ void Leader::advance_follower_tick(Progress& follower) {
                        follower.commit_index >= log_.get_commit_index() &&
                        follower.silent_ticks < kIdleHeartbeatTicks;
   if (!is_idle && follower.ticks_since_request >= kHeartbeatTicks) follower.needs_heartbeat = true;
+  // A follower with a slow disk answers only heartbeats.
+  if (follower.silent_ticks == kIdleHeartbeatTicks) follower.needs_heartbeat = true;
 }
 
 void Leader::replicate_to(Progress& follower) {
@@ -118,7 +120,7 @@ void Leader::replicate_to(Progress& follower) {
           {follower.member, follower.next_index, LogIndex(first_cached_index.value - 1)});
     }
   }
-  if (follower.needs_heartbeat) send_append_request(follower, {});
+  if (std::exchange(follower.needs_heartbeat, false)) send_append_request(follower, {});
 }
 
 std::vector<Entry> Leader::collect_cached_entries(LogIndex first) const {
@@ -159,7 +161,6 @@ void Leader::send_append_request(Progress& follower, std::vector<Entry> entries)
     follower.in_flight_byte_count += byte_count;
     follower.next_index = request.entries.back().index.get_next();
   }
-  follower.needs_heartbeat = false;
   follower.ticks_since_request = 0;
   output_.messages.push_back({follower.member, {term_, std::move(request)}});
 }

@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "unit/raft/core_cluster.h"
+#include "unit/raft/seed_range.h"
+
+namespace reelfs::raft {
+namespace {
+
+// Interleaves single events and faults at random. Packets stay in flight for any length of time.
+class CoreExplorer {
+ public:
+  explicit CoreExplorer(uint64_t seed, std::string_view planted_bug = "")
+      : voter_count_(seed % 2 == 0 ? 3 : 5),
+        changes_members_(seed % 3 == 0),
+        cluster_(voter_count_, voter_count_ + (changes_members_ ? 2 : 0), seed),
+        random_(cluster_.get_random()),
+        fault_probability_(random_.choose_value({0.002, 0.01, 0.03})),
+        images_(cluster_.get_node_count()) {
+    cluster_.get_hooks().set_random_paths_enabled(true);
+    cluster_.get_hooks().plant_bug(planted_bug);
+  }
+
+  CoreCluster& get_cluster() { return cluster_; }
+
+  void run_steps(int step_count) {
+    for (; step_count > 0 && cluster_.get_violation().empty(); --step_count) {
+      const size_t node = random_.generate_below(cluster_.get_node_count());
+      std::erase_if(rolled_back_nodes_, [this](size_t restored) {
+        return cluster_.get_disk(restored).hard_state.is_verified;
+      });
+      if (random_.generate_bool(fault_probability_)) {
+        inject_fault(node);
+      } else if (random_.generate_bool(0.8)) {
+        random_.generate_bool(0.6) ? deliver_random_packet() : cluster_.complete_write(node);
+      } else if (cluster_.is_leader(node) && random_.generate_bool()) {
+        act_as_leader(node);
+      } else {
+        cluster_.tick_node(node);
+      }
+    }
+  }
+
+  // Returns true if a new entry reaches every voter after the faults have ended.
+  bool recover_group() {
+    cluster_.connect_all();
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!cluster_.is_running(node)) cluster_.start_node(node);
+    }
+    return cluster_.run_until([this] {
+      const std::optional<size_t> leader = cluster_.find_leader();
+      if (!leader) return false;
+      const GroupStatus status = cluster_.get_core(*leader).get_status();
+      return status.configuration.voters.size() == status.configuration.target_nodes.size() &&
+             status.configuration.learners.empty() &&
+             status.commit_index == status.last_position.index &&
+             std::ranges::all_of(status.followers, [&](const FollowerStatus& follower) {
+               return follower.is_verified && follower.match_index == status.commit_index;
+             });
+    });
+  }
+
+ private:
+  void deliver_random_packet() {
+    std::deque<CoreCluster::Packet>& packets = cluster_.get_packets();
+    if (packets.empty()) return;
+    const size_t index = random_.generate_bool(0.1) ? random_.generate_below(packets.size()) : 0;
+    CoreCluster::Packet packet = std::move(packets[index]);
+    packets.erase(packets.begin() + static_cast<ptrdiff_t>(index));
+    if (random_.generate_bool(0.05)) delayed_packets_.push_back(packet);
+    if (random_.generate_bool(0.03) && !delayed_packets_.empty()) {
+      packet = random_.choose_element(delayed_packets_);
+    }
+    cluster_.deliver_packet(std::move(packet));
+  }
+
+  void act_as_leader(size_t node) {
+    Leader& leader = *cluster_.get_core(node).get_leader();
+    const uint64_t choice = random_.generate_below(40);
+    if (choice == 0) {
+      static_cast<void>(leader.start_transfer(std::nullopt));
+    } else if (choice < 3 && changes_members_) {
+      static_cast<void>(leader.set_target_nodes(choose_target_nodes()));
+    } else if (choice < 10) {
+      cluster_.send_snapshots(node);
+    } else if (choice < 22) {
+      cluster_.start_read(node);
+    } else {
+      cluster_.propose_entry(node, std::to_string(++proposal_count_));
+    }
+    cluster_.flush_node(node);
+  }
+
+  std::vector<NodeId> choose_target_nodes() {
+    std::set<NodeId> nodes;
+    // A group of fewer than three voters tolerates no rollback.
+    const size_t count = random_.generate_between(3, cluster_.get_node_count());
+    while (nodes.size() < count) nodes.emplace(random_.generate_below(cluster_.get_node_count()));
+    return {nodes.begin(), nodes.end()};
+  }
+
+  void inject_fault(size_t node) {
+    switch (random_.generate_below(12)) {
+      case 0:
+        return cluster_.stop_node(node);
+      case 1:
+        return cluster_.reboot_node(node);
+      case 2:
+      case 3:
+        return cluster_.start_node(node);
+      case 4:
+        images_[node] = cluster_.get_disk(node);
+        return;
+      case 5:
+        return roll_back_disk(node);
+      case 6:
+        return block_random_links();
+      case 7:
+        return cluster_.connect_all();
+      case 8:
+        if (cluster_.is_running(node)) cluster_.compact_log(node);
+        return;
+      case 9:
+        if (!cluster_.is_running(node)) return;
+        cluster_.get_core(node).suspect_leader();
+        return cluster_.flush_node(node);
+      default:
+        for (size_t other = 0; other < cluster_.get_node_count(); ++other) {
+          if (!cluster_.is_running(other)) cluster_.start_node(other);
+        }
+    }
+  }
+
+  // Only a minority may have lost data at any time.
+  void roll_back_disk(size_t node) {
+    const size_t limit = changes_members_ ? 1 : voter_count_ / 2;
+    if (!rolled_back_nodes_.contains(node) && rolled_back_nodes_.size() >= limit) return;
+    rolled_back_nodes_.insert(node);
+    cluster_.restore_disk(node, images_[node]);
+  }
+
+  void block_random_links() {
+    const size_t node_count = cluster_.get_node_count();
+    const uint64_t blocked_links = random_.generate_bits() & random_.generate_bits();
+    const uint64_t sides = random_.generate_bits();
+    const bool is_partition = random_.generate_bool();
+    cluster_.set_filter([=](const CoreCluster::Packet& packet) {
+      if (is_partition) return ((sides >> packet.sender) & 1) == ((sides >> packet.recipient) & 1);
+      return ((blocked_links >> ((packet.sender * node_count) + packet.recipient)) & 1) == 0;
+    });
+  }
+
+  size_t voter_count_;
+  bool changes_members_;
+  CoreCluster cluster_;
+  Random& random_;
+  double fault_probability_;
+  std::vector<CoreCluster::Disk> images_;
+  std::set<size_t> rolled_back_nodes_;
+  std::vector<CoreCluster::Packet> delayed_packets_;
+  uint64_t proposal_count_ = 0;
+};
+
+constexpr int kExplorationStepCount = 20'000;
+
+TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
+  for (const uint64_t seed : get_test_seeds(150)) {
+    SCOPED_TRACE(describe_seed(seed));
+    CoreExplorer explorer(seed);
+    explorer.run_steps(kExplorationStepCount);
+    const bool has_recovered = explorer.recover_group();
+    ASSERT_EQ(explorer.get_cluster().get_violation(), "");
+    ASSERT_TRUE(has_recovered);
+  }
+}
+
+// Raft's own invariant checks may end the process before the explorer reports a violation.
+void abort_on_first_violation(std::string_view planted_bug) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    CoreExplorer explorer(seed, planted_bug);
+    explorer.run_steps(kExplorationStepCount);
+    const std::string& violation = explorer.get_cluster().get_violation();
+    REELFS_CHECK(violation.empty(), "{}", violation);
+  }
+}
+
+TEST(CoreRandomDeathTest, PlantedBugsAreDetected) {
+  for (const char* bug : {"raft.acknowledge_before_sync", "raft.commit_without_majority",
+                          "raft.trust_restored_disk"}) {
+    EXPECT_DEATH(abort_on_first_violation(bug), "committed|two leaders|stale read") << bug;
+  }
+}
+
+}  // namespace
+}  // namespace reelfs::raft

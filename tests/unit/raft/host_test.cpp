@@ -1,0 +1,290 @@
+#include <gmock/gmock.h>
+
+#include "unit/raft/host_cluster.h"
+
+namespace reelfs::raft {
+namespace {
+
+// Five nodes, of which 0, 1 and 2 are the voters of one group that node 0 leads.
+class HostTest : public testing::Test {
+ protected:
+  static constexpr ShardId kShard{7};
+
+  HostTest() { cluster_.bootstrap_group(kShard, {0, 1, 2}); }
+  void TearDown() override { EXPECT_EQ(cluster_.get_violation(), ""); }
+
+  void run_for(Duration duration) { cluster_.get_simulator().run_for(duration); }
+  bool wait_for_convergence() {
+    return cluster_.run_until([this] { return cluster_.has_converged(kShard); });
+  }
+  bool is_leader(size_t node) { return cluster_.get_host(node).find_group(kShard)->is_leader(); }
+  Term get_term(size_t node) { return cluster_.get_status(node, kShard).term; }
+  void block_link(size_t source, size_t destination) {
+    cluster_.get_network().block_link(cluster_.get_machine(source),
+                                      cluster_.get_machine(destination));
+  }
+  void restore_disk(size_t node, const DiskImage& image) {
+    cluster_.get_machine(node).cut_power();
+    cluster_.get_machine(node).get_data_disk().restore_image(image);
+    cluster_.start_node(node);
+  }
+  DiskImage copy_disk(size_t node) {
+    return cluster_.get_machine(node).get_data_disk().copy_image();
+  }
+  // Commits entries until the leader has compacted everything that it holds now.
+  void outgrow_log() {
+    const size_t leader = *cluster_.find_leader(kShard);
+    const LogIndex index = cluster_.get_status(leader, kShard).last_position.index;
+    ASSERT_TRUE(cluster_.run_until([&] {
+      cluster_.propose_payload(leader, kShard, std::string(200, 'x'));
+      return cluster_.get_status(leader, kShard).base_index > index;
+    }));
+  }
+
+  HostCluster cluster_{5};
+};
+
+TEST_F(HostTest, KilledLeaderIsReplacedBeforeAnyHeartbeatIsMissed) {
+  cluster_.get_machine(0).kill_process();
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry", 300ms));
+}
+
+TEST_F(HostTest, SilentLeaderIsReplacedWithinASecond) {
+  cluster_.get_machine(0).cut_power();
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry", 1s));
+}
+
+TEST_F(HostTest, IdleGroupsAddNoTrafficAndKeepTheirLeaders) {
+  const auto count_idle_events = [this] {
+    run_for(2s);
+    const uint64_t start_count = cluster_.get_simulator().get_event_count();
+    run_for(20s);
+    return cluster_.get_simulator().get_event_count() - start_count;
+  };
+  const uint64_t single_group_count = count_idle_events();
+  for (uint32_t shard = 100; shard < 150; ++shard) {
+    cluster_.bootstrap_group(ShardId(shard), {0, 1, 2});
+  }
+  const Term term = get_term(0);
+  EXPECT_LE(count_idle_events(), single_group_count * 21 / 20);
+  for (const GroupStatus& status : cluster_.get_host(0).get_group_statuses()) {
+    EXPECT_EQ(status.role, Role::kLeader);
+    EXPECT_EQ(status.term, term);
+  }
+}
+
+TEST_F(HostTest, IdleGroupRecoversFromLostMessages) {
+  cluster_.get_network().set_conditions({.loss_probability = 1});
+  cluster_.propose_payload(0, kShard, "entry");
+  run_for(150ms);
+  cluster_.get_network().set_conditions({});
+  EXPECT_TRUE(wait_for_convergence());
+  EXPECT_EQ(cluster_.get_history(kShard).applied_payloads.back(), "entry");
+}
+
+TEST_F(HostTest, PausedFollowerDoesNotBlameItsLeader) {
+  const Term term = get_term(0);
+  for (const bool is_paused : {true, false}) {
+    cluster_.get_machine(1).get_process()->set_paused(is_paused);
+    run_for(5s);
+  }
+  EXPECT_EQ(get_term(1), term);
+  EXPECT_TRUE(is_leader(0));
+}
+
+TEST_F(HostTest, LeaderWithAStoppedClockConfirmsNoStaleRead) {
+  cluster_.get_machine(0).set_clock_rate(0);
+  cluster_.get_network().isolate_host(cluster_.get_machine(0));
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  const Future<Status> read = cluster_.start_read(0, kShard);
+  cluster_.get_network().heal_partitions();
+  ASSERT_TRUE(cluster_.run_until([&] { return read.is_ready(); }));
+  EXPECT_TRUE(has_error(read.take_ready_value(), ErrorCode::kNotLeader));
+}
+
+TEST_F(HostTest, IsolatedLeaderFailsItsReadsWithinASecond) {
+  cluster_.get_network().isolate_host(cluster_.get_machine(0));
+  const Future<Status> read = cluster_.start_read(0, kShard);
+  ASSERT_TRUE(cluster_.run_until([&] { return read.is_ready(); }, 1s));
+  EXPECT_TRUE(has_error(read.take_ready_value(), ErrorCode::kNotLeader));
+}
+
+TEST_F(HostTest, ReadsDoNotWaitForTheDisks) {
+  for (const size_t node : {0, 1, 2}) cluster_.get_machine(node).set_disk_stalled(true);
+  cluster_.propose_payload(0, kShard, "entry");
+  const Future<Status> read = cluster_.start_read(0, kShard);
+  ASSERT_TRUE(cluster_.run_until([&] { return read.is_ready(); }));
+  EXPECT_TRUE(read.take_ready_value());
+}
+
+TEST_F(HostTest, LeaderThatCanSendButNotReceiveIsReplaced) {
+  block_link(1, 0);
+  block_link(2, 0);
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry", 2s));
+}
+
+TEST_F(HostTest, PartialPartitionCausesNoElection) {
+  const Term term = get_term(0);
+  block_link(0, 2);
+  block_link(2, 0);
+  run_for(10s);
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  EXPECT_EQ(get_term(1), term);
+}
+
+TEST_F(HostTest, NodeWithAStalledDiskGivesUpItsLeadership) {
+  cluster_.get_machine(0).set_disk_stalled(true);
+  cluster_.propose_payload(0, kShard, "entry");
+  EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1) || is_leader(2); }, 1s));
+  EXPECT_TRUE(cluster_.get_host(0).is_disk_stalled());
+}
+
+TEST_F(HostTest, SlowDisksOnEveryNodeCauseNoElection) {
+  const Term term = get_term(0);
+  for (const size_t node : {0, 1, 2}) cluster_.get_machine(node).set_disk_stalled(true);
+  for (int count = 0; count < 300; ++count) {
+    cluster_.propose_payload(0, kShard, "entry");
+    run_for(10ms);
+  }
+  for (const size_t node : {0, 1, 2}) cluster_.get_machine(node).set_disk_stalled(false);
+  EXPECT_TRUE(wait_for_convergence());
+  EXPECT_EQ(get_term(0), term);
+}
+
+TEST_F(HostTest, LeaderThatCannotApplyIsCongestedAndHandsOver) {
+  cluster_.find_replica(0, kShard)->set_apply_blocked(true);
+  Group& group = *cluster_.get_host(0).find_group(kShard);
+  ASSERT_TRUE(cluster_.run_until([&] {
+    cluster_.propose_payload(0, kShard, std::string(size_t{1} << 20, 'x'));
+    return group.is_congested();
+  }));
+  EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1) || is_leader(2); }));
+  cluster_.find_replica(0, kShard)->set_apply_blocked(false);
+  EXPECT_TRUE(wait_for_convergence());
+}
+
+TEST_F(HostTest, FollowerThatCrashesAfterInstallingASnapshotRecovers) {
+  cluster_.get_machine(2).kill_process();
+  outgrow_log();
+  cluster_.start_node(2);
+  cluster_.get_simulator().get_hooks().arm_crash_point("raft.snapshot_committed");
+  ASSERT_TRUE(cluster_.run_until([&] { return !cluster_.is_running(2); }));
+  cluster_.start_node(2);
+  EXPECT_TRUE(wait_for_convergence());
+  EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), 1);
+}
+
+TEST_F(HostTest, GroupMovesAwayAndBackAndRemovedReplicasDisappear) {
+  outgrow_log();
+  ASSERT_TRUE(cluster_.set_target_nodes(0, kShard, {2, 3, 4}));
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_TRUE(cluster_.run_until([&] {
+    return cluster_.find_replica(0, kShard) == nullptr &&
+           cluster_.find_replica(1, kShard) == nullptr;
+  }));
+  cluster_.get_machine(0).kill_process();
+  cluster_.start_node(0);
+  ASSERT_TRUE(cluster_.set_target_nodes(*cluster_.find_leader(kShard), kShard, {0}));
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry"));
+}
+
+TEST_F(HostTest, ReplicaThatMissedItsRemovalIsRemovedByPosition) {
+  cluster_.get_network().isolate_host(cluster_.get_machine(2));
+  ASSERT_TRUE(cluster_.set_target_nodes(0, kShard, {0, 1, 3}));
+  ASSERT_TRUE(wait_for_convergence());
+  cluster_.call_on_node(2, [&] {
+    cluster_.get_host(2).remove_group(kShard, {});
+    EXPECT_NE(cluster_.find_replica(2, kShard), nullptr);
+    cluster_.get_host(2).remove_group(kShard, cluster_.get_status(0, kShard).last_position);
+  });
+  // The messages that the partition delayed must not create the replica again.
+  cluster_.get_network().heal_partitions();
+  EXPECT_FALSE(cluster_.run_until([&] { return cluster_.find_replica(2, kShard) != nullptr; }, 2s));
+}
+
+TEST_F(HostTest, EmptyDiskRejoinsAsANewMember) {
+  outgrow_log();
+  const Member old_member = cluster_.get_member(0);
+  restore_disk(0, {});
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_FALSE(cluster_.get_status(0, kShard).configuration.has_member(old_member));
+}
+
+TEST_F(HostTest, ReplicaWhoseStateIsMissingIsRebuilt) {
+  outgrow_log();
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return cluster_.get_status(1, kShard).base_index.value > 0; }));
+  run_for(10ms);
+  DiskImage image = copy_disk(1);
+  image.entries.erase(ListStateMachine::get_path(kShard));
+  restore_disk(1, image);
+  EXPECT_TRUE(wait_for_convergence());
+  EXPECT_EQ(cluster_.get_coverage_count("raft.damaged_replica"), 1);
+}
+
+TEST_F(HostTest, WholeClusterPowerCutLosesNothingEvenIfADiskPredatesTheGroup) {
+  const ShardId shard(8);
+  const DiskImage image = copy_disk(0);
+  cluster_.bootstrap_group(shard, {0, 1, 2});
+  ASSERT_TRUE(cluster_.commit_payload(shard, "entry"));
+  for (const size_t node : {1, 2}) cluster_.get_machine(node).cut_power();
+  restore_disk(0, image);
+  for (const size_t node : {1, 2}) cluster_.start_node(node);
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.has_converged(shard); }));
+  EXPECT_THAT(cluster_.find_replica(0, shard)->get_payloads(), testing::Contains("entry"));
+}
+
+// The writes of the catch-up create the rollback marker again, so the next restart matches it.
+TEST_F(HostTest, MatchingMarkerDoesNotVerifyARestoredReplica) {
+  const DiskImage image = copy_disk(1);
+  cluster_.get_machine(2).kill_process();
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  restore_disk(1, image);
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return cluster_.get_status(1, kShard).leader.has_value(); }));
+  run_for(20ms);
+  cluster_.get_machine(0).kill_process();
+  cluster_.get_machine(1).kill_process();
+  cluster_.start_node(1);
+  cluster_.start_node(2);
+  run_for(5s);
+  EXPECT_FALSE(cluster_.get_status(1, kShard).is_verified);
+  EXPECT_FALSE(cluster_.find_leader(kShard));
+  EXPECT_EQ(cluster_.get_status(2, kShard).awaited_voters.size(), 1);
+}
+
+TEST_F(HostTest, ForcedRecoveryRebuildsASurvivorThatWasAhead) {
+  const auto force_recovery = [this] {
+    return cluster_.call_on_node(
+        2, [this] { return cluster_.get_host(2).find_group(kShard)->force_recovery(); });
+  };
+  EXPECT_FALSE(force_recovery());
+  cluster_.get_machine(2).kill_process();
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "lost"));
+  run_for(500ms);
+  cluster_.get_machine(1).get_process()->set_paused(true);
+  restore_disk(0, {});
+  cluster_.start_node(2);
+  run_for(2s);
+  cluster_.get_history(kShard) = {cluster_.find_replica(2, kShard)->get_payloads()};
+  ASSERT_TRUE(force_recovery());
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  cluster_.get_machine(1).get_process()->set_paused(false);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_THAT(cluster_.find_replica(1, kShard)->get_payloads(),
+              testing::Not(testing::Contains("lost")));
+}
+
+TEST_F(HostTest, BootstrapRefusesVotersThatOmitTheNodeOrRepeatOne) {
+  const auto bootstrap = [this](const std::vector<Member>& voters) {
+    return cluster_.call_on_node(
+        0, [&] { return cluster_.get_host(0).bootstrap_group(ShardId(8), voters); });
+  };
+  EXPECT_TRUE(has_error(bootstrap({cluster_.get_member(1)}), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(bootstrap({cluster_.get_member(0), {NodeId(0), DiskId(1)}}),
+                        ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace reelfs::raft
