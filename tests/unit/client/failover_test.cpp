@@ -1,0 +1,113 @@
+#include <gmock/gmock.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace reelfs::client {
+namespace {
+
+using FailoverTest = FakeClusterTest;
+
+Task<> kill_host_after(SimulatedHost& host, Duration delay) {
+  co_await sleep_for(delay);
+  host.kill_process();
+}
+
+CO_TEST_F(FailoverTest, ResendsWithSameIdentityAtOnceAfterNodeIsKilled) {
+  state.mutation_delay = 20ms;
+  TaskScope scope;
+  scope.spawn_task(kill_host_after(get_current_host(), 10ms));
+  const Duration start_time = simulator_.get_time();
+  CO_ASSERT_OK(co_await remove_file());
+  EXPECT_LT(simulator_.get_time() - start_time, 50ms);
+  CO_ASSERT_TRUE(state.remove_ids.size() == 2);
+  EXPECT_EQ(encode_value(state.remove_ids[0]), encode_value(state.remove_ids[1]));
+}
+
+CO_TEST_F(FailoverTest, LeavesSilentNodeAfterSilenceTimeout) {
+  get_current_host().cut_power();
+  const Duration start_time = simulator_.get_time();
+  for (int index = 0; index < 10; ++index) CO_ASSERT_OK(co_await remove_file());
+  EXPECT_LT(simulator_.get_time() - start_time, 350ms);
+}
+
+CO_TEST_F(FailoverTest, AvoidsNodeWithoutQuorumAndReturnsAfterItRecovers) {
+  const std::string home_address = session_->get_current_address();
+  state.addresses_without_quorum.insert(home_address);
+  const Duration start_time = simulator_.get_time();
+  for (int index = 0; index < 10; ++index) CO_ASSERT_OK(co_await remove_file());
+  EXPECT_LT(simulator_.get_time() - start_time, 350ms);
+  co_await sleep_for(10s);
+  EXPECT_NE(session_->get_current_address(), home_address);
+
+  state.addresses_without_quorum.clear();
+  EXPECT_TRUE(
+      co_await wait_until([&] { return session_->get_current_address() == home_address; }, 5s));
+}
+
+CO_TEST_F(FailoverTest, WaitsThroughOutageOfAllNodes) {
+  for (const auto& [address, host] : hosts_) host->kill_process();
+  const Future<Status> outcome =
+      start_on_loop(simulator_.get_test_process().get_main_loop(), remove_file());
+  EXPECT_FALSE(co_await outcome.wait_for(30s));
+  start_node("node3:1");
+  CO_ASSERT_TRUE(co_await outcome.wait_for(3s));
+  CO_ASSERT_OK(co_await outcome.get_value());
+}
+
+CO_TEST_F(FailoverTest, SessionCreationReportsCauseAfterTimeout) {
+  for (const auto& [address, host] : hosts_) host->kill_process();
+  const auto session = co_await Session::create_session(client_, 2s);
+  CO_ASSERT_TRUE(has_error(session, ErrorCode::kUnavailable));
+  EXPECT_THAT(session.error().message, testing::HasSubstr("connection to node"));
+}
+
+CO_TEST_F(FailoverTest, SingleAttemptReturnsRefusal) {
+  state.addresses_without_quorum.insert("node2:1");
+  EXPECT_TRUE(has_error(co_await session_->call_node("node2:1", RemoveRequest(), 10s),
+                        ErrorCode::kUnavailable));
+  EXPECT_TRUE(state.remove_ids.empty());
+}
+
+CO_TEST_F(FailoverTest, StopsHedgingWhenEveryRequestIsSlow) {
+  state.mutation_delay = 1s;
+  for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await remove_file());
+  state.remove_ids.clear();
+  for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await remove_file());
+  EXPECT_EQ(state.remove_ids.size(), 20);
+}
+
+TEST(NodeSelectorTest, SpreadsSessionsOfSuspectedNodeAndMovesNoOthers) {
+  const std::vector<std::string> addresses = {"a:1", "b:1", "c:1", "d:1"};
+  NodeSelector selector(addresses, "");
+  std::vector<Route> routes;
+  std::vector<size_t> home_indexes;
+  for (uint64_t seed = 0; seed < 12000; ++seed) {
+    home_indexes.push_back(selector.select_first_node(routes.emplace_back(seed)));
+  }
+  ASSERT_TRUE(selector.suspect_node(0, TimePoint()));
+  std::vector<int> moved_counts(addresses.size());
+  for (size_t index = 0; index < routes.size(); ++index) {
+    const size_t node_index = selector.select_first_node(routes[index]);
+    if (node_index == home_indexes[index]) continue;
+    EXPECT_EQ(home_indexes[index], 0);
+    ++moved_counts[node_index];
+  }
+  const auto is_about_a_third = testing::AllOf(testing::Gt(850), testing::Lt(1150));
+  EXPECT_THAT(moved_counts,
+              testing::ElementsAre(0, is_about_a_third, is_about_a_third, is_about_a_third));
+}
+
+TEST(NodeSelectorTest, UsesPreferredNodeUnlessSuspected) {
+  NodeSelector selector(std::vector<std::string>{"a:1", "b:1"}, "c:1");
+  Route route{.seed = 5};
+  const size_t preferred_index = selector.select_first_node(route);
+  EXPECT_EQ(selector.get_address(preferred_index), "c:1");
+  const auto first_duration = selector.suspect_node(preferred_index, TimePoint());
+  EXPECT_NE(selector.select_first_node(route), preferred_index);
+  selector.restore_node(preferred_index, TimePoint(1s));
+  EXPECT_EQ(selector.select_first_node(route), preferred_index);
+  EXPECT_GT(selector.suspect_node(preferred_index, TimePoint(2s)), first_duration);
+}
+
+}  // namespace
+}  // namespace reelfs::client

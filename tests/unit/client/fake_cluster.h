@@ -1,0 +1,218 @@
+// Simulated nodes that answer the client protocol from one shared, scriptable state.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+#include "support/simulated_test.h"
+
+namespace reelfs::client {
+
+inline constexpr InodeId kFakeFile{7};
+inline constexpr Duration kFakeKeepAliveInterval = 1s;
+
+struct FakeState {
+  NodeDirectory directory;
+  // Nodes that refuse every request after kRefusalDelay, as a minority does.
+  std::set<std::string> addresses_without_quorum;
+  std::map<std::string, int> request_counts;
+  uint64_t session_count = 0;
+  bool are_sessions_expired = false;
+  ReportRound round{1};
+  std::vector<KeepAliveRequest> keep_alives;
+
+  // Applies to creates, removes and writes.
+  Duration mutation_delay{};
+  std::vector<RequestId> remove_ids;
+  std::vector<OpenRequest> opens;
+  std::vector<DirectoryEntry> entries;
+
+  std::string content;
+  uint64_t change_counter = 1;
+  std::optional<ErrorCode> write_error;
+  std::vector<WriteRequest> writes;
+  std::multiset<std::pair<uint64_t, uint64_t>> pending_write_ranges;
+  size_t maximum_pending_write_count = 0;
+  bool has_overlapping_writes = false;
+  int read_count = 0;
+
+  std::optional<FileLock> conflicting_lock;
+  std::vector<FileLock> applied_locks;
+
+  [[nodiscard]] Attributes get_attributes() const {
+    return {.inode = kFakeFile, .size = content.size(), .change_counter = change_counter};
+  }
+  void replace_content(std::string new_content) {
+    content = std::move(new_content);
+    ++change_counter;
+  }
+};
+
+class FakeNode {
+ public:
+  static constexpr Duration kRefusalDelay = 3s;
+  static constexpr size_t kInlineLimit = 64;
+  static constexpr size_t kPageEntryCount = 2;
+
+  FakeNode(Process& process, FakeState& state, std::string address)
+      : state_(state), address_(std::move(address)) {
+    for (const uint16_t lane : {0, 1}) {
+      endpoints_.push_back(std::make_unique<rpc::Endpoint>(
+          process.get_network(),
+          rpc::Endpoint::Options{.lane = LaneIndex(lane), .own_address = address_}));
+      register_handlers<ListNodesRequest, CreateSessionRequest, KeepAliveRequest,
+                        CloseSessionRequest, CheckAccessRequest, GetAttributesRequest,
+                        SetAttributesRequest, CreateRequest, RemoveRequest, ReadDirectoryRequest,
+                        OpenRequest, ReadRequest, WriteRequest, SetLockRequest, TestLockRequest>(
+          *endpoints_.back());
+    }
+    EXPECT_TRUE(process.get_network().listen_on(address_));
+  }
+
+ private:
+  template <typename... Requests>
+  void register_handlers(rpc::Endpoint& endpoint) {
+    (endpoint.register_handler<Requests>(PeerRole::kClient,
+                                         [this](Requests request, rpc::CallContext /*context*/) {
+                                           return serve_request(std::move(request));
+                                         }),
+     ...);
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> serve_request(Request request) {
+    ++state_.request_counts[address_];
+    if (state_.addresses_without_quorum.contains(address_)) {
+      co_await sleep_for(kRefusalDelay);
+      co_return make_error(ErrorCode::kUnavailable);
+    }
+    if (state_.are_sessions_expired && Mutation<Request>) {
+      co_return make_error(ErrorCode::kSessionExpired);
+    }
+    co_return co_await answer_request(std::move(request));
+  }
+
+  Task<NodeDirectory> answer_request(ListNodesRequest /*request*/) { co_return state_.directory; }
+  Task<CreateSessionResponse> answer_request(CreateSessionRequest /*request*/) {
+    co_return CreateSessionResponse{SessionId(++state_.session_count), kFakeKeepAliveInterval};
+  }
+  Task<Result<ReportRound>> answer_request(KeepAliveRequest request) {
+    if (state_.are_sessions_expired) co_return make_error(ErrorCode::kSessionExpired);
+    state_.keep_alives.push_back(std::move(request));
+    co_return state_.round;
+  }
+  static Task<rpc::Empty> answer_request(CloseSessionRequest /*request*/) { co_return {}; }
+  static Task<rpc::Empty> answer_request(CheckAccessRequest /*request*/) { co_return {}; }
+  Task<Attributes> answer_request(GetAttributesRequest /*request*/) {
+    co_return state_.get_attributes();
+  }
+  Task<Attributes> answer_request(SetAttributesRequest request) {
+    state_.content.resize(request.size.value_or(state_.content.size()));
+    ++state_.change_counter;
+    co_return state_.get_attributes();
+  }
+  Task<CreateResponse> answer_request(CreateRequest /*request*/) {
+    co_await sleep_for(state_.mutation_delay);
+    co_return CreateResponse{state_.get_attributes(), true, OpenToken()};
+  }
+  Task<rpc::Empty> answer_request(RemoveRequest request) {
+    state_.remove_ids.push_back(request.id);
+    co_await sleep_for(state_.mutation_delay);
+    co_return {};
+  }
+  Task<ReadDirectoryResponse> answer_request(ReadDirectoryRequest request) {
+    const auto first =
+        std::ranges::upper_bound(state_.entries, request.cookie, {}, &DirectoryEntry::cookie);
+    const auto last = std::ranges::next(first, kPageEntryCount, state_.entries.end());
+    co_return ReadDirectoryResponse{{first, last}, last == state_.entries.end()};
+  }
+  Task<OpenResponse> answer_request(OpenRequest request) {
+    state_.opens.push_back(std::move(request));
+    OpenResponse response{state_.get_attributes()};
+    if (state_.content.size() <= kInlineLimit) response.content = Bytes(state_.content);
+    co_return response;
+  }
+  Task<ReadResponse> answer_request(ReadRequest request) {
+    ++state_.read_count;
+    const std::string_view content = state_.content;
+    co_return ReadResponse{
+        Bytes::copy_from(content.substr(std::min(request.offset, content.size()), request.length)),
+        content.size(), state_.change_counter};
+  }
+  Task<Result<WriteResponse>> answer_request(WriteRequest request) {
+    const uint64_t offset = request.offset.value_or(state_.content.size());
+    const uint64_t end = offset + request.data.size();
+    for (const auto& [other_offset, other_end] : state_.pending_write_ranges) {
+      state_.has_overlapping_writes |= other_offset < end && offset < other_end;
+    }
+    const auto range = state_.pending_write_ranges.emplace(offset, end);
+    state_.maximum_pending_write_count =
+        std::max(state_.maximum_pending_write_count, state_.pending_write_ranges.size());
+    // A random delay lets concurrent writes commit in any order.
+    co_await sleep_for(
+        Duration(get_loop().generate_random() % (state_.mutation_delay.count() + 1)));
+    state_.pending_write_ranges.erase(range);
+    if (state_.write_error) co_return make_error(*state_.write_error);
+    state_.content.resize(std::max(state_.content.size(), end));
+    state_.content.replace(offset, request.data.size(), request.data.get_view());
+    ++state_.change_counter;
+    state_.writes.push_back(std::move(request));
+    co_return WriteResponse{state_.get_attributes(), offset};
+  }
+  Task<std::optional<FileLock>> answer_request(SetLockRequest request) {
+    if (request.lock.type != LockType::kUnlock && state_.conflicting_lock) {
+      co_return state_.conflicting_lock;
+    }
+    state_.applied_locks.push_back(request.lock);
+    co_return std::nullopt;
+  }
+  Task<std::optional<FileLock>> answer_request(TestLockRequest request) {
+    co_await wait_until([this] { return !state_.conflicting_lock; }, request.wait_timeout);
+    co_return state_.conflicting_lock;
+  }
+
+  FakeState& state_;
+  std::string address_;
+  std::vector<std::unique_ptr<rpc::Endpoint>> endpoints_;
+};
+
+// The state is a base class so that it outlives the simulator, which owns the nodes.
+struct FakeStateHolder {
+  FakeState state;
+};
+
+class FakeClusterTest : protected FakeStateHolder, public SimulatedTest {
+ protected:
+  static constexpr size_t kNodeCount = 5;
+
+  FakeClusterTest() {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      const std::string name = fmt::format("node{}", index);
+      state.directory.addresses.push_back(name + ":1");
+      hosts_[name + ":1"] = &simulator_.create_host(name);
+      start_node(name + ":1");
+    }
+    session_ = *simulator_.run_task(Session::create_session(client_));
+  }
+
+  void start_node(const std::string& address) {
+    SimulatedProcess& process = hosts_.at(address)->start_process();
+    process.create_object<FakeNode>(process, state, address);
+  }
+  SimulatedHost& get_current_host() { return *hosts_.at(session_->get_current_address()); }
+  Task<Status> remove_file() { return session_->remove_entry({}, {kRootInode, "name"}); }
+  Task<Result<std::unique_ptr<OpenFile>>> open_file(
+      OpenOptions options = {.access_mask = kAccessRead | kAccessWrite}) {
+    return session_->open_file({}, kFakeFile, options);
+  }
+
+  std::map<std::string, SimulatedHost*> hosts_;
+  Client client_{simulator_.get_test_process().get_network(), {.addresses = {"node0:1"}}};
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace reelfs::client

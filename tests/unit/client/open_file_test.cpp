@@ -1,0 +1,172 @@
+#include <gmock/gmock.h>
+
+#include "client/write_buffer.h"
+#include "unit/client/fake_cluster.h"
+
+namespace reelfs::client {
+namespace {
+
+using OpenFileTest = FakeClusterTest;
+
+constexpr size_t kMebibyte = size_t{1} << 20;
+constexpr FileLock kExclusiveLock{.owner = LockOwnerId(1), .type = LockType::kExclusive};
+
+Task<std::string> read_text(OpenFile& file, uint64_t offset = 0, size_t length = 100) {
+  const Result<Bytes> data = co_await file.read_at(offset, length);
+  co_return data ? std::string(data->get_view()) : describe_error(data.error());
+}
+
+int count_requests(const FakeState& state) {
+  int request_count = 0;
+  for (const auto& [address, count] : state.request_counts) request_count += count;
+  return request_count - static_cast<int>(state.keep_alives.size());
+}
+
+CO_TEST_F(OpenFileTest, SmallFileCostsOneCreateAndOneWrite) {
+  const int initial_count = count_requests(state);
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await session_->create_file({}, {kRootInode, "a"}));
+  for (uint64_t offset = 0; offset < 100; ++offset) {
+    CO_ASSERT_OK(co_await file->write_at(offset, Bytes("x")));
+  }
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_EQ(state.content, std::string(100, 'x'));
+  EXPECT_EQ(count_requests(state) - initial_count, 2);
+}
+
+CO_TEST_F(OpenFileTest, BufferedWritesAreVisibleAndWrittenBackWhenIdle) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto writer, co_await open_file());
+  CO_ASSERT_OK_AND_ASSIGN(const auto reader, co_await open_file());
+  CO_ASSERT_OK(co_await writer->write_at(0, Bytes("first")));
+  CO_ASSERT_OK_AND_ASSIGN(const Attributes attributes,
+                          co_await session_->get_attributes(kFakeFile));
+  EXPECT_EQ(attributes.size, 5);
+  EXPECT_TRUE(state.writes.empty());
+  EXPECT_EQ(co_await read_text(*reader), "first");
+
+  CO_ASSERT_OK(co_await writer->write_at(5, Bytes("second")));
+  EXPECT_TRUE(co_await wait_until([&] { return state.content == "firstsecond"; }, 1s));
+}
+
+CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
+  state.mutation_delay = 50ms;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  const Bytes piece(std::string(kMebibyte / 8, 'x'));
+  for (uint64_t offset = 0; offset < 40 * kMebibyte; offset += piece.size()) {
+    CO_ASSERT_OK(co_await file->write_at(offset, piece));
+    EXPECT_LT(client_.get_write_budget().get_used_bytes(), WriteBuffer::kMaximumBufferedBytes);
+  }
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_EQ(state.writes.size(), 40);
+  EXPECT_GT(state.maximum_pending_write_count, 4);
+  EXPECT_EQ(client_.get_write_budget().get_used_bytes(), 0);
+}
+
+CO_TEST_F(OpenFileTest, RandomOperationsMatchModelAndWritesNeverOverlapInFlight) {
+  state.mutation_delay = 5ms;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  std::string expected;
+  uint64_t offset = 0;
+  for (int step = 0; step < 1500; ++step) {
+    const auto draw_below = [](uint64_t limit) { return get_loop().generate_random() % limit; };
+    if (draw_below(2) == 0) offset = draw_below(3 * kMebibyte);
+    const size_t length = 1 + draw_below(draw_below(10) == 0 ? 3 * kMebibyte / 2 : 50'000);
+    if (const uint64_t choice = draw_below(20); choice == 0) {
+      expected.resize(offset);
+      CO_ASSERT_OK(co_await file->truncate_file(offset));
+    } else if (choice < 8) {
+      const std::string actual = co_await read_text(*file, offset, length);
+      CO_ASSERT_TRUE(actual == expected.substr(std::min(offset, expected.size()), length));
+    } else {
+      const std::string data(length, static_cast<char>('a' + step % 26));
+      expected.resize(std::max(expected.size(), offset + length));
+      expected.replace(offset, length, data);
+      CO_ASSERT_OK(co_await file->write_at(offset, Bytes(data)));
+    }
+    offset = (offset + length) % (3 * kMebibyte);
+  }
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_TRUE(state.content == expected);
+  EXPECT_FALSE(state.has_overlapping_writes);
+}
+
+CO_TEST_F(OpenFileTest, FailedWriteIsReportedOnceToEachWritableFile) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto first_file, co_await open_file());
+  CO_ASSERT_OK_AND_ASSIGN(const auto second_file, co_await open_file());
+  CO_ASSERT_OK_AND_ASSIGN(const auto reader, co_await open_file({}));
+  state.write_error = ErrorCode::kNoSpace;
+  CO_ASSERT_OK(co_await first_file->write_at(0, Bytes("data")));
+  co_await sleep_for(1s);
+  EXPECT_TRUE(has_error(co_await first_file->write_at(0, Bytes("data")), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(co_await first_file->close_file()));
+  EXPECT_TRUE(has_error(co_await second_file->close_file(), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(co_await reader->close_file()));
+}
+
+CO_TEST_F(OpenFileTest, SynchronousWritesAndAppendsAreCommittedOnReturn) {
+  CO_ASSERT_OK_AND_ASSIGN(
+      const auto file, co_await open_file({.access_mask = kAccessWrite, .is_synchronous = true}));
+  CO_ASSERT_OK(co_await file->write_at(0, Bytes("a")));
+  EXPECT_EQ(state.content, "a");
+  state.replace_content("abc");
+  EXPECT_EQ(co_await file->append_data(Bytes("d")), 3);
+  EXPECT_EQ(state.content, "abcd");
+}
+
+CO_TEST_F(OpenFileTest, SequentialReadFetchesEachBlockOnce) {
+  state.replace_content(std::string(10 * kMebibyte + 5, 'x'));
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  EXPECT_EQ((co_await read_text(*file)).size(), 100);
+  co_await sleep_for(100ms);
+  EXPECT_EQ(state.read_count, 1);
+  for (uint64_t offset = 100; offset < state.content.size(); offset += 200'000) {
+    EXPECT_TRUE(co_await read_text(*file, offset, 200'000) ==
+                state.content.substr(offset, 200'000));
+  }
+  EXPECT_EQ(state.read_count, 1 + 11);
+}
+
+CO_TEST_F(OpenFileTest, LockOrLaterOpenInvalidatesCachedContent) {
+  state.replace_content("one");
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  EXPECT_EQ(co_await read_text(*file), "one");
+  EXPECT_EQ(state.read_count, 0);
+  state.replace_content("two");
+  CO_ASSERT_OK_AND_ASSIGN(const auto later_file, co_await open_file());
+  EXPECT_EQ(co_await read_text(*file), "two");
+  state.replace_content("three");
+  CO_ASSERT_OK(co_await later_file->wait_for_lock(kExclusiveLock));
+  EXPECT_EQ(co_await read_text(*later_file), "three");
+}
+
+CO_TEST_F(OpenFileTest, CloseCommitsWritesBeforeReleasingLocks) {
+  state.mutation_delay = 100ms;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  CO_ASSERT_OK(co_await file->wait_for_lock(kExclusiveLock));
+  EXPECT_FALSE(file->is_replaceable());
+  CO_ASSERT_OK(co_await file->write_at(0, Bytes("data")));
+  TaskScope scope;
+  scope.spawn_task(file->close_file());
+  CO_ASSERT_TRUE(co_await wait_until([&] { return state.applied_locks.size() == 2; }, 1s));
+  EXPECT_EQ(state.applied_locks.back().type, LockType::kUnlock);
+  EXPECT_EQ(state.content, "data");
+}
+
+CO_TEST_F(OpenFileTest, BlockedLockEndsOnInterruptionOrRelease) {
+  SimulatedLoop& loop = simulator_.get_test_process().get_main_loop();
+  state.conflicting_lock = kExclusiveLock;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  Interruption interruption;
+  const auto interrupted = start_on_loop(loop, file->wait_for_lock(kExclusiveLock, &interruption));
+  const auto granted = start_on_loop(loop, file->wait_for_lock(kExclusiveLock));
+  EXPECT_FALSE(co_await interrupted.wait_for(5s));
+  interruption.request_interruption();
+  CO_ASSERT_TRUE(co_await interrupted.wait_for(1ms));
+  EXPECT_TRUE(has_error(co_await interrupted.get_value(), ErrorCode::kInterrupted));
+
+  state.conflicting_lock.reset();
+  CO_ASSERT_OK(co_await granted.get_value());
+  EXPECT_EQ(state.applied_locks.size(), 1);
+}
+
+}  // namespace
+}  // namespace reelfs::client

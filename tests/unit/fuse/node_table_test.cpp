@@ -1,0 +1,68 @@
+#include "fuse/node_table.h"
+
+#include <gtest/gtest.h>
+
+namespace reelfs::fuse {
+namespace {
+
+class NodeTableTest : public testing::Test {
+ protected:
+  KernelNodeId look_up_directory(KernelNodeId parent, const std::string& name, uint64_t inode) {
+    return nodes_.add_lookup({parent, name}, InodeId(inode), FileType::kDirectory);
+  }
+
+  NodeTable nodes_;
+  KernelNodeId first_parent_ = look_up_directory(kRootNode, "first", 10);
+  KernelNodeId second_parent_ = look_up_directory(kRootNode, "second", 11);
+};
+
+TEST_F(NodeTableTest, FileHasOneNodeUntilEveryLookupIsForgotten) {
+  const KernelNodeId node =
+      nodes_.add_lookup({first_parent_, "a"}, InodeId(20), FileType::kRegular);
+  EXPECT_EQ(nodes_.add_lookup({second_parent_, "b"}, InodeId(20), FileType::kRegular), node);
+  nodes_.forget_lookups(node, 1);
+  EXPECT_EQ(nodes_.get_node(node).inode, InodeId(20));
+  nodes_.forget_lookups(node, 1);
+  EXPECT_EQ(nodes_.get_node_count(), 3);
+}
+
+TEST_F(NodeTableTest, RemotelyMovedDirectoryGetsNewNodeOnlyUnderAnotherParent) {
+  const KernelNodeId node = look_up_directory(first_parent_, "shot", 20);
+  EXPECT_EQ(look_up_directory(first_parent_, "renamed", 20), node);
+  const KernelNodeId moved_node = look_up_directory(second_parent_, "shot", 20);
+  EXPECT_NE(moved_node, node);
+  EXPECT_EQ(nodes_.get_node(node).inode, InodeId(20));
+  EXPECT_EQ(nodes_.get_node(moved_node).parent_inode, InodeId(11));
+}
+
+TEST_F(NodeTableTest, LocallyExchangedDirectoriesKeepTheirNodes) {
+  const KernelNodeId left = look_up_directory(first_parent_, "left", 20);
+  const KernelNodeId right = look_up_directory(second_parent_, "right", 21);
+  nodes_.apply_rename({first_parent_, "left"}, {second_parent_, "right"}, true);
+  EXPECT_EQ(look_up_directory(second_parent_, "right", 20), left);
+  EXPECT_EQ(look_up_directory(first_parent_, "left", 21), right);
+}
+
+TEST_F(NodeTableTest, ForgettingReplacedDirectoryKeepsItsSuccessor) {
+  const KernelNodeId source = look_up_directory(first_parent_, "source", 20);
+  const KernelNodeId replaced = look_up_directory(second_parent_, "target", 21);
+  nodes_.apply_rename({first_parent_, "source"}, {second_parent_, "target"}, false);
+  nodes_.forget_lookups(replaced, 1);
+  nodes_.apply_rename({second_parent_, "target"}, {kRootNode, "final"}, false);
+  EXPECT_EQ(look_up_directory(kRootNode, "final", 20), source);
+}
+
+TEST(PageCacheStateTest, KeepsPagesOnlyAfterConfirmedOpenOfSameVersion) {
+  PageCacheState cache;
+  const auto superseded_refresh = cache.begin_open(5);
+  const auto refresh = cache.begin_open(5);
+  ASSERT_TRUE(superseded_refresh && refresh);
+  cache.confirm_refresh(refresh.value_or(PageCacheState::Refresh()));
+  EXPECT_FALSE(cache.begin_open(5));
+  EXPECT_TRUE(cache.begin_open(6));
+  cache.confirm_refresh(superseded_refresh.value_or(PageCacheState::Refresh()));
+  EXPECT_TRUE(cache.begin_open(5));
+}
+
+}  // namespace
+}  // namespace reelfs::fuse
