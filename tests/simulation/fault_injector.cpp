@@ -1,0 +1,142 @@
+#include "simulation/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace reelfs::simulation {
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHost*> client_hosts,
+                             const std::vector<std::string>& fault_names, Duration burst_period)
+    : context_{cluster, std::move(client_hosts),
+               std::vector<NodeFaultState>(cluster.get_node_count())},
+      simulator_(cluster.get_simulator()),
+      burst_period_(burst_period) {
+  const double probability = context_.get_random().choose_value({0.1, 0.3, 1.0});
+  for (const Fault& fault : get_faults()) {
+    if (fault_names.empty() ? context_.get_random().generate_bool(probability)
+                            : std::ranges::count(fault_names, fault.name) > 0) {
+      faults_.push_back(&fault);
+    }
+  }
+}
+
+Status FaultInjector::run_episode() {
+  constexpr Duration kBurstDuration = 5ms;
+  Random& random = context_.get_random();
+  // A backup of a corrupt disk would bring the damage back without warning.
+  for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
+    NodeFaultState& state = context_.nodes[node.value];
+    if (state.may_be_corrupt || (state.backup && random.generate_bool())) continue;
+    state.backup = context_.cluster.get_host(node).get_data_disk().copy_image();
+  }
+  const size_t fault_count = faults_.empty() ? 0 : random.generate_between(1, 3);
+  for (size_t index = 0; index < fault_count; ++index) {
+    const Fault& fault = *random.choose_element(faults_);
+    if (!is_survivable(fault.impact)) {
+      if (index > 0) continue;
+      RETURN_IF_ERROR(wait_until_healthy());
+    }
+    if (index == 0 || random.generate_bool()) {
+      simulator_.run_for(burst_period_ * random.generate_between(1, 4) -
+                         simulator_.get_time() % burst_period_);
+    }
+    simulator_.run_for(random.generate_duration({}, kBurstDuration));
+    inject_fault(fault);
+  }
+  simulator_.run_for(
+      random.generate_duration({}, random.choose_value<Duration>({300ms, 2s, 2s, 6s})));
+  RETURN_IF_ERROR(heal_faults());
+  simulator_.run_for(random.generate_duration({}, random.choose_value<Duration>({100ms, 2s})));
+  return {};
+}
+
+Status FaultInjector::wait_until_healthy() {
+  constexpr Duration kRestartInterval = 2s;
+  constexpr int kAttemptCount = 60;
+  Status status;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    RETURN_IF_ERROR(restart_dead_nodes());
+    status = context_.cluster.wait_until_healthy(kRestartInterval);
+    if (status.has_value()) break;
+  }
+  impacts_.clear();
+  return status;
+}
+
+void FaultInjector::set_absent_client(SimulatedHost* host) {
+  absent_client_ = host;
+  heal_network();
+}
+
+bool FaultInjector::is_survivable(FaultImpact impact) const {
+  const bool has_disk_loss = impacts_.contains(FaultImpact::kDiskLoss);
+  switch (impact) {
+    case FaultImpact::kNone:
+      return true;
+    case FaultImpact::kReboot:
+      return !has_disk_loss;
+    case FaultImpact::kDiskRollback:
+      return !has_disk_loss && !impacts_.contains(FaultImpact::kDiskRollback);
+    case FaultImpact::kDiskLoss:
+      return impacts_.empty();
+  }
+  return false;
+}
+
+void FaultInjector::inject_fault(const Fault& fault) {
+  spdlog::info("injecting fault {}", fault.name);
+  record_coverage(fmt::format("fault.{}", fault.name));
+  if (fault.impact != FaultImpact::kNone) impacts_.insert(fault.impact);
+  fault.inject_fault(context_);
+}
+
+Status FaultInjector::heal_faults() {
+  spdlog::info("healing all faults");
+  heal_network();
+  simulator_.get_hooks().disarm_crash_point();
+  for (SimulatedHost* host : context_.client_hosts) heal_host(*host);
+  for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
+    heal_host(context_.cluster.get_host(node));
+  }
+  return restart_dead_nodes();
+}
+
+void FaultInjector::heal_network() {
+  simulator_.get_network().set_conditions({});
+  simulator_.get_network().heal_partitions();
+  if (absent_client_ != nullptr) simulator_.get_network().isolate_host(*absent_client_);
+}
+
+void FaultInjector::heal_host(SimulatedHost& host) {
+  constexpr double kMaximumClockDrift = 0.001;
+  host.set_clock_rate(1 + kMaximumClockDrift * (2 * context_.get_random().generate_fraction() - 1));
+  host.set_disk_latency(context_.get_random().choose_value<Duration>({100us, 300us, 2ms}));
+  host.set_disk_stalled(false);
+  host.get_data_disk().set_capacity(SimulatedDisk::kDefaultCapacity);
+  host.get_data_disk().set_next_sync_failing(false);
+  host.get_data_disk().call_before_next_sync(nullptr);
+  if (SimulatedProcess* process = host.get_process()) process->set_paused(false);
+}
+
+Status FaultInjector::restart_dead_nodes() {
+  for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
+    SimulatedHost& host = context_.cluster.get_host(node);
+    if (host.get_process() != nullptr) continue;
+    NodeFaultState& state = context_.nodes[node.value];
+    const std::string& message = host.get_latest_process().get_exit_message();
+    spdlog::info("restarting node {} after exit message '{}'", node, message);
+    if (!message.empty() && !std::exchange(state.may_exit, false)) {
+      if (!state.may_be_corrupt) {
+        return make_error(ErrorCode::kIoError, "node {} exited: {}", node, message);
+      }
+      host.get_data_disk().wipe_content();
+      impacts_.insert(FaultImpact::kDiskLoss);
+      state = {};
+    }
+    context_.cluster.start_node(node);
+  }
+  return {};
+}
+
+}  // namespace reelfs::simulation

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/faults.h"
+
+namespace reelfs::simulation {
+
+// Injects random combinations of faults that the cluster must survive, and acts as the
+// administrator who restarts nodes. Methods fail if a node exits or stays unhealthy without cause.
+class FaultInjector {
+ public:
+  // Enables the faults in `fault_names`, or a random subset if that is empty. Faults are timed to
+  // hit the bursts that workers issue at multiples of `burst_period`.
+  FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHost*> client_hosts,
+                const std::vector<std::string>& fault_names, Duration burst_period);
+
+  // Injects up to three overlapping faults, waits, and heals them.
+  Status run_episode();
+  Status wait_until_healthy();
+  // Keeps `host` cut off through all episodes. nullptr ends that.
+  void set_absent_client(SimulatedHost* host);
+  [[nodiscard]] const FaultContext& get_context() const { return context_; }
+
+ private:
+  [[nodiscard]] bool is_survivable(FaultImpact impact) const;
+  void inject_fault(const Fault& fault);
+  Status heal_faults();
+  void heal_network();
+  void heal_host(SimulatedHost& host);
+  Status restart_dead_nodes();
+
+  FaultContext context_;
+  Simulator& simulator_;
+  Duration burst_period_;
+  std::vector<const Fault*> faults_;
+  // The impacts of the faults since the cluster was last healthy.
+  std::set<FaultImpact> impacts_;
+  SimulatedHost* absent_client_ = nullptr;
+};
+
+}  // namespace reelfs::simulation

@@ -1,0 +1,60 @@
+// The catalog of faults. FaultInjector::heal_faults undoes each of them.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "simulation/simulated_cluster.h"
+
+namespace reelfs::simulation {
+
+// What a fault does to the cluster's ability to survive further faults, until it is healthy again.
+enum class FaultImpact : uint8_t {
+  kNone,
+  // Replicas become unverified.
+  kReboot,
+  // A minority of the copies may lack acknowledged data.
+  kDiskRollback,
+  // Voters may be gone for good. Together with a reboot, that leaves shards waiting by design.
+  kDiskLoss,
+};
+
+// What the faults of one episode remember about a node.
+struct NodeFaultState {
+  std::optional<DiskImage> backup;
+  // A disk error may end the process.
+  bool may_exit = false;
+  // The node may refuse its data directory, which the administrator then empties.
+  bool may_be_corrupt = false;
+};
+
+struct FaultContext {
+  [[nodiscard]] Random& get_random() const { return cluster.get_simulator().get_random(); }
+  [[nodiscard]] SimulatedNetwork& get_network() const {
+    return cluster.get_simulator().get_network();
+  }
+  // Returns `count` distinct random nodes.
+  [[nodiscard]] std::vector<NodeId> choose_nodes(size_t count) const;
+  [[nodiscard]] NodeId choose_node() const { return choose_nodes(1).front(); }
+  [[nodiscard]] SimulatedHost& choose_host() const { return cluster.get_host(choose_node()); }
+  // Returns nodes that are a minority of every shard.
+  [[nodiscard]] std::vector<NodeId> choose_minority() const;
+  // Blocks the links between `nodes` and the other nodes. Clients reach both sides.
+  void partition_nodes(const std::vector<NodeId>& nodes) const;
+
+  SimulatedCluster& cluster;
+  std::vector<SimulatedHost*> client_hosts;
+  // Indexed by NodeId.
+  std::vector<NodeFaultState> nodes;
+  bool has_filled_disks = false;
+};
+
+struct Fault {
+  std::string_view name;
+  void (*inject_fault)(FaultContext& context);
+  FaultImpact impact = FaultImpact::kNone;
+};
+
+std::span<const Fault> get_faults();
+
+}  // namespace reelfs::simulation

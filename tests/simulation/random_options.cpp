@@ -1,0 +1,63 @@
+#include "simulation/random_options.h"
+
+namespace reelfs::simulation {
+namespace {
+
+constexpr uint64_t kKibibyte = 1024;
+
+void generate_storage_options(Random& random, server::NodeOptions& options) {
+  options.cache_bytes = random.choose_value<size_t>({16, 256, 65536}) * kKibibyte;
+  options.write_back_delay = random.choose_value<Duration>({10ms, 200ms, 2s});
+  options.log.segment_bytes = random.choose_value<uint64_t>({8, 32, 1024}) * kKibibyte;
+  options.log.retained_segment_count = random.choose_value<size_t>({2, 4, 32});
+  options.log.reserve_bytes = 256 * kKibibyte;
+}
+
+void generate_chunk_options(Random& random, chunk::ChunkOptions& options) {
+  options.cache_bytes = random.choose_value<size_t>({1, 4096}) * kKibibyte;
+  options.store.segment_bytes = random.choose_value<uint64_t>({64, 1024}) * kKibibyte;
+  options.store.checkpoint_chunk_count = random.choose_value<size_t>({3, 50, 100'000});
+  options.maintenance.page_chunk_count = random.choose_value<size_t>({8, 1024});
+  options.maintenance.repair_period = random.choose_value<Duration>({3s, 30s});
+  options.maintenance.scrub_period = 5s;
+  options.maintenance.abandoned_write_delay = random.choose_value<Duration>({200ms, 3s, 30s});
+  options.maintenance.garbage_retry_delay = random.choose_value<Duration>({1s, 10s});
+  options.maintenance.sweep_period = random.choose_value<Duration>({2s, 10min});
+  options.maintenance.compaction_period = random.choose_value<Duration>({1s, 15s});
+}
+
+void generate_metadata_options(Random& random, metadata::Options& options) {
+  options.splits.partition_limit = random.choose_value<uint32_t>({1, 2, 4, 8, 64});
+  options.splits.entry_threshold = random.choose_value<uint32_t>({2, 4, 16});
+  options.splits.change_threshold = random.choose_value<uint32_t>({4, 2000});
+  options.splits.idle_timeout = random.choose_value<Duration>({100ms, 1s, 10s});
+  options.files.inline_limit = random.choose_value<uint32_t>({0, 100, 4096, 65536});
+  options.files.compaction_extent_count = random.choose_value<size_t>({2, 8, 128});
+  options.files.maximum_extent_count = 4 * options.files.compaction_extent_count;
+  options.files.erasure_block_count = random.choose_value<size_t>({1, 16});
+  options.files.epoch_grace_period = random.choose_value<Duration>({100ms, 8s});
+  options.sessions.keep_alive_interval = random.choose_value<Duration>({300ms, 1s, 3s});
+  options.sessions.tick_interval = random.choose_value<Duration>({100ms, 1s});
+  options.sessions.orphan_batch_size = random.choose_value<size_t>({4, 1 << 20});
+}
+
+}  // namespace
+
+ClusterOptions generate_cluster_options(Random& random) {
+  ClusterOptions options;
+  controller::ClusterSpecification& specification = options.specification;
+  specification.replica_count = random.choose_value<uint16_t>({3, 3, 5});
+  options.node_count = specification.replica_count + random.choose_value({0, 0, 1, 2});
+  specification.metadata_lane_count = random.generate_between(1, 2);
+  specification.data_lane_count = 1;
+  specification.shards_per_node = random.generate_between(1, 2);
+  specification.chunk_groups_per_node = random.generate_between(1, 2);
+  options.node.leadership_return_delay = random.choose_value<Duration>({500ms, 5s});
+  options.node.controller.dead_node_timeout = random.choose_value<Duration>({3s, 5min});
+  generate_storage_options(random, options.node);
+  generate_chunk_options(random, options.node.chunks);
+  generate_metadata_options(random, options.node.metadata);
+  return options;
+}
+
+}  // namespace reelfs::simulation

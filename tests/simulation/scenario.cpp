@@ -1,0 +1,252 @@
+#include "simulation/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checker/check_history.h"
+#include "checker/workloads/workload.h"
+#include "simulation/fault_injector.h"
+#include "simulation/random_options.h"
+
+namespace reelfs::simulation {
+namespace {
+
+using checker::ClientId;
+using checker::Worker;
+
+constexpr Duration kBurstPeriod = 250ms;
+// Keeps the history small during long waits.
+constexpr Duration kSlowBurstPeriod = 3s;
+constexpr size_t kWorkloadClientCount = 3;
+// Long enough for the sessions of a dead client to expire.
+constexpr Duration kProgressTimeout = 5min;
+
+Task<Status> read_final_state(checker::Workload& workload, Worker& worker) {
+  co_await workload.read_final_state(worker);
+  co_return Status();
+}
+
+class Scenario {
+ public:
+  explicit Scenario(const ScenarioOptions& options)
+      : options_(options),
+        simulator_(options.seed),
+        random_(simulator_.get_random()),
+        cluster_(simulator_, generate_cluster_options(random_)) {}
+
+  ScenarioReport run_and_check() {
+    ScenarioReport report;
+    if (const Status status = run_phases(); !status) {
+      report.violations.push_back(describe_error(status.error()));
+    }
+    for (std::string& violation : checker::check_history(get_history())) {
+      report.violations.push_back(std::move(violation));
+    }
+    report.coverage = simulator_.get_hooks().get_coverage();
+    report.trace_digest = simulator_.get_trace_digest();
+    report.event_count = simulator_.get_event_count();
+    report.operation_count = get_history().operations.size();
+    report.virtual_time = simulator_.get_time();
+    return report;
+  }
+
+  checker::History& get_history() { return recorder_.get_history(); }
+
+ private:
+  struct RunningTask {
+    SimulatedProcess* process;
+    Future<Status> result;
+  };
+
+  Status run_phases() {
+    spdlog::info("node_count={} replica_count={}", cluster_.get_node_count(),
+                 cluster_.get_replica_count());
+    RETURN_IF_ERROR(cluster_.wait_until_healthy());
+    simulator_.get_hooks().plant_bug(options_.planted_bug);
+    simulator_.get_hooks().set_random_paths_enabled(random_.generate_bool(0.75));
+    start_clients();
+    RETURN_IF_ERROR(start_workloads());
+
+    std::vector<SimulatedHost*> client_hosts;
+    for (size_t index = 0; index < kWorkloadClientCount; ++index) {
+      client_hosts.push_back(&clients_[index].process.get_host());
+    }
+    FaultInjector injector(cluster_, client_hosts, options_.fault_names, kBurstPeriod);
+    const Status status = inject_faults(injector);
+    get_history().has_full_disks = injector.get_context().has_filled_disks;
+    RETURN_IF_ERROR(status);
+
+    spdlog::info("stopping the workloads");
+    run_.is_stopping = true;
+    RETURN_IF_ERROR(injector.wait_until_healthy());
+    RETURN_IF_ERROR(wait_for_tasks(worker_tasks_));
+    for (const auto& workload : workloads_) {
+      RETURN_IF_ERROR(run_auditor_task(read_final_state(*workload, *auditor_)));
+    }
+    RETURN_IF_ERROR(injector.wait_until_healthy());
+    return check_consistency();
+  }
+
+  // The last client is the auditor's. No fault is aimed at it.
+  void start_clients() {
+    for (size_t index = 0; index <= kWorkloadClientCount; ++index) {
+      clients_.push_back(cluster_.start_client(
+          {.minimum_hedge_delay = random_.choose_value<Duration>({2ms, 250ms, 250ms})}));
+    }
+    auditor_ = &create_worker(ClientId(kWorkloadClientCount));
+  }
+
+  Worker& create_worker(ClientId id) {
+    const auto& [process, client] = clients_[id.value];
+    return process.create_object<Worker>(run_, client, id, random_.generate_bits());
+  }
+
+  Status start_workloads() {
+    RETURN_IF_ERROR(run_auditor_task(auditor_->open_session()));
+    const auto factories = checker::get_workload_factories();
+    for (size_t count = random_.generate_between(2, 4); count > 0; --count) {
+      workloads_.push_back(random_.choose_element(factories)(random_));
+      RETURN_IF_ERROR(run_auditor_task(
+          workloads_.back()->create_scope(*auditor_, {kRootInode, fmt::format("scope{}", count)})));
+    }
+    for (const auto& workload : workloads_) {
+      for (size_t count = random_.generate_between(2, 4); count > 0; --count) {
+        const ClientId client(count % kWorkloadClientCount);
+        worker_tasks_.push_back(start_task(client, workload->run_worker(create_worker(client))));
+      }
+    }
+    return {};
+  }
+
+  Status inject_faults(FaultInjector& injector) {
+    for (size_t count = random_.generate_between(2, 6); count > 0; --count) {
+      RETURN_IF_ERROR(injector.run_episode());
+    }
+    if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
+    if (random_.generate_bool(0.1)) RETURN_IF_ERROR(make_client_absent(injector));
+    return {};
+  }
+
+  // No other fault is active, because a node with a stopped clock cannot refuse in time.
+  Status probe_isolated_minority(FaultInjector& injector) {
+    RETURN_IF_ERROR(injector.wait_until_healthy());
+    record_coverage("scenario.probe_isolated_minority");
+    const checker::ScopeId scope =
+        recorder_.add_scope({"refusal by minorities (P5)", checker::ScopeKind::kProbes});
+    const std::vector<NodeId> nodes = injector.get_context().choose_minority();
+    injector.get_context().partition_nodes(nodes);
+    const Duration start_time = recorder_.get_time();
+    for (const Duration delay : {0ms, 1ms, 100ms, 400ms, 1000ms}) {
+      simulator_.run_for(delay);
+      for (const NodeId node : nodes) {
+        clients_.back().process.get_main_loop().spawn_task(
+            checker::probe_node(*auditor_, scope, kRootInode, node, cluster_.get_address(node)));
+      }
+    }
+    simulator_.run_for(checker::kRefusalTimeout + 100ms);
+    for (const NodeId node : nodes) {
+      get_history().isolations.push_back({node, {start_time, recorder_.get_time()}});
+    }
+    simulator_.get_network().heal_partitions();
+    return {};
+  }
+
+  // The client returns just in time, returns after its sessions expired, or never returns.
+  Status make_client_absent(FaultInjector& injector) {
+    constexpr Duration kLongestEpisode = 12s;
+    RETURN_IF_ERROR(injector.wait_until_healthy());
+    simulator_.run_for(random_.generate_duration(5s, 10s));
+    const ClientId client(random_.generate_below(kWorkloadClientCount));
+    SimulatedHost& host = clients_[client.value].process.get_host();
+    const Duration start_time = recorder_.get_time();
+    get_history().absences.push_back({client, {start_time}});
+    spdlog::info("client {} becomes absent", client);
+    if (random_.generate_bool(0.3)) {
+      record_coverage("scenario.client_crash");
+      host.cut_power();
+      return injector.run_episode();
+    }
+    const bool expires = random_.generate_bool();
+    record_coverage(expires ? "scenario.long_absence" : "scenario.safe_absence");
+    const Duration duration =
+        expires ? random_.generate_duration(60s, 150s) : checker::kSafeAbsence - 1ms;
+    injector.set_absent_client(&host);
+    run_.burst_period = kSlowBurstPeriod;
+    simulator_.run_for(random_.generate_duration({}, duration - kLongestEpisode));
+    if (random_.generate_bool()) RETURN_IF_ERROR(injector.run_episode());
+    simulator_.run_for(std::max(Duration(), start_time + duration - simulator_.get_time()));
+    injector.set_absent_client(nullptr);
+    get_history().absences.back().time.end = recorder_.get_time();
+    spdlog::info("client {} returns", client);
+    run_.burst_period = kBurstPeriod;
+    simulator_.run_for(kSlowBurstPeriod + 2s);
+    return {};
+  }
+
+  // A corrupt chunk stays unreadable until the scrubber reaches it.
+  Status check_consistency() {
+    constexpr Duration kScrubWait = 15s;
+    admin::FsckReport report = cluster_.run_fsck();
+    const bool has_corrupted_disk =
+        simulator_.get_hooks().get_coverage_count("fault.corrupt_disk") > 0;
+    if (!report.is_clean() && has_corrupted_disk) {
+      simulator_.run_for(kScrubWait);
+      report = cluster_.run_fsck();
+    }
+    if (report.is_clean()) return {};
+    return make_error(ErrorCode::kCorruptData, "fsck: {}", admin::format_fsck_text(report));
+  }
+
+  RunningTask start_task(ClientId client, Task<Status> task) {
+    SimulatedProcess& process = clients_[client.value].process;
+    return {&process, start_on_loop(process.get_main_loop(), std::move(task))};
+  }
+
+  Status run_auditor_task(Task<Status> task) {
+    return wait_for_tasks({start_task(ClientId(kWorkloadClientCount), std::move(task))});
+  }
+
+  Status wait_for_tasks(const std::vector<RunningTask>& tasks) {
+    for (const RunningTask& task : tasks) {
+      if (!task.process->is_alive()) continue;
+      if (!simulator_.run_until([&] { return task.result.is_ready(); }, kProgressTimeout)) {
+        return make_error(ErrorCode::kTimeout, "{} is blocked. Calls without a reply:{}",
+                          task.process->get_host().get_name(), describe_pending_operations());
+      }
+      RETURN_IF_ERROR(task.result.take_ready_value());
+    }
+    return {};
+  }
+
+  std::string describe_pending_operations() {
+    std::string text;
+    for (const checker::Operation& operation : get_history().operations) {
+      if (!operation.outcome) text += "\n    " + checker::describe_operation(operation);
+    }
+    return text;
+  }
+
+  const ScenarioOptions& options_;
+  // The simulator cancels the workers' tasks, so it is destroyed before what they use.
+  checker::Recorder recorder_{[this] { return simulator_.get_time(); }};
+  checker::WorkloadRun run_{recorder_, kBurstPeriod};
+  std::vector<std::unique_ptr<checker::Workload>> workloads_;
+  Simulator simulator_;
+  Random& random_;
+  SimulatedCluster cluster_;
+  std::vector<SimulatedClient> clients_;
+  Worker* auditor_ = nullptr;
+  std::vector<RunningTask> worker_tasks_;
+};
+
+}  // namespace
+
+ScenarioReport run_scenario(const ScenarioOptions& options, checker::History* history) {
+  Scenario scenario(options);
+  ScenarioReport report = scenario.run_and_check();
+  if (history != nullptr) *history = std::move(scenario.get_history());
+  return report;
+}
+
+}  // namespace reelfs::simulation

@@ -1,0 +1,81 @@
+#include "simulation/simulated_cluster.h"
+
+#include "server/data_directory.h"
+#include "storage/simulated_store.h"
+
+namespace reelfs::simulation {
+
+SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
+    : simulator_(simulator), options_(std::move(options)) {
+  options_.specification.secret = simulator.get_test_process().generate_secret();
+  for (size_t index = 0; index < options_.node_count; ++index) {
+    hosts_.push_back(&simulator.create_host(fmt::format("node{}", index)));
+    addresses_.push_back(hosts_.back()->get_name() + ":7000");
+    options_.specification.nodes.push_back({.address = addresses_.back()});
+  }
+  const Result<ClusterMap> map = controller::create_initial_map(options_.specification);
+  REELFS_CHECK(map.has_value(), "{}", describe_error(map.error()));
+  options_.node.cluster_id = map->cluster_id;
+  options_.node.seed_addresses = addresses_;
+  for (const NodeInfo& node : map->nodes) {
+    const Status status =
+        server::format_data_directory(get_host(node.id).get_data_disk(), *map, node.id);
+    REELFS_CHECK(status.has_value(), "{}", describe_error(status.error()));
+    start_node(node.id);
+  }
+}
+
+void SimulatedCluster::start_node(NodeId node) {
+  SimulatedProcess& process = get_host(node).start_process();
+  server::NodeOptions options = options_.node;
+  options.node = node;
+  options.address = get_address(node);
+  options.open_store = [&process] {
+    return storage::open_simulated_store(process.get_data_disk());
+  };
+  process.get_main_loop().call_function([&] {
+    auto started = server::Node::start_node(process, std::move(options));
+    if (started.has_value()) {
+      process.adopt_object(std::move(*started));
+    } else {
+      process.exit_with_error(describe_error(started.error()));
+    }
+  });
+}
+
+SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerRole role) {
+  SimulatedHost& host = simulator_.create_host(fmt::format("client{}", client_count_++));
+  SimulatedProcess& process = host.start_process(role);
+  options.addresses = addresses_;
+  options.name = host.get_name();
+  return {process, process.create_object<client::Client>(process.get_network(), options)};
+}
+
+Result<admin::ClusterStatus> SimulatedCluster::collect_status() {
+  if (!admin_connection_) {
+    ASSIGN_OR_RETURN(admin_connection_,
+                     simulator_.run_task(admin::ClusterConnection::connect_to_cluster(
+                         simulator_.get_test_process().get_network(), addresses_)));
+  }
+  return simulator_.run_task(admin::collect_status(*admin_connection_));
+}
+
+Status SimulatedCluster::wait_until_healthy(Duration timeout) {
+  constexpr Duration kPollInterval = 200ms;
+  const Duration deadline = simulator_.get_time() + timeout;
+  while (true) {
+    simulator_.run_for(kPollInterval);
+    const Result<admin::ClusterStatus> status = collect_status();
+    if (status && status->health == admin::Health::kHealthy) return {};
+    if (simulator_.get_time() < deadline) continue;
+    return make_error(ErrorCode::kTimeout, "the cluster is not healthy after {} s:\n{}",
+                      timeout / 1s,
+                      status ? admin::format_status_text(*status) : describe_error(status.error()));
+  }
+}
+
+admin::FsckReport SimulatedCluster::run_fsck() {
+  return simulator_.run_task(admin::run_fsck(*admin_connection_));
+}
+
+}  // namespace reelfs::simulation

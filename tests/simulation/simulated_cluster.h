@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "admin/fsck.h"
+#include "admin/status.h"
+#include "client/client.h"
+#include "controller/initial_map.h"
+#include "runtime/simulated/simulator.h"
+#include "server/node.h"
+
+namespace reelfs::simulation {
+
+struct ClusterOptions {
+  size_t node_count = 3;
+  // The cluster assigns the nodes and the secret.
+  controller::ClusterSpecification specification = {.shards_per_node = 2,
+                                                    .chunk_groups_per_node = 2};
+  // The cluster assigns the required fields.
+  server::NodeOptions node;
+};
+
+struct SimulatedClient {
+  SimulatedProcess& process;
+  // Destroyed when `process` ends.
+  client::Client& client;
+};
+
+// Whole servers on simulated hosts. Methods that wait run the simulation, so they are called from
+// outside any task.
+class SimulatedCluster {
+ public:
+  // Formats and starts every node.
+  SimulatedCluster(Simulator& simulator, ClusterOptions options);
+
+  [[nodiscard]] Simulator& get_simulator() const { return simulator_; }
+  [[nodiscard]] size_t get_node_count() const { return hosts_.size(); }
+  [[nodiscard]] size_t get_replica_count() const { return options_.specification.replica_count; }
+  [[nodiscard]] SimulatedHost& get_host(NodeId node) const { return *hosts_[node.value]; }
+  [[nodiscard]] const std::string& get_address(NodeId node) const { return addresses_[node.value]; }
+
+  // Requires that the node is down. After a failure it is down, and its process has the message.
+  void start_node(NodeId node);
+  // Starts a client on a new host. Assigns options.addresses.
+  SimulatedClient start_client(client::ClientOptions options = {},
+                               PeerRole role = PeerRole::kAdministrator);
+
+  // Fails if no node has answered since the cluster was created.
+  Result<admin::ClusterStatus> collect_status();
+  // The error describes the last status.
+  Status wait_until_healthy(Duration timeout = 2min);
+  // Both require an earlier successful collect_status.
+  admin::FsckReport run_fsck();
+  admin::ClusterConnection& get_admin_connection() { return *admin_connection_; }
+
+ private:
+  Simulator& simulator_;
+  ClusterOptions options_;
+  std::vector<SimulatedHost*> hosts_;
+  std::vector<std::string> addresses_;
+  size_t client_count_ = 0;
+  std::unique_ptr<admin::ClusterConnection> admin_connection_;
+};
+
+}  // namespace reelfs::simulation
