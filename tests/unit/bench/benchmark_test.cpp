@@ -1,0 +1,126 @@
+#include "bench/benchmark.h"
+
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "memory_file_system.h"
+#include "support/simulated_test.h"
+#include "support/temporary_directory.h"
+
+namespace reelfs::bench {
+namespace {
+
+class BenchmarkTest : public SimulatedTest {
+ protected:
+  Task<Result<RunResult>> run_workload(std::string workload) {
+    options_.workload = std::move(workload);
+    return run_benchmark(options_,
+                         {.loops = {&get_loop(), &get_loop()}, .make_connector = [this](size_t) {
+                            return std::make_unique<MemoryConnector>(state_);
+                          }});
+  }
+
+  Task<uint64_t> count_violations(std::string workload, Defect defect = Defect::kNone) {
+    state_.defect = defect;
+    const Result<RunResult> result = co_await run_workload(std::move(workload));
+    co_return result.value().measurements.violations.count;
+  }
+
+  MemoryFileSystem state_;
+  Options options_{.session_count = 9, .duration = 500ms};
+};
+
+CO_TEST_F(BenchmarkTest, EveryWorkloadPassesOnCorrectFileSystem) {
+  for (const char* workload : {"render", "peak", "hot-create", "hot-publish", "hot-read", "move"}) {
+    CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload(workload));
+    SCOPED_TRACE(format_text_report(options_, {}, result));
+    const auto report = nlohmann::json::parse(format_json_report(options_, {}, result));
+    EXPECT_EQ(report["violation_count"], 0);
+    EXPECT_EQ(report["error_count"], 0);
+    for (const char* key : {"operations_per_second", "p50_ms", "p99_ms", "p999_ms", "max_ms"}) {
+      EXPECT_GT(report[key], 0) << key;
+    }
+  }
+}
+
+CO_TEST_F(BenchmarkTest, DetectsEachDefect) {
+  EXPECT_GT(co_await count_violations("hot-create", Defect::kLostCreate), 0);
+  EXPECT_GT(co_await count_violations("hot-publish", Defect::kLostRename), 0);
+  EXPECT_GT(co_await count_violations("hot-publish", Defect::kCorruptWrite), 0);
+  EXPECT_GT(co_await count_violations("render", Defect::kCorruptWrite), 0);
+  EXPECT_GT(co_await count_violations("move", Defect::kLostRename), 0);
+  EXPECT_GT(co_await count_violations("move", Defect::kAcceptedLoop), 0);
+  EXPECT_GT(co_await count_violations("peak", Defect::kPhantomEntry), 0);
+}
+
+CO_TEST_F(BenchmarkTest, OpenLoopMeasuresLatencyFromDueTime) {
+  options_.rate = 1000;
+  options_.duration = 4s;
+  state_.outage_start = get_loop().get_time() + 1s;
+  state_.outage_end = state_.outage_start + 1s;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-create"));
+  const Histogram& latency = result.measurements.get_metric(Metric::kOperation).latency;
+  EXPECT_NEAR(latency.get_count(), 4000, 300);
+  // Only 9 calls were in the outage, but a quarter of the operations were due in it.
+  EXPECT_GT(latency.get_quantile(0.9), 500ms);
+  EXPECT_GT(result.measurements.longest_stall, 900ms);
+  EXPECT_EQ(result.measurements.unissued_count, 0);
+}
+
+CO_TEST_F(BenchmarkTest, OverloadIsReportedAsUnissuedOperations) {
+  options_.rate = 200'000;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-create"));
+  EXPECT_GT(result.measurements.unissued_count, 50'000);
+}
+
+CO_TEST_F(BenchmarkTest, CallThatNeverFinishesIsAnError) {
+  state_.outage_start = get_loop().get_time() + 200ms;
+  state_.outage_end = state_.outage_start + 60min;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-create"));
+  EXPECT_GT(result.measurements.errors.count, 0);
+}
+
+CO_TEST_F(BenchmarkTest, ManifestVerifiesReplacedFramesAndDetectsLoss) {
+  const TemporaryDirectory directory;
+  options_.manifest_path = directory.get_path() / "manifest";
+  options_.frame_size = 1000;
+  options_.frame_space_limit = 18'000;
+  EXPECT_EQ(co_await count_violations("hot-publish"), 0);
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("verify"));
+  EXPECT_EQ(result.recorded_frame_count, 18);
+  EXPECT_EQ(result.measurements.violations.count, 0);
+
+  auto& entries = state_.files[state_.files.rbegin()->second.parent].entries;
+  EXPECT_EQ(entries.size(), 18);
+  entries.erase(entries.begin());
+  entries.begin()->second = entries.rbegin()->second;
+  EXPECT_EQ(co_await count_violations("verify"), 2);
+}
+
+CO_TEST_F(BenchmarkTest, RejectsUnknownWorkload) {
+  EXPECT_TRUE(has_error(co_await run_workload("unknown"), ErrorCode::kInvalidArgument));
+}
+
+TEST(HistogramTest, QuantilesAreUpperBoundsWithinTwoPercent) {
+  Histogram histogram;
+  for (int value = 1; value <= 100'000; ++value) histogram.add_sample(value * 1us);
+  for (const double fraction : {0.001, 0.5, 0.99, 0.999}) {
+    const auto actual = static_cast<double>(histogram.get_quantile(fraction) / 1us);
+    EXPECT_GE(actual, fraction * 100'000);
+    EXPECT_LE(actual, fraction * 102'000);
+  }
+  EXPECT_EQ(histogram.get_quantile(1), 100ms);
+}
+
+TEST(ContentPatternTest, RejectsShiftedAndExcessData) {
+  const ContentPattern pattern;
+  const FileContent content{.seed = 7, .size = ContentPattern::kBlockSize + 100};
+  const std::string data = std::string(pattern.get_block(content, 0).get_view()) +
+                           std::string(pattern.get_block(content, content.size - 100).get_view());
+  EXPECT_TRUE(pattern.matches_content(content, 5, data.substr(5)));
+  EXPECT_FALSE(pattern.matches_content(content, 4, data.substr(5)));
+  EXPECT_FALSE(pattern.matches_content(content, 0, data + 'x'));
+}
+
+}  // namespace
+}  // namespace reelfs::bench

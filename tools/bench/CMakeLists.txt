@@ -1,0 +1,1 @@
+add_reelfs_module(bench DEPENDS reelfs_client)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "bench/checked_session.h"
+
+namespace reelfs::bench {
+
+using ExpectedListings = std::map<InodeId, ListingDigest>;
+
+// The behavior of one session, and the record of what was acknowledged to it.
+class Agent {
+ public:
+  virtual ~Agent() = default;
+
+  // Returns whether the operation completed with the expected answers.
+  virtual Task<bool> run_operation(TimePoint due_time) = 0;
+  // How long a closed loop waits, untimed, after a completed operation.
+  [[nodiscard]] virtual Duration get_pause() const { return {}; }
+  // Reads back the content that this agent wrote. Called after all operations have finished.
+  virtual Task<> verify_content() { co_return; }
+  // Adds the entries that this agent has created or moved.
+  virtual void add_expected_entries(ExpectedListings& /*listings*/) const {}
+};
+
+}  // namespace reelfs::bench

@@ -1,0 +1,62 @@
+// The agents from which the workloads are composed.
+#pragma once
+
+#include <memory>
+
+#include "bench/agent.h"
+#include "bench/dataset.h"
+#include "bench/manifest.h"
+
+namespace reelfs::bench {
+
+struct AgentContext {
+  CheckedSession& session;
+  const Dataset& dataset;
+  // The agent's position among the agents of its load.
+  size_t index = 0;
+  size_t agent_count = 1;
+  Random random;
+  // Differs between agents and between runs.
+  uint64_t content_seed = 0;
+};
+
+struct PublishOptions {
+  uint64_t frame_size = 0;
+  // The number of frame names of one agent.
+  size_t frame_limit = 1;
+  // Otherwise frames go to shots.
+  bool uses_hot_directory = false;
+  // May be null.
+  ManifestWriter* manifest = nullptr;
+};
+
+// The acknowledged parent of each shot. Only the agent that owns a shot writes its element.
+struct ShotLocation {
+  InodeId parent;
+  // The index of the shot that is the parent, if the parent is a shot.
+  std::optional<size_t> parent_shot;
+  bool is_moving = false;
+};
+
+// Agents move their shots into each other's within groups of this size. A group is on one loop.
+inline constexpr size_t kMoveGroupSize = 3;
+
+// Creates an empty file in the hot directory.
+std::unique_ptr<Agent> make_create_agent(const AgentContext& context);
+// Writes a frame under a temporary name and renames it.
+std::unique_ptr<Agent> make_publish_agent(const AgentContext& context, PublishOptions options);
+// Walks search paths, reads textures and publishes a frame.
+std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options);
+// Issues one call of the studio's peak mix.
+std::unique_ptr<Agent> make_peak_agent(const AgentContext& context);
+// Opens and reads a texture of the smallest class, or of the next one.
+std::unique_ptr<Agent> make_read_agent(const AgentContext& context);
+// Moves one of the shots whose index is context.index modulo context.agent_count. With
+// `races_for_loops`, there must be one shot per agent.
+std::unique_ptr<Agent> make_move_agent(const AgentContext& context,
+                                       std::span<ShotLocation> locations, bool races_for_loops);
+// Verifies the agent's share of `frames` and runs no operations.
+std::unique_ptr<Agent> make_verify_agent(const AgentContext& context,
+                                         std::span<const Frame> frames);
+
+}  // namespace reelfs::bench

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/options.h"
+#include "bench/protocol.h"
+#include "bench/recorder.h"
+#include "runtime/event_loop.h"
+
+namespace reelfs::bench {
+
+// Returns the CPU time consumed so far. It is called every second of the run.
+using CpuMeter = std::function<Duration()>;
+
+struct Environment {
+  std::vector<EventLoop*> loops;
+  ConnectorFactory make_connector;
+  // May be empty.
+  CpuMeter read_server_cpu;
+  CpuMeter read_client_cpu;
+};
+
+struct RunResult {
+  Measurements measurements;
+  // The directory below the root that holds the run's files.
+  std::string top_directory;
+  // Including the sessions of the loads beside the main one.
+  size_t total_session_count = 0;
+  uint64_t frame_size = 0;
+  // Set for `verify`.
+  std::optional<size_t> recorded_frame_count;
+  std::optional<Duration> server_cpu;
+  std::optional<Duration> client_cpu;
+};
+
+// Sets up, runs and verifies a workload. Returns an error only for invalid options. The caller may
+// be on any loop, and may cancel the task only after all loops have stopped.
+Task<Result<RunResult>> run_benchmark(Options options, Environment environment);
+
+}  // namespace reelfs::bench

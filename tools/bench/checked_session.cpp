@@ -1,0 +1,183 @@
+#include "bench/checked_session.h"
+
+#include <bitset>
+
+#include "base/hash.h"
+#include "bench/distributions.h"
+#include "runtime/event_loop.h"
+
+namespace reelfs::bench {
+namespace {
+
+constexpr size_t kMaximumCandidateCount = 64;
+
+std::string describe_call(std::string_view operation, const EntryName& entry) {
+  return fmt::format("{} of '{}' in directory {}", operation, entry.name, entry.directory);
+}
+
+std::string describe_file(const std::optional<FileInfo>& file) {
+  if (!file) return "no entry";
+  return fmt::format("inode={} type={} size={}", file->inode, static_cast<int>(file->type),
+                     file->size);
+}
+
+// The size of a directory is not specified.
+FileInfo clear_directory_size(FileInfo file) {
+  if (file.type == FileType::kDirectory) file.size = 0;
+  return file;
+}
+
+// True for the errors that contradict the acknowledged namespace, as opposed to a failure to serve.
+bool is_wrong_answer(ErrorCode code) {
+  return code == ErrorCode::kNotFound || code == ErrorCode::kAlreadyExists ||
+         code == ErrorCode::kStaleInode || code == ErrorCode::kNotDirectory ||
+         code == ErrorCode::kIsDirectory || code == ErrorCode::kNotEmpty ||
+         code == ErrorCode::kInvalidArgument;
+}
+
+}  // namespace
+
+void ListingDigest::add_entry(std::string_view name, InodeId inode) {
+  merge_from({.entry_count = 1, .hash_sum = mix_seeds(compute_crc32c(name), inode.value)});
+}
+
+void ListingDigest::merge_from(const ListingDigest& other) {
+  entry_count += other.entry_count;
+  hash_sum += other.hash_sum;
+}
+
+bool CheckedSession::report_violation(std::string message) {
+  recorder_.get_measurements().violations.add_failure(std::move(message));
+  return false;
+}
+
+bool CheckedSession::report_error(std::string_view call, const Error& error) {
+  std::string message = fmt::format("{} failed: {}", call, describe_error(error));
+  if (is_wrong_answer(error.code)) return report_violation(std::move(message));
+  recorder_.get_measurements().errors.add_failure(std::move(message));
+  return false;
+}
+
+Task<bool> CheckedSession::check_lookup(const EntryName& entry, std::optional<FileInfo> expected) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<FileInfo> result = co_await session_->look_up_entry(entry);
+  recorder_.record_call(start_time);
+  std::optional<FileInfo> actual;
+  if (result) {
+    actual = clear_directory_size(*result);
+  } else if (result.error().code != ErrorCode::kNotFound) {
+    co_return report_error(describe_call("lookup", entry), result.error());
+  }
+  if (actual == expected) co_return true;
+  co_return report_violation(fmt::format("{} returned {}, expected {}",
+                                         describe_call("lookup", entry), describe_file(actual),
+                                         describe_file(expected)));
+}
+
+Task<bool> CheckedSession::check_attributes(FileInfo expected) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<FileInfo> actual = co_await session_->get_attributes(expected.inode);
+  recorder_.record_call(start_time);
+  if (!actual) {
+    co_return report_error(fmt::format("getattr of inode {}", expected.inode), actual.error());
+  }
+  if (clear_directory_size(*actual) == expected) co_return true;
+  co_return report_violation(fmt::format("getattr returned {}, expected {}", describe_file(*actual),
+                                         describe_file(expected)));
+}
+
+Task<bool> CheckedSession::check_content(InodeId inode, FileContent expected) {
+  co_return co_await check_any_content(inode, {&expected, 1});
+}
+
+Task<bool> CheckedSession::check_any_content(InodeId inode,
+                                             std::span<const FileContent> candidates) {
+  std::bitset<kMaximumCandidateCount> is_excluded;
+  uint64_t byte_count = 0;
+  const auto compare_data = [&](uint64_t offset, std::string_view data) {
+    byte_count += data.size();
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      if (!pattern_.matches_content(candidates[index], offset, data)) is_excluded.set(index);
+    }
+  };
+  const TimePoint start_time = get_loop().get_time();
+  const Status status = co_await session_->read_file(inode, compare_data);
+  recorder_.record_call(start_time, byte_count);
+  if (!status) co_return report_error(fmt::format("read of inode {}", inode), status.error());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if (!is_excluded.test(index) && byte_count == candidates[index].size) co_return true;
+  }
+  co_return report_violation(
+      fmt::format("read of inode {} returned wrong content: size={} expected_size={}", inode,
+                  byte_count, candidates.front().size));
+}
+
+Task<bool> CheckedSession::check_named_content(const EntryName& entry,
+                                               std::span<const FileContent> candidates) {
+  const Result<FileInfo> file = co_await session_->look_up_entry(entry);
+  if (!file) co_return report_error(describe_call("lookup", entry), file.error());
+  co_return co_await check_any_content(file->inode, candidates);
+}
+
+Task<bool> CheckedSession::check_symlink(InodeId inode, std::string_view expected) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<std::string> actual = co_await session_->read_symlink(inode);
+  recorder_.record_call(start_time);
+  if (!actual) co_return report_error(fmt::format("readlink of inode {}", inode), actual.error());
+  if (*actual == expected) co_return true;
+  co_return report_violation(
+      fmt::format("readlink of inode {} returned '{}', expected '{}'", inode, *actual, expected));
+}
+
+Task<bool> CheckedSession::check_listing(InodeId directory, ListingDigest expected) {
+  ListingDigest actual;
+  const auto add_entry = [&](std::string_view name, InodeId inode) {
+    actual.add_entry(name, inode);
+    recorder_.record_progress();
+  };
+  const TimePoint start_time = get_loop().get_time();
+  const Status status = co_await session_->list_directory(directory, add_entry);
+  recorder_.record_call(start_time);
+  if (!status) {
+    co_return report_error(fmt::format("listing of directory {}", directory), status.error());
+  }
+  if (actual == expected) co_return true;
+  co_return report_violation(fmt::format(
+      "listing of directory {} differs from the acknowledged entries: count={} expected_count={}",
+      directory, actual.entry_count, expected.entry_count));
+}
+
+Task<std::optional<InodeId>> CheckedSession::create_entry(const EntryName& entry, FileType type,
+                                                          std::string_view symlink_target) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<InodeId> inode = co_await session_->create_entry(entry, type, symlink_target);
+  recorder_.record_call(start_time);
+  if (inode) co_return *inode;
+  report_error(describe_call("create", entry), inode.error());
+  co_return std::nullopt;
+}
+
+Task<std::optional<InodeId>> CheckedSession::write_new_file(const EntryName& entry,
+                                                            FileContent content) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<InodeId> inode = co_await session_->write_new_file(entry, pattern_, content);
+  recorder_.record_call(start_time, 0, inode ? content.size : 0);
+  if (inode) co_return *inode;
+  report_error(describe_call("write", entry), inode.error());
+  co_return std::nullopt;
+}
+
+Task<RenameOutcome> CheckedSession::rename_entry(const EntryName& source,
+                                                 const EntryName& destination, bool may_form_loop) {
+  const TimePoint start_time = get_loop().get_time();
+  const Status status = co_await session_->rename_entry(source, destination);
+  recorder_.record_call(start_time);
+  if (status) co_return RenameOutcome::kRenamed;
+  if (may_form_loop && status.error().code == ErrorCode::kInvalidArgument) {
+    co_return RenameOutcome::kRejectedAsLoop;
+  }
+  report_error(describe_call("rename", source), status.error());
+  co_return RenameOutcome::kFailed;
+}
+
+}  // namespace reelfs::bench

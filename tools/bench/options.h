@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace reelfs::bench {
+
+struct Options {
+  std::string workload;
+  // The sessions of the main load. The loads beside it have their own.
+  size_t session_count = 64;
+  Duration duration = 10s;
+  // Operations per second of the main load, or 0 for a closed loop.
+  double rate = 0;
+  uint64_t seed = 1;
+  // Default: the workload's own frame size.
+  std::optional<uint64_t> frame_size;
+  // When the frames occupy this many bytes, new frames replace old ones.
+  uint64_t frame_space_limit = uint64_t{1} << 30;
+  // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.
+  double move_rate = 100;
+  double publish_rate = 1000;
+  // Workloads record their acknowledged frames in this file, and `verify` reads it.
+  std::string manifest_path;
+  // A phase fails if no call finishes for this long.
+  Duration progress_timeout = 2min;
+};
+
+}  // namespace reelfs::bench

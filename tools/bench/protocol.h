@@ -1,0 +1,62 @@
+// The interface between the workloads and a client protocol. Referenced arguments remain valid
+// until the returned task finishes. Calls wait through failover, so every error is final.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "bench/content_pattern.h"
+#include "protocol/namespace_operations.h"
+#include "runtime/task.h"
+
+namespace reelfs::bench {
+
+struct FileInfo {
+  InodeId inode;
+  FileType type = FileType::kRegular;
+  uint64_t size = 0;
+
+  friend bool operator==(const FileInfo&, const FileInfo&) = default;
+};
+
+using DataVisitor = absl::FunctionRef<void(uint64_t offset, std::string_view data)>;
+using EntryVisitor = absl::FunctionRef<void(std::string_view name, InodeId inode)>;
+
+// One session of the file system.
+class ProtocolSession {
+ public:
+  virtual ~ProtocolSession() = default;
+
+  virtual Task<Result<FileInfo>> look_up_entry(const EntryName& entry) = 0;
+  virtual Task<Result<FileInfo>> get_attributes(InodeId inode) = 0;
+  // Exclusively creates an empty file, a directory or a symbolic link.
+  virtual Task<Result<InodeId>> create_entry(const EntryName& entry, FileType type,
+                                             std::string_view symlink_target) = 0;
+  // Exclusively creates, writes and closes a file.
+  virtual Task<Result<InodeId>> write_new_file(const EntryName& entry,
+                                               const ContentPattern& pattern,
+                                               FileContent content) = 0;
+  // Opens the file, passes each of its bytes to `visitor` once, and closes it.
+  virtual Task<Status> read_file(InodeId inode, DataVisitor visitor) = 0;
+  virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;
+  virtual Task<Status> rename_entry(const EntryName& source, const EntryName& destination) = 0;
+  virtual Task<Status> list_directory(InodeId directory, EntryVisitor visitor) = 0;
+  virtual Task<Status> close_session() = 0;
+};
+
+// Opens the sessions of one event loop, and outlives them.
+class Connector {
+ public:
+  virtual ~Connector() = default;
+  virtual Task<Result<std::unique_ptr<ProtocolSession>>> open_session() = 0;
+};
+
+// Called once on each event loop.
+using ConnectorFactory = std::function<std::unique_ptr<Connector>(size_t loop_index)>;
+
+}  // namespace reelfs::bench

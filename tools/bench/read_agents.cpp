@@ -1,0 +1,157 @@
+#include "bench/agents.h"
+#include "runtime/event_loop.h"
+
+namespace reelfs::bench {
+namespace {
+
+// A launch has as many misses as hits.
+constexpr size_t kLaunchHitCount = 100;
+constexpr size_t kTextureReadCount = 20;
+
+// The peak mix, as cumulative percentages. The rest are creates.
+constexpr double kGetAttributesEnd = 55;
+constexpr double kLookupHitEnd = 68.5;
+constexpr double kLookupMissEnd = 82;
+constexpr double kReadDirectoryEnd = 83;
+constexpr double kReadSymlinkEnd = 84;
+
+// Returns a name that no directory has, as an interpreter tries before the module itself.
+EntryName make_missing_entry(InodeId directory, const Node& tool) {
+  return {directory, tool.entry.name + 'c'};
+}
+
+class RenderAgent final : public Agent {
+ public:
+  RenderAgent(const AgentContext& context, PublishOptions options)
+      : context_(context), publisher_(make_publish_agent(context, options)) {}
+
+  Task<bool> run_operation(TimePoint due_time) override {
+    Recorder& recorder = context_.session.get_recorder();
+    if (!co_await walk_search_paths()) co_return false;
+    recorder.record_latency(Metric::kLaunch, due_time);
+
+    const TimePoint read_start = get_loop().get_time();
+    for (size_t count = 0; count < kTextureReadCount; ++count) {
+      const Node& texture = context_.dataset.choose_texture(context_.random);
+      if (!co_await context_.session.check_content(texture.info.inode, texture.get_content())) {
+        co_return false;
+      }
+    }
+    recorder.record_latency(Metric::kTextureReads, read_start);
+
+    const TimePoint publish_start = get_loop().get_time();
+    if (!co_await publisher_->run_operation(publish_start)) co_return false;
+    recorder.record_latency(Metric::kPublish, publish_start);
+    co_return true;
+  }
+
+  Task<> verify_content() override { return publisher_->verify_content(); }
+  void add_expected_entries(ExpectedListings& listings) const override {
+    publisher_->add_expected_entries(listings);
+  }
+
+ private:
+  // Resolves paths of tools from the root, and searches each directory on the way in vain.
+  Task<bool> walk_search_paths() {
+    std::vector<const Node*> path;
+    for (size_t count = 0; count < kLaunchHitCount; ++count) {
+      if (path.empty()) {
+        const Node* node = &context_.dataset.tools.choose_node(context_.random);
+        for (; node != nullptr; node = node->parent) path.push_back(node);
+      }
+      const Node& node = *path.back();
+      const EntryName missing = make_missing_entry(node.entry.directory, *path.front());
+      path.pop_back();
+      if (!co_await context_.session.check_lookup(missing, std::nullopt) ||
+          !co_await context_.session.check_lookup(node.entry, node.info)) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+
+  AgentContext context_;
+  std::unique_ptr<Agent> publisher_;
+};
+
+class PeakAgent final : public Agent {
+ public:
+  explicit PeakAgent(const AgentContext& context)
+      : context_(context), creator_(make_create_agent(context)) {}
+
+  Task<bool> run_operation(TimePoint due_time) override {
+    auto [metric, call] = choose_call(due_time);
+    if (!co_await call) co_return false;
+    context_.session.get_recorder().record_latency(metric, due_time);
+    co_return true;
+  }
+
+  void add_expected_entries(ExpectedListings& listings) const override {
+    creator_->add_expected_entries(listings);
+  }
+
+ private:
+  std::pair<Metric, Task<bool>> choose_call(TimePoint due_time) {
+    CheckedSession& session = context_.session;
+    const Dataset& dataset = context_.dataset;
+    Random& random = context_.random;
+    const double percentile = 100 * generate_fraction(random);
+    if (percentile < kGetAttributesEnd) {
+      return {Metric::kGetAttributes,
+              session.check_attributes(dataset.stable_nodes.choose_node(random).info)};
+    }
+    if (percentile < kLookupHitEnd) {
+      const Node& node = dataset.stable_nodes.choose_node(random);
+      return {Metric::kLookup, session.check_lookup(node.entry, node.info)};
+    }
+    if (percentile < kLookupMissEnd) {
+      const InodeId directory = dataset.stable_nodes.choose_node(random).entry.directory;
+      missing_entry_ = make_missing_entry(directory, dataset.tools.choose_node(random));
+      return {Metric::kLookup, session.check_lookup(missing_entry_, std::nullopt)};
+    }
+    if (percentile < kReadDirectoryEnd) {
+      const Node& node = dataset.tool_directories.choose_node(random);
+      return {Metric::kReadDirectory, session.check_listing(node.info.inode, node.listing)};
+    }
+    if (percentile < kReadSymlinkEnd) {
+      const Node& node = dataset.symlinks.choose_node(random);
+      return {Metric::kReadSymlink, session.check_symlink(node.info.inode, node.symlink_target)};
+    }
+    return {Metric::kCreate, creator_->run_operation(due_time)};
+  }
+
+  AgentContext context_;
+  std::unique_ptr<Agent> creator_;
+  // The argument of the call in progress.
+  EntryName missing_entry_;
+};
+
+class ReadAgent final : public Agent {
+ public:
+  explicit ReadAgent(const AgentContext& context) : context_(context) {}
+
+  Task<bool> run_operation(TimePoint /*due_time*/) override {
+    const bool is_small = generate_fraction(context_.random) < kTextureClasses[0].read_share;
+    const Node& texture = context_.dataset.textures[is_small ? 0 : 1].choose_node(context_.random);
+    return context_.session.check_content(texture.info.inode, texture.get_content());
+  }
+
+ private:
+  AgentContext context_;
+};
+
+}  // namespace
+
+std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options) {
+  return std::make_unique<RenderAgent>(context, options);
+}
+
+std::unique_ptr<Agent> make_peak_agent(const AgentContext& context) {
+  return std::make_unique<PeakAgent>(context);
+}
+
+std::unique_ptr<Agent> make_read_agent(const AgentContext& context) {
+  return std::make_unique<ReadAgent>(context);
+}
+
+}  // namespace reelfs::bench

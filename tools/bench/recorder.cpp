@@ -1,0 +1,72 @@
+#include "bench/recorder.h"
+
+#include <algorithm>
+
+#include "runtime/event_loop.h"
+
+namespace reelfs::bench {
+namespace {
+
+constexpr size_t kMaximumFailureMessageCount = 10;
+
+}  // namespace
+
+void FailureLog::add_failure(std::string message) {
+  ++count;
+  if (messages.size() < kMaximumFailureMessageCount) messages.push_back(std::move(message));
+}
+
+void FailureLog::merge_from(const FailureLog& other) {
+  for (const std::string& message : other.messages) add_failure(message);
+  count += other.count - other.messages.size();
+}
+
+void Measurements::merge_from(const Measurements& other) {
+  for (size_t index = 0; index < metrics.size(); ++index) {
+    metrics[index].latency.merge_from(other.metrics[index].latency);
+    metrics[index].count_within_run += other.metrics[index].count_within_run;
+  }
+  timeline.resize(std::max(timeline.size(), other.timeline.size()));
+  for (size_t index = 0; index < other.timeline.size(); ++index) {
+    timeline[index].operations.merge_from(other.timeline[index].operations);
+    timeline[index].publishes.merge_from(other.timeline[index].publishes);
+  }
+  longest_stall = std::max(longest_stall, other.longest_stall);
+  read_bytes += other.read_bytes;
+  written_bytes += other.written_bytes;
+  unissued_count += other.unissued_count;
+  violations.merge_from(other.violations);
+  errors.merge_from(other.errors);
+}
+
+void Recorder::start_run(TimePoint start, TimePoint end) {
+  start_ = start;
+  end_ = end;
+  is_running_ = true;
+}
+
+void Recorder::record_latency(Metric metric, TimePoint due_time) {
+  if (!is_running_) return;
+  const TimePoint now = std::max(get_loop().get_time(), start_);
+  MetricSamples& samples = measurements_.metrics[static_cast<size_t>(metric)];
+  samples.latency.add_sample(now - due_time);
+  if (now < end_) ++samples.count_within_run;
+  if (metric != Metric::kOperation && metric != Metric::kPublish) return;
+
+  const auto index = static_cast<size_t>((now - start_) / 1s);
+  if (index >= measurements_.timeline.size()) measurements_.timeline.resize(index + 1);
+  TimelineSecond& second = measurements_.timeline[index];
+  (metric == Metric::kOperation ? second.operations : second.publishes).add_sample(now - due_time);
+}
+
+void Recorder::record_call(TimePoint start_time, uint64_t read_bytes, uint64_t written_bytes) {
+  record_progress();
+  if (!is_running_) return;
+  const TimePoint now = get_loop().get_time();
+  measurements_.longest_stall = std::max(measurements_.longest_stall, now - start_time);
+  if (now >= end_) return;
+  measurements_.read_bytes += read_bytes;
+  measurements_.written_bytes += written_bytes;
+}
+
+}  // namespace reelfs::bench

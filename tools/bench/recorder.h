@@ -1,0 +1,106 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/histogram.h"
+
+namespace reelfs::bench {
+
+// What is timed. kOperation is the unit of the workload; the others are its phases, or the loads
+// beside it.
+enum class Metric : uint8_t {
+  kOperation,
+  kPublish,
+  kPublishDerivedName,
+  kPublishUnrelatedName,
+  kMove,
+  kRejectedMove,
+  kLaunch,
+  kTextureReads,
+  kGetAttributes,
+  kLookup,
+  kReadDirectory,
+  kReadSymlink,
+  kCreate,
+};
+inline constexpr std::array kMetricNames = {"operation",
+                                            "publish",
+                                            "publish_derived_name",
+                                            "publish_unrelated_name",
+                                            "move",
+                                            "rejected_move",
+                                            "launch",
+                                            "texture_reads",
+                                            "getattr",
+                                            "lookup",
+                                            "readdir",
+                                            "readlink",
+                                            "create"};
+
+struct MetricSamples {
+  // Includes the operations that finished after the end of the run.
+  Histogram latency;
+  uint64_t count_within_run = 0;
+};
+
+// The operations that finished in one second of the run.
+struct TimelineSecond {
+  Histogram operations;
+  Histogram publishes;
+};
+
+// A count of failures with the messages of the first ones.
+struct FailureLog {
+  void add_failure(std::string message);
+  void merge_from(const FailureLog& other);
+
+  uint64_t count = 0;
+  std::vector<std::string> messages;
+};
+
+struct Measurements {
+  void merge_from(const Measurements& other);
+  [[nodiscard]] const MetricSamples& get_metric(Metric metric) const {
+    return metrics[static_cast<size_t>(metric)];
+  }
+
+  std::array<MetricSamples, kMetricNames.size()> metrics;
+  std::vector<TimelineSecond> timeline;
+  // The longest wait for one ProtocolSession call.
+  Duration longest_stall{};
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  // Open loop: the estimated number of operations that were due but never started.
+  uint64_t unissued_count = 0;
+  // Wrong answers.
+  FailureLog violations;
+  // Calls that failed or never finished.
+  FailureLog errors;
+};
+
+// Collects the measurements of one event loop. Outside the run it records only failures.
+class Recorder {
+ public:
+  void start_run(TimePoint start, TimePoint end);
+  void stop_run() { is_running_ = false; }
+
+  // Records an operation that was due at `due_time` and has finished now.
+  void record_latency(Metric metric, TimePoint due_time);
+  // Records a ProtocolSession call that has finished now.
+  void record_call(TimePoint start_time, uint64_t read_bytes = 0, uint64_t written_bytes = 0);
+  void record_progress() { ++progress_count_; }
+  [[nodiscard]] uint64_t get_progress_count() const { return progress_count_; }
+  Measurements& get_measurements() { return measurements_; }
+
+ private:
+  Measurements measurements_;
+  TimePoint start_;
+  TimePoint end_;
+  uint64_t progress_count_ = 0;
+  bool is_running_ = false;
+};
+
+}  // namespace reelfs::bench

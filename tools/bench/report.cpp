@@ -1,0 +1,156 @@
+#include "bench/report.h"
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace reelfs::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kFaultWindowSeconds = 10;
+constexpr double kMebibyte = 1 << 20;
+
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
+
+double convert_to_milliseconds(Duration duration) {
+  return round_figure(std::chrono::duration<double, std::milli>(duration).count());
+}
+
+double compute_rate(uint64_t count, const Options& options) {
+  return static_cast<double>(count) / std::chrono::duration<double>(options.duration).count();
+}
+
+// Returns the highest p99.9 of any ten consecutive seconds, which is that of the worst fault.
+Duration compute_worst_window_p999(const std::vector<TimelineSecond>& timeline,
+                                   Histogram TimelineSecond::* series) {
+  Duration worst{};
+  for (size_t end = std::min(kFaultWindowSeconds, timeline.size()); end <= timeline.size(); ++end) {
+    Histogram window;
+    for (size_t index = end - std::min(end, kFaultWindowSeconds); index < end; ++index) {
+      window.merge_from(timeline[index].*series);
+    }
+    worst = std::max(worst, window.get_quantile(0.999));
+  }
+  return worst;
+}
+
+Json describe_metric(const MetricSamples& samples, const Options& options) {
+  return {{"operations_per_second", round_figure(compute_rate(samples.count_within_run, options))},
+          {"p50_ms", convert_to_milliseconds(samples.latency.get_quantile(0.5))},
+          {"p99_ms", convert_to_milliseconds(samples.latency.get_quantile(0.99))},
+          {"p999_ms", convert_to_milliseconds(samples.latency.get_quantile(0.999))},
+          {"max_ms", convert_to_milliseconds(samples.latency.get_maximum())},
+          {"operation_count", samples.latency.get_count()}};
+}
+
+Json describe_timeline(const std::vector<TimelineSecond>& timeline) {
+  Json seconds = Json::array();
+  for (const auto& [operations, publishes] : timeline) {
+    Json& second = seconds.emplace_back(
+        Json{{"operation_count", operations.get_count()},
+             {"p99_ms", convert_to_milliseconds(operations.get_quantile(0.99))},
+             {"max_ms", convert_to_milliseconds(operations.get_maximum())}});
+    if (publishes.get_count() == 0) continue;
+    second["publish_p99_ms"] = convert_to_milliseconds(publishes.get_quantile(0.99));
+  }
+  return seconds;
+}
+
+Json describe_summary(const Options& options, const RunResult& result) {
+  const Measurements& measured = result.measurements;
+  Json summary = {{"violation_count", measured.violations.count},
+                  {"error_count", measured.errors.count}};
+  if (result.recorded_frame_count) {
+    summary["recorded_frame_count"] = *result.recorded_frame_count;
+    return summary;
+  }
+  summary["unissued_count"] = measured.unissued_count;
+  summary["longest_stall_ms"] = convert_to_milliseconds(measured.longest_stall);
+  summary["worst_10s_p999_ms"] = convert_to_milliseconds(
+      compute_worst_window_p999(measured.timeline, &TimelineSecond::operations));
+  if (measured.get_metric(Metric::kPublish).latency.get_count() > 0) {
+    summary["publish_worst_10s_p999_ms"] = convert_to_milliseconds(
+        compute_worst_window_p999(measured.timeline, &TimelineSecond::publishes));
+  }
+  summary["read_mib_per_second"] =
+      round_figure(compute_rate(measured.read_bytes, options) / kMebibyte);
+  summary["written_mib_per_second"] =
+      round_figure(compute_rate(measured.written_bytes, options) / kMebibyte);
+  const auto count = static_cast<double>(measured.get_metric(Metric::kOperation).count_within_run);
+  for (const auto& [name, cpu] : {std::pair{"server_cpu_us_per_operation", result.server_cpu},
+                                  std::pair{"client_cpu_us_per_operation", result.client_cpu}}) {
+    if (cpu && count > 0) summary[name] = round_figure(static_cast<double>(*cpu / 1us) / count);
+  }
+  return summary;
+}
+
+Json describe_configuration(const Options& options, const ClientLayout& layout,
+                            const RunResult& result) {
+  return {{"workload", options.workload},
+          {"protocol", layout.protocol},
+          {"sessions", options.session_count},
+          {"total_sessions", result.total_session_count},
+          {"sessions_per_connection", layout.sessions_per_connection},
+          {"event_loops", layout.loop_count},
+          {"duration_seconds", std::chrono::duration<double>(options.duration).count()},
+          {"rate", options.rate},
+          {"seed", options.seed},
+          {"frame_size", result.frame_size},
+          {"directory", result.top_directory}};
+}
+
+std::string format_fields(const Json& fields) {
+  std::string text;
+  for (const auto& [name, value] : fields.items()) {
+    text += fmt::format("{:<30}{}\n", name,
+                        value.is_string() ? value.get<std::string>() : value.dump());
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_json_report(const Options& options, const ClientLayout& layout,
+                               const RunResult& result) {
+  const Measurements& measured = result.measurements;
+  Json report = describe_metric(measured.get_metric(Metric::kOperation), options);
+  report.update(describe_summary(options, result));
+  report.update(describe_configuration(options, layout, result));
+  for (size_t index = 1; index < kMetricNames.size(); ++index) {
+    if (measured.metrics[index].latency.get_count() == 0) continue;
+    report["phases"][kMetricNames[index]] = describe_metric(measured.metrics[index], options);
+  }
+  report["violations"] = measured.violations.messages;
+  report["errors"] = measured.errors.messages;
+  report["timeline"] = describe_timeline(measured.timeline);
+  return report.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string format_text_report(const Options& options, const ClientLayout& layout,
+                               const RunResult& result) {
+  const Measurements& measured = result.measurements;
+  std::string text = format_fields(describe_configuration(options, layout, result));
+  text += fmt::format("\n{:<24}{:>12}{:>11}{:>11}{:>11}{:>11}{:>12}\n", "", "per second", "p50 ms",
+                      "p99 ms", "p99.9 ms", "max ms", "count");
+  for (size_t index = 0; index < kMetricNames.size(); ++index) {
+    const auto& [latency, count_within_run] = measured.metrics[index];
+    if (latency.get_count() == 0) continue;
+    text += fmt::format("{:<24}{:>12.1f}", kMetricNames[index],
+                        compute_rate(count_within_run, options));
+    for (const double fraction : {0.5, 0.99, 0.999, 1.0}) {
+      text += fmt::format("{:>11.2f}", convert_to_milliseconds(latency.get_quantile(fraction)));
+    }
+    text += fmt::format("{:>12}\n", latency.get_count());
+  }
+  text += '\n' + format_fields(describe_summary(options, result));
+  for (const std::string& message : measured.violations.messages) {
+    text += fmt::format("violation: {}\n", message);
+  }
+  for (const std::string& message : measured.errors.messages) {
+    text += fmt::format("error: {}\n", message);
+  }
+  return text;
+}
+
+}  // namespace reelfs::bench

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "bench/benchmark.h"
+
+namespace reelfs::bench {
+
+// How the load was generated.
+struct ClientLayout {
+  std::string protocol;
+  size_t loop_count = 0;
+  size_t sessions_per_connection = 0;
+};
+
+// Returns one line of JSON, without a newline.
+std::string format_json_report(const Options& options, const ClientLayout& layout,
+                               const RunResult& result);
+std::string format_text_report(const Options& options, const ClientLayout& layout,
+                               const RunResult& result);
+
+}  // namespace reelfs::bench

@@ -1,0 +1,132 @@
+#include "bench/workload.h"
+
+#include <cmath>
+
+namespace reelfs::bench {
+namespace {
+
+constexpr uint64_t kRenderFrameSize = 256 << 10;
+constexpr uint64_t kPeakFrameSize = 16 << 10;
+constexpr uint64_t kHotFrameSize = 1 << 10;
+constexpr size_t kToolDirectoryCount = 256;
+constexpr size_t kShotCount = 128;
+// A load beside the main one has enough sessions for operations of this mean duration.
+constexpr double kSideOperationSeconds = 0.125;
+
+size_t get_side_session_count(double rate) {
+  return static_cast<size_t>(std::ceil(rate * kSideOperationSeconds));
+}
+
+PublishOptions configure_publishing(Workload& workload, const Options& options,
+                                    uint64_t default_frame_size, size_t session_count) {
+  workload.frame_size = options.frame_size.value_or(default_frame_size);
+  const uint64_t frame_count =
+      options.frame_space_limit / std::max<uint64_t>(workload.frame_size, 1);
+  return {.frame_size = workload.frame_size,
+          .frame_limit = std::max<size_t>(frame_count / session_count, 1),
+          .manifest = workload.manifest.get()};
+}
+
+void add_main_load(Workload& workload, const Options& options,
+                   decltype(Load::make_agent) make_agent) {
+  workload.loads.push_back(
+      {Metric::kOperation, options.session_count, options.rate, std::move(make_agent)});
+}
+
+void add_side_moves(Workload& workload, const Options& options) {
+  workload.shape.shot_count = kShotCount;
+  workload.shot_locations.resize(kShotCount);
+  if (options.move_rate <= 0) return;
+  workload.loads.push_back({Metric::kMove,
+                            std::min(get_side_session_count(options.move_rate), kShotCount),
+                            options.move_rate, [&workload](const AgentContext& context) {
+                              return make_move_agent(context, workload.shot_locations, false);
+                            }});
+}
+
+void define_render(Workload& workload, const Options& options) {
+  workload.shape = {.tool_directory_count = kToolDirectoryCount, .texture_counts = {256, 64, 8}};
+  const PublishOptions publishing =
+      configure_publishing(workload, options, kRenderFrameSize, options.session_count);
+  add_main_load(workload, options, [publishing](const AgentContext& context) {
+    return make_render_agent(context, publishing);
+  });
+  add_side_moves(workload, options);
+}
+
+void define_peak(Workload& workload, const Options& options) {
+  workload.shape = {.tool_directory_count = kToolDirectoryCount};
+  add_main_load(workload, options, make_peak_agent);
+  add_side_moves(workload, options);
+  if (options.publish_rate <= 0) return;
+  const size_t session_count = get_side_session_count(options.publish_rate);
+  const PublishOptions publishing =
+      configure_publishing(workload, options, kPeakFrameSize, session_count);
+  workload.loads.push_back({Metric::kPublish, session_count, options.publish_rate,
+                            [publishing](const AgentContext& context) {
+                              return make_publish_agent(context, publishing);
+                            }});
+}
+
+void define_hot_publish(Workload& workload, const Options& options) {
+  PublishOptions publishing =
+      configure_publishing(workload, options, kHotFrameSize, options.session_count);
+  publishing.uses_hot_directory = true;
+  add_main_load(workload, options, [publishing](const AgentContext& context) {
+    return make_publish_agent(context, publishing);
+  });
+}
+
+void define_move(Workload& workload, const Options& options) {
+  workload.shape.shot_count = options.session_count;
+  workload.shot_locations.resize(options.session_count);
+  add_main_load(workload, options, [&workload](const AgentContext& context) {
+    return make_move_agent(context, workload.shot_locations, true);
+  });
+}
+
+Status define_verify(Workload& workload, const Options& options) {
+  if (options.manifest_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "workload verify requires --manifest");
+  }
+  ASSIGN_OR_RETURN(workload.recorded_frames, read_manifest(options.manifest_path));
+  add_main_load(workload, options, [&workload](const AgentContext& context) {
+    return make_verify_agent(context, *workload.recorded_frames);
+  });
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
+  if (options.session_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "session_count must be at least 1");
+  }
+  auto workload = std::make_unique<Workload>();
+  if (options.workload == "verify") {
+    RETURN_IF_ERROR(define_verify(*workload, options));
+    return workload;
+  }
+  if (!options.manifest_path.empty()) {
+    ASSIGN_OR_RETURN(workload->manifest, ManifestWriter::create_manifest(options.manifest_path));
+  }
+  if (options.workload == "render") {
+    define_render(*workload, options);
+  } else if (options.workload == "peak") {
+    define_peak(*workload, options);
+  } else if (options.workload == "hot-create") {
+    add_main_load(*workload, options, make_create_agent);
+  } else if (options.workload == "hot-publish") {
+    define_hot_publish(*workload, options);
+  } else if (options.workload == "hot-read") {
+    workload->shape.texture_counts = {4, 2, 0};
+    add_main_load(*workload, options, make_read_agent);
+  } else if (options.workload == "move") {
+    define_move(*workload, options);
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "unknown workload '{}'", options.workload);
+  }
+  return workload;
+}
+
+}  // namespace reelfs::bench
