@@ -34,6 +34,8 @@ class ClusterConnection {
   rpc::Channel& get_channel(NodeId node, LaneIndex lane = {});
 
  private:
+  Task<Status> fetch_map(std::string address);
+
   std::vector<std::string> seed_addresses_;
   rpc::Endpoint endpoint_;
   ClusterMapHolder map_holder_;

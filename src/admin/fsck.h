@@ -21,6 +21,7 @@ enum class DamageKind : uint8_t {
   kWrongParent,
   kWrongPartitionRanges,
   kWrongPartitionCounters,
+  kWrongPartitionPermissions,
   kMisplacedEntry,
   kUnresolvedIntent,
   kDivergentReplica,
@@ -37,8 +38,8 @@ struct Finding {
 struct FsckOptions {
   // A suspect is reported if it is still inconsistent, and unchanged, after this time.
   Duration recheck_delay = 2s;
-  // How long an intent may exist before it counts as unresolved.
-  Duration intent_timeout = 20s;
+  // How long an intent may exist, or a chunk copy be missing, before that counts as damage.
+  Duration settle_timeout = 20s;
   // The number of shards that are scanned at a time.
   size_t parallel_shard_count = 16;
   size_t maximum_finding_count = 1000;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admin/cluster_connection.h"
+#include "chunk/inspection.h"
 #include "controller/node_status.h"
 
 namespace reelfs::admin {
@@ -17,10 +18,11 @@ enum class Health : uint8_t {
   kHealthy,
   // Everything is served, with less redundancy than configured or while replicas move.
   kDegraded,
-  // Some shard has no leader, or some chunk group no complete copy.
+  // Some shard has no leader, or no member of some chunk group answers.
   kUnavailable,
 };
 
+// A problem of severity kHealthy needs attention but costs no redundancy.
 struct Problem {
   Health severity = Health::kDegraded;
   std::string cause;
@@ -34,6 +36,8 @@ struct ShardHealth {
   std::optional<NodeId> leader;
   // The voters that answer, are verified and keep up with the leader.
   std::vector<NodeId> current_replicas;
+  // The leader's voters, or without a leader the replicas that the map names.
+  std::vector<NodeId> voters;
   // Without a leader: the nodes whose return would end the wait.
   std::vector<NodeId> awaited_nodes;
   uint64_t byte_count = 0;
@@ -60,9 +64,11 @@ struct ClusterStatus {
 // Asks every node, in parallel.
 Task<ClusterStatus> collect_status(ClusterConnection& connection);
 // The part of collect_status that has no I/O.
-[[nodiscard]] ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
-                                            std::vector<Result<controller::NodeStatus>> nodes);
+[[nodiscard]] ClusterStatus evaluate_status(
+    std::shared_ptr<const ClusterMap> map, std::vector<Result<controller::NodeStatus>> nodes,
+    const std::vector<chunk::DegradedGroup>& degraded_groups);
 
+[[nodiscard]] std::string_view get_health_name(Health health);
 // Each result ends with a newline.
 [[nodiscard]] std::string format_status_text(const ClusterStatus& status);
 [[nodiscard]] std::string format_status_json(const ClusterStatus& status);

@@ -34,6 +34,9 @@ struct ClusterSpecification {
   uint32_t chunk_groups_per_node = 8;
 };
 
+// Fails with kInvalidArgument unless `address` has the form host:port.
+Status check_node_address(const std::string& address);
+
 // Returns the first map of a cluster, or kInvalidArgument naming the field. The result depends only
 // on `specification`, so each machine can compute it for itself.
 Result<ClusterMap> create_initial_map(const ClusterSpecification& specification);

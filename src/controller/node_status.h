@@ -4,8 +4,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/time.h"
+#include "chunk/chunk_usage.h"
 #include "raft/status.h"
-#include "runtime/disk.h"
 #include "topology/cluster_map.h"
 
 namespace reelfs::controller {
@@ -14,17 +15,12 @@ struct ReplicaStatus {
   raft::GroupStatus group;
   // True if the replica leads and serves requests.
   bool is_serving = false;
-  // Estimates.
+  // An estimate.
   uint64_t byte_count = 0;
-  uint64_t inode_count = 0;
 };
 
-struct ChunkCopyStatus {
+struct ChunkGroupSize {
   ChunkGroupId group;
-  // The group's epoch to which `is_complete` refers.
-  uint64_t epoch = 0;
-  // False until the node has every chunk of the group.
-  bool is_complete = false;
   uint64_t byte_count = 0;
 };
 
@@ -33,15 +29,21 @@ struct NodeStatus {
   DiskId disk;
   MapVersion map_version;
   Duration uptime{};
-  DiskUsage disk_usage;
+  chunk::ChunkUsage disk_usage;
   bool is_disk_stalled = false;
   bool is_low_on_space = false;
   // Ordered by shard.
   std::vector<ReplicaStatus> replicas;
   // Ordered by group.
-  std::vector<ChunkCopyStatus> chunk_copies;
-  // The requests that the node has handled since it started.
+  std::vector<ChunkGroupSize> chunk_groups;
+  // Since the node started: the file system operations that its gateways received, and the
+  // requests that it received as a shard leader.
   uint64_t request_count = 0;
+  uint64_t shard_request_count = 0;
+  uint64_t connection_count = 0;
 };
+
+// True if `status` is that of a leader whose committed voters are exactly on `nodes`.
+[[nodiscard]] bool has_settled_on_nodes(const raft::GroupStatus& status, std::vector<NodeId> nodes);
 
 }  // namespace reelfs::controller

@@ -5,9 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "chunk/options.h"
 #include "controller/options.h"
-#include "storage/key_value_store.h"
-#include "storage/memory_budget.h"
+#include "metadata/options.h"
+#include "rpc/endpoint.h"
+#include "storage/node_storage.h"
 #include "topology/cluster_map.h"
 
 namespace reelfs::server {
@@ -25,10 +27,14 @@ struct NodeOptions {
   // or storage::open_simulated_store.
   std::function<Result<std::unique_ptr<storage::KeyValueStore>>()> open_store;
 
-  // Empty: listen on `address`.
-  std::string listen_address;
-  // Pass the same value to open_rocksdb_store.
+  // The metadata cache. Pass the same value to open_rocksdb_store.
   size_t cache_bytes = storage::kDefaultCacheBytes;
+  Duration write_back_delay = storage::StorageOptions().write_back_delay;
+  raft::LogOptions log;
+  chunk::ChunkOptions chunks;
+  metadata::Options metadata;
+  // An RPC fails when its peer has been silent for this long.
+  Duration silence_timeout = rpc::Endpoint::Options().silence_timeout;
   // The unit of Raft's timeouts. A leader is replaced after 10 ticks of silence.
   Duration tick_interval = 50ms;
   // A shard's preferred replica gets the leadership back after it has kept up for this long.
@@ -37,5 +43,11 @@ struct NodeOptions {
 };
 
 inline constexpr const char* kStoreDirectory = "store";
+
+// Fails with kInvalidArgument, naming the field.
+Status check_node_options(const NodeOptions& options);
+// Checks that `map` contains the node that `options` describe. Fails with kNotFound if the node may
+// be in a later version, and otherwise with kInvalidArgument.
+Status check_membership(const ClusterMap& map, const NodeOptions& options);
 
 }  // namespace reelfs::server

@@ -42,7 +42,7 @@ struct ShardInfo {
   bool accepts_directories = true;
   // The disks of `replicas` while the shard is being created; empty once it has had a leader.
   std::vector<DiskId> initial_disks;
-  // The former replicas while the shard moves to `replicas`.
+  // The former replicas, until the last of `replicas` has become a voter in their stead.
   std::vector<NodeId> leaving_replicas;
 
   friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
@@ -51,6 +51,8 @@ struct ShardInfo {
 struct ChunkGroupInfo {
   ChunkGroupId id;
   std::vector<NodeId> members;
+  // The former members, until the last of `members` has received the chunks.
+  std::vector<NodeId> leaving_members;
 
   friend bool operator==(const ChunkGroupInfo&, const ChunkGroupInfo&) = default;
 };
@@ -87,6 +89,8 @@ struct ClusterMap {
   [[nodiscard]] LaneIndex get_lane(ShardId shard) const {
     return LaneIndex(shard.value % metadata_lane_count);
   }
+
+  friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
 };
 
 // One lane's current map. Do not keep the reference across a suspension.

@@ -1,0 +1,156 @@
+#include "admin/diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace reelfs::admin {
+namespace {
+
+class Diagnosis {
+ public:
+  explicit Diagnosis(const ClusterStatus& status) : status_(status), map_(*status.map) {}
+
+  void examine_shard(const ShardHealth& shard) {
+    if (!shard.leader) {
+      diagnose_missing_leader(shard).shards.push_back(shard.shard);
+      return;
+    }
+    const ShardInfo& info = *map_.find_shard(shard.shard);
+    for (Problem* problem :
+         diagnose_members(info.replicas, shard.current_replicas, !info.leaving_replicas.empty())) {
+      problem->shards.push_back(shard.shard);
+    }
+  }
+
+  void examine_chunk_group(const ChunkGroupHealth& group) {
+    const ChunkGroupInfo& info = map_.chunk_groups[group.group.value];
+    if (std::ranges::none_of(info.members, [&](NodeId node) { return has_answered(node); })) {
+      get_problem(Health::kUnavailable, "some file data is on no node that answers",
+                  "start the nodes that do not answer")
+          .chunk_groups.push_back(group.group);
+    }
+    for (Problem* problem :
+         diagnose_members(info.members, group.complete_copies, !info.leaving_members.empty())) {
+      problem->chunk_groups.push_back(group.group);
+    }
+  }
+
+  void examine_node(const NodeInfo& node) {
+    if (node.state == NodeState::kRemoved) return;
+    const Result<controller::NodeStatus>& answer = status_.nodes[node.id.value];
+    if (!answer) {
+      diagnose_silent_node(node.id, Health::kHealthy);
+      return;
+    }
+    if (answer->is_disk_stalled) {
+      get_problem(Health::kDegraded,
+                  fmt::format("the disk of {} is stalled", describe_node(node.id)),
+                  "check the disk; to replace it, start the node on an empty data directory");
+    }
+    if (answer->is_low_on_space) {
+      get_problem(Health::kDegraded,
+                  fmt::format("the disk of {} is nearly full", describe_node(node.id)),
+                  "delete files, or add nodes with 'reelfs node add'");
+    }
+    if (node.state == NodeState::kDraining) {
+      get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
+                  fmt::format("when it is empty, run 'reelfs node remove --node {}'", node.id));
+    }
+  }
+
+  std::vector<Problem> take_problems() {
+    std::vector<Problem> problems;
+    for (const Health severity : {Health::kUnavailable, Health::kDegraded, Health::kHealthy}) {
+      for (auto& [cause, problem] : problems_) {
+        if (problem.severity == severity) problems.push_back(std::move(problem));
+      }
+    }
+    return problems;
+  }
+
+ private:
+  [[nodiscard]] bool has_answered(NodeId node) const {
+    return status_.nodes[node.value].has_value();
+  }
+  [[nodiscard]] std::string describe_node(NodeId node) const {
+    return fmt::format("node {} ({})", node, map_.nodes[node.value].address);
+  }
+
+  Problem& get_problem(Health severity, const std::string& cause, std::string remedy) {
+    Problem& problem =
+        problems_.try_emplace(cause, Problem{severity, cause, std::move(remedy)}).first->second;
+    problem.severity = std::max(problem.severity, severity);
+    return problem;
+  }
+
+  Problem& diagnose_missing_leader(const ShardHealth& shard) {
+    // Requests do not depend on the controller (I12).
+    const bool is_controller = shard.shard == kControllerShard;
+    const Health severity = is_controller ? Health::kDegraded : Health::kUnavailable;
+    const std::string_view subject = is_controller ? "the controller has" : "shards have";
+    if (shard.awaited_nodes.empty()) {
+      return get_problem(
+          severity, fmt::format("{} no leader yet", subject),
+          "wait for the election; if this lasts, check the network between the nodes");
+    }
+    return get_problem(
+        severity,
+        fmt::format("{} no leader, waiting for node {}", subject,
+                    fmt::join(shard.awaited_nodes, " and node ")),
+        "start or reconnect those nodes with their disks; if their disks are lost for ever, run "
+        "'reelfs recover', which can lose acknowledged changes");
+  }
+
+  Problem& diagnose_silent_node(NodeId node, Health severity) {
+    const bool is_active = map_.nodes[node.value].state == NodeState::kActive;
+    return get_problem(
+        severity,
+        fmt::format("{} does not answer: {}", describe_node(node),
+                    describe_error(status_.nodes[node.value].error())),
+        is_active
+            ? "start it; otherwise its copies are rebuilt on spare nodes after dead_node_timeout"
+            : fmt::format(
+                  "start it, or run 'reelfs node remove --node {}' when its copies have been "
+                  "rebuilt, which needs {} active nodes",
+                  node, map_.replica_count));
+  }
+
+  std::vector<Problem*> diagnose_members(const std::vector<NodeId>& members,
+                                         const std::vector<NodeId>& current_members,
+                                         bool is_moving) {
+    std::vector<Problem*> problems;
+    if (is_moving)
+      problems.push_back(
+          &get_problem(Health::kDegraded, "copies are moving to other nodes", "wait"));
+    for (const NodeId node : members) {
+      if (std::ranges::find(current_members, node) != current_members.end()) continue;
+      if (!has_answered(node)) {
+        problems.push_back(&diagnose_silent_node(node, Health::kDegraded));
+      } else if (!is_moving || node != members.back()) {
+        problems.push_back(&get_problem(Health::kDegraded,
+                                        fmt::format("{} is catching up", describe_node(node)),
+                                        "wait; if this lasts, check its disk and its network"));
+      }
+    }
+    return problems;
+  }
+
+  const ClusterStatus& status_;
+  const ClusterMap& map_;
+  // By cause.
+  std::map<std::string, Problem> problems_;
+};
+
+}  // namespace
+
+std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
+  Diagnosis diagnosis(status);
+  for (const ShardHealth& shard : status.shards) diagnosis.examine_shard(shard);
+  for (const ChunkGroupHealth& group : status.chunk_groups) diagnosis.examine_chunk_group(group);
+  for (const NodeInfo& node : status.map->nodes) diagnosis.examine_node(node);
+  return diagnosis.take_problems();
+}
+
+}  // namespace reelfs::admin

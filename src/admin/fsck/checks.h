@@ -1,0 +1,17 @@
+// The parts of fsck. Each adds its findings to the context, and fails if it cannot finish.
+#pragma once
+
+#include "admin/fsck/context.h"
+
+namespace reelfs::admin::fsck {
+
+// The inodes, entries and partitions form one tree with the right counts.
+Task<Status> check_tree(Context& context);
+// Every transaction that exists now ends within FsckOptions::settle_timeout.
+Task<Status> check_intents(Context& context);
+// The replicas of each shard have the same rows at one log index.
+Task<Status> check_replicas(Context& context);
+// Every member of its group has an intact copy of each referenced chunk.
+Task<Status> check_chunks(Context& context);
+
+}  // namespace reelfs::admin::fsck

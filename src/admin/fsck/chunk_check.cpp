@@ -1,0 +1,150 @@
+#include <algorithm>
+#include <array>
+
+#include "admin/fsck/checks.h"
+#include "chunk/inspection.h"
+#include "metadata/file/content_rows.h"
+#include "server/requests.h"
+
+namespace reelfs::admin::fsck {
+namespace {
+
+using metadata::file::ExtentList;
+
+constexpr size_t kMaximumSuspectChunkCount = 100'000;
+
+// A chunk and the block row that refers to it.
+struct ChunkUse {
+  std::string block_key;
+  chunk::ChunkReference chunk;
+  // Set for a suspect.
+  Finding finding;
+};
+
+std::optional<Finding> judge_copies(const ChunkUse& use,
+                                    const std::vector<chunk::CopyReport>& copies) {
+  constexpr std::array kStateNames = {"intact", "missing", "corrupt", "unreachable"};
+  bool is_damaged = copies.empty();
+  std::optional<NodeId> unreachable_node;
+  std::string details;
+  for (const auto& [node, state] : copies) {
+    is_damaged |= state == chunk::CopyState::kMissing || state == chunk::CopyState::kCorrupt;
+    if (state == chunk::CopyState::kUnreachable) unreachable_node = node;
+    details += fmt::format("; {} on node {}", kStateNames.at(static_cast<size_t>(state)), node);
+  }
+  if (is_damaged) {
+    return Finding{
+        DamageKind::kUnreadableChunk,
+        fmt::format("chunk {:016x} of inode {}, near offset {}, in group {}{}", use.chunk.id.nonce,
+                    use.chunk.id.inode,
+                    metadata::Key::parse_integer(use.block_key, 1) * metadata::file::kBlockSize,
+                    use.chunk.group, details)};
+  }
+  if (!unreachable_node) return std::nullopt;
+  return Finding{DamageKind::kUnchecked,
+                 fmt::format("node {} did not verify its chunks", *unreachable_node)};
+}
+
+// Checks the chunks of one shard. A copy can be missing for a moment, because its member was slow
+// or is new, or because the chunk was overwritten and collected.
+class ChunkCheck {
+ public:
+  ChunkCheck(Context& context, ShardId shard) : context_(context), shard_(shard) {}
+
+  Task<Status> check_blocks() {
+    CO_RETURN_IF_ERROR(co_await context_.scan_pages(
+        shard_, metadata::Table::kBlock,
+        [this](std::vector<storage::Row> rows) { return check_page(std::move(rows)); }));
+    const TimePoint deadline = get_loop().get_time() + context_.get_options().settle_timeout;
+    while (!suspects_.empty()) {
+      co_await sleep_for(context_.get_options().recheck_delay);
+      CO_RETURN_IF_ERROR(co_await context_.get_connection().refresh_map());
+      co_await verify_chunks(std::exchange(suspects_, {}));
+      CO_RETURN_IF_ERROR(co_await drop_unreferenced_suspects());
+      if (get_loop().get_time() >= deadline) break;
+    }
+    for (ChunkUse& suspect : suspects_)
+      context_.add_finding(suspect.finding.kind, std::move(suspect.finding.description));
+    if (!is_truncated_) co_return Status();
+    co_return make_error(ErrorCode::kOutOfRange,
+                         "shard {} has over {} chunks with a copy that is not intact", shard_,
+                         kMaximumSuspectChunkCount);
+  }
+
+ private:
+  Task<> check_page(std::vector<storage::Row> rows) {
+    std::vector<ChunkUse> uses;
+    for (const storage::Row& row : rows) {
+      const ExtentList extents =
+          context_.decode_row<ExtentList>(shard_, row, 2).value_or(ExtentList());
+      for (const chunk::ChunkReference& chunk : metadata::file::list_chunks(extents))
+        uses.push_back({row.key, chunk});
+    }
+    context_.get_report().chunk_count += uses.size();
+    co_await verify_chunks(std::move(uses));
+  }
+
+  Task<> verify_chunks(std::vector<ChunkUse> uses) {
+    std::vector<chunk::ChunkReference> chunks;
+    chunks.reserve(uses.size());
+    for (const ChunkUse& use : uses) chunks.push_back(use.chunk);
+    ClusterConnection& connection = context_.get_connection();
+    const auto reports = co_await chunk::verify_chunk_copies(
+        connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks));
+    for (size_t index = 0; index < uses.size(); ++index) {
+      std::optional<Finding> finding = judge_copies(uses[index], reports[index]);
+      if (!finding) continue;
+      if (suspects_.size() == kMaximumSuspectChunkCount) {
+        is_truncated_ = true;
+        break;
+      }
+      uses[index].finding = std::move(*finding);
+      suspects_.push_back(std::move(uses[index]));
+    }
+  }
+
+  // A chunk that is referenced after it was found missing was referenced at that time too.
+  Task<Status> drop_unreferenced_suspects() {
+    for (ChunkUse& suspect : std::exchange(suspects_, {})) {
+      if (suspect.finding.kind == DamageKind::kUnreadableChunk) {
+        CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await is_still_referenced(suspect));
+        if (!is_referenced) continue;
+      }
+      suspects_.push_back(std::move(suspect));
+    }
+    co_return Status();
+  }
+
+  Task<Result<bool>> is_still_referenced(const ChunkUse& use) {
+    CO_ASSIGN_OR_RETURN(
+        const server::RowPage page,
+        co_await context_.get_connection().get_router().call_leader(
+            shard_,
+            server::ScanRowsRequest{use.block_key, storage::get_successor_key(use.block_key)},
+            kShardCallTimeout));
+    if (page.rows.empty()) co_return false;
+    const ExtentList extents =
+        context_.decode_row<ExtentList>(shard_, page.rows.front(), 2).value_or(ExtentList());
+    co_return std::ranges::count(extents, use.chunk, &metadata::file::Extent::chunk) > 0;
+  }
+
+  Context& context_;
+  ShardId shard_;
+  std::vector<ChunkUse> suspects_;
+  bool is_truncated_ = false;
+};
+
+Task<Status> check_shard_chunks(Context& context, ShardId shard) {
+  ChunkCheck check(context, shard);
+  co_return co_await check.check_blocks();
+}
+
+}  // namespace
+
+Task<Status> check_chunks(Context& context) {
+  context.begin_phase("reading file data");
+  return context.visit_shards(context.get_connection().get_map().shards.size(),
+                              [&](ShardId shard) { return check_shard_chunks(context, shard); });
+}
+
+}  // namespace reelfs::admin::fsck

@@ -1,0 +1,81 @@
+#include "admin/fsck/context.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "runtime/wait_for_all.h"
+#include "server/requests.h"
+
+namespace reelfs::admin::fsck {
+namespace {
+
+constexpr Duration kProgressInterval = 1s;
+
+Task<> visit_next_shards(ShardId& next_shard, size_t shard_count,
+                         const std::function<Task<Status>(ShardId)>& function, Status& outcome) {
+  while (next_shard.value < shard_count && outcome.has_value()) {
+    Status status = co_await function(std::exchange(next_shard, next_shard.get_next()));
+    if (outcome.has_value()) outcome = std::move(status);
+  }
+}
+
+}  // namespace
+
+void Context::add_finding(DamageKind kind, std::string description) {
+  if (report_.findings.size() >= std::max<size_t>(options_.maximum_finding_count, 1)) {
+    ++report_.omitted_finding_count;
+  } else if (std::ranges::count(report_.findings, description, &Finding::description) == 0) {
+    report_.findings.push_back({kind, std::move(description)});
+  }
+}
+
+void Context::begin_phase(std::string name) {
+  phase_ = std::move(name);
+  phase_row_count_ = 0;
+  progress_time_ = get_loop().get_time();
+  if (options_.report_progress) options_.report_progress(phase_);
+}
+
+Task<Status> Context::visit_shards(size_t shard_count,
+                                   std::function<Task<Status>(ShardId)> function) {
+  ShardId next_shard;
+  Status outcome;
+  std::vector<Task<>> workers;
+  while (workers.size() < std::max<size_t>(options_.parallel_shard_count, 1)) {
+    workers.push_back(visit_next_shards(next_shard, shard_count, function, outcome));
+  }
+  co_await wait_for_all(std::move(workers));
+  co_return outcome;
+}
+
+Task<Status> Context::scan_pages(ShardId shard, metadata::Table table, PageVisitor visitor) {
+  const metadata::Key prefix(table);
+  server::ScanRowsRequest request{std::string(prefix), std::string(prefix.get_prefix_end())};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(server::RowPage page, co_await connection_.get_router().call_leader(
+                                                  shard, request, kShardCallTimeout));
+    if (page.rows.empty()) break;
+    request.begin = storage::get_successor_key(page.rows.back().key);
+    count_rows(page.rows.size());
+    co_await visitor(std::move(page.rows));
+    if (page.is_last) break;
+  }
+  co_return Status();
+}
+
+void Context::report_malformed_row(ShardId shard, std::string_view key) {
+  add_finding(DamageKind::kMalformedRow,
+              fmt::format("the row of shard {} with key {} cannot be decoded", shard,
+                          absl::BytesToHexString(std::string(key))));
+}
+
+void Context::count_rows(size_t row_count) {
+  phase_row_count_ += row_count;
+  if (!options_.report_progress || get_loop().get_time() - progress_time_ < kProgressInterval)
+    return;
+  progress_time_ = get_loop().get_time();
+  options_.report_progress(fmt::format("{}: {} rows", phase_, phase_row_count_));
+}
+
+}  // namespace reelfs::admin::fsck

@@ -1,0 +1,320 @@
+#include "admin/fsck/tree_scan.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "admin/fsck/inode_index.h"
+#include "metadata/directory_rows.h"
+
+namespace reelfs::admin::fsck {
+namespace {
+
+using metadata::Key;
+using metadata::Table;
+
+constexpr size_t kMaximumSuspectCount = 2'000'000;
+constexpr size_t kMaximumNewTargetCount = 10'000;
+
+InodeId parse_inode(std::string_view key) { return InodeId(Key::parse_integer(key, 0)); }
+RowAddress locate_inode(InodeId inode) { return {get_home_shard(inode), Table::kInode, inode}; }
+
+// The rows of one directory on one shard.
+struct PartitionScan {
+  bool has_partition_row = false;
+  bool has_counters_row = false;
+  metadata::NameHash start;
+  metadata::NameHash end;
+  // The stored counts, minus the entries that were found.
+  int64_t entry_balance = 0;
+  int64_t subdirectory_balance = 0;
+};
+using PartitionScans = absl::btree_map<InodeId, PartitionScan>;
+
+// Reads all inodes first, and then checks the partitions and entries against them.
+class TreeScanner {
+ public:
+  explicit TreeScanner(Context& context)
+      : context_(context),
+        map_(context.get_connection().share_map()),
+        index_(map_->shards.size()) {}
+
+  Task<Result<TreeScan>> scan_shards() {
+    const size_t shard_count = map_->shards.size();
+    CO_RETURN_IF_ERROR(co_await context_.visit_shards(
+        shard_count, [this](ShardId shard) { return scan_inodes(shard); }));
+    CO_RETURN_IF_ERROR(co_await context_.visit_shards(
+        shard_count, [this](ShardId shard) { return scan_partitions(shard); }));
+    for (const auto& [shard, entry] : lowest_new_entries_)
+      suspect_dangling_entry(entry.first, entry.second);
+    check_root();
+    for (ShardId shard; shard.value < shard_count; shard = shard.get_next()) {
+      check_link_counts(shard);
+      for (InodeIndex::Directory& directory : index_.get_shards()[shard.value].directories) {
+        check_partition_count(directory);
+        check_ancestors(directory);
+      }
+    }
+    co_return std::move(result_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_suspect(DamageKind kind, std::vector<RowAddress> witnesses,
+                   fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (result_.suspects.size() == kMaximumSuspectCount) {
+      result_.is_truncated = true;
+      return;
+    }
+    result_.suspects.push_back(
+        {{kind, fmt::format(format, std::forward<Arguments>(arguments)...)}, std::move(witnesses)});
+  }
+
+  Task<Status> scan_inodes(ShardId shard) {
+    std::set<InodeId> unlinked_inodes;
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::InodeRow>(
+        shard, Table::kInode, 1, [&](std::string_view key, const metadata::InodeRow& row) {
+          const InodeId inode = parse_inode(key);
+          if (get_home_shard(inode) != shard) {
+            add_suspect(DamageKind::kMalformedRow, {}, "inode {} is stored on shard {}", inode,
+                        shard);
+            return;
+          }
+          index_.add_inode(inode, row);
+          ++result_.inode_count;
+          if (row.type == FileType::kDirectory) ++result_.directory_count;
+          if (row.link_count == 0) unlinked_inodes.insert(inode);
+        }));
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<rpc::Empty>(
+        shard, Table::kOrphan, 1, [&](std::string_view key, rpc::Empty /*row*/) {
+          const InodeId inode = parse_inode(key);
+          if (unlinked_inodes.erase(inode) > 0 || index_.find_inode(inode) == nullptr) return;
+          add_suspect(DamageKind::kWrongLinkCount, {locate_inode(inode)},
+                      "inode {} has links but is queued for reclamation", inode);
+        }));
+    for (const InodeId inode : unlinked_inodes) {
+      add_suspect(DamageKind::kOrphanInode, {locate_inode(inode)},
+                  "inode {} has no links but is not queued for reclamation", inode);
+    }
+    co_return co_await context_.scan_table<metadata::LayoutRow>(
+        shard, Table::kLayout, 1, [&](std::string_view key, const metadata::LayoutRow& layout) {
+          if (index_.find_directory(parse_inode(key)) != nullptr)
+            layouts_[parse_inode(key)] = layout;
+        });
+  }
+
+  Task<Status> scan_partitions(ShardId shard) {
+    PartitionScans partitions;
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::PartitionRow>(
+        shard, Table::kPartition, 1, [&](std::string_view key, const metadata::PartitionRow& row) {
+          partitions[parse_inode(key)] = {
+              .has_partition_row = true, .start = row.start, .end = row.end};
+          check_partition(shard, parse_inode(key), row);
+        }));
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::PartitionCounters>(
+        shard, Table::kPartitionCounters, 1,
+        [&](std::string_view key, const metadata::PartitionCounters& row) {
+          PartitionScan& partition = partitions[parse_inode(key)];
+          partition.has_counters_row = true;
+          partition.entry_balance = static_cast<int64_t>(row.entry_count);
+          partition.subdirectory_balance = static_cast<int64_t>(row.subdirectory_count);
+        }));
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::BucketRow>(
+        shard, Table::kBucket, 2, [&](std::string_view key, const metadata::BucketRow& bucket) {
+          for (const metadata::BucketEntry& entry : bucket) {
+            check_entry_position(shard, key, entry, partitions[parse_inode(key)]);
+            check_entry_target(parse_inode(key), entry);
+          }
+        }));
+    for (const auto& [directory, partition] : partitions)
+      check_counters(shard, directory, partition);
+    co_return Status();
+  }
+
+  [[nodiscard]] metadata::LayoutRow get_layout(InodeId directory) const {
+    const auto layout = layouts_.find(directory);
+    return layout != layouts_.end() ? layout->second
+                                    : metadata::LayoutRow{{.shard = get_home_shard(directory)}};
+  }
+
+  // With check_partition_count, this shows that the partitions cover each hash once.
+  void check_partition(ShardId shard, InodeId id, const metadata::PartitionRow& row) {
+    std::vector<RowAddress> witnesses = {locate_inode(id), {shard, Table::kPartition, id}};
+    InodeIndex::Directory* directory = index_.find_directory(id);
+    const metadata::LayoutRow layout = get_layout(id);
+    const auto entry = std::ranges::find(layout, shard, &metadata::LayoutEntry::shard);
+    if (directory == nullptr || entry == layout.end()) {
+      add_suspect(DamageKind::kWrongPartitionRanges, std::move(witnesses),
+                  "shard {} has a partition of directory {}, which {}", shard, id,
+                  directory == nullptr ? "does not exist" : "does not list it");
+      return;
+    }
+    ++directory->found_partition_count;
+    const metadata::NameHash start = entry == layout.begin() ? metadata::NameHash() : entry->start;
+    const metadata::NameHash end =
+        entry + 1 == layout.end() ? metadata::kNameHashEnd : (entry + 1)->start;
+    if (row.start != start || row.end != end || entry->start != start || start >= end) {
+      add_suspect(DamageKind::kWrongPartitionRanges, std::move(witnesses),
+                  "the partition of directory {} on shard {} covers [{}, {}), but the layout needs "
+                  "[{}, {})",
+                  id, shard, row.start, row.end, start, end);
+    } else if (row.permissions != directory->permissions) {
+      add_suspect(
+          DamageKind::kWrongPartitionPermissions, std::move(witnesses),
+          "the partition of directory {} on shard {} has other permissions than the directory", id,
+          shard);
+    }
+  }
+
+  void check_partition_count(const InodeIndex::Directory& directory) {
+    const size_t expected_count = std::max<size_t>(get_layout(directory.id).size(), 1);
+    if (directory.found_partition_count == expected_count) return;
+    add_suspect(DamageKind::kWrongPartitionRanges, {locate_inode(directory.id)},
+                "directory {} has {} of its {} partitions", directory.id,
+                directory.found_partition_count, expected_count);
+  }
+
+  void check_counters(ShardId shard, InodeId directory, const PartitionScan& partition) {
+    if (partition.has_partition_row == partition.has_counters_row && partition.entry_balance == 0 &&
+        partition.subdirectory_balance == 0) {
+      return;
+    }
+    add_suspect(DamageKind::kWrongPartitionCounters,
+                {{shard, Table::kPartitionCounters, directory}},
+                "the counters of directory {} on shard {} are {}, and off by {} entries and {} "
+                "subdirectories",
+                directory, shard, partition.has_counters_row ? "present" : "missing",
+                partition.entry_balance, partition.subdirectory_balance);
+  }
+
+  void check_entry_position(ShardId shard, std::string_view key, const metadata::BucketEntry& entry,
+                            PartitionScan& partition) {
+    ++result_.entry_count;
+    --partition.entry_balance;
+    if (entry.target.type == FileType::kDirectory) --partition.subdirectory_balance;
+    const metadata::NameHash hash = metadata::compute_name_hash(map_->name_hash_key, entry.name);
+    if (hash == metadata::parse_bucket_hash(key) && partition.start <= hash && hash < partition.end)
+      return;
+    add_suspect(DamageKind::kMisplacedEntry, {{shard, Table::kPartition, parse_inode(key)}},
+                "{} has hash {}, but is under hash {} on shard {}, which covers [{}, {})",
+                describe_entry(parse_inode(key), entry), hash, metadata::parse_bucket_hash(key),
+                shard, partition.start, partition.end);
+  }
+
+  void check_entry_target(InodeId directory, const metadata::BucketEntry& entry) {
+    const InodeId target = entry.target.inode;
+    InodeIndex::Inode* inode = index_.find_inode(target);
+    if (inode == nullptr) {
+      handle_unknown_target(directory, entry);
+      return;
+    }
+    ++inode->entry_count;
+    if (inode->get_type() != entry.target.type) {
+      add_suspect(DamageKind::kWrongEntryType, {}, "{} has type {}, but inode {} has type {}",
+                  describe_entry(directory, entry), static_cast<int>(entry.target.type), target,
+                  static_cast<int>(inode->get_type()));
+    } else if (inode->get_type() == FileType::kDirectory) {
+      const InodeIndex::Directory* child = index_.find_directory(target);
+      if (child == nullptr || child->parent == directory) return;
+      add_suspect(DamageKind::kWrongParent, {locate_inode(target)},
+                  "{} is directory {}, whose parent is {}", describe_entry(directory, entry),
+                  target, child->parent);
+    }
+  }
+
+  // Under load, most unknown targets were created after their shard's inodes were read. Once they
+  // are too many to recheck, each shard keeps only the lowest one, which is the oldest.
+  void handle_unknown_target(InodeId directory, const metadata::BucketEntry& entry) {
+    const InodeId target = entry.target.inode;
+    if (!index_.is_above_known_inodes(target) || ++new_target_count_ <= kMaximumNewTargetCount) {
+      suspect_dangling_entry(directory, entry);
+      return;
+    }
+    const auto lowest =
+        lowest_new_entries_.try_emplace(get_home_shard(target), directory, entry).first;
+    if (target < lowest->second.second.target.inode) lowest->second = {directory, entry};
+  }
+
+  void suspect_dangling_entry(InodeId directory, const metadata::BucketEntry& entry) {
+    add_suspect(DamageKind::kDanglingEntry, {locate_inode(entry.target.inode)},
+                "{} names inode {}, which does not exist", describe_entry(directory, entry),
+                entry.target.inode);
+  }
+
+  static std::string describe_entry(InodeId directory, const metadata::BucketEntry& entry) {
+    return fmt::format("entry '{}' of directory {}", absl::CHexEscape(entry.name), directory);
+  }
+
+  // The root has one link and no entry.
+  void check_root() {
+    InodeIndex::Directory* root = index_.find_directory(kRootInode);
+    if (root == nullptr) {
+      add_suspect(DamageKind::kDanglingEntry, {locate_inode(kRootInode)},
+                  "the root directory does not exist");
+      return;
+    }
+    ++index_.find_inode(kRootInode)->entry_count;
+    root->is_visited = true;
+    if (root->parent == kRootInode) return;
+    add_suspect(DamageKind::kWrongParent, {locate_inode(kRootInode)},
+                "the parent of the root directory is {}", root->parent);
+  }
+
+  void check_link_counts(ShardId shard) {
+    for (const InodeIndex::Inode& inode : index_.get_shards()[shard.value].inodes) {
+      const uint32_t link_count = inode.link_count;
+      const uint32_t entry_count = inode.entry_count;
+      const auto id = make_shard_scoped_id<InodeId>(shard, inode.counter);
+      if (link_count == entry_count &&
+          (link_count <= 1 || inode.get_type() != FileType::kDirectory))
+        continue;
+      add_suspect(entry_count == 0 ? DamageKind::kOrphanInode : DamageKind::kWrongLinkCount,
+                  {locate_inode(id)}, "inode {} has link count {} and {} entries", id, link_count,
+                  entry_count);
+    }
+  }
+
+  // Visits each directory once. A missing parent is reported for the entry or the link count.
+  void check_ancestors(InodeIndex::Directory& start) {
+    std::vector<InodeIndex::Directory*> path;
+    InodeIndex::Directory* directory = &start;
+    for (; directory != nullptr && !directory->is_visited;
+         directory = index_.find_directory(directory->parent)) {
+      directory->is_visited = true;
+      directory->is_on_path = true;
+      path.push_back(directory);
+    }
+    if (directory != nullptr && directory->is_on_path) {
+      std::vector<InodeId> loop;
+      std::vector<RowAddress> witnesses;
+      for (auto member = std::ranges::find(path, directory); member != path.end(); ++member) {
+        loop.push_back((*member)->id);
+        witnesses.push_back(locate_inode((*member)->id));
+      }
+      add_suspect(DamageKind::kDirectoryLoop, std::move(witnesses),
+                  "directories {} are their own ancestors", fmt::join(loop, ", "));
+    }
+    for (InodeIndex::Directory* member : path) member->is_on_path = false;
+  }
+
+  Context& context_;
+  std::shared_ptr<const ClusterMap> map_;
+  InodeIndex index_;
+  std::map<InodeId, metadata::LayoutRow> layouts_;
+  // See handle_unknown_target. The key is the shard of the target.
+  std::map<ShardId, std::pair<InodeId, metadata::BucketEntry>> lowest_new_entries_;
+  size_t new_target_count_ = 0;
+  TreeScan result_;
+};
+
+}  // namespace
+
+Task<Result<TreeScan>> scan_tree(Context& context) {
+  TreeScanner scanner(context);
+  co_return co_await scanner.scan_shards();
+}
+
+}  // namespace reelfs::admin::fsck

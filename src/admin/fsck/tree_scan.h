@@ -1,0 +1,38 @@
+// One pass over the rows of the tree. It is not a snapshot, so what it finds are only suspects.
+#pragma once
+
+#include <compare>
+#include <vector>
+
+#include "admin/fsck/context.h"
+
+namespace reelfs::admin::fsck {
+
+// A row that is keyed by an inode.
+struct RowAddress {
+  ShardId shard;
+  metadata::Table table = metadata::Table::kInode;
+  InodeId inode;
+
+  friend auto operator<=>(const RowAddress&, const RowAddress&) = default;
+};
+
+struct Suspect {
+  Finding finding;
+  // Any operation that could explain the finding changes one of these rows.
+  std::vector<RowAddress> witnesses;
+};
+
+struct TreeScan {
+  std::vector<Suspect> suspects;
+  // True if suspects were dropped to bound the memory.
+  bool is_truncated = false;
+  uint64_t inode_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t entry_count = 0;
+};
+
+// Keeps 12 bytes per inode and 32 more per directory in memory.
+Task<Result<TreeScan>> scan_tree(Context& context);
+
+}  // namespace reelfs::admin::fsck

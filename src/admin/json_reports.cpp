@@ -1,0 +1,103 @@
+// The JSON forms of the reports. They share a file because the JSON library is slow to compile.
+#include <nlohmann/json.hpp>
+
+#include "admin/display_text.h"
+#include "admin/fsck.h"
+#include "admin/status.h"
+
+namespace reelfs::admin {
+namespace {
+
+using ReportJson = nlohmann::ordered_json;
+
+template <typename Id>
+ReportJson convert_ids(const std::vector<Id>& ids) {
+  ReportJson values = ReportJson::array();
+  for (const Id id : ids) values.push_back(id.value);
+  return values;
+}
+
+ReportJson convert_node(const NodeInfo& node, const Result<controller::NodeStatus>& answer) {
+  ReportJson json = {{"id", node.id.value},
+                     {"address", node.address},
+                     {"failure_domain", node.failure_domain},
+                     {"state", get_node_state_name(node.state)},
+                     {"is_up", answer.has_value()}};
+  if (!answer) {
+    json["error"] = describe_error(answer.error());
+    return json;
+  }
+  json.update({{"uptime_seconds", answer->uptime / 1s},
+               {"map_version", answer->map_version.value},
+               {"leader_count",
+                std::ranges::count(answer->replicas, true, &controller::ReplicaStatus::is_serving)},
+               {"replica_count", answer->replicas.size()},
+               {"total_bytes", answer->disk_usage.total_bytes},
+               {"available_bytes", answer->disk_usage.available_bytes},
+               {"chunk_bytes", answer->disk_usage.live_bytes},
+               {"chunk_count", answer->disk_usage.chunk_count},
+               {"request_count", answer->request_count},
+               {"shard_request_count", answer->shard_request_count},
+               {"connection_count", answer->connection_count}});
+  return json;
+}
+
+ReportJson convert_shard(const ShardHealth& shard) {
+  return {{"id", shard.shard.value},
+          {"leader", shard.leader ? ReportJson(shard.leader->value) : ReportJson()},
+          {"voters", convert_ids(shard.voters)},
+          {"current_replicas", convert_ids(shard.current_replicas)},
+          {"awaited_nodes", convert_ids(shard.awaited_nodes)},
+          {"byte_count", shard.byte_count}};
+}
+
+// File names need not be valid UTF-8.
+std::string format_json_line(const ReportJson& json) {
+  return json.dump(-1, ' ', false, ReportJson::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+std::string format_status_json(const ClusterStatus& status) {
+  ReportJson json = {{"health", get_health_name(status.health)},
+                     {"problems", ReportJson::array()},
+                     {"map_version", status.map->version.value},
+                     {"replica_count", status.map->replica_count},
+                     {"controller", convert_shard(status.shards.back())}};
+  for (const Problem& problem : status.problems) {
+    json["problems"].push_back({{"severity", get_health_name(problem.severity)},
+                                {"cause", problem.cause},
+                                {"remedy", problem.remedy},
+                                {"shards", convert_ids(problem.shards)},
+                                {"chunk_groups", convert_ids(problem.chunk_groups)}});
+  }
+  for (const NodeInfo& node : status.map->nodes)
+    json["nodes"].push_back(convert_node(node, status.nodes[node.id.value]));
+  for (const ShardInfo& shard : status.map->shards)
+    json["shards"].push_back(convert_shard(status.shards[shard.id.value]));
+  for (const ChunkGroupInfo& group : status.map->chunk_groups) {
+    json["chunk_groups"].push_back(
+        {{"id", group.id.value},
+         {"members", convert_ids(group.members)},
+         {"complete_copies", convert_ids(status.chunk_groups[group.id.value].complete_copies)}});
+  }
+  return format_json_line(json);
+}
+
+std::string format_fsck_json(const FsckReport& report) {
+  ReportJson json = {{"is_clean", report.is_clean()},
+                     {"findings", ReportJson::array()},
+                     {"omitted_finding_count", report.omitted_finding_count},
+                     {"inode_count", report.inode_count},
+                     {"directory_count", report.directory_count},
+                     {"entry_count", report.entry_count},
+                     {"chunk_count", report.chunk_count},
+                     {"replica_count", report.replica_count}};
+  for (const Finding& finding : report.findings) {
+    json["findings"].push_back(
+        {{"kind", get_damage_name(finding.kind)}, {"description", finding.description}});
+  }
+  return format_json_line(json);
+}
+
+}  // namespace reelfs::admin

@@ -1,0 +1,37 @@
+// The operations with which an administrator changes or repairs a cluster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/status.h"
+
+namespace reelfs::admin {
+
+// Adds a node and returns its id, once the connection's map has it. The node then starts on an
+// empty data directory.
+Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address,
+                              std::string failure_domain);
+// See controller::SetNodeStateRequest.
+Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state);
+
+// Fails, naming the reason, if without `node` some shard would lack a majority of current replicas
+// or some chunk group a majority of complete copies.
+Status check_safe_to_stop(const ClusterStatus& status, NodeId node);
+
+// What a forced recovery of one shard would do.
+struct RecoveryPlan {
+  ShardId shard;
+  // The replica with the most complete log among those that answer.
+  NodeId survivor;
+};
+
+// Returns a plan for each shard that has no leader and waits only for `lost_nodes`. Fails if there
+// is none, or if such a shard has no surviving replica.
+Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
+                                                const std::vector<NodeId>& lost_nodes);
+// Makes the survivor the only voter and waits until it leads. Acknowledged changes that only the
+// lost nodes had are lost, and those nodes must never start again with their present disks.
+Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan);
+
+}  // namespace reelfs::admin

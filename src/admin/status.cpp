@@ -1,0 +1,133 @@
+#include "admin/status.h"
+
+#include <algorithm>
+#include <set>
+
+#include "admin/diagnosis.h"
+#include "controller/observation.h"
+#include "runtime/wait_for_all.h"
+#include "server/requests.h"
+
+namespace reelfs::admin {
+namespace {
+
+using controller::NodeStatus;
+using controller::ReplicaStatus;
+
+// Under load a follower always trails its leader a little.
+constexpr uint64_t kCurrentReplicaLag = 4096;
+constexpr Duration kChunkComparisonTimeout = 10s;
+constexpr int kMapRefreshLimit = 3;
+
+// Returns nullptr unless `node` answered and has a replica of `shard`.
+const ReplicaStatus* find_replica(const ClusterStatus& status, NodeId node, ShardId shard) {
+  if (node.value >= status.nodes.size() || !status.nodes[node.value]) return nullptr;
+  const std::vector<ReplicaStatus>& replicas = status.nodes[node.value]->replicas;
+  const auto replica = std::ranges::lower_bound(
+      replicas, shard, {}, [](const auto& entry) { return entry.group.shard; });
+  return replica != replicas.end() && replica->group.shard == shard ? &*replica : nullptr;
+}
+
+bool is_voter_current(const ClusterStatus& status, const raft::GroupStatus& leader,
+                      raft::Member voter) {
+  if (voter == leader.self) return true;
+  const ReplicaStatus* replica = find_replica(status, voter.node, leader.shard);
+  if (replica == nullptr || replica->group.self != voter || !replica->group.is_verified)
+    return false;
+  return std::ranges::any_of(leader.followers, [&](const raft::FollowerStatus& follower) {
+    return follower.member == voter && follower.is_reachable && follower.is_verified &&
+           !follower.needs_snapshot &&
+           follower.match_index.value + kCurrentReplicaLag >= leader.commit_index.value;
+  });
+}
+
+std::vector<NodeId> list_awaited_nodes(const ClusterStatus& status, const ShardInfo& shard) {
+  std::set<NodeId> nodes;
+  for (const auto* replicas : {&shard.replicas, &shard.leaving_replicas}) {
+    for (const NodeId node : *replicas) {
+      if (!status.nodes[node.value]) nodes.insert(node);
+      const ReplicaStatus* replica = find_replica(status, node, shard.id);
+      if (replica == nullptr) continue;
+      for (const raft::Member& voter : replica->group.awaited_voters) nodes.insert(voter.node);
+    }
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+ShardHealth evaluate_shard(const ClusterStatus& status, const ShardInfo& shard,
+                           const ReplicaStatus* leader) {
+  if (leader == nullptr) {
+    return {.shard = shard.id,
+            .voters = shard.replicas,
+            .awaited_nodes = list_awaited_nodes(status, shard)};
+  }
+  ShardHealth health{
+      .shard = shard.id, .leader = leader->group.self.node, .byte_count = leader->byte_count};
+  for (const raft::Member& voter : leader->group.configuration.voters) {
+    health.voters.push_back(voter.node);
+    if (is_voter_current(status, leader->group, voter))
+      health.current_replicas.push_back(voter.node);
+  }
+  return health;
+}
+
+Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId node) {
+  const ClusterMap& map = connection.get_map();
+  if (map.nodes[node.value].state == NodeState::kRemoved)
+    co_return make_error(ErrorCode::kNotFound, "removed");
+  co_return co_await connection.get_channel(node).call(
+      server::GetNodeStatusRequest{map.cluster_id, node}, kNodeCallTimeout);
+}
+
+}  // namespace
+
+ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
+                              std::vector<Result<NodeStatus>> nodes,
+                              const std::vector<chunk::DegradedGroup>& degraded_groups) {
+  ClusterStatus status{.map = std::move(map), .nodes = std::move(nodes)};
+  controller::Observation observation;
+  for (const Result<NodeStatus>& node : status.nodes)
+    observation.add_node(node ? &*node : nullptr, {});
+  for (const ShardInfo& shard : status.map->shards) {
+    status.shards.push_back(evaluate_shard(status, shard, observation.find_leader(shard.id)));
+  }
+  status.shards.push_back(
+      evaluate_shard(status, status.map->controller, observation.find_leader(kControllerShard)));
+
+  for (const ChunkGroupInfo& group : status.map->chunk_groups) {
+    status.chunk_groups.push_back({group.id, group.members});
+    std::erase_if(status.chunk_groups.back().complete_copies,
+                  [&](NodeId node) { return !status.nodes[node.value]; });
+  }
+  for (const chunk::DegradedGroup& group : degraded_groups) {
+    std::vector<NodeId>& copies = status.chunk_groups[group.group.value].complete_copies;
+    for (const NodeId node : group.unreachable_members) std::erase(copies, node);
+    for (const NodeId node : group.incomplete_members) std::erase(copies, node);
+  }
+
+  status.problems = diagnose_problems(status);
+  if (!status.problems.empty()) status.health = status.problems.front().severity;
+  return status;
+}
+
+Task<ClusterStatus> collect_status(ClusterConnection& connection) {
+  std::shared_ptr<const ClusterMap> map;
+  std::vector<Result<NodeStatus>> nodes;
+  for (int attempt = 0; attempt < kMapRefreshLimit && map != connection.share_map(); ++attempt) {
+    map = connection.share_map();
+    std::vector<Task<Result<NodeStatus>>> calls;
+    for (const NodeInfo& node : map->nodes) calls.push_back(fetch_node_status(connection, node.id));
+    nodes = co_await wait_for_all(std::move(calls));
+    const Result<NodeStatus>& newest = *std::ranges::max_element(
+        nodes, {},
+        [](const Result<NodeStatus>& node) { return node ? node->map_version : MapVersion(); });
+    if (newest && newest->map_version > map->version) {
+      static_cast<void>(co_await connection.refresh_map(map->nodes[newest->node.value].address));
+    }
+  }
+  const std::vector<chunk::DegradedGroup> degraded_groups = co_await chunk::find_degraded_groups(
+      connection.get_router().get_endpoint(), *map, kChunkComparisonTimeout);
+  co_return evaluate_status(std::move(map), std::move(nodes), degraded_groups);
+}
+
+}  // namespace reelfs::admin

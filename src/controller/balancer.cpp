@@ -1,0 +1,139 @@
+#include "controller/balancer.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::controller {
+namespace {
+
+constexpr uint64_t kMinimumBaseWeight = uint64_t{256} << 20;
+constexpr size_t kSetsPerRebalancingRound = 256;
+// Loads that differ by less than the mean load divided by this are left alone.
+constexpr uint64_t kLoadToleranceDivisor = 10;
+constexpr uint64_t kNoLoadLimit = std::numeric_limits<uint64_t>::max();
+
+}  // namespace
+
+Balancer::Balancer(const ClusterMap& map, const Observation& observation,
+                   std::vector<ReplicaSet> sets, Placement::Layout layout,
+                   uint32_t maximum_moves_per_node)
+    : map_(map),
+      observation_(observation),
+      sets_(std::move(sets)),
+      maximum_moves_per_node_(maximum_moves_per_node),
+      placement_(map.nodes, layout),
+      incoming_move_counts_(map.nodes.size()) {
+  for (const NodeInfo& node : map.nodes) {
+    const NodeStatus* status = observation.nodes[node.id.value].status;
+    placement_.set_candidate(node.id, is_active(node.id) && status != nullptr &&
+                                          !status->is_low_on_space && !status->is_disk_stalled);
+  }
+  uint64_t total_bytes = 0;
+  for (const ReplicaSet& set : sets_) total_bytes += set.byte_count;
+  base_weight_ = std::max(kMinimumBaseWeight, total_bytes / sets_.size() / 4);
+  for (const ReplicaSet& set : sets_) {
+    placement_.add_set(*set.members, base_weight_ + set.byte_count);
+    if (set.is_movable && !set.leaving->empty()) ++incoming_move_counts_[set.members->back().value];
+  }
+}
+
+void Balancer::evacuate_nodes() {
+  std::vector<ReplicaSet*> affected_sets;
+  for (ReplicaSet& set : sets_) {
+    const auto is_inactive = [&](NodeId node) { return !is_active(node); };
+    if (set.is_movable && std::ranges::any_of(*set.members, is_inactive)) {
+      affected_sets.push_back(&set);
+    }
+  }
+  std::ranges::sort(affected_sets, std::greater(), [&](const ReplicaSet* set) {
+    return std::pair(count_silent_members(*set), set - sets_.data());
+  });
+  for (ReplicaSet* set : affected_sets) evacuate_set(*set);
+}
+
+void Balancer::rebalance_sets(uint64_t round) {
+  for (size_t step = 0; step < std::min(sets_.size(), kSetsPerRebalancingRound); ++step) {
+    ReplicaSet& set = sets_[(round * kSetsPerRebalancingRound + step) % sets_.size()];
+    if (set.is_movable && set.leaving->empty() && count_silent_members(set) == 0) {
+      rebalance_set(set);
+    }
+  }
+}
+
+std::optional<std::vector<NodeId>> Balancer::place_new_set() {
+  return placement_.place_new_set(map_.replica_count, base_weight_);
+}
+
+size_t Balancer::count_silent_members(const ReplicaSet& set) const {
+  return std::ranges::count_if(*set.members,
+                               [&](NodeId node) { return !observation_.is_alive(node); });
+}
+
+void Balancer::evacuate_set(ReplicaSet& set) {
+  std::optional<NodeId> source;
+  for (const NodeId node : *set.members) {
+    if (!is_active(node) && (!source || !observation_.is_alive(node))) source = node;
+  }
+  if (!set.leaving->empty()) {
+    // A move finishes before the next starts, unless its destination is the one that is lost.
+    source = set.members->back();
+    if (is_active(*source) || observation_.is_alive(*source)) return;
+  }
+  if (const std::optional<NodeId> destination =
+          choose_replacement(set, source.value(), kNoLoadLimit)) {
+    start_move(set, *source, *destination);
+  }
+}
+
+void Balancer::rebalance_set(ReplicaSet& set) {
+  const auto count_conflicts = [&](NodeId node, NodeId source) {
+    std::vector<NodeId> others = *set.members;
+    std::erase(others, source);
+    return placement_.count_domain_conflicts(node, others);
+  };
+  const NodeId source = std::ranges::max(*set.members, {}, [&](NodeId node) {
+    return std::pair(count_conflicts(node, node), placement_.get_load(node));
+  });
+  const size_t conflict_count = count_conflicts(source, source);
+  if (conflict_count > 0) {
+    const std::optional<NodeId> destination = choose_replacement(set, source, kNoLoadLimit);
+    if (destination && count_conflicts(*destination, source) < conflict_count) {
+      start_move(set, source, *destination);
+      return;
+    }
+  }
+  // The margin exceeds the weight, so every move narrows the gap and none is undone.
+  const uint64_t margin =
+      (base_weight_ + set.byte_count) * 3 / 2 + placement_.get_mean_load() / kLoadToleranceDivisor;
+  if (placement_.get_load(source) <= margin) return;
+  const std::optional<NodeId> destination =
+      choose_replacement(set, source, placement_.get_load(source) - margin);
+  if (destination && count_conflicts(*destination, source) <= conflict_count) {
+    start_move(set, source, *destination);
+  }
+}
+
+std::optional<NodeId> Balancer::choose_replacement(const ReplicaSet& set, NodeId source,
+                                                   uint64_t load_limit) {
+  std::vector<NodeId> others = *set.members;
+  std::erase(others, source);
+  const bool was_candidate = placement_.set_candidate(source, false);
+  const std::optional<NodeId> destination = placement_.choose_node(others, load_limit);
+  placement_.set_candidate(source, was_candidate);
+  return destination;
+}
+
+void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
+  if (incoming_move_counts_[destination.value] >= maximum_moves_per_node_) return;
+  record_coverage("controller.start_move");
+  ++incoming_move_counts_[destination.value];
+  placement_.move_weight(source, destination, base_weight_ + set.byte_count);
+  std::erase(*set.members, source);
+  set.members->push_back(destination);
+  std::erase(*set.leaving, destination);
+  set.leaving->push_back(source);
+}
+
+}  // namespace reelfs::controller

@@ -1,0 +1,253 @@
+#include "controller/leader.h"
+
+#include <algorithm>
+
+#include "chunk/inspection.h"
+#include "controller/planner.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::controller {
+namespace {
+
+constexpr std::string_view kMapKey = "map";
+constexpr size_t kRecentMapCount = 8;
+// A report counts as recent for this many report intervals, plus the time of a failover.
+constexpr int kRecentReportIntervals = 3;
+constexpr Duration kFailoverAllowance = 1s;
+constexpr Duration kControllerCallTimeout = 1s;
+// Shards do not count their inodes, because one counter row would be written by every create.
+constexpr uint64_t kEstimatedBytesPerInode = 150;
+
+Duration get_report_lifetime(const ControllerOptions& options) {
+  return kRecentReportIntervals * options.report_interval + kFailoverAllowance;
+}
+
+// True if `group` is as complete as it can become: only members that are given up are missing.
+bool is_copy_finished(const ClusterMap& map, const chunk::DegradedGroup& group) {
+  const NodeId destination = map.chunk_groups[group.group.value].members.back();
+  return group.incomplete_members.empty() &&
+         group.unreachable_members.size() + 1 < map.replica_count &&
+         std::ranges::all_of(group.unreachable_members, [&](NodeId node) {
+           return node != destination && map.nodes[node.value].state != NodeState::kActive;
+         });
+}
+
+}  // namespace
+
+Leader::Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& router,
+               const ControllerOptions& options)
+    : leadership_(std::move(leadership)),
+      router_(router),
+      options_(options),
+      start_time_(get_loop().get_time()) {
+  tasks_.spawn_task(run_planning());
+}
+
+void Leader::stop_tasks() {
+  tasks_.cancel_tasks();
+  map_changed_.notify_all();
+}
+
+Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  const NodeId node = request.status.node;
+  const MapVersion version = request.status.map_version;
+  if (request.cluster != get_map().cluster_id || node.value >= nodes_.size()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "node {} of cluster {} is not in cluster {}",
+                         node, request.cluster, get_map().cluster_id);
+  }
+  nodes_[node.value] = {std::move(request.status), get_loop().get_time()};
+  if (version >= get_map().version) co_await map_changed_.wait_for(options_.report_interval);
+  if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
+  ReportNodeResponse response{.usage = usage_};
+  if (version < get_map().version) response.update = get_update(version);
+  co_return response;
+}
+
+Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  NodeId node;
+  CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) -> Status {
+    ASSIGN_OR_RETURN(node, add_node(map, request.address, request.failure_domain));
+    return {};
+  }));
+  co_return node;
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  if (!has_heard_from_nodes()) {
+    co_return make_error(ErrorCode::kUnavailable, "the controller is waiting for node reports");
+  }
+  CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) {
+    return set_node_state(map, observe_cluster(), request.node, request.state);
+  }));
+  co_return rpc::Empty{};
+}
+
+Task<Result<uint32_t>> Leader::handle_request(GetShardCountRequest /*request*/) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));
+  co_return get_map().shards.size();
+}
+
+Task<Status> Leader::wait_for_map() {
+  while (leadership_->is_active() && recent_maps_.empty()) co_await map_changed_.wait();
+  if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
+  co_return Status();
+}
+
+Task<Status> Leader::change_map(std::function<Status(ClusterMap&)> change) {
+  const Semaphore::Permit permit = co_await change_mutex_.acquire();
+  ClusterMap map = get_map();
+  CO_RETURN_IF_ERROR(change(map));
+  if (map == get_map()) co_return Status();
+  map.version = map.version.get_next();
+  CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
+    view.put_row(kMapKey, map);
+    return Status();
+  }));
+  reach_crash_point("controller.map_committed");
+  publish_map(std::move(map));
+  co_return Status();
+}
+
+void Leader::publish_map(ClusterMap map) {
+  nodes_.resize(std::max(nodes_.size(), map.nodes.size()), {.report_time = get_loop().get_time()});
+  recent_maps_.push_back(std::make_shared<const ClusterMap>(std::move(map)));
+  if (recent_maps_.size() > kRecentMapCount) recent_maps_.pop_front();
+  updates_.clear();
+  map_changed_.notify_all();
+}
+
+MapUpdate Leader::get_update(MapVersion base_version) {
+  const auto base = std::ranges::find(recent_maps_, base_version, &ClusterMap::version);
+  const bool has_base = base != recent_maps_.end();
+  const auto [update, is_new] = updates_.try_emplace(has_base ? base_version : MapVersion());
+  if (is_new) update->second = make_map_update(has_base ? **base : ClusterMap(), get_map());
+  return update->second;
+}
+
+Task<> Leader::run_planning() {
+  while (!(co_await load_map()).has_value()) co_await sleep_for(options_.report_interval);
+  tasks_.spawn_task(watch_chunk_moves());
+  for (uint64_t round = 0;; ++round) {
+    co_await sleep_for(options_.report_interval);
+    if (!has_heard_from_nodes()) continue;
+    summarize_usage();
+    co_await adopt_newer_map();
+    static_cast<void>(co_await change_map([&](ClusterMap& map) {
+      plan_map_changes(map, observe_cluster(), options_, round);
+      return Status();
+    }));
+    co_await direct_shard_leaders();
+  }
+}
+
+// The row is absent until the first change, while every node has the initial map.
+Task<Status> Leader::load_map() {
+  CO_ASSIGN_OR_RETURN(std::optional<ClusterMap> map,
+                      co_await leadership_->execute_step(
+                          [](storage::View& view) -> Result<std::optional<ClusterMap>> {
+                            return view.get_row<ClusterMap>(kMapKey);
+                          }));
+  publish_map(std::move(map).value_or(router_.get_map()));
+  co_return Status();
+}
+
+// A forced recovery of the controller shard can lose versions that nodes already use.
+Task<> Leader::adopt_newer_map() {
+  const auto get_version = [](const NodeRecord& node) {
+    return node.status ? node.status->map_version : MapVersion();
+  };
+  const auto newest = std::ranges::max_element(nodes_, {}, get_version);
+  if (get_version(*newest) <= get_map().version) co_return;
+  rpc::Channel& channel = router_.get_endpoint().get_channel(
+      get_map().nodes[newest - nodes_.begin()].address, LaneIndex(), rpc::TrafficClass::kMetadata);
+  auto newer_map =
+      co_await channel.call(GetClusterMapRequest{get_map().version}, kControllerCallTimeout);
+  if (!newer_map.has_value() || !newer_map->has_value()) co_return;
+  record_coverage("controller.adopt_newer_map");
+  static_cast<void>(co_await change_map([&](ClusterMap& map) {
+    if ((*newer_map)->version > map.version) map = std::move(**newer_map);
+    return Status();
+  }));
+}
+
+bool Leader::has_heard_from_nodes() const {
+  return get_loop().get_time() - start_time_ >= get_report_lifetime(options_) ||
+         std::ranges::all_of(get_map().nodes, [&](const NodeInfo& node) {
+           return nodes_[node.id.value].status || node.state == NodeState::kDead ||
+                  node.state == NodeState::kRemoved;
+         });
+}
+
+Observation Leader::observe_cluster() const {
+  Observation observation;
+  for (const NodeRecord& node : nodes_) {
+    const Duration silence = get_loop().get_time() - node.report_time;
+    const bool is_recent = node.status && silence < get_report_lifetime(options_);
+    observation.add_node(is_recent ? &*node.status : nullptr, silence);
+  }
+  for (const ChunkGroupInfo& group : copied_groups_) {
+    if (get_map().chunk_groups[group.id.value] == group) observation.copied_groups.insert(group.id);
+  }
+  return observation;
+}
+
+void Leader::summarize_usage() {
+  FileSystemUsage usage;
+  for (const NodeInfo& node : get_map().nodes) {
+    const std::optional<NodeStatus>& status = nodes_[node.id.value].status;
+    if (!status || node.state != NodeState::kActive) continue;
+    usage.total_bytes += status->disk_usage.total_bytes / get_map().replica_count;
+    usage.available_bytes += status->disk_usage.available_bytes / get_map().replica_count;
+  }
+  const Observation observation = observe_cluster();
+  for (const auto& [shard, leader] : observation.leaders) {
+    usage.inode_count += leader->byte_count / kEstimatedBytesPerInode;
+  }
+  usage_ = usage;
+}
+
+// Compares in every round, so a lost request or one from a deposed controller is corrected.
+Task<> Leader::direct_shard_leaders() {
+  std::vector<Task<Result<rpc::Empty>>> calls;
+  const Observation observation = observe_cluster();
+  for (const auto& [shard, leader] : observation.leaders) {
+    const ShardInfo* info = get_map().find_shard(shard);
+    if (info == nullptr) continue;
+    std::vector<NodeId> nodes = info->replicas;
+    std::ranges::sort(nodes);
+    if (nodes == leader->group.configuration.target_nodes) continue;
+    calls.push_back(
+        router_.call_leader(shard, SetShardNodesRequest{std::move(nodes)}, kControllerCallTimeout));
+  }
+  co_await wait_for_all(std::move(calls));
+}
+
+Task<> Leader::watch_chunk_moves() {
+  while (true) {
+    co_await sleep_for(options_.report_interval);
+    ClusterMap map = get_map();
+    std::vector<ChunkGroupInfo> groups;
+    for (ChunkGroupInfo& group : map.chunk_groups) {
+      if (group.leaving_members.empty()) {
+        // A group without members is not examined.
+        group.members.clear();
+      } else {
+        groups.push_back(group);
+      }
+    }
+    for (const chunk::DegradedGroup& degraded :
+         co_await chunk::find_degraded_groups(router_.get_endpoint(), map)) {
+      if (is_copy_finished(map, degraded)) continue;
+      std::erase_if(groups,
+                    [&](const ChunkGroupInfo& group) { return group.id == degraded.group; });
+    }
+    copied_groups_ = std::move(groups);
+  }
+}
+
+}  // namespace reelfs::controller

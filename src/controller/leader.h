@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "controller/observation.h"
+#include "controller/options.h"
+#include "controller/requests.h"
+#include "runtime/semaphore.h"
+#include "storage/leadership.h"
+#include "topology/shard_router.h"
+
+namespace reelfs::controller {
+
+// The controller during one term of kControllerShard. The map is the shard's only row; reports and
+// timers are in memory and start afresh in each term.
+class Leader {
+ public:
+  Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& router,
+         const ControllerOptions& options);
+
+  // Ends the background tasks. Pending and later requests get kNotLeader.
+  void stop_tasks();
+
+  Task<Result<ReportNodeResponse>> handle_request(ReportNodeRequest request);
+  Task<Result<NodeId>> handle_request(AddNodeRequest request);
+  Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
+  Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
+
+ private:
+  struct NodeRecord {
+    std::optional<NodeStatus> status;
+    // The time of `status`, or else when this leader learned of the node.
+    TimePoint report_time;
+  };
+
+  [[nodiscard]] const ClusterMap& get_map() const { return *recent_maps_.back(); }
+  // Waits until the stored map is loaded.
+  Task<Status> wait_for_map();
+  // Commits the result of `change`, if it differs, as the next version.
+  Task<Status> change_map(std::function<Status(ClusterMap&)> change);
+  void publish_map(ClusterMap map);
+  MapUpdate get_update(MapVersion base_version);
+
+  Task<> run_planning();
+  Task<Status> load_map();
+  Task<> adopt_newer_map();
+  [[nodiscard]] bool has_heard_from_nodes() const;
+  [[nodiscard]] Observation observe_cluster() const;
+  void summarize_usage();
+  Task<> direct_shard_leaders();
+  Task<> watch_chunk_moves();
+
+  std::shared_ptr<storage::Leadership> leadership_;
+  ShardRouter& router_;
+  ControllerOptions options_;
+  TimePoint start_time_;
+  // Committed versions, the newest last.
+  std::deque<std::shared_ptr<const ClusterMap>> recent_maps_;
+  // The updates to the newest version, by base version.
+  std::map<MapVersion, MapUpdate> updates_;
+  WaitList map_changed_;
+  Semaphore change_mutex_{1};
+  // Indexed by NodeId.
+  std::vector<NodeRecord> nodes_;
+  std::optional<FileSystemUsage> usage_;
+  // The moving chunk groups that were found complete, with their members at that time.
+  std::vector<ChunkGroupInfo> copied_groups_;
+  TaskScope tasks_;
+};
+
+}  // namespace reelfs::controller

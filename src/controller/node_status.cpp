@@ -1,0 +1,18 @@
+#include "controller/node_status.h"
+
+#include <algorithm>
+
+namespace reelfs::controller {
+
+bool has_settled_on_nodes(const raft::GroupStatus& status, std::vector<NodeId> nodes) {
+  const raft::Configuration& configuration = status.configuration;
+  std::vector<NodeId> voter_nodes;
+  voter_nodes.reserve(configuration.voters.size());
+  for (const raft::Member& voter : configuration.voters) voter_nodes.push_back(voter.node);
+  std::ranges::sort(voter_nodes);
+  std::ranges::sort(nodes);
+  return status.configuration_index <= status.commit_index && configuration.learners.empty() &&
+         configuration.target_nodes == nodes && voter_nodes == nodes;
+}
+
+}  // namespace reelfs::controller

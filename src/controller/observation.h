@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "controller/node_status.h"
+
+namespace reelfs::controller {
+
+struct NodeObservation {
+  // The node's last report if it is recent, and otherwise nullptr.
+  const NodeStatus* status = nullptr;
+  // The time since its last report to the present leader of the controller shard.
+  Duration silence{};
+};
+
+// What the controller knows about the cluster when it plans.
+struct Observation {
+  // Returns nullptr if no node reports that it leads `shard`.
+  [[nodiscard]] const ReplicaStatus* find_leader(ShardId shard) const {
+    const auto leader = leaders.find(shard);
+    return leader == leaders.end() ? nullptr : leader->second;
+  }
+  [[nodiscard]] bool is_alive(NodeId node) const { return nodes[node.value].status != nullptr; }
+
+  // Appends the observation of the next node. `status` must outlive this object.
+  void add_node(const NodeStatus* status, Duration silence) {
+    nodes.push_back({status, silence});
+    if (status == nullptr) return;
+    for (const ReplicaStatus& replica : status->replicas) {
+      if (!replica.is_serving) continue;
+      const ReplicaStatus*& leader = leaders[replica.group.shard];
+      if (leader == nullptr || leader->group.term < replica.group.term) leader = &replica;
+    }
+  }
+
+  // Indexed by NodeId.
+  std::vector<NodeObservation> nodes;
+  std::map<ShardId, const ReplicaStatus*> leaders;
+  // The moving chunk groups whose new member has every chunk.
+  std::set<ChunkGroupId> copied_groups;
+};
+
+}  // namespace reelfs::controller

@@ -1,0 +1,104 @@
+#include "controller/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace reelfs::controller {
+namespace {
+
+// Multiplicative hashing with the golden ratio, applied twice.
+uint64_t mix_bits(uint64_t value) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  value *= kMultiplier;
+  return (value ^ (value >> 32)) * kMultiplier;
+}
+
+}  // namespace
+
+std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes) {
+  std::map<std::string_view, uint32_t> first_nodes;
+  std::vector<uint32_t> domains;
+  domains.reserve(nodes.size());
+  for (const NodeInfo& node : nodes) {
+    domains.push_back(node.failure_domain.empty()
+                          ? node.id.value
+                          : first_nodes.emplace(node.failure_domain, node.id.value).first->second);
+  }
+  return domains;
+}
+
+Placement::Placement(const std::vector<NodeInfo>& nodes, Layout layout) : layout_(layout) {
+  for (const uint32_t domain : number_failure_domains(nodes)) nodes_.push_back({.domain = domain});
+}
+
+void Placement::add_set(std::span<const NodeId> members, uint64_t weight) {
+  for (const NodeId member : members) {
+    NodeLoad& node = nodes_[member.value];
+    node.load += weight;
+    if (layout_ != Layout::kCopysets) continue;
+    for (const NodeId peer : members) {
+      if (peer != member) node.peers.push_back(peer);
+    }
+  }
+}
+
+void Placement::move_weight(NodeId source, NodeId destination, uint64_t weight) {
+  nodes_[source.value].load -= weight;
+  nodes_[destination.value].load += weight;
+}
+
+std::optional<NodeId> Placement::choose_node(std::span<const NodeId> members, uint64_t load_limit) {
+  std::vector<int> shared_set_counts(nodes_.size());
+  for (const NodeId member : members) {
+    for (const NodeId peer : nodes_[member.value].peers) ++shared_set_counts[peer.value];
+  }
+  const uint64_t mean_load = get_mean_load();
+  const uint64_t salt = ++choice_count_ << 32;
+  std::optional<NodeId> best_node;
+  std::tuple<size_t, bool, int, uint64_t, uint64_t> best_cost;
+  for (NodeId node; node.value < nodes_.size(); node = node.get_next()) {
+    const NodeLoad& entry = nodes_[node.value];
+    if (!entry.is_candidate || entry.load >= load_limit) continue;
+    if (std::ranges::find(members, node) != members.end()) continue;
+    const bool is_above_mean = entry.load > mean_load;
+    const std::tuple cost(count_domain_conflicts(node, members), is_above_mean,
+                          is_above_mean ? 0 : -shared_set_counts[node.value], entry.load,
+                          mix_bits(salt + node.value));
+    if (!best_node || cost < best_cost) {
+      best_node = node;
+      best_cost = cost;
+    }
+  }
+  return best_node;
+}
+
+std::optional<std::vector<NodeId>> Placement::place_new_set(size_t member_count, uint64_t weight) {
+  std::vector<NodeId> members;
+  while (members.size() < member_count) {
+    const std::optional<NodeId> node = choose_node(members);
+    if (!node) return std::nullopt;
+    members.push_back(*node);
+  }
+  add_set(members, weight);
+  return members;
+}
+
+size_t Placement::count_domain_conflicts(NodeId node, std::span<const NodeId> members) const {
+  return std::ranges::count_if(members, [&](NodeId member) {
+    return member != node && nodes_[member.value].domain == nodes_[node.value].domain;
+  });
+}
+
+uint64_t Placement::get_mean_load() const {
+  uint64_t total_load = 0;
+  uint64_t candidate_count = 0;
+  for (const NodeLoad& node : nodes_) {
+    if (!node.is_candidate) continue;
+    total_load += node.load;
+    ++candidate_count;
+  }
+  return candidate_count == 0 ? 0 : total_load / candidate_count;
+}
+
+}  // namespace reelfs::controller

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "topology/cluster_map.h"
+
+namespace reelfs::controller {
+
+// Chooses the nodes of one kind of replica set, shards or chunk groups, and tracks their load.
+// Different failure domains come first, then the layout, then the lowest load.
+class Placement {
+ public:
+  enum class Layout : uint8_t {
+    // Reuse combinations of nodes, so that few double failures cost any set its majority and
+    // messages batch per peer.
+    kCopysets,
+    // Vary the combinations, so that many nodes share the repair of one.
+    kScattered,
+  };
+
+  // Every node starts as a candidate without load.
+  Placement(const std::vector<NodeInfo>& nodes, Layout layout);
+
+  // Returns the previous value.
+  bool set_candidate(NodeId node, bool is_candidate) {
+    return std::exchange(nodes_[node.value].is_candidate, is_candidate);
+  }
+  void add_set(std::span<const NodeId> members, uint64_t weight);
+  void move_weight(NodeId source, NodeId destination, uint64_t weight);
+
+  // Returns the best candidate that is not among `members` and has a load below `load_limit`.
+  [[nodiscard]] std::optional<NodeId> choose_node(
+      std::span<const NodeId> members, uint64_t load_limit = std::numeric_limits<uint64_t>::max());
+  // Chooses and adds a set. Returns nullopt if there are too few candidates.
+  std::optional<std::vector<NodeId>> place_new_set(size_t member_count, uint64_t weight);
+
+  // Returns how many `members`, other than `node` itself, are in the failure domain of `node`.
+  [[nodiscard]] size_t count_domain_conflicts(NodeId node, std::span<const NodeId> members) const;
+  [[nodiscard]] uint64_t get_load(NodeId node) const { return nodes_[node.value].load; }
+  [[nodiscard]] uint64_t get_mean_load() const;
+
+ private:
+  struct NodeLoad {
+    uint32_t domain = 0;
+    bool is_candidate = true;
+    uint64_t load = 0;
+    // With Layout::kCopysets: the other members of the node's sets, once per set.
+    std::vector<NodeId> peers;
+  };
+
+  Layout layout_;
+  std::vector<NodeLoad> nodes_;
+  // Varies the order of otherwise equal candidates.
+  uint64_t choice_count_ = 0;
+};
+
+// Returns a number for each node, equal for the nodes of one failure domain.
+[[nodiscard]] std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes);
+
+}  // namespace reelfs::controller

@@ -1,0 +1,272 @@
+#include "controller/planner.h"
+
+#include <algorithm>
+
+#include "controller/balancer.h"
+#include "controller/initial_map.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::controller {
+namespace {
+
+// Bounds the time of one round, and the size of one map update.
+constexpr size_t kMaximumNewSetsPerRound = 128;
+
+std::vector<ShardInfo*> list_all_shards(ClusterMap& map) {
+  std::vector<ShardInfo*> shards = {&map.controller};
+  for (ShardInfo& shard : map.shards) shards.push_back(&shard);
+  return shards;
+}
+
+void update_node_states(ClusterMap& map, const Observation& observation,
+                        const ControllerOptions& options) {
+  for (NodeInfo& node : map.nodes) {
+    if (node.state == NodeState::kActive && !observation.is_alive(node.id) &&
+        observation.nodes[node.id.value].silence >= options.dead_node_timeout) {
+      record_coverage("controller.node_dead");
+      node.state = NodeState::kDead;
+    } else if (node.state == NodeState::kDead && observation.is_alive(node.id)) {
+      node.state = NodeState::kActive;
+    }
+  }
+}
+
+void update_shard_states(ClusterMap& map, const Observation& observation,
+                         const ControllerOptions& options) {
+  for (ShardInfo* shard : list_all_shards(map)) {
+    const ReplicaStatus* leader = observation.find_leader(shard->id);
+    if (leader == nullptr) continue;
+    shard->initial_disks.clear();
+    if (has_settled_on_nodes(leader->group, shard->replicas)) shard->leaving_replicas.clear();
+    // The lower limit for reopening keeps an estimate near the maximum from changing the map often.
+    const uint64_t byte_limit = options.maximum_shard_bytes / (shard->accepts_directories ? 1 : 2);
+    shard->accepts_directories = shard->id != kControllerShard && leader->byte_count < byte_limit;
+  }
+}
+
+// Returns how many sets to add so that there are `sets_per_node` for each working node.
+size_t count_missing_sets(const ClusterMap& map, const Observation& observation,
+                          size_t sets_per_node, size_t set_count) {
+  const size_t node_count = std::ranges::count_if(map.nodes, [&](const NodeInfo& node) {
+    return node.state == NodeState::kActive && observation.is_alive(node.id);
+  });
+  const size_t target_count = std::max(node_count * sets_per_node, set_count);
+  return std::min(target_count - set_count, kMaximumNewSetsPerRound);
+}
+
+// The number of shards that prefer each node, in total and per lane.
+class LeaderCounts {
+ public:
+  explicit LeaderCounts(const ClusterMap& map)
+      : map_(map), totals_(map.nodes.size()), by_lane_(map.nodes.size() * map.metadata_lane_count) {
+    for (const ShardInfo& shard : map.shards) add_leader(shard, 1);
+  }
+
+  void add_leader(const ShardInfo& shard, int count) {
+    totals_[shard.replicas.front().value] += count;
+    by_lane_[get_lane_index(shard.id, shard.replicas.front())] += count;
+  }
+  // Moves the least loaded replica to the front. Requires that `shard` is not counted.
+  void choose_leader(ShardInfo& shard) const {
+    const auto leader = std::ranges::min_element(shard.replicas, {}, [&](NodeId node) {
+      return std::pair(totals_[node.value], by_lane_[get_lane_index(shard.id, node)]);
+    });
+    std::iter_swap(shard.replicas.begin(), leader);
+  }
+
+ private:
+  [[nodiscard]] size_t get_lane_index(ShardId shard, NodeId node) const {
+    return size_t{node.value} * map_.metadata_lane_count + map_.get_lane(shard).value;
+  }
+
+  const ClusterMap& map_;
+  std::vector<int> totals_;
+  std::vector<int> by_lane_;
+};
+
+void balance_leaders(ClusterMap& map, const Observation& observation, LeaderCounts& counts) {
+  const auto is_working = [&](NodeId node) {
+    return observation.is_alive(node) && map.nodes[node.value].state == NodeState::kActive;
+  };
+  for (ShardInfo& shard : map.shards) {
+    if (!shard.initial_disks.empty() || !shard.leaving_replicas.empty() ||
+        !std::ranges::all_of(shard.replicas, is_working)) {
+      continue;
+    }
+    counts.add_leader(shard, -1);
+    counts.choose_leader(shard);
+    counts.add_leader(shard, 1);
+  }
+}
+
+void add_shards(ClusterMap& map, const Observation& observation, Balancer& balancer,
+                LeaderCounts& leader_counts) {
+  const size_t open_count = std::ranges::count_if(map.shards, [](const ShardInfo& shard) {
+    return shard.accepts_directories || !shard.initial_disks.empty();
+  });
+  size_t count = count_missing_sets(map, observation, map.shards_per_node, open_count);
+  for (; count > 0 && map.shards.size() < kControllerShard.value; --count) {
+    std::optional<std::vector<NodeId>> replicas = balancer.place_new_set();
+    if (!replicas) return;
+    record_coverage("controller.add_shard");
+    ShardInfo shard{ShardId(map.shards.size()), std::move(*replicas), false};
+    leader_counts.choose_leader(shard);
+    leader_counts.add_leader(shard, 1);
+    for (const NodeId node : shard.replicas) {
+      shard.initial_disks.push_back(observation.nodes[node.value].status->disk);
+    }
+    map.shards.push_back(std::move(shard));
+  }
+}
+
+// New sets go to the least loaded nodes without any copying, so rebalancing waits for them.
+void plan_shards(ClusterMap& map, const Observation& observation, const ControllerOptions& options,
+                 uint64_t round) {
+  const size_t shard_count = map.shards.size();
+  // The balancer points into the vector.
+  map.shards.reserve(shard_count + kMaximumNewSetsPerRound);
+  std::vector<ReplicaSet> sets;
+  for (ShardInfo* shard : list_all_shards(map)) {
+    const ReplicaStatus* leader = observation.find_leader(shard->id);
+    sets.push_back({&shard->replicas, &shard->leaving_replicas,
+                    leader == nullptr ? 0 : leader->byte_count, leader != nullptr});
+  }
+  Balancer balancer(map, observation, std::move(sets), Placement::Layout::kCopysets,
+                    options.maximum_moves_per_node);
+  LeaderCounts leader_counts(map);
+  balance_leaders(map, observation, leader_counts);
+  add_shards(map, observation, balancer, leader_counts);
+  balancer.evacuate_nodes();
+  if (map.shards.size() == shard_count) balancer.rebalance_sets(round);
+}
+
+std::vector<ReplicaSet> list_chunk_sets(ClusterMap& map, const Observation& observation) {
+  std::vector<ReplicaSet> sets;
+  for (ChunkGroupInfo& group : map.chunk_groups) {
+    // Reads go only to members, so one that has the chunks must remain during a move.
+    const size_t settled_count = group.members.size() - (group.leaving_members.empty() ? 0 : 1);
+    const bool has_source =
+        std::ranges::any_of(std::span(group.members).first(settled_count),
+                            [&](NodeId node) { return observation.is_alive(node); });
+    sets.push_back(
+        {&group.members, &group.leaving_members, 0, has_source && map.replica_count > 1});
+  }
+  for (const NodeObservation& node : observation.nodes) {
+    if (node.status == nullptr) continue;
+    for (const auto& [group, byte_count] : node.status->chunk_groups) {
+      if (group.value >= sets.size()) continue;
+      sets[group.value].byte_count = std::max(sets[group.value].byte_count, byte_count);
+    }
+  }
+  return sets;
+}
+
+void plan_chunk_groups(ClusterMap& map, const Observation& observation,
+                       const ControllerOptions& options, uint64_t round) {
+  for (const ChunkGroupId group : observation.copied_groups) {
+    map.chunk_groups[group.value].leaving_members.clear();
+  }
+  const size_t group_count = map.chunk_groups.size();
+  // The balancer points into the vector.
+  map.chunk_groups.reserve(group_count + kMaximumNewSetsPerRound);
+  Balancer balancer(map, observation, list_chunk_sets(map, observation),
+                    Placement::Layout::kScattered, options.maximum_moves_per_node);
+  size_t count = count_missing_sets(map, observation, map.chunk_groups_per_node, group_count);
+  for (; count > 0; --count) {
+    std::optional<std::vector<NodeId>> members = balancer.place_new_set();
+    if (!members) break;
+    map.chunk_groups.push_back({ChunkGroupId(map.chunk_groups.size()), std::move(*members)});
+  }
+  balancer.evacuate_nodes();
+  if (map.chunk_groups.size() == group_count) balancer.rebalance_sets(round);
+}
+
+Status check_drain(const ClusterMap& map, NodeId node) {
+  if (map.replica_count == 1) {
+    return make_error(ErrorCode::kNotSupported,
+                      "node {} cannot be drained, because replica_count is 1", node);
+  }
+  const auto other_count = std::ranges::count_if(map.nodes, [&](const NodeInfo& other) {
+    return other.id != node && other.state == NodeState::kActive;
+  });
+  if (other_count >= map.replica_count) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "without node {} there are {} active nodes, but replica_count is {}; add a node first", node,
+      other_count, map.replica_count);
+}
+
+Status check_removal(ClusterMap& map, const Observation& observation, NodeId node) {
+  if (map.nodes[node.value].state == NodeState::kActive) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} is active; drain it first", node);
+  }
+  const auto has_node = [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::find(nodes, node) != nodes.end();
+  };
+  const auto shard_count = std::ranges::count_if(list_all_shards(map), [&](const ShardInfo* shard) {
+    return has_node(shard->replicas) || has_node(shard->leaving_replicas);
+  });
+  const auto group_count =
+      std::ranges::count_if(map.chunk_groups, [&](const ChunkGroupInfo& group) {
+        return has_node(group.members) || has_node(group.leaving_members);
+      });
+  const NodeStatus* status = observation.nodes[node.value].status;
+  const uint64_t chunk_count = status == nullptr ? 0 : status->disk_usage.chunk_count;
+  if (shard_count == 0 && group_count == 0 && chunk_count == 0) return {};
+  return make_error(ErrorCode::kNotEmpty,
+                    "node {} still has {} shard replicas, {} chunk groups and {} chunks", node,
+                    shard_count, group_count, chunk_count);
+}
+
+}  // namespace
+
+void plan_map_changes(ClusterMap& map, const Observation& observation,
+                      const ControllerOptions& options, uint64_t round) {
+  update_node_states(map, observation, options);
+  update_shard_states(map, observation, options);
+  plan_shards(map, observation, options, round);
+  plan_chunk_groups(map, observation, options, round);
+}
+
+Result<NodeId> add_node(ClusterMap& map, const std::string& address,
+                        const std::string& failure_domain) {
+  RETURN_IF_ERROR(check_node_address(address));
+  for (const NodeInfo& node : map.nodes) {
+    if (node.address != address || node.state == NodeState::kRemoved) continue;
+    if (node.failure_domain == failure_domain) return node.id;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "node {} has the address {}, in failure domain '{}'", node.id, address,
+                      node.failure_domain);
+  }
+  if (map.nodes.size() >= kMaximumNodeCount) {
+    return make_error(ErrorCode::kOutOfRange, "the cluster has used all {} node ids",
+                      kMaximumNodeCount);
+  }
+  map.nodes.push_back({NodeId(map.nodes.size()), address, failure_domain});
+  return map.nodes.back().id;
+}
+
+Status set_node_state(ClusterMap& map, const Observation& observation, NodeId node,
+                      NodeState state) {
+  if (map.find_node(node) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "node {} does not exist; the ids are 0 to {}", node,
+                      map.nodes.size() - 1);
+  }
+  NodeInfo& info = map.nodes[node.value];
+  if (info.state == state) return {};
+  if (info.state == NodeState::kRemoved) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} has been removed", node);
+  }
+  if (state == NodeState::kDraining) {
+    RETURN_IF_ERROR(check_drain(map, node));
+  } else if (state == NodeState::kRemoved) {
+    RETURN_IF_ERROR(check_removal(map, observation, node));
+  } else if (state != NodeState::kActive) {
+    return make_error(ErrorCode::kInvalidArgument, "node state {} cannot be requested",
+                      static_cast<int>(state));
+  }
+  info.state = state;
+  return {};
+}
+
+}  // namespace reelfs::controller

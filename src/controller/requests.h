@@ -1,0 +1,69 @@
+// The requests that the controller receives and sends.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/map_update.h"
+#include "controller/node_status.h"
+#include "protocol/inode_operations.h"
+#include "rpc/method.h"
+
+namespace reelfs::controller {
+
+struct ReportNodeResponse {
+  // Set if the controller has a newer map.
+  std::optional<MapUpdate> update;
+  // Unset until the controller's leader has heard from the nodes.
+  std::optional<FileSystemUsage> usage;
+};
+
+// From a node to the controller shard. The controller answers when it has a map that is newer than
+// status.map_version, or after one report interval, so that a new map spreads without delay.
+struct ReportNodeRequest {
+  static constexpr MethodId kMethod{110};
+  using Response = ReportNodeResponse;
+
+  ClusterId cluster;
+  NodeStatus status;
+};
+
+// From an administrator to the controller shard. Returns the existing id if `address` is in the
+// map.
+struct AddNodeRequest {
+  static constexpr MethodId kMethod{111};
+  using Response = NodeId;
+
+  std::string address;
+  std::string failure_domain;
+};
+
+// From an administrator to the controller shard. Removal fails with kNotEmpty until the node has
+// been drained.
+struct SetNodeStateRequest {
+  static constexpr MethodId kMethod{112};
+  using Response = rpc::Empty;
+
+  NodeId node;
+  NodeState state = NodeState::kActive;
+};
+
+// From the controller to the leader of a shard, which then moves its replicas to `nodes`.
+struct SetShardNodesRequest {
+  static constexpr MethodId kMethod{113};
+  using Response = rpc::Empty;
+
+  std::vector<NodeId> nodes;
+};
+
+// To lane 0 of any node. Returns the node's map if it is newer than `known_version`. Only nodes get
+// its token_key.
+struct GetClusterMapRequest {
+  static constexpr MethodId kMethod{114};
+  using Response = std::optional<ClusterMap>;
+
+  MapVersion known_version;
+};
+
+}  // namespace reelfs::controller

@@ -1,0 +1,116 @@
+#include "server/lane.h"
+
+#include "gateway/native_front_end.h"
+
+namespace reelfs::server {
+namespace {
+
+// See rpc/method.h and ShardRequest.
+constexpr MethodId kFirstFileSystemMethod{300};
+constexpr MethodId kFirstShardMethod{400};
+constexpr MethodId kFirstRoutedMethod{1300};
+constexpr MethodId kRoutedMethodEnd{2000};
+
+}  // namespace
+
+Lane::Lane(NodeContext& context, LaneIndex index)
+    : context_(context),
+      index_(index),
+      endpoint_(context.process.get_network(),
+                {.lane = index,
+                 .own_address = context.options.address,
+                 .silence_timeout = context.options.silence_timeout}),
+      map_holder_(context.map.get_value()),
+      router_(endpoint_, map_holder_, context.options.node),
+      chunk_client_(endpoint_, map_holder_, context.options.node, index, context.chunk_cache,
+                    context.options.chunks.client),
+      directory_router_(router_),
+      gateway_(router_, directory_router_, chunk_client_, context.options.metadata) {
+  if (index.value < map_holder_.get_map().metadata_lane_count) {
+    start_metadata_services();
+  } else {
+    start_data_services();
+  }
+  gateway::register_native_front_end(endpoint_, gateway_);
+  endpoint_.register_handler<GetUsageRequest>(
+      PeerRole::kClient, [this](GetUsageRequest, rpc::CallContext) { return get_usage(); });
+  endpoint_.register_handler<ListNodesRequest>(
+      PeerRole::kClient, [this](ListNodesRequest, rpc::CallContext) { return list_nodes(); });
+}
+
+void Lane::install_map(std::shared_ptr<const ClusterMap> map) {
+  map_holder_.set_map(std::move(map));
+  if (replica_supervisor_) replica_supervisor_->bootstrap_shards();
+}
+
+controller::NodeStatus Lane::get_status() const {
+  controller::NodeStatus status;
+  status.map_version = map_holder_.get_map().version;
+  status.request_count = endpoint_.count_calls(kFirstFileSystemMethod, kFirstShardMethod);
+  status.shard_request_count = endpoint_.count_calls(kFirstRoutedMethod, kRoutedMethodEnd);
+  status.connection_count = endpoint_.get_accepted_connection_count();
+  if (replica_supervisor_) {
+    status.replicas = replica_supervisor_->get_replica_statuses();
+    status.is_disk_stalled = replica_supervisor_->is_disk_stalled();
+  }
+  return status;
+}
+
+size_t Lane::transfer_leaderships() {
+  return replica_supervisor_ ? replica_supervisor_->transfer_leaderships() : 0;
+}
+
+void Lane::start_metadata_services() {
+  const NodeOptions& options = context_.options;
+  const auto resolve_address = [this](NodeId node) -> std::optional<std::string> {
+    const NodeInfo* info = map_holder_.get_map().find_node(node);
+    return info == nullptr ? std::nullopt : std::optional(info->address);
+  };
+  storage::ReplicaSet& replicas =
+      replicas_.emplace(*context_.storage, endpoint_,
+                        raft::HostOptions{.node = options.node,
+                                          .lane = index_,
+                                          .lane_count = map_holder_.get_map().metadata_lane_count,
+                                          .resolve_address = resolve_address,
+                                          .own_address = options.address,
+                                          .tick_interval = options.tick_interval});
+  metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
+  if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {
+    controller_.emplace(replicas, router_, options.controller);
+  }
+  replica_service_.emplace(router_, replicas);
+  replica_supervisor_.emplace(options, index_, context_.storage->get_disk_id(), router_, replicas);
+  replica_supervisor_->bootstrap_shards();
+}
+
+void Lane::start_data_services() {
+  const NodeOptions& options = context_.options;
+  chunk_service_.emplace(endpoint_, map_holder_, options.node, *context_.chunk_store);
+  if (index_.value == map_holder_.get_map().metadata_lane_count) {
+    chunk_maintenance_.emplace(router_, map_holder_, options.node, *context_.chunk_store,
+                               options.chunks.maintenance);
+  }
+}
+
+// Until the controller has sent a summary, the other nodes are assumed to resemble this one.
+Task<Result<FileSystemUsage>> Lane::get_usage() {
+  if (const std::optional<FileSystemUsage> usage = context_.usage.get_value()) co_return *usage;
+  const ClusterMap& map = map_holder_.get_map();
+  const uint64_t node_count = std::ranges::count(map.nodes, NodeState::kActive, &NodeInfo::state);
+  const chunk::ChunkUsage own_usage = context_.chunk_store->get_usage();
+  co_return FileSystemUsage{
+      .total_bytes = own_usage.total_bytes / map.replica_count * node_count,
+      .available_bytes = own_usage.available_bytes / map.replica_count * node_count};
+}
+
+Task<Result<NodeDirectory>> Lane::list_nodes() {
+  const ClusterMap& map = map_holder_.get_map();
+  NodeDirectory directory{.metadata_lane_count = map.metadata_lane_count,
+                          .data_lane_count = map.data_lane_count};
+  for (const NodeInfo& node : map.nodes) {
+    if (node.state != NodeState::kRemoved) directory.addresses.push_back(node.address);
+  }
+  co_return directory;
+}
+
+}  // namespace reelfs::server

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "chunk/chunk_client.h"
+#include "chunk/chunk_maintenance.h"
+#include "chunk/chunk_service.h"
+#include "controller/controller.h"
+#include "gateway/gateway.h"
+#include "metadata/directory_router.h"
+#include "metadata/service.h"
+#include "protocol/session_operations.h"
+#include "server/node_context.h"
+#include "server/replica_service.h"
+#include "server/replica_supervisor.h"
+
+namespace reelfs::server {
+
+// The services of one event loop of a node. It is created and used on that loop.
+class Lane {
+ public:
+  Lane(NodeContext& context, LaneIndex index);
+  ~Lane() { endpoint_.cancel_handlers(); }
+
+  [[nodiscard]] ShardRouter& get_router() { return router_; }
+  void install_map(std::shared_ptr<const ClusterMap> map);
+  // Returns the lane's part of the node's status: its replicas and counters.
+  [[nodiscard]] controller::NodeStatus get_status() const;
+  // See ReplicaSupervisor::transfer_leaderships.
+  size_t transfer_leaderships();
+
+ private:
+  void start_metadata_services();
+  void start_data_services();
+  Task<Result<FileSystemUsage>> get_usage();
+  Task<Result<NodeDirectory>> list_nodes();
+
+  NodeContext& context_;
+  LaneIndex index_;
+  rpc::Endpoint endpoint_;
+  ClusterMapHolder map_holder_;
+  ShardRouter router_;
+  // This and the other optional members exist on one kind of lane.
+  std::optional<storage::ReplicaSet> replicas_;
+  chunk::ChunkClient chunk_client_;
+  metadata::DirectoryRouter directory_router_;
+  std::optional<ReplicaService> replica_service_;
+  std::optional<ReplicaSupervisor> replica_supervisor_;
+  std::optional<metadata::MetadataService> metadata_service_;
+  std::optional<controller::Controller> controller_;
+  std::optional<chunk::ChunkService> chunk_service_;
+  std::optional<chunk::ChunkMaintenance> chunk_maintenance_;
+  gateway::Gateway gateway_;
+};
+
+// A lane with its loop. `lane` is set on that loop, before the node listens.
+struct LaneSlot {
+  EventLoop* loop = nullptr;
+  std::unique_ptr<Lane> lane;
+};
+
+}  // namespace reelfs::server

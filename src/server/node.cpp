@@ -1,0 +1,160 @@
+#include "server/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "server/call_on_loop.h"
+#include "server/data_directory.h"
+#include "server/node_agent.h"
+
+namespace reelfs::server {
+namespace {
+
+constexpr Duration kSeedTimeout = 1s;
+constexpr Duration kSeedRetryDelay = 100ms;
+constexpr Duration kSeedWarningInterval = 10s;
+
+Task<Result<ClusterMap>> fetch_map_from_seed(rpc::Endpoint& endpoint, const std::string& address,
+                                             const NodeOptions& options) {
+  rpc::Channel& channel = endpoint.get_channel(address, LaneIndex(), rpc::TrafficClass::kMetadata);
+  CO_ASSIGN_OR_RETURN(std::optional<ClusterMap> map,
+                      co_await channel.call(controller::GetClusterMapRequest{}, kSeedTimeout));
+  if (!map) co_return make_error(ErrorCode::kUnavailable, "it has no map");
+  CO_RETURN_IF_ERROR(check_membership(*map, options));
+  co_return std::move(*map);
+}
+
+// Waits for a seed whose map contains this node. Fails if a seed's map contradicts `options`.
+Task<Result<ClusterMap>> fetch_map_from_seeds(Network& network, const NodeOptions& options) {
+  rpc::Endpoint endpoint(network, {});
+  TimePoint warning_time = get_loop().get_time() + kSeedWarningInterval;
+  while (true) {
+    for (const std::string& address : options.seed_addresses) {
+      if (address == options.address) continue;
+      Result<ClusterMap> map = co_await fetch_map_from_seed(endpoint, address, options);
+      if (map) co_return map;
+      const std::string cause = fmt::format("seed {}: {}", address, describe_error(map.error()));
+      if (map.error().code == ErrorCode::kInvalidArgument)
+        co_return make_error({ErrorCode::kInvalidArgument, cause});
+      if (get_loop().get_time() < warning_time) continue;
+      warning_time = get_loop().get_time() + kSeedWarningInterval;
+      spdlog::warn("the data directory is empty, and the node waits for the cluster map: {}",
+                   cause);
+    }
+    co_await sleep_for(kSeedRetryDelay);
+  }
+}
+
+class AssembledNode final : public Node {
+ public:
+  AssembledNode(Process& process, NodeOptions options, std::optional<Manifest> manifest)
+      : context_(process, std::move(options)), first_loop_(process.create_loop("lane-0")) {
+    context_.statistics.set_value({.node = context_.options.node});
+    if (manifest) context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
+    first_loop_.post_from_any_thread([this, manifest = std::move(manifest)]() mutable {
+      tasks_.spawn_task(start_or_exit(std::move(manifest)));
+    });
+  }
+
+  [[nodiscard]] bool is_listening() const override { return is_listening_; }
+  [[nodiscard]] controller::NodeStatus get_statistics() const override {
+    return context_.statistics.get_value();
+  }
+  [[nodiscard]] std::shared_ptr<const ClusterMap> get_map() const override {
+    return context_.map.get_value();
+  }
+  void hand_over_leaderships(Callback on_finished) override {
+    first_loop_.post_from_any_thread([this, on_finished = std::move(on_finished)]() mutable {
+      tasks_.spawn_task(hand_over_and_notify(std::move(on_finished)));
+    });
+  }
+
+ private:
+  Task<> start_or_exit(std::optional<Manifest> manifest) {
+    const Status status = co_await start_services(std::move(manifest));
+    if (!status) context_.process.exit_with_error(describe_error(status.error()));
+  }
+
+  // The manifest is stored first, because a directory that has content but no manifest is refused.
+  Task<Status> start_services(std::optional<Manifest> manifest) {
+    Process& process = context_.process;
+    if (!manifest) {
+      manifest = {.node = context_.options.node};
+      CO_ASSIGN_OR_RETURN(manifest->map,
+                          co_await fetch_map_from_seeds(process.get_network(), context_.options));
+      CO_RETURN_IF_ERROR(store_manifest(process.get_data_disk(), *manifest));
+      context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
+    }
+    CO_RETURN_IF_ERROR(open_stores(*manifest));
+    co_await start_lanes(manifest->map);
+    agent_.emplace(context_, lanes_);
+    CO_RETURN_IF_ERROR(process.get_network().listen_on(context_.options.address));
+    is_listening_ = true;
+    co_return Status();
+  }
+
+  Status open_stores(Manifest& manifest) {
+    const NodeOptions& options = context_.options;
+    ASSIGN_OR_RETURN(std::unique_ptr<storage::KeyValueStore> store, options.open_store());
+    storage::StorageOptions storage_options{.lane_count = manifest.map.metadata_lane_count,
+                                            .cache_bytes = options.cache_bytes,
+                                            .write_back_delay = options.write_back_delay,
+                                            .log = options.log};
+    storage_options.log.initial_disk_id = manifest.initial_disk;
+    ASSIGN_OR_RETURN(context_.storage, storage::NodeStorage::open_storage(
+                                           context_.process, std::move(store), storage_options));
+    ASSIGN_OR_RETURN(context_.chunk_store,
+                     chunk::ChunkStore::open_store(context_.process, context_.storage->get_store(),
+                                                   options.chunks.store));
+    if (manifest.initial_disk == DiskId()) return {};
+    manifest.initial_disk = DiskId();
+    return store_manifest(context_.process.get_data_disk(), manifest);
+  }
+
+  Task<> start_lanes(const ClusterMap& map) {
+    lanes_.resize(map.metadata_lane_count + map.data_lane_count);
+    for (LaneIndex index; index.value < lanes_.size(); index = index.get_next()) {
+      LaneSlot& slot = lanes_[index.value];
+      slot.loop = index == LaneIndex()
+                      ? &first_loop_
+                      : &context_.process.create_loop(fmt::format("lane-{}", index));
+      co_await call_on_loop(*slot.loop, [this, &slot, index] {
+        slot.lane = std::make_unique<Lane>(context_, index);
+        return true;
+      });
+    }
+  }
+
+  Task<> hand_over_and_notify(Callback on_finished) {
+    if (agent_) co_await agent_->hand_over_leaderships();
+    on_finished();
+  }
+
+  NodeContext context_;
+  EventLoop& first_loop_;
+  std::vector<LaneSlot> lanes_;
+  std::optional<NodeAgent> agent_;
+  std::atomic<bool> is_listening_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::start_node(Process& process, NodeOptions options) {
+  RETURN_IF_ERROR(check_node_options(options));
+  ASSIGN_OR_RETURN(std::optional<Manifest> manifest,
+                   load_manifest(process.get_data_disk(), options.cluster_id, options.node));
+  if (manifest) {
+    RETURN_IF_ERROR(check_membership(manifest->map, options));
+  } else if (std::ranges::all_of(options.seed_addresses, [&](const std::string& seed) {
+               return seed == options.address;
+             })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory is empty, and seed_addresses names no other node; format "
+                      "the directory only if this is a new cluster");
+  }
+  return std::make_unique<AssembledNode>(process, std::move(options), std::move(manifest));
+}
+
+}  // namespace reelfs::server

@@ -1,0 +1,186 @@
+#include "server/node_agent.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+#include "server/call_on_loop.h"
+#include "server/data_directory.h"
+
+namespace reelfs::server {
+namespace {
+
+using controller::NodeStatus;
+
+constexpr Duration kHandOverTimeout = 2s;
+constexpr Duration kHandOverPollInterval = 20ms;
+// Beyond the report interval, for which the controller may hold a report.
+constexpr Duration kReportTimeoutMargin = 1s;
+constexpr Duration kPeerMapTimeout = 1s;
+
+// Returns the results of `function(lane)`, called for every lane on its own loop.
+template <typename Function, typename T = std::invoke_result_t<Function&, Lane&>>
+Task<std::vector<T>> call_on_lanes(std::span<LaneSlot> lanes, Function function) {
+  std::vector<Task<T>> calls;
+  for (LaneSlot& slot : lanes) {
+    calls.push_back(call_on_loop(*slot.loop, [&slot, function] { return function(*slot.lane); }));
+  }
+  return wait_for_all(std::move(calls));
+}
+
+}  // namespace
+
+NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
+    : context_(context),
+      lanes_(lanes),
+      router_(lanes.front().lane->get_router()),
+      manifest_pool_(context.process.create_worker_pool("manifest", 1)),
+      start_time_(get_loop().get_time()) {
+  router_.get_endpoint().register_handler<GetNodeStatusRequest>(
+      PeerRole::kAdministrator,
+      [this](GetNodeStatusRequest request, rpc::CallContext) { return get_status(request); });
+  router_.get_endpoint().register_handler<controller::GetClusterMapRequest>(
+      PeerRole::kAdministrator,
+      [this](controller::GetClusterMapRequest request, rpc::CallContext call) {
+        return get_map(request.known_version, call.identity->role);
+      });
+  tasks_.spawn_task(refresh_statistics());
+  tasks_.spawn_task(run_reports());
+}
+
+Task<> NodeAgent::hand_over_leaderships() {
+  const TimePoint deadline = get_loop().get_time() + kHandOverTimeout;
+  while (get_loop().get_time() < deadline) {
+    const std::vector<size_t> counts =
+        co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.transfer_leaderships(); });
+    if (std::ranges::max(counts) == 0) break;
+    co_await sleep_for(kHandOverPollInterval);
+  }
+}
+
+Task<NodeStatus> NodeAgent::collect_status() {
+  NodeStatus status{.node = context_.options.node,
+                    .disk = context_.storage->get_disk_id(),
+                    .map_version = router_.get_map().version,
+                    .uptime = get_loop().get_time() - start_time_,
+                    .disk_usage = context_.chunk_store->get_usage(),
+                    .is_low_on_space = context_.storage->is_low_on_space()};
+  for (NodeStatus& part :
+       co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.get_status(); })) {
+    status.map_version = std::min(status.map_version, part.map_version);
+    status.is_disk_stalled |= part.is_disk_stalled;
+    std::ranges::move(part.replicas, std::back_inserter(status.replicas));
+    status.request_count += part.request_count;
+    status.shard_request_count += part.shard_request_count;
+    status.connection_count += part.connection_count;
+  }
+  std::ranges::sort(status.replicas, {}, [](const auto& replica) { return replica.group.shard; });
+  for (const ChunkGroupId group : context_.chunk_store->list_groups()) {
+    status.chunk_groups.push_back({group, context_.chunk_store->get_group_byte_count(group)});
+  }
+  context_.statistics.set_value(status);
+  co_return status;
+}
+
+Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request) {
+  const NodeOptions& options = context_.options;
+  if (request.cluster != options.cluster_id || request.node != options.node) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} is node {} of cluster {}",
+                         options.address, options.node, options.cluster_id);
+  }
+  co_return co_await collect_status();
+}
+
+Task<Result<std::optional<ClusterMap>>> NodeAgent::get_map(MapVersion known_version,
+                                                           PeerRole role) {
+  if (router_.get_map().version <= known_version) co_return std::nullopt;
+  ClusterMap map = router_.get_map();
+  if (role != PeerRole::kNode) map.token_key = {};
+  co_return map;
+}
+
+// Reports refresh the statistics too, but they pause while the controller is down.
+Task<> NodeAgent::refresh_statistics() {
+  while (true) {
+    co_await sleep_for(context_.options.controller.report_interval);
+    co_await collect_status();
+  }
+}
+
+Task<> NodeAgent::run_reports() {
+  while (true) {
+    const TimePoint next_report_time =
+        get_loop().get_time() + context_.options.controller.report_interval;
+    std::optional<ClusterMap> map = co_await send_report();
+    if (map && map->cluster_id == context_.options.cluster_id &&
+        map->version > router_.get_map().version) {
+      co_await install_map(std::move(*map));
+      continue;
+    }
+    if (unstored_map_ != nullptr) co_await store_map();
+    if (get_loop().get_time() < next_report_time)
+      co_await sleep_for(next_report_time - get_loop().get_time());
+  }
+}
+
+Task<std::optional<ClusterMap>> NodeAgent::send_report() {
+  controller::ReportNodeRequest request{context_.options.cluster_id, co_await collect_status()};
+  if (needs_whole_map_) request.status.map_version = MapVersion();
+  auto response = co_await router_.call_leader(
+      kControllerShard, std::move(request),
+      context_.options.controller.report_interval + kReportTimeoutMargin);
+  if (!response) co_return co_await fetch_map_from_peer();
+  if (response->usage) context_.usage.set_value(response->usage);
+  if (!response->update) co_return std::nullopt;
+  Result<ClusterMap> map =
+      controller::apply_map_update(router_.get_map(), std::move(*response->update));
+  needs_whole_map_ = !map.has_value();
+  if (!map) co_return std::nullopt;
+  co_return std::move(*map);
+}
+
+// The controller may be down, or may have moved to nodes that the local map does not name. Asking
+// only nodes that share a shard, and the seeds, keeps the connection count independent of the size
+// of the cluster.
+Task<std::optional<ClusterMap>> NodeAgent::fetch_map_from_peer() {
+  record_coverage("server.fetch_map_from_peer");
+  std::vector<std::string> addresses = context_.options.seed_addresses;
+  const ClusterMap& map = router_.get_map();
+  for (const ShardInfo& shard : map.shards) {
+    if (std::ranges::count(shard.replicas, context_.options.node) == 0) continue;
+    for (const NodeId node : shard.replicas) addresses.push_back(map.nodes[node.value].address);
+  }
+  std::erase(addresses, context_.options.address);
+  if (addresses.empty()) co_return std::nullopt;
+  rpc::Channel& channel =
+      router_.get_endpoint().get_channel(addresses[get_loop().generate_random() % addresses.size()],
+                                         LaneIndex(), rpc::TrafficClass::kMetadata);
+  auto response =
+      co_await channel.call(controller::GetClusterMapRequest{map.version}, kPeerMapTimeout);
+  co_return std::move(response).value_or(std::nullopt);
+}
+
+Task<> NodeAgent::install_map(ClusterMap map) {
+  const auto shared_map = std::make_shared<const ClusterMap>(std::move(map));
+  unstored_map_ = shared_map;
+  co_await store_map();
+  context_.map.set_value(shared_map);
+  co_await call_on_lanes(lanes_, [shared_map](Lane& lane) {
+    lane.install_map(shared_map);
+    return true;
+  });
+  if (const Status membership = check_membership(*shared_map, context_.options); !membership) {
+    context_.process.exit_with_error(describe_error(membership.error()));
+  }
+}
+
+// A node whose disk is full still uses the new map, and tries again after each report.
+Task<> NodeAgent::store_map() {
+  const Status status = co_await run_blocking(
+      manifest_pool_,
+      [&disk = context_.process.get_data_disk(), node = context_.options.node,
+       map = unstored_map_] { return store_manifest(disk, {.node = node, .map = *map}); });
+  if (status.has_value()) unstored_map_ = nullptr;
+}
+
+}  // namespace reelfs::server

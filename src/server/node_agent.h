@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "controller/requests.h"
+#include "server/lane.h"
+
+namespace reelfs::server {
+
+// Represents a whole node, from lane 0: it reports to the controller, stores each new map and
+// passes it to the lanes, and answers for the node's status and map.
+class NodeAgent {
+ public:
+  // The constructor registers the handlers and starts to report.
+  NodeAgent(NodeContext& context, std::span<LaneSlot> lanes);
+  ~NodeAgent() { router_.get_endpoint().cancel_handlers(); }
+
+  // See Node::hand_over_leaderships.
+  Task<> hand_over_leaderships();
+
+ private:
+  Task<controller::NodeStatus> collect_status();
+  Task<Result<controller::NodeStatus>> get_status(GetNodeStatusRequest request);
+  Task<Result<std::optional<ClusterMap>>> get_map(MapVersion known_version, PeerRole role);
+
+  Task<> refresh_statistics();
+  Task<> run_reports();
+  // Returns the newer map that the controller, or else another node, has.
+  Task<std::optional<ClusterMap>> send_report();
+  Task<std::optional<ClusterMap>> fetch_map_from_peer();
+  Task<> install_map(ClusterMap map);
+  Task<> store_map();
+
+  NodeContext& context_;
+  std::span<LaneSlot> lanes_;
+  ShardRouter& router_;
+  WorkerPool& manifest_pool_;
+  TimePoint start_time_;
+  // The map that the data directory should have, until it has been stored.
+  std::shared_ptr<const ClusterMap> unstored_map_;
+  bool needs_whole_map_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace reelfs::server

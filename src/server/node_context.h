@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "chunk/chunk_cache.h"
+#include "chunk/chunk_store.h"
+#include "controller/node_status.h"
+#include "protocol/inode_operations.h"
+#include "server/node_options.h"
+
+namespace reelfs::server {
+
+// A value that any thread may read or replace.
+template <typename T>
+class SharedValue {
+ public:
+  [[nodiscard]] T get_value() const {
+    const std::lock_guard lock(mutex_);
+    return value_;
+  }
+  void set_value(T value) {
+    const std::lock_guard lock(mutex_);
+    value_ = std::move(value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  T value_{};
+};
+
+// What the lanes of a node share. The stores are opened before the first lane starts.
+struct NodeContext {
+  NodeContext(Process& node_process, NodeOptions node_options)
+      : process(node_process),
+        options(std::move(node_options)),
+        chunk_cache(options.chunks.cache_bytes) {}
+
+  Process& process;
+  const NodeOptions options;
+  std::unique_ptr<storage::NodeStorage> storage;
+  std::unique_ptr<chunk::ChunkStore> chunk_store;
+  chunk::ChunkCache chunk_cache;
+  SharedValue<std::shared_ptr<const ClusterMap>> map;
+  SharedValue<controller::NodeStatus> statistics;
+  // The controller's last summary.
+  SharedValue<std::optional<FileSystemUsage>> usage;
+};
+
+}  // namespace reelfs::server

@@ -1,0 +1,136 @@
+#include "server/replica_service.h"
+
+#include <algorithm>
+
+namespace reelfs::server {
+namespace {
+
+constexpr Duration kMaximumRequestWaitTime = 10s;
+// A page occupies the lane for well under a millisecond.
+constexpr size_t kPageRowLimit = 1024;
+constexpr size_t kPageByteLimit = size_t{2} << 20;
+
+RowPage read_page(storage::View& view, const ScanRowsRequest& request) {
+  RowPage page{view.scan_rows(request.begin, request.end, kPageRowLimit)};
+  page.is_last = page.rows.size() < kPageRowLimit;
+  size_t byte_count = 0;
+  for (size_t index = 0; index < page.rows.size(); ++index) {
+    if (byte_count > kPageByteLimit) {
+      page.rows.resize(index);
+      page.is_last = false;
+      break;
+    }
+    byte_count += page.rows[index].value.size();
+  }
+  return page;
+}
+
+}  // namespace
+
+template <typename Request>
+void ReplicaService::register_handler(PeerRole minimum_role) {
+  router_.get_endpoint().register_handler<Request>(
+      minimum_role, [this](Request request, rpc::CallContext /*context*/) {
+        return handle_request(std::move(request));
+      });
+}
+
+ReplicaService::ReplicaService(ShardRouter& router, storage::ReplicaSet& replicas)
+    : router_(router), replicas_(replicas) {
+  register_handler<ShardRequest<controller::SetShardNodesRequest>>(PeerRole::kNode);
+  register_handler<AwaitLeadershipRequest>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<GetLeaderStatusRequest>>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<ScanRowsRequest>>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<HashRowsRequest>>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<ProposeDigestRequest>>(PeerRole::kAdministrator);
+  register_handler<GetDigestRequest>(PeerRole::kAdministrator);
+  register_handler<ForceRecoveryRequest>(PeerRole::kAdministrator);
+  replicas_.add_observer({.on_gained = [this](const auto& leadership) {
+    router_.set_leader(leadership->get_shard_id(), router_.get_own_node());
+    leadership_gained_.notify_all();
+  }});
+}
+
+// The confirmation keeps a deposed leader that has not noticed yet from attracting requests.
+Task<Result<rpc::Empty>> ReplicaService::handle_request(AwaitLeadershipRequest request) {
+  const TimePoint deadline =
+      get_loop().get_time() + std::min(request.wait_time, kMaximumRequestWaitTime);
+  while (!replicas_.get_leadership(request.shard) && get_loop().get_time() < deadline) {
+    co_await leadership_gained_.wait_for(deadline - get_loop().get_time());
+  }
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(request.shard));
+  CO_RETURN_IF_ERROR(co_await leadership->confirm_step({}));
+  co_return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> ReplicaService::handle_request(
+    ShardRequest<controller::SetShardNodesRequest> message) {
+  CO_RETURN_IF_ERROR(replicas_.get_leadership(message.shard));
+  raft::Group& group = *replicas_.get_host().find_group(message.shard);
+  CO_RETURN_IF_ERROR(group.set_target_nodes(std::move(message.request.nodes)));
+  co_return rpc::Empty{};
+}
+
+Task<Result<raft::GroupStatus>> ReplicaService::handle_request(
+    ShardRequest<GetLeaderStatusRequest> message) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
+  CO_RETURN_IF_ERROR(co_await leadership->confirm_step({}));
+  if (!leadership->is_active()) co_return make_error(ErrorCode::kNotLeader);
+  co_return replicas_.get_host().find_group(message.shard)->get_status();
+}
+
+Task<Result<RowPage>> ReplicaService::handle_request(ShardRequest<ScanRowsRequest> message) {
+  if (message.shard == kControllerShard) {
+    co_return make_error(ErrorCode::kNotPermitted, "the controller shard holds the cluster's keys");
+  }
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
+  co_return co_await leadership->execute_step(
+      [&](storage::View& view) -> Result<RowPage> { return read_page(view, message.request); });
+}
+
+Task<Result<HashRowsRequest::Response>> ReplicaService::handle_request(
+    ShardRequest<HashRowsRequest> message) {
+  if (message.request.keys.size() > kMaximumReadKeyCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} keys exceed the limit of {}",
+                         message.request.keys.size(), kMaximumReadKeyCount);
+  }
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
+  HashRowsRequest::Response hashes;
+  storage::StepReceipt newest_receipt;
+  for (const std::string& key : message.request.keys) {
+    // Unlike get_value, a scan does not fill the row cache.
+    const auto hash_row = [&](storage::View& view) -> Result<std::optional<uint64_t>> {
+      const std::vector<storage::Row> rows =
+          view.scan_rows(key, storage::get_successor_key(key), 1);
+      if (rows.empty()) return std::nullopt;
+      return compute_keyed_hash({}, rows.front().value.get_view());
+    };
+    storage::StepReceipt receipt;
+    CO_ASSIGN_OR_RETURN(const auto hash, co_await leadership->evaluate_step(hash_row, &receipt));
+    hashes.push_back(hash);
+    newest_receipt.index = std::max(newest_receipt.index, receipt.index);
+  }
+  CO_RETURN_IF_ERROR(co_await leadership->confirm_step(newest_receipt));
+  co_return hashes;
+}
+
+Task<Result<LogIndex>> ReplicaService::handle_request(ShardRequest<ProposeDigestRequest> message) {
+  return replicas_.propose_digest(message.shard);
+}
+
+Task<Result<storage::RowDigest>> ReplicaService::handle_request(GetDigestRequest request) {
+  return replicas_.get_digest(request.shard, request.index,
+                              std::min(request.wait_time, kMaximumRequestWaitTime));
+}
+
+Task<Result<rpc::Empty>> ReplicaService::handle_request(ForceRecoveryRequest request) {
+  raft::Group* group = replicas_.get_host().find_group(request.shard);
+  if (group == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "node {} has no replica of shard {}",
+                         router_.get_own_node(), request.shard);
+  }
+  CO_RETURN_IF_ERROR(group->force_recovery());
+  co_return rpc::Empty{};
+}
+
+}  // namespace reelfs::server

@@ -1,0 +1,129 @@
+#include "server/replica_supervisor.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+#include "server/requests.h"
+
+namespace reelfs::server {
+namespace {
+
+// The preferred replica is examined this many times during leadership_return_delay.
+constexpr int kChecksPerReturnDelay = 10;
+constexpr int kReportIntervalsPerStorageCheck = 3;
+
+}  // namespace
+
+ReplicaSupervisor::ReplicaSupervisor(const NodeOptions& options, LaneIndex lane, DiskId disk,
+                                     ShardRouter& router, storage::ReplicaSet& replicas)
+    : options_(options), lane_(lane), disk_(disk), router_(router), replicas_(replicas) {
+  tasks_.spawn_task(supervise_leaderships());
+  tasks_.spawn_task(supervise_storage());
+}
+
+void ReplicaSupervisor::bootstrap_shards() {
+  const ClusterMap& map = router_.get_map();
+  const auto bootstrap_shard = [&](const ShardInfo& shard) {
+    if (map.get_lane(shard.id) != lane_ || shard.initial_disks.empty() ||
+        shard.replicas.front() != options_.node || shard.initial_disks.front() != disk_) {
+      return;
+    }
+    std::vector<raft::Member> voters;
+    for (size_t index = 0; index < shard.replicas.size(); ++index) {
+      voters.push_back({shard.replicas[index], shard.initial_disks[index]});
+    }
+    const Status status = replicas_.get_host().bootstrap_group(shard.id, std::move(voters));
+    REELFS_CHECK(status.has_value(), "shard {}: {}", shard.id, describe_error(status.error()));
+  };
+  bootstrap_shard(map.controller);
+  std::ranges::for_each(map.shards, bootstrap_shard);
+}
+
+size_t ReplicaSupervisor::transfer_leaderships() {
+  size_t count = 0;
+  for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
+    if (status.role != raft::Role::kLeader || status.configuration.voters.size() == 1) continue;
+    // After a refusal the caller asks again.
+    static_cast<void>(
+        replicas_.get_host().find_group(status.shard)->transfer_leadership(std::nullopt));
+    ++count;
+  }
+  return count;
+}
+
+std::vector<controller::ReplicaStatus> ReplicaSupervisor::get_replica_statuses() const {
+  std::vector<controller::ReplicaStatus> statuses;
+  for (raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
+    const auto byte_count = byte_counts_.find(status.shard);
+    const bool is_serving = replicas_.get_host().find_group(status.shard)->is_leader();
+    statuses.push_back(
+        {std::move(status), is_serving, byte_count == byte_counts_.end() ? 0 : byte_count->second});
+  }
+  return statuses;
+}
+
+Task<> ReplicaSupervisor::supervise_leaderships() {
+  while (true) {
+    co_await sleep_for(options_.leadership_return_delay / kChecksPerReturnDelay);
+    for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
+      const ShardInfo* shard = router_.get_map().find_shard(status.shard);
+      if (status.role == raft::Role::kLeader && shard != nullptr &&
+          shard->replicas.front() != options_.node) {
+        return_leadership(status, shard->replicas.front());
+      } else {
+        preferred_replicas_.erase(status.shard);
+      }
+    }
+  }
+}
+
+void ReplicaSupervisor::return_leadership(const raft::GroupStatus& status, NodeId preferred_node) {
+  PreferredReplica& preferred = preferred_replicas_[status.shard];
+  const bool is_current =
+      std::ranges::any_of(status.followers, [&](const raft::FollowerStatus& follower) {
+        return follower.member.node == preferred_node && follower.is_reachable &&
+               follower.is_verified && follower.match_index >= preferred.previous_commit_index &&
+               status.configuration.has_voter(follower.member);
+      });
+  const TimePoint now = get_loop().get_time();
+  if (!is_current || preferred.term != status.term) preferred.current_since = now;
+  preferred.term = status.term;
+  preferred.previous_commit_index = status.commit_index;
+  if (now - preferred.current_since < options_.leadership_return_delay) return;
+  record_coverage("server.return_leadership");
+  // A failed attempt is repeated after another delay.
+  preferred.current_since = now;
+  static_cast<void>(
+      replicas_.get_host().find_group(status.shard)->transfer_leadership(preferred_node));
+}
+
+// Separate from the status, which must be available while the disk is stalled.
+Task<> ReplicaSupervisor::supervise_storage() {
+  while (true) {
+    std::map<ShardId, uint64_t> byte_counts;
+    for (raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
+      byte_counts[status.shard] = co_await replicas_.estimate_byte_count(status.shard);
+      co_await remove_abandoned_replica(std::move(status));
+    }
+    byte_counts_ = std::move(byte_counts);
+    co_await sleep_for(kReportIntervalsPerStorageCheck * options_.controller.report_interval);
+  }
+}
+
+// The map only raises the suspicion. The proof is a committed configuration without this replica.
+Task<> ReplicaSupervisor::remove_abandoned_replica(raft::GroupStatus status) {
+  const ShardInfo* shard = router_.get_map().find_shard(status.shard);
+  if (shard == nullptr || std::ranges::count(shard->replicas, options_.node) > 0 ||
+      std::ranges::count(shard->leaving_replicas, options_.node) > 0) {
+    co_return;
+  }
+  const auto leader = co_await router_.call_leader(status.shard, GetLeaderStatusRequest{});
+  if (!leader || leader->configuration_index > leader->commit_index ||
+      leader->configuration.has_member(status.self)) {
+    co_return;
+  }
+  record_coverage("server.remove_abandoned_replica");
+  replicas_.get_host().remove_group(status.shard, {leader->term, leader->commit_index});
+}
+
+}  // namespace reelfs::server

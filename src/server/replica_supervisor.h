@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "controller/node_status.h"
+#include "server/node_options.h"
+#include "storage/replica_set.h"
+#include "topology/shard_router.h"
+
+namespace reelfs::server {
+
+// Keeps the replicas of one lane in line with the cluster map, without the controller: it starts
+// new shards, returns leaderships to the preferred replicas, and deletes replicas that were left
+// behind by a move.
+class ReplicaSupervisor {
+ public:
+  ReplicaSupervisor(const NodeOptions& options, LaneIndex lane, DiskId disk, ShardRouter& router,
+                    storage::ReplicaSet& replicas);
+
+  // Starts the shards of the current map whose first replica is this disk.
+  void bootstrap_shards();
+  // Asks each leadership to pass to another voter. Returns how many were asked.
+  size_t transfer_leaderships();
+  [[nodiscard]] std::vector<controller::ReplicaStatus> get_replica_statuses() const;
+  [[nodiscard]] bool is_disk_stalled() const { return replicas_.get_host().is_disk_stalled(); }
+
+ private:
+  // The progress of the preferred replica, as its leader sees it.
+  struct PreferredReplica {
+    Term term;
+    LogIndex previous_commit_index;
+    TimePoint current_since;
+  };
+
+  Task<> supervise_leaderships();
+  void return_leadership(const raft::GroupStatus& status, NodeId preferred_node);
+  Task<> supervise_storage();
+  Task<> remove_abandoned_replica(raft::GroupStatus status);
+
+  const NodeOptions& options_;
+  LaneIndex lane_;
+  DiskId disk_;
+  ShardRouter& router_;
+  storage::ReplicaSet& replicas_;
+  std::map<ShardId, PreferredReplica> preferred_replicas_;
+  std::map<ShardId, uint64_t> byte_counts_;
+  TaskScope tasks_;
+};
+
+}  // namespace reelfs::server

@@ -1,0 +1,79 @@
+// The requests that a node serves for administrators and other nodes, and for no client.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/node_status.h"
+#include "rpc/method.h"
+#include "storage/row.h"
+#include "storage/shard_image.h"
+
+namespace reelfs::server {
+
+// To lane 0.
+struct GetNodeStatusRequest {
+  static constexpr MethodId kMethod{120};
+  using Response = controller::NodeStatus;
+
+  ClusterId cluster;
+  NodeId node;
+};
+
+// To the leader of a shard. The status is taken after the leadership was confirmed.
+struct GetLeaderStatusRequest {
+  static constexpr MethodId kMethod{121};
+  using Response = raft::GroupStatus;
+};
+
+struct RowPage {
+  std::vector<storage::Row> rows;
+  // False if a limit may have cut the range short. `rows` is then not empty.
+  bool is_last = true;
+};
+
+// To the leader of a shard. A linearizable read of the first rows with begin <= key < end.
+struct ScanRowsRequest {
+  static constexpr MethodId kMethod{122};
+  using Response = RowPage;
+
+  std::string begin;
+  std::string end;
+};
+
+inline constexpr size_t kMaximumReadKeyCount = 256;
+
+// To the leader of a shard. Returns a hash of each row's value, or nullopt for an absent row. Each
+// read is linearizable by itself.
+struct HashRowsRequest {
+  static constexpr MethodId kMethod{126};
+  using Response = std::vector<std::optional<uint64_t>>;
+
+  std::vector<std::string> keys;
+};
+
+// To the leader of a shard. Returns the index at which every replica computes a digest.
+struct ProposeDigestRequest {
+  static constexpr MethodId kMethod{123};
+  using Response = LogIndex;
+};
+
+// To the shard's lane of any replica. See storage::ReplicaSet::get_digest.
+struct GetDigestRequest {
+  static constexpr MethodId kMethod{124};
+  using Response = storage::RowDigest;
+
+  ShardId shard;
+  LogIndex index;
+  Duration wait_time{};
+};
+
+// To the shard's lane of the replica that is to survive. See raft::Group::force_recovery.
+struct ForceRecoveryRequest {
+  static constexpr MethodId kMethod{125};
+  using Response = rpc::Empty;
+
+  ShardId shard;
+};
+
+}  // namespace reelfs::server
