@@ -109,8 +109,8 @@ Result<CertificateAuthority> create_certificate_authority() {
   return CertificateAuthority{format_certificate(certificate), format_private_key(*authority.key)};
 }
 
-Result<Credentials> issue_credentials(const CertificateAuthority& authority,
-                                      const PeerIdentity& identity) {
+Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
+                                         const PeerIdentity& identity) {
   ASSIGN_OR_RETURN(const KeyAndCertificate issuer,
                    parse_key_and_certificate(authority.private_key, authority.certificate));
   ASSIGN_OR_RETURN(const KeyAndCertificate subject,
@@ -121,11 +121,11 @@ Result<Credentials> issue_credentials(const CertificateAuthority& authority,
       !sign_certificate(certificate, issuer)) {
     return make_issuing_error();
   }
-  return Credentials{authority.certificate, format_certificate(certificate),
-                     format_private_key(*subject.key)};
+  return TlsCredentials{authority.certificate, format_certificate(certificate),
+                        format_private_key(*subject.key)};
 }
 
-Result<PeerIdentity> verify_credentials(const Credentials& credentials) {
+Result<PeerIdentity> verify_credentials(const TlsCredentials& credentials) {
   ASSIGN_OR_RETURN(
       const OpenSslPointer<X509> authority,
       parse_certificate(credentials.authority_certificate, "the authority certificate"));

@@ -15,7 +15,7 @@ struct CertificateAuthority {
 };
 
 // What a process needs to prove its identity and to verify its peers.
-struct Credentials {
+struct TlsCredentials {
   std::string authority_certificate;
   std::string certificate;
   std::string private_key;
@@ -23,11 +23,11 @@ struct Credentials {
 
 Result<CertificateAuthority> create_certificate_authority();
 // `identity.name` has 1 to 64 characters.
-Result<Credentials> issue_credentials(const CertificateAuthority& authority,
-                                      const PeerIdentity& identity);
+Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
+                                         const PeerIdentity& identity);
 // Returns the identity in `credentials`, after checking that the key matches the certificate and
 // that the authority signed it.
-Result<PeerIdentity> verify_credentials(const Credentials& credentials);
+Result<PeerIdentity> verify_credentials(const TlsCredentials& credentials);
 
 // The names are "client", "administrator" and "node".
 std::string_view get_role_name(PeerRole role);

@@ -27,7 +27,7 @@ struct NetworkOptions {
 
 struct RealProcessOptions {
   // Required by get_network.
-  std::optional<Credentials> credentials;
+  std::optional<TlsCredentials> credentials;
   NetworkOptions network;
   // Existing directories, required by get_data_disk and get_volatile_disk.
   std::filesystem::path data_directory;

@@ -66,13 +66,6 @@ std::string format_socket_address(const SocketAddress& address) {
   return fmt::format("{}:{}", host.data(), port.data());
 }
 
-bool are_ports_free(size_t first_port, size_t port_count) {
-  for (size_t port = first_port; port < first_port + port_count; ++port) {
-    if (!open_listening_socket(fmt::format("127.0.0.1:{}", port))) return false;
-  }
-  return true;
-}
-
 }  // namespace
 
 Result<HostAndPort> parse_address(const std::string& address) {
@@ -142,6 +135,13 @@ Status get_connect_status(const FileDescriptor& socket) {
   return {};
 }
 
+Status check_ports_are_free(size_t first_port, size_t port_count) {
+  for (size_t port = first_port; port < first_port + port_count; ++port) {
+    RETURN_IF_ERROR(open_listening_socket(fmt::format("127.0.0.1:{}", port)));
+  }
+  return {};
+}
+
 Result<uint16_t> find_free_ports(size_t port_count) {
   constexpr size_t kFirstPort = 2100;
   constexpr size_t kLastPort = 15999;
@@ -150,7 +150,7 @@ Result<uint16_t> find_free_ports(size_t port_count) {
   for (int attempt = 0; attempt < kAttemptCount && kFirstPort + port_count < kLastPort; ++attempt) {
     const size_t first_port =
         std::uniform_int_distribution(kFirstPort, kLastPort - port_count)(random_device);
-    if (are_ports_free(first_port, port_count)) return first_port;
+    if (check_ports_are_free(first_port, port_count)) return first_port;
   }
   return make_error(ErrorCode::kUnavailable, "found no {} consecutive free ports from {} to {}",
                     port_count, kFirstPort, kLastPort);

@@ -40,6 +40,8 @@ Result<AcceptedSocket> accept_socket(const FileDescriptor& listener);
 Result<FileDescriptor> start_connecting(const SocketAddress& address);
 Status get_connect_status(const FileDescriptor& socket);
 
+// Checks that a server could listen on each of these loopback ports.
+Status check_ports_are_free(size_t first_port, size_t port_count);
 // Returns the first of `port_count` consecutive loopback ports that are unused now. They are below
 // the ephemeral range, so no outgoing connection takes one while its server restarts.
 Result<uint16_t> find_free_ports(size_t port_count);

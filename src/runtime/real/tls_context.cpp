@@ -36,7 +36,7 @@ int select_protocol(SSL* /*session*/, const unsigned char** selected, unsigned c
 
 }  // namespace
 
-Result<TlsContext> TlsContext::create(const Credentials& credentials) {
+Result<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
   TlsContext result;
   OSSL_LIB_CTX* const library = result.library_.get();
   ASSIGN_OR_RETURN(result.own_identity_, verify_credentials(credentials));

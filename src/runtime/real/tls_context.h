@@ -16,7 +16,7 @@ struct TlsSession {
 // half of a handshake on its locks (journal/real-runtime.md).
 class TlsContext {
  public:
-  static Result<TlsContext> create(const Credentials& credentials);
+  static Result<TlsContext> create(const TlsCredentials& credentials);
 
   [[nodiscard]] const PeerIdentity& get_own_identity() const { return own_identity_; }
   [[nodiscard]] std::unique_ptr<TlsSession> create_client_session(LaneIndex lane) const;

@@ -33,7 +33,7 @@ TlsNetwork::TlsNetwork(Process& process, NetworkOptions options)
       options_(std::move(options)),
       resolver_pool_(process.create_worker_pool("resolver", kResolverThreadCount)) {}
 
-Status TlsNetwork::start_handshake_loops(const Credentials& credentials) {
+Status TlsNetwork::start_handshake_loops(const TlsCredentials& credentials) {
   while (handshake_loops_.size() < choose_handshake_thread_count(options_)) {
     ASSIGN_OR_RETURN(TlsContext context, TlsContext::create(credentials));
     handshake_loops_.push_back(

@@ -21,7 +21,7 @@ class TlsNetwork final : public Network {
   TlsNetwork(Process& process, NetworkOptions options);
 
   // Called once, before any other method.
-  Status start_handshake_loops(const Credentials& credentials);
+  Status start_handshake_loops(const TlsCredentials& credentials);
 
   std::unique_ptr<Connection> connect_to(const std::string& address, LaneIndex lane) override;
   Status listen_on(const std::string& address) override;

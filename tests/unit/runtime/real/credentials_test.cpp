@@ -10,7 +10,7 @@ class CredentialsTest : public testing::Test {
   std::string get_verification_error() { return verify_credentials(credentials_).error().message; }
 
   CertificateAuthority authority_ = *create_certificate_authority();
-  Credentials credentials_ = *issue_credentials(authority_, {PeerRole::kAdministrator, "alice"});
+  TlsCredentials credentials_ = *issue_credentials(authority_, {PeerRole::kAdministrator, "alice"});
 };
 
 TEST_F(CredentialsTest, CertificateCarriesRoleAndName) {

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "runtime/real/run_on_loop.h"
+#include "runtime/real/wait_until.h"
 #include "runtime/wait_list.h"
-#include "support/wait_until.h"
 
 namespace reelfs {
 namespace {

@@ -6,7 +6,7 @@
 #include "runtime/real/real_process.h"
 #include "runtime/real/run_on_loop.h"
 #include "runtime/real/tcp_socket.h"
-#include "support/wait_until.h"
+#include "runtime/real/wait_until.h"
 
 namespace reelfs {
 namespace {
@@ -33,7 +33,7 @@ struct RecordedConnection {
 
 class NetworkHost {
  public:
-  explicit NetworkHost(const Credentials& credentials, Duration handshake_timeout = 60s)
+  explicit NetworkHost(const TlsCredentials& credentials, Duration handshake_timeout = 60s)
       : process_(*RealProcess::create(
             {.credentials = credentials, .network = {.handshake_timeout = handshake_timeout}})) {}
   ~NetworkHost() { process_->stop_threads(); }
@@ -78,7 +78,7 @@ class NetworkHost {
 
 class TlsNetworkTest : public testing::Test {
  protected:
-  Credentials issue_for_role(PeerRole role) {
+  TlsCredentials issue_for_role(PeerRole role) {
     return *issue_credentials(authority_, {role, "name"});
   }
 

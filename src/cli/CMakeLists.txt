@@ -1,0 +1,12 @@
+pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
+add_reelfs_module(cli DEPENDS
+  reelfs_admin reelfs_bench reelfs_fuse reelfs_server civetweb prometheus-cpp-core PkgConfig::tomlplusplus)
+target_compile_definitions(reelfs_cli PRIVATE REELFS_VERSION="${PROJECT_VERSION}")
+
+add_executable(reelfs main.cpp)
+target_link_libraries(reelfs PRIVATE reelfs_cli absl::failure_signal_handler absl::symbolize)
+set_target_properties(reelfs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+# The sanitizers bring their own allocators.
+if(NOT REELFS_SANITIZERS)
+  target_link_libraries(reelfs PRIVATE jemalloc)
+endif()

@@ -1,0 +1,59 @@
+#include "cli/command_line.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands/commands.h"
+
+namespace reelfs::cli {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+// Standard output is reserved for results.
+void configure_logging() {
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::warn);
+}
+
+// CLI11 reports a missing argument before an unknown one, which is the more likely cause.
+std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<std::string> unknown_arguments = app->remaining(true);
+  const std::string cause = unknown_arguments.empty()
+                                ? error.what()
+                                : fmt::format("unknown argument {}", unknown_arguments.front());
+  return fmt::format("reelfs: {}\nRun with --help for more information.\n", cause);
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, const char* const* arguments) {
+  configure_logging();
+  CLI::App app("A clustered, active-active file server.", "reelfs");
+  app.set_version_flag("--version", "reelfs " REELFS_VERSION);
+  app.require_subcommand(1);
+  app.failure_message(format_usage_error);
+  add_cluster_command(app);
+  add_mount_command(app);
+  add_status_command(app);
+  add_fsck_command(app);
+  add_bench_command(app);
+  add_node_command(app);
+  add_recover_command(app);
+  add_init_command(app);
+  add_format_command(app);
+  add_server_command(app);
+  add_issue_credentials_command(app);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace reelfs::cli

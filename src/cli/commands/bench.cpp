@@ -1,0 +1,126 @@
+#include <thread>
+
+#include "bench/cpu_meter.h"
+#include "bench/native_protocol.h"
+#include "bench/report.h"
+#include "bench/workload.h"
+#include "cli/commands/commands.h"
+#include "cli/config/client_config.h"
+#include "runtime/real/run_on_loop.h"
+
+namespace reelfs::cli {
+namespace {
+
+// By default the load generator has one event loop for this many cores, and for this many sessions.
+constexpr size_t kCoresPerBenchLoop = 4;
+constexpr size_t kSessionsPerBenchLoop = 16;
+
+struct BenchArguments {
+  std::string config_path;
+  bench::Options options;
+  double duration_seconds = 10;
+  // 0 selects the default.
+  size_t loop_count = 0;
+  size_t sessions_per_connection = 0;
+  bool prints_json = false;
+};
+
+size_t choose_loop_count(const BenchArguments& arguments) {
+  if (arguments.loop_count > 0) return arguments.loop_count;
+  return std::max<size_t>(1, std::min(std::thread::hardware_concurrency() / kCoresPerBenchLoop,
+                                      arguments.options.session_count / kSessionsPerBenchLoop));
+}
+
+Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t loop_count) {
+  ASSIGN_OR_RETURN(ClientConfig config, load_client_config(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto process, create_client_process(config));
+  config.client.name = "bench " + arguments.options.workload;
+  const size_t sessions_per_client =
+      arguments.sessions_per_connection > 0 ? arguments.sessions_per_connection : SIZE_MAX;
+  bench::Environment environment{
+      .make_connector = bench::make_native_connector_factory(process->get_network(), config.client,
+                                                             sessions_per_client),
+      .read_server_cpu = bench::make_cluster_cpu_meter(
+          std::filesystem::path(arguments.config_path).replace_filename("cluster.json")),
+      .read_client_cpu = bench::make_own_cpu_meter()};
+  for (size_t index = 0; index < loop_count; ++index) {
+    environment.loops.push_back(&process->create_loop(fmt::format("bench-{}", index)));
+  }
+  Result<bench::RunResult> result = run_task_on_loop(
+      process->create_loop("bench-control"), bench::run_benchmark(arguments.options, environment));
+  process->stop_threads();
+  return result;
+}
+
+Status run_bench(BenchArguments arguments) {
+  arguments.options.duration =
+      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
+  const size_t loop_count = choose_loop_count(arguments);
+  ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, loop_count));
+  const size_t sessions_per_loop = (result.total_session_count + loop_count - 1) / loop_count;
+  const size_t requested = arguments.sessions_per_connection;
+  const bench::ClientLayout layout{
+      "native", loop_count,
+      requested > 0 ? std::min(requested, sessions_per_loop) : sessions_per_loop};
+  if (arguments.prints_json) {
+    fmt::print("{}\n", bench::format_json_report(arguments.options, layout, result));
+  } else {
+    fmt::print("{}", bench::format_text_report(arguments.options, layout, result));
+  }
+  if (result.measurements.violations.count + result.measurements.errors.count == 0) return {};
+  return make_reported_error();
+}
+
+void add_load_options(CLI::App& command, bench::Options& options) {
+  const auto is_rate = CLI::Range(0.0, 1e9);
+  command
+      .add_option("--sessions", options.session_count, "Sessions, each with one call outstanding")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--rate", options.rate, "Operations per second, open loop; 0 is closed loop")
+      ->check(is_rate);
+  command.add_option("--seed", options.seed, "Seed of the tree and of the sequence of operations");
+  command
+      .add_option_function<uint64_t>(
+          "--frame-size", [&options](uint64_t size) { options.frame_size = size; },
+          "Size of a frame; by default 256KiB in render, 16KiB in peak, 1KiB in hot-publish")
+      ->transform(CLI::AsSizeValue(false));
+  command
+      .add_option("--frame-space", options.frame_space_limit,
+                  "Total size of the frames at which new frames start to replace old ones")
+      ->transform(CLI::AsSizeValue(false));
+  command.add_option("--move-rate", options.move_rate, "Moves per second beside render and peak")
+      ->check(is_rate);
+  command.add_option("--publish-rate", options.publish_rate, "Publishes per second beside peak")
+      ->check(CLI::Range(0.0, 1e6));
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  auto arguments = std::make_shared<BenchArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "bench",
+      "Run a workload and verify every answer. A wrong one or an error gives exit code 1.");
+  command.option_defaults()->always_capture_default();
+  command
+      .add_option("workload", arguments->options.workload, "verify checks a recorded --manifest")
+      ->required()
+      ->check(CLI::IsMember(bench::kWorkloadNames));
+  add_config_option(command, arguments->config_path, "A client.toml whose root is not squashed");
+  command.add_option("--duration", arguments->duration_seconds, "Seconds of measured load")
+      ->check(CLI::Range(0.001, 1e6));
+  add_load_options(command, arguments->options);
+  command.add_option("--manifest", arguments->options.manifest_path,
+                     "File in which to record the acknowledged frames");
+  command
+      .add_option("--loops", arguments->loop_count, "Event loops; 0 chooses by cores and sessions")
+      ->check(CLI::Range(0, 1024));
+  command
+      .add_option("--sessions-per-connection", arguments->sessions_per_connection,
+                  "The most sessions that share a connection; 0 is all sessions of an event loop")
+      ->check(CLI::Range(0, 1'000'000));
+  command.add_flag("--json", arguments->prints_json, "Print one line of JSON");
+  set_command_action(command, [arguments] { return run_bench(*arguments); });
+}
+
+}  // namespace reelfs::cli

@@ -1,0 +1,59 @@
+#include "cli/commands/commands.h"
+
+#include <cstdlib>
+
+#include "cli/config/common_keys.h"
+
+namespace reelfs::cli {
+namespace {
+
+// In Error::detail of an error without a message.
+constexpr uint64_t kReportedErrorDetail = UINT64_MAX;
+
+}  // namespace
+
+void set_command_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const Status status = action();
+    if (status) return;
+    if (status.error().detail != kReportedErrorDetail) {
+      fmt::print(stderr, "reelfs: {}\n", describe_error(status.error()));
+    }
+    throw CLI::RuntimeError(EXIT_FAILURE);
+  });
+}
+
+tl::unexpected<Error> make_reported_error() {
+  return make_error(Error{.detail = kReportedErrorDetail});
+}
+
+void add_config_option(CLI::App& command, std::string& path, const std::string& description) {
+  command.add_option("--config", path, description)->required()->type_name("FILE");
+}
+
+void add_specification_options(CLI::App& command, controller::ClusterSpecification& specification) {
+  const CLI::Range count_range(1, 64);
+  command.add_option("--replicas", specification.replica_count, "Copies of all data and metadata")
+      ->check(CLI::IsMember({1, 3, 5}));
+  command
+      .add_option("--metadata-lanes", specification.metadata_lane_count,
+                  "Event loops per node for metadata")
+      ->check(count_range);
+  command
+      .add_option("--data-lanes", specification.data_lane_count,
+                  "Event loops per node for file data")
+      ->check(count_range);
+  command
+      .add_option("--shards-per-node", specification.shards_per_node, "Shards that a node leads")
+      ->check(count_range);
+}
+
+CLI::Validator create_address_validator() {
+  const auto describe_failure = [](const std::string& address) {
+    const Status status = validate_address(address);
+    return status ? std::string() : describe_error(status.error());
+  };
+  return {describe_failure, "HOST:PORT"};
+}
+
+}  // namespace reelfs::cli

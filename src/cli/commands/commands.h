@@ -1,0 +1,37 @@
+// The subcommands of reelfs. Each is defined in the file of its name.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+#include "controller/initial_map.h"
+
+namespace reelfs::cli {
+
+void add_bench_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
+void add_format_command(CLI::App& app);
+void add_fsck_command(CLI::App& app);
+void add_init_command(CLI::App& app);
+void add_issue_credentials_command(CLI::App& app);
+void add_mount_command(CLI::App& app);
+void add_node_command(CLI::App& app);
+void add_recover_command(CLI::App& app);
+void add_server_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+
+// Runs `action` when `command` is chosen. An error is printed and gives the exit code 1.
+void set_command_action(CLI::App& command, std::function<Status()> action);
+// The result of an action that has already printed why it failed.
+tl::unexpected<Error> make_reported_error();
+
+// Adds the required option --config.
+void add_config_option(CLI::App& command, std::string& path, const std::string& description);
+// Adds the options that shape a new cluster. They leave a field unchanged if they are absent.
+void add_specification_options(CLI::App& command, controller::ClusterSpecification& specification);
+// Accepts HOST:PORT.
+CLI::Validator create_address_validator();
+
+}  // namespace reelfs::cli

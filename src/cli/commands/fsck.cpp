@@ -1,0 +1,37 @@
+#include "admin/fsck.h"
+
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+
+namespace reelfs::cli {
+namespace {
+
+struct FsckArguments {
+  std::string config_path;
+  bool prints_json = false;
+};
+
+Status check_file_system(const FsckArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
+  admin::FsckOptions options;
+  options.report_progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+  const admin::FsckReport report =
+      client->run_task(admin::run_fsck(client->get_connection(), std::move(options)));
+  fmt::print("{}", arguments.prints_json ? admin::format_fsck_json(report)
+                                         : admin::format_fsck_text(report));
+  if (!report.is_clean()) return make_reported_error();
+  return {};
+}
+
+}  // namespace
+
+void add_fsck_command(CLI::App& app) {
+  auto arguments = std::make_shared<FsckArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "fsck", "Check the tree, the replicas and the file data. The exit code is 0 only if clean.");
+  add_config_option(command, arguments->config_path, "An administrator's client.toml");
+  command.add_flag("--json", arguments->prints_json, "Print JSON");
+  set_command_action(command, [arguments] { return check_file_system(*arguments); });
+}
+
+}  // namespace reelfs::cli

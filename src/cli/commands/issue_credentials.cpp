@@ -1,0 +1,41 @@
+#include "cli/commands/commands.h"
+#include "cli/config/client_config.h"
+#include "cli/config/cluster_directory.h"
+
+namespace reelfs::cli {
+namespace {
+
+struct IssueCredentialsArguments {
+  std::string directory;
+  std::string output_directory;
+  std::string role = "client";
+  std::string name;
+};
+
+Status issue_client_credentials(const IssueCredentialsArguments& arguments) {
+  const ClusterDirectory directory(arguments.directory);
+  ASSIGN_OR_RETURN(const PeerRole role, parse_role_name(arguments.role));
+  ASSIGN_OR_RETURN(const ClientConfig config,
+                   load_client_config(directory.get_path() / kClientConfigName));
+  return directory.write_client_files({role, arguments.name}, config.client.addresses,
+                                      arguments.output_directory);
+}
+
+}  // namespace
+
+void add_issue_credentials_command(CLI::App& app) {
+  auto arguments = std::make_shared<IssueCredentialsArguments>();
+  CLI::App& command =
+      *app.add_subcommand("issue-credentials", "Write a client.toml with a new certificate.");
+  command.add_option("--directory", arguments->directory, "The directory with authority.key")
+      ->required();
+  command.add_option("--name", arguments->name, "The holder, in 1 to 64 characters")->required();
+  command.add_option("--role", arguments->role, "What the holder may do")
+      ->check(CLI::IsMember({"client", "administrator"}))
+      ->capture_default_str();
+  command.add_option("--output-directory", arguments->output_directory, "Where to write the files")
+      ->required();
+  set_command_action(command, [arguments] { return issue_client_credentials(*arguments); });
+}
+
+}  // namespace reelfs::cli

@@ -1,0 +1,39 @@
+#include "fuse/mount.h"
+
+#include "cli/commands/commands.h"
+#include "cli/config/client_config.h"
+
+namespace reelfs::cli {
+namespace {
+
+struct MountArguments {
+  std::string config_path;
+  std::string server_address;
+  fuse::MountOptions options;
+};
+
+Status mount_file_system(MountArguments arguments) {
+  ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(arguments.config_path));
+  arguments.options.client = config.client;
+  arguments.options.client.preferred_address = arguments.server_address;
+  return fuse::run_mount(arguments.options, [&] { return create_client_process(config); });
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app) {
+  auto arguments = std::make_shared<MountArguments>();
+  CLI::App& command = *app.add_subcommand("mount", "Mount a cluster. umount ends the mount.");
+  add_config_option(command, arguments->config_path, "A client.toml");
+  command
+      .add_option("--server", arguments->server_address,
+                  "The node to use first; failover to the others still works")
+      ->check(create_address_validator());
+  command.add_flag("--foreground", arguments->options.runs_in_foreground,
+                   "Return after the unmount, and log to standard error");
+  command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
+      ->required();
+  set_command_action(command, [arguments] { return mount_file_system(*arguments); });
+}
+
+}  // namespace reelfs::cli

@@ -1,0 +1,132 @@
+#include <thread>
+
+#include "admin/maintenance.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+#include "cli/config/cluster_directory.h"
+#include "runtime/real/tcp_socket.h"
+
+namespace reelfs::cli {
+namespace {
+
+constexpr Duration kNodePollInterval = 1s;
+
+struct AddNodeArguments {
+  std::string directory;
+  std::string address;
+  std::string failure_domain;
+  std::string data_directory = "/var/lib/reelfs";
+};
+
+struct NodeArguments {
+  std::string config_path;
+  uint32_t node = 0;
+};
+
+Status add_cluster_node(const AddNodeArguments& arguments) {
+  const ClusterDirectory directory(arguments.directory);
+  ASSIGN_OR_RETURN(const HostAndPort address, parse_address(arguments.address));
+  ASSIGN_OR_RETURN(const auto client,
+                   AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
+  admin::ClusterConnection& connection = client->get_connection();
+  ASSIGN_OR_RETURN(
+      const NodeId node,
+      client->run_task(admin::add_node(connection, arguments.address, arguments.failure_domain)));
+  const NodeSettings settings{
+      .data_directory = arguments.data_directory,
+      .http_address = fmt::format("127.0.0.1:{}", address.port + kHttpPortOffset)};
+  const std::filesystem::path output_directory = directory.get_node_directory(node);
+  RETURN_IF_ERROR(
+      directory.write_node_files(connection.get_map(), node, settings, output_directory));
+  fmt::print(
+      "Added node {}. Move {} to its machine, create the empty directory {}, and run:\n"
+      "  reelfs server --config server.toml\n",
+      node, output_directory.native(), arguments.data_directory);
+  return {};
+}
+
+Status request_node_state(AdminClient& client, NodeId node, NodeState state) {
+  return client.run_task(admin::set_node_state(client.get_connection(), node, state));
+}
+
+Status drain_node(AdminClient& client, NodeId node) {
+  RETURN_IF_ERROR(request_node_state(client, node, NodeState::kDraining));
+  fmt::print("Node {} is being drained. 'reelfs node remove' waits for the end.\n", node);
+  return {};
+}
+
+Status resume_node(AdminClient& client, NodeId node) {
+  RETURN_IF_ERROR(request_node_state(client, node, NodeState::kActive));
+  fmt::print("Node {} is active.\n", node);
+  return {};
+}
+
+Status remove_node(AdminClient& client, NodeId node) {
+  std::string progress;
+  Status status;
+  while (has_error(status = request_node_state(client, node, NodeState::kRemoved),
+                   ErrorCode::kNotEmpty)) {
+    if (std::exchange(progress, status.error().message) != status.error().message) {
+      fmt::print(stderr, "waiting: {}\n", progress);
+    }
+    std::this_thread::sleep_for(kNodePollInterval);
+  }
+  RETURN_IF_ERROR(status);
+  fmt::print("Node {} is removed. Its server ends by itself.\n", node);
+  return {};
+}
+
+Status report_safety(AdminClient& client, NodeId node) {
+  RETURN_IF_ERROR(admin::check_safe_to_stop(
+      client.run_task(admin::collect_status(client.get_connection())), node));
+  fmt::print("Node {} is safe to stop.\n", node);
+  return {};
+}
+
+void add_node_action(CLI::App& parent, const std::string& name, const std::string& description,
+                     Status (*action)(AdminClient&, NodeId)) {
+  auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_config_option(command, arguments->config_path, "An administrator's client.toml");
+  command.add_option("--node", arguments->node, "The node's id, as 'reelfs status' shows it")
+      ->required();
+  set_command_action(command, [arguments, action]() -> Status {
+    ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
+    return action(*client, NodeId(arguments->node));
+  });
+}
+
+void add_node_addition(CLI::App& parent) {
+  auto arguments = std::make_shared<AddNodeArguments>();
+  CLI::App& command =
+      *parent.add_subcommand("add", "Add a node, and write its config file and credentials.");
+  command.add_option("--directory", arguments->directory, "The directory with authority.key")
+      ->required();
+  command.add_option("--address", arguments->address, "Where the new node will listen")
+      ->check(create_address_validator())
+      ->required();
+  command.add_option("--failure-domain", arguments->failure_domain, "Its rack, for example");
+  command.add_option("--data-directory", arguments->data_directory, "The path on its machine")
+      ->capture_default_str();
+  set_command_action(command, [arguments] { return add_cluster_node(*arguments); });
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("node", "Add, drain and remove the nodes of a running cluster.");
+  command.require_subcommand(1);
+  add_node_addition(command);
+  add_node_action(command, "drain", "Start to move a node's replicas and chunks to the others.",
+                  drain_node);
+  add_node_action(command, "resume", "Stop draining a node.", resume_node);
+  add_node_action(command, "remove",
+                  "Wait until a drained or dead node is empty, and remove it for ever.",
+                  remove_node);
+  add_node_action(command, "safe-to-stop",
+                  "Exit with 0 only if stopping a node leaves every majority intact.",
+                  report_safety);
+}
+
+}  // namespace reelfs::cli

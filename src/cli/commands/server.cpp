@@ -1,0 +1,73 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <future>
+
+#include "cli/commands/commands.h"
+#include "cli/config/server_config.h"
+#include "cli/local_files.h"
+#include "cli/monitoring/monitoring_server.h"
+#include "server/node.h"
+
+namespace reelfs::cli {
+namespace {
+
+// A killed predecessor holds its locks until the kernel has freed its memory.
+constexpr Duration kPredecessorExitTimeout = 3s;
+// Bounds the shutdown of a node whose loops are stuck.
+constexpr Duration kHandOverTimeout = 5s;
+
+// Threads inherit the mask, so this precedes their creation.
+sigset_t block_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Status serve_until_signal(server::Node& node, const ServerConfig& config, const sigset_t& signals) {
+  std::unique_ptr<MonitoringServer> monitoring_server;
+  if (!config.http_address.empty()) {
+    ASSIGN_OR_RETURN(monitoring_server, MonitoringServer::start_server(config.http_address, node));
+  }
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  spdlog::info("stopping after signal {}", signal_number);
+  auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> future = completion->get_future();
+  node.hand_over_leaderships([completion] { completion->set_value(); });
+  future.wait_for(kHandOverTimeout);
+  return {};
+}
+
+Status run_server(const std::string& config_path) {
+  spdlog::set_level(spdlog::level::info);
+  ASSIGN_OR_RETURN(const ServerConfig config, load_server_config(config_path));
+  ASSIGN_OR_RETURN(const FileDescriptor data_lock,
+                   lock_directory(config.process.data_directory, kPredecessorExitTimeout));
+  RETURN_IF_ERROR(ensure_private_directory(config.process.volatile_directory));
+  ASSIGN_OR_RETURN(const FileDescriptor volatile_lock,
+                   lock_directory(config.process.volatile_directory, kPredecessorExitTimeout));
+
+  const sigset_t signals = block_termination_signals();
+  ASSIGN_OR_RETURN(const auto process, RealProcess::create(config.process));
+  spdlog::info("starting reelfs {} as node {} of cluster {:016x} at {}", REELFS_VERSION,
+               config.node.node, config.node.cluster_id, config.node.address);
+  ASSIGN_OR_RETURN(const auto node, server::Node::start_node(*process, config.node));
+  Status status = serve_until_signal(*node, config, signals);
+  process->stop_threads();
+  return status;
+}
+
+}  // namespace
+
+void add_server_command(CLI::App& app) {
+  auto config_path = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("server", "Run one node in the foreground.");
+  add_config_option(command, *config_path, "The node's server.toml");
+  set_command_action(command, [config_path] { return run_server(*config_path); });
+}
+
+}  // namespace reelfs::cli

@@ -1,0 +1,168 @@
+#include "cli/config/cluster_directory.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "cli/config/common_keys.h"
+#include "cli/config/server_config.h"
+#include "cli/local_files.h"
+#include "runtime/real/posix_disk.h"
+#include "server/data_directory.h"
+
+namespace reelfs::cli {
+namespace {
+
+constexpr const char* kAuthorityCertificateName = "authority.crt";
+constexpr const char* kAuthorityKeyName = "authority.key";
+constexpr const char* kInitialMapName = "initial-map";
+// More seeds only lengthen the config files of a large cluster.
+constexpr size_t kMaximumSeedCount = 16;
+
+// Returns the addresses of the nodes that follow `first_node`, starting with its own.
+std::vector<std::string> list_seed_addresses(const ClusterMap& map, NodeId first_node) {
+  std::vector<std::string> addresses;
+  for (size_t step = 0; step < map.nodes.size() && addresses.size() < kMaximumSeedCount; ++step) {
+    const NodeInfo& node = map.nodes[(first_node.value + step) % map.nodes.size()];
+    if (node.state != NodeState::kRemoved) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+std::string format_server_keys(const ClusterMap& map, NodeId node, const NodeSettings& settings) {
+  std::string text = fmt::format(
+      "cluster_id = \"{:016x}\"\nnode_id = {}\naddress = {}\nseed_addresses = {}\n"
+      "data_directory = {}\nhttp_address = {}\n",
+      map.cluster_id, node, format_toml_string(map.nodes[node.value].address),
+      format_toml_list(list_seed_addresses(map, node)), format_toml_string(settings.data_directory),
+      format_toml_string(settings.http_address));
+  if (settings.cache_size_mib > 0) {
+    text += fmt::format("cache_size_mib = {}\n", settings.cache_size_mib);
+  }
+  if (settings.handshake_thread_count > 0) {
+    text += fmt::format("handshake_thread_count = {}\n", settings.handshake_thread_count);
+  }
+  return text;
+}
+
+Status check_path_is_unused(const std::filesystem::path& path) {
+  if (!does_path_exist(path)) return {};
+  return make_error(ErrorCode::kAlreadyExists, "{} already exists; choose another directory",
+                    path.native());
+}
+
+}  // namespace
+
+Result<ClusterMap> ClusterDirectory::create_cluster(
+    controller::ClusterSpecification specification,
+    const std::vector<NodeSettings>& settings) const {
+  ASSIGN_OR_RETURN(const auto process, RealProcess::create({}));
+  specification.secret = process->generate_secret();
+  ASSIGN_OR_RETURN(ClusterMap map, controller::create_initial_map(specification));
+  RETURN_IF_ERROR(check_path_is_unused(path_ / kAuthorityKeyName));
+  RETURN_IF_ERROR(check_path_is_unused(path_ / kClientConfigName));
+  for (const NodeInfo& node : map.nodes) {
+    RETURN_IF_ERROR(check_path_is_unused(get_node_directory(node.id)));
+  }
+
+  ASSIGN_OR_RETURN(const CertificateAuthority authority, create_certificate_authority());
+  RETURN_IF_ERROR(ensure_directory(path_));
+  RETURN_IF_ERROR(
+      write_whole_file(path_ / kAuthorityKeyName, authority.private_key, kSecretFileMode));
+  RETURN_IF_ERROR(
+      write_whole_file(path_ / kAuthorityCertificateName, authority.certificate, kPublicFileMode));
+  RETURN_IF_ERROR(write_client_files({PeerRole::kAdministrator, "administrator"},
+                                     list_seed_addresses(map, NodeId(0)), path_));
+  const std::string encoded_map = encode_value(map);
+  for (const NodeInfo& node : map.nodes) {
+    const std::filesystem::path directory = get_node_directory(node.id);
+    RETURN_IF_ERROR(write_node_files(map, node.id, settings.at(node.id.value), directory));
+    RETURN_IF_ERROR(write_whole_file(directory / kInitialMapName, encoded_map, kSecretFileMode));
+  }
+  return map;
+}
+
+Status ClusterDirectory::write_node_files(const ClusterMap& map, NodeId node,
+                                          const NodeSettings& settings,
+                                          const std::filesystem::path& output_directory) const {
+  RETURN_IF_ERROR(check_path_is_unused(output_directory / kServerConfigName));
+  ASSIGN_OR_RETURN(
+      const std::string tls_table,
+      write_credentials({PeerRole::kNode, fmt::format("node-{}", node)}, output_directory));
+  return write_whole_file(output_directory / kServerConfigName,
+                          format_server_keys(map, node, settings) + tls_table, kPublicFileMode);
+}
+
+Status ClusterDirectory::write_client_files(const PeerIdentity& identity,
+                                            const std::vector<std::string>& addresses,
+                                            const std::filesystem::path& output_directory) const {
+  RETURN_IF_ERROR(check_path_is_unused(output_directory / kClientConfigName));
+  ASSIGN_OR_RETURN(const std::string tls_table, write_credentials(identity, output_directory));
+  return write_whole_file(output_directory / kClientConfigName,
+                          fmt::format("addresses = {}\n{}", format_toml_list(addresses), tls_table),
+                          kPublicFileMode);
+}
+
+Status ClusterDirectory::remove_files(size_t node_count) const {
+  std::vector<std::filesystem::path> paths;
+  for (const char* name : {kAuthorityCertificateName, kAuthorityKeyName, kClientConfigName,
+                           "administrator.crt", "administrator.key"}) {
+    paths.push_back(path_ / name);
+  }
+  for (NodeId node; node.value < node_count; node = node.get_next()) {
+    paths.push_back(get_node_directory(node));
+  }
+  for (const std::filesystem::path& path : paths) RETURN_IF_ERROR(remove_tree(path));
+  return {};
+}
+
+std::filesystem::path ClusterDirectory::get_node_directory(NodeId node) const {
+  return path_ / fmt::format("node-{}", node);
+}
+
+Result<std::string> ClusterDirectory::write_credentials(
+    const PeerIdentity& identity, const std::filesystem::path& output_directory) const {
+  CertificateAuthority authority;
+  ASSIGN_OR_RETURN(authority.certificate, read_whole_file(path_ / kAuthorityCertificateName));
+  ASSIGN_OR_RETURN(authority.private_key, read_whole_file(path_ / kAuthorityKeyName));
+  ASSIGN_OR_RETURN(const TlsCredentials credentials, issue_credentials(authority, identity));
+  const std::string certificate_name = fmt::format("{}.crt", get_role_name(identity.role));
+  const std::string key_name = fmt::format("{}.key", get_role_name(identity.role));
+  RETURN_IF_ERROR(ensure_directory(output_directory));
+  RETURN_IF_ERROR(write_whole_file(output_directory / kAuthorityCertificateName,
+                                   credentials.authority_certificate, kPublicFileMode));
+  RETURN_IF_ERROR(write_whole_file(output_directory / certificate_name, credentials.certificate,
+                                   kPublicFileMode));
+  RETURN_IF_ERROR(
+      write_whole_file(output_directory / key_name, credentials.private_key, kSecretFileMode));
+  return fmt::format(
+      "\n[tls]\nauthority_certificate = \"{}\"\ncertificate = \"{}\"\nprivate_key = \"{}\"\n",
+      kAuthorityCertificateName, certificate_name, key_name);
+}
+
+Status format_founding_node(const std::filesystem::path& config_path) {
+  ASSIGN_OR_RETURN(const ServerConfig config, load_server_config(config_path));
+  const std::filesystem::path config_directory =
+      std::filesystem::absolute(config_path).parent_path();
+  const std::filesystem::path map_path = config_directory / kInitialMapName;
+  if (!does_path_exist(map_path)) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} does not exist. Only a founding node is formatted, and only once; start "
+                      "any other node, or one with a new disk, on an empty data directory",
+                      map_path.native());
+  }
+  ASSIGN_OR_RETURN(const std::string encoded_map, read_whole_file(map_path));
+  const Result<ClusterMap> map = decode_value<ClusterMap>(encoded_map);
+  if (!map || map->cluster_id != config.node.cluster_id) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not the initial map of cluster {:016x}",
+                      map_path.native(), config.node.cluster_id);
+  }
+  RETURN_IF_ERROR(ensure_directory(config.process.data_directory));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(config.process.data_directory, 0s));
+  PosixDisk data_disk(config.process.data_directory);
+  RETURN_IF_ERROR(server::format_data_directory(data_disk, *map, config.node.node));
+  PosixDisk config_disk(config_directory);
+  RETURN_IF_ERROR(config_disk.remove_file(kInitialMapName));
+  return config_disk.sync_directory("");
+}
+
+}  // namespace reelfs::cli

@@ -1,0 +1,61 @@
+// The directory that `reelfs init` and `reelfs cluster start` create: the certificate authority, an
+// administrator's client.toml, and one subdirectory per node with its server.toml and credentials.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "controller/initial_map.h"
+#include "runtime/real/credentials.h"
+
+namespace reelfs::cli {
+
+inline constexpr const char* kClientConfigName = "client.toml";
+inline constexpr const char* kServerConfigName = "server.toml";
+// The ports that generated config files use, relative to the port of the node's address.
+inline constexpr int kNfsPortOffset = 1;
+inline constexpr int kHttpPortOffset = 2;
+
+// The keys of server.toml that the cluster map does not determine.
+struct NodeSettings {
+  std::string data_directory;
+  std::string http_address;
+  // 0 leaves the key out.
+  size_t cache_size_mib = 0;
+  size_t handshake_thread_count = 0;
+};
+
+class ClusterDirectory {
+ public:
+  explicit ClusterDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Writes the files of a new cluster, with one element of `settings` per node. The secret of
+  // `specification` is generated here.
+  [[nodiscard]] Result<ClusterMap> create_cluster(controller::ClusterSpecification specification,
+                                                  const std::vector<NodeSettings>& settings) const;
+  // Writes `output_directory`/server.toml and its credentials.
+  Status write_node_files(const ClusterMap& map, NodeId node, const NodeSettings& settings,
+                          const std::filesystem::path& output_directory) const;
+  // Writes `output_directory`/client.toml and its credentials.
+  Status write_client_files(const PeerIdentity& identity, const std::vector<std::string>& addresses,
+                            const std::filesystem::path& output_directory) const;
+  // Removes what create_cluster wrote and everything in the nodes' subdirectories.
+  Status remove_files(size_t node_count) const;
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::filesystem::path get_node_directory(NodeId node) const;
+
+ private:
+  // Returns the table "tls" that names the written files.
+  [[nodiscard]] Result<std::string> write_credentials(
+      const PeerIdentity& identity, const std::filesystem::path& output_directory) const;
+
+  std::filesystem::path path_;
+};
+
+// Formats the data directory of a founding node from the initial map beside its config file. The
+// map is then removed: a disk that was formatted twice could vote twice in one election.
+Status format_founding_node(const std::filesystem::path& config_path);
+
+}  // namespace reelfs::cli

@@ -1,0 +1,87 @@
+#include "cli/config/server_config.h"
+
+#include <unistd.h>
+
+#include <charconv>
+
+#include "cli/config/common_keys.h"
+#include "controller/initial_map.h"
+#include "storage/rocksdb_store.h"
+
+namespace reelfs::cli {
+namespace {
+
+constexpr int64_t kMinimumCacheMebibytes = 16;
+constexpr int64_t kMaximumHandshakeThreadCount = 64;
+
+ClusterId read_cluster_id(ConfigReader& reader) {
+  constexpr int kHexadecimalBase = 16;
+  ClusterId cluster;
+  reader.read_string("cluster_id", Presence::kRequired, [&](const std::string& text) -> Status {
+    const char* const end = text.data() + text.size();
+    const auto result = std::from_chars(text.data(), end, cluster.value, kHexadecimalBase);
+    if (result.ec == std::errc() && result.ptr == end) return {};
+    return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not 16 hexadecimal digits", text);
+  });
+  return cluster;
+}
+
+void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
+  node.cluster_id = read_cluster_id(reader);
+  node.node = NodeId(
+      reader.read_integer("node_id", Presence::kRequired, 0, controller::kMaximumNodeCount - 1)
+          .value_or(0));
+  node.address = reader.read_string("address", Presence::kRequired, validate_address).value_or("");
+  node.seed_addresses =
+      reader.read_string_list("seed_addresses", Presence::kRequired, validate_address)
+          .value_or(node.seed_addresses);
+  node.cache_bytes =
+      reader.read_mebibytes("cache_size_mib", kMinimumCacheMebibytes).value_or(node.cache_bytes);
+  if (const auto count = reader.read_integer("tick_interval_ms", Presence::kOptional, 5, 1000)) {
+    node.tick_interval = std::chrono::milliseconds(*count);
+  }
+  if (const auto count = reader.read_integer("dead_node_timeout_seconds", Presence::kOptional, 5,
+                                             std::chrono::weeks(1) / 1s)) {
+    node.controller.dead_node_timeout = std::chrono::seconds(*count);
+  }
+}
+
+void read_process_options(ConfigReader& reader, const server::NodeOptions& node,
+                          RealProcessOptions& process) {
+  process.network.bind_address =
+      reader.read_string("listen_address", Presence::kOptional, validate_address).value_or("");
+  process.network.handshake_thread_count =
+      reader
+          .read_integer("handshake_thread_count", Presence::kOptional, 1,
+                        kMaximumHandshakeThreadCount)
+          .value_or(0);
+  process.data_directory = reader.read_path("data_directory", Presence::kRequired).value_or("");
+  process.volatile_directory =
+      reader.read_path("volatile_directory", Presence::kOptional)
+          .value_or(get_default_volatile_directory(node.cluster_id, node.node));
+  process.credentials = read_credentials(reader, PeerRole::kNode);
+}
+
+}  // namespace
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
+  ServerConfig config;
+  read_node_options(reader, config.node);
+  read_process_options(reader, config.node, config.process);
+  config.http_address =
+      reader.read_string("http_address", Presence::kOptional, validate_address).value_or("");
+  apply_log_level(reader);
+  RETURN_IF_ERROR(reader.get_status());
+  config.node.open_store = [directory = config.process.data_directory / server::kStoreDirectory,
+                            cache_bytes = config.node.cache_bytes] {
+    return storage::open_rocksdb_store(directory, cache_bytes);
+  };
+  return config;
+}
+
+std::filesystem::path get_default_volatile_directory(ClusterId cluster, NodeId node) {
+  return fmt::format("/dev/shm/reelfs-{}-{:016x}-{}", geteuid(), cluster, node);
+}
+
+}  // namespace reelfs::cli

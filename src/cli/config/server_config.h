@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "runtime/real/real_process.h"
+#include "server/node_options.h"
+
+namespace reelfs::cli {
+
+// The content of server.toml. docs/configuration.md describes the keys.
+struct ServerConfig {
+  server::NodeOptions node;
+  RealProcessOptions process;
+  // Empty: no status page and no metrics.
+  std::string http_address;
+};
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& path);
+
+// Returns a path in /dev/shm, which survives a process restart and not a reboot.
+std::filesystem::path get_default_volatile_directory(ClusterId cluster, NodeId node);
+
+}  // namespace reelfs::cli

@@ -1,0 +1,90 @@
+#include "cli/monitoring/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include "admin/display_text.h"
+
+namespace reelfs::cli {
+namespace {
+
+// The samples of one scrape. Names get the prefix "reelfs_".
+class MetricSamples {
+ public:
+  void add_gauge(const std::string& name, const char* help, double value,
+                 const prometheus::Labels& labels = {}) {
+    prometheus::BuildGauge()
+        .Name("reelfs_" + name)
+        .Help(help)
+        .Register(registry_)
+        .Add(labels)
+        .Set(value);
+  }
+  void add_counter(const std::string& name, const char* help, double value) {
+    prometheus::BuildCounter()
+        .Name("reelfs_" + name)
+        .Help(help)
+        .Register(registry_)
+        .Add({})
+        .Increment(value);
+  }
+  [[nodiscard]] std::string format_text() const {
+    return prometheus::TextSerializer().Serialize(registry_.Collect());
+  }
+
+ private:
+  prometheus::Registry registry_;
+};
+
+void add_disk_metrics(const controller::NodeStatus& status, MetricSamples& samples) {
+  const chunk::ChunkUsage& usage = status.disk_usage;
+  samples.add_gauge("disk_size_bytes", "Size of the disk, less the reserve.", usage.total_bytes);
+  samples.add_gauge("disk_available_bytes", "Free space, less the reserve.", usage.available_bytes);
+  samples.add_gauge("disk_stalled", "1 if the disk does not complete writes.",
+                    status.is_disk_stalled);
+  samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
+  samples.add_gauge("segment_bytes", "Size of the chunk segment files.", usage.segment_bytes);
+  samples.add_gauge("chunk_bytes", "Size of the stored chunks.", usage.live_bytes);
+  samples.add_gauge("chunks", "Number of stored chunks.", usage.chunk_count);
+}
+
+void add_replica_metrics(const controller::ReplicaStatus& replica, MetricSamples& samples) {
+  const raft::GroupStatus& group = replica.group;
+  const prometheus::Labels labels = {{"shard", admin::format_shard_name(group.shard)}};
+  samples.add_gauge("shard_serving", "1 if this replica leads and serves.", replica.is_serving,
+                    labels);
+  samples.add_gauge("shard_has_leader", "1 if this replica knows a leader.",
+                    group.leader.has_value(), labels);
+  samples.add_gauge("shard_verified", "1 if this replica may vote.", group.is_verified, labels);
+  samples.add_gauge("shard_term", "Raft term; it rises with each election.", group.term.value,
+                    labels);
+  samples.add_gauge("shard_commit_index", "Last committed entry.", group.commit_index.value,
+                    labels);
+  samples.add_gauge("shard_applied_index", "Last applied entry.", group.applied_index.value,
+                    labels);
+  samples.add_gauge("shard_bytes", "Estimated size of the rows.", replica.byte_count, labels);
+}
+
+}  // namespace
+
+std::string format_metrics(const controller::NodeStatus& status) {
+  MetricSamples samples;
+  samples.add_gauge("uptime_seconds", "Time since the node started.",
+                    std::chrono::duration<double>(status.uptime).count());
+  samples.add_gauge("map_version", "Version of the node's cluster map.", status.map_version.value);
+  samples.add_gauge("connections", "Accepted connections that are open.", status.connection_count);
+  samples.add_counter("requests_total", "File system operations received from clients.",
+                      status.request_count);
+  samples.add_counter("shard_requests_total", "Requests to shards that the node leads.",
+                      status.shard_request_count);
+  add_disk_metrics(status, samples);
+  for (const controller::ReplicaStatus& replica : status.replicas) {
+    add_replica_metrics(replica, samples);
+  }
+  return samples.format_text();
+}
+
+}  // namespace reelfs::cli

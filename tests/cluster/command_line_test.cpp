@@ -1,0 +1,51 @@
+#include "cluster/cluster_fixture.h"
+#include "runtime/real/tcp_socket.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using CommandLineTest = ClusterFixture;
+
+TEST_F(CommandLineTest, UsageErrorsNameTheOption) {
+  EXPECT_TRUE(expect_failure("reelfs", 2, "subcommand is required"));
+  EXPECT_TRUE(expect_failure("reelfs stats", 2, "unknown argument stats"));
+  EXPECT_TRUE(expect_failure("reelfs status", 2, "--config is required"));
+  EXPECT_TRUE(expect_failure("reelfs status --konfig a", 2, "unknown argument --konfig"));
+  EXPECT_TRUE(expect_failure("reelfs cluster start --directory d --nodes many", 2, "--nodes"));
+  EXPECT_TRUE(expect_failure("reelfs mount --config a --server b c", 2, "--server: address \"b\""));
+}
+
+TEST_F(CommandLineTest, MissingFilesAreNamed) {
+  EXPECT_TRUE(expect_failure("reelfs server --config a.toml", 1, "a.toml: No such file"));
+  EXPECT_TRUE(
+      expect_failure("reelfs cluster stop --directory d", 1, "d/cluster.json: No such file"));
+}
+
+TEST_F(CommandLineTest, MoreReplicasThanNodesAreRefused) {
+  EXPECT_TRUE(expect_failure("reelfs cluster start --directory d --nodes 3 --replicas 5", 1,
+                             "replica_count is 5"));
+}
+
+TEST_F(CommandLineTest, OccupiedPortIsNamed) {
+  const uint16_t port = find_free_ports(9).value();
+  const std::string address = fmt::format("127.0.0.1:{}", port + 3);
+  const FileDescriptor listener = open_listening_socket(address).value();
+  EXPECT_TRUE(expect_failure(fmt::format("reelfs cluster start --directory d --base-port {}", port),
+                             1, address + ": Address already in use"));
+}
+
+TEST_F(CommandLineTest, InitFormatAndServerBuildACluster) {
+  EXPECT_TRUE(run_script(fmt::format("port={}", find_free_ports(3).value()) + R"(
+    reelfs init --directory site --node 127.0.0.1:$port@rack1 --replicas 1 --data-directory data
+    mkdir volatile
+    sed -i '1i volatile_directory = "../../volatile"' site/node-0/server.toml
+    reelfs format --config site/node-0/server.toml
+    reelfs server --config site/node-0/server.toml &
+    trap 'kill $!; wait $!' EXIT
+    reelfs issue-credentials --directory site --role administrator --name b --output-directory b
+    until reelfs status --config b/client.toml; do sleep 0.1; done
+  )"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
