@@ -1,0 +1,41 @@
+# Entry points. Each installs the Debian packages that it needs.
+.PHONY: build test lint format run stop clean build-packages test-packages release-tree
+.NOTPARALLEL:
+
+# Each module is one translation unit, which parses its headers once instead of once per file.
+CONFIGURE_OPTIONS := -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0 --log-level=WARNING
+CTEST_OPTIONS := --output-on-failure --no-tests=error --timeout 1200 --parallel $(shell nproc)
+
+build: release-tree
+	cmake --build build/release --target reelfs
+
+test: lint
+	cmake --build build/release
+	ctest --test-dir build/release $(CTEST_OPTIONS)
+	cmake --preset address $(CONFIGURE_OPTIONS) >/dev/null
+	cmake --build build/address
+	ctest --test-dir build/address $(CTEST_OPTIONS)
+
+lint: test-packages release-tree
+	scripts/lint build/release
+
+format: test-packages
+	scripts/lint --format
+
+run: build
+	scripts/demo start build/demo
+
+stop:
+	scripts/demo stop build/demo
+
+clean: stop
+	rm -rf build
+
+release-tree: build-packages
+	cmake --preset release $(CONFIGURE_OPTIONS) >/dev/null
+
+build-packages:
+	scripts/install-packages build
+
+test-packages:
+	scripts/install-packages test

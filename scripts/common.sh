@@ -1,0 +1,28 @@
+#!/bin/bash
+# Functions for the scripts that drive a local cluster. They use the variable cluster_directory.
+
+source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+build_directory=${REELFS_BUILD_DIRECTORY:-$source_directory/build/release}
+reelfs=$build_directory/reelfs
+
+# Prints field $2 of node $1 in cluster.json.
+get_node_field() {
+  jq -r ".nodes[$1].$2" "${cluster_directory:?}/cluster.json"
+}
+
+# Mounts the cluster at $2, through node $1.
+mount_through_node() {
+  mkdir -p "$2"
+  "$reelfs" mount --config "${cluster_directory:?}/client.toml" \
+    --server "$(get_node_field "$1" address)" "$2"
+}
+
+# Unmounts the given paths, without accessing them. Ignores those that are not mounted.
+unmount_paths() {
+  local path
+  for path in "$@"; do
+    if findmnt --noheadings --nocanonicalize --mountpoint "$path" >/dev/null; then
+      fusermount3 -u -z "$path"
+    fi
+  done
+}
