@@ -1,13 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 namespace reelfs::storage {
 
 // The division of a node's configured metadata cache size.
 struct MemoryBudget {
+  // On a full disk, the log's space reserve must suffice to flush all memtables.
+  static constexpr size_t kMaximumMemtableBytes = size_t{192} << 20;
+
   static constexpr MemoryBudget divide_cache(size_t cache_bytes) {
-    return {cache_bytes / 2, cache_bytes / 4, cache_bytes / 8, cache_bytes / 8};
+    const size_t memtable_bytes = std::min(cache_bytes / 4, kMaximumMemtableBytes);
+    const size_t eighth = cache_bytes / 8;
+    return {cache_bytes - memtable_bytes - 2 * eighth, memtable_bytes, eighth, eighth};
   }
 
   size_t block_cache_bytes = 0;

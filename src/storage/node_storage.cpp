@@ -2,33 +2,12 @@
 
 #include <algorithm>
 
-#include "raft/log/log_identity.h"
-
 namespace reelfs::storage {
 namespace {
 
 constexpr size_t kReaderThreadCount = 4;
 
-// The log must continue the stored rows of each shard. It does not if one of the two was damaged or
-// restored without the other.
-Status check_log_continues_rows(const raft::SegmentedLog& log, const ShardStates& states) {
-  for (const ShardId shard : log.list_recovered_shards()) {
-    const std::optional<raft::IndexRange> range = log.get_index_range(shard);
-    if (!range) continue;
-    const ShardState state = states.contains(shard) ? states.at(shard) : ShardState();
-    const bool is_at_snapshot =
-        state.installed_snapshot && state.installed_snapshot->position.index == state.applied_index;
-    if (state.applied_index < range->base ||
-        (state.applied_index > range->last && !is_at_snapshot)) {
-      return raft::make_lost_disk_error(
-          fmt::format("the rows of shard {} are at index {}, but its log spans ({}, {}]", shard,
-                      state.applied_index, range->base, range->last));
-    }
-  }
-  return {};
-}
-
-// Rows without a group belong to a replica whose first log write never became durable.
+// Rows without a group belong to a log that was deleted or replaced by an older copy.
 Status erase_shards_without_log(KeyValueStore& store, const std::vector<ShardId>& logged_shards,
                                 ShardStates& states) {
   const size_t state_count = states.size();
@@ -60,7 +39,6 @@ Result<std::unique_ptr<NodeStorage>> NodeStorage::open_storage(Process& process,
                                                                const StorageOptions& options) {
   ASSIGN_OR_RETURN(ShardStates states, read_shard_states(*store));
   ASSIGN_OR_RETURN(auto log, raft::SegmentedLog::open_log(process, options.log));
-  RETURN_IF_ERROR(check_log_continues_rows(*log, states));
   RETURN_IF_ERROR(erase_shards_without_log(*store, log->list_recovered_shards(), states));
   log->start_maintenance();
 

@@ -4,6 +4,8 @@ namespace reelfs::storage {
 namespace {
 
 constexpr Duration kDigestPollInterval = 10ms;
+// Bounds the replay after a restart, and the delay before deleted rows return their space.
+constexpr Duration kPeriodicFlushInterval = 30s;
 
 }  // namespace
 
@@ -11,6 +13,7 @@ ReplicaSet::ReplicaSet(NodeStorage& storage, rpc::Endpoint& endpoint, raft::Host
     : lane_(storage, options.lane), stored_states_(storage.get_recovered_states()) {
   // Assigned last, because the host opens state machines while it is created.
   host_ = raft::Host::create_host(std::move(options), endpoint, storage.get_log(), *this);
+  flush_task_.spawn_task(flush_periodically());
 }
 
 Result<std::shared_ptr<Leadership>> ReplicaSet::get_leadership(ShardId shard) const {
@@ -91,6 +94,13 @@ void ReplicaSet::on_leadership_changed(const std::shared_ptr<Leadership>& leader
 // A flush covers the whole store, so all replicas use it and none needs another one soon after.
 void ReplicaSet::on_flush_requested() {
   for (const auto& [shard, replica] : replicas_) replica->get_store().start_flush();
+}
+
+Task<> ReplicaSet::flush_periodically() {
+  while (true) {
+    co_await sleep_for(kPeriodicFlushInterval);
+    on_flush_requested();
+  }
 }
 
 void ReplicaSet::on_replica_closed(ShardId shard) { replicas_.erase(shard); }

@@ -53,6 +53,7 @@ class ReplicaSet final : private raft::StateMachineFactory, private ReplicaOwner
   void on_leadership_changed(const std::shared_ptr<Leadership>& leadership) override;
   void on_flush_requested() override;
   void on_replica_closed(ShardId shard) override;
+  Task<> flush_periodically();
   [[nodiscard]] Replica* find_replica(ShardId shard) const;
 
   LaneContext lane_;
@@ -61,6 +62,7 @@ class ReplicaSet final : private raft::StateMachineFactory, private ReplicaOwner
   std::map<ShardId, Replica*> replicas_;
   std::vector<LeadershipObserver> observers_;
   std::unique_ptr<raft::Host> host_;
+  TaskScope flush_task_;
 };
 
 }  // namespace reelfs::storage

@@ -4,7 +4,9 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/options.h>
+#include <rocksdb/perf_level.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
 #include <algorithm>
@@ -24,6 +26,15 @@ constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
 // Incremental write-out keeps the Raft log's fdatasync from waiting behind a whole table file.
 constexpr uint64_t kBytesPerSync = uint64_t{1} << 20;
 
+// A table file with this many tombstones in a window of rows, or in this proportion overall, is
+// compacted at once, so that deleted rows return their space and stop slowing down scans.
+constexpr size_t kTombstoneWindowRows = 16384;
+constexpr size_t kTombstoneWindowTrigger = 12288;
+constexpr double kTombstoneFileRatio = 0.5;
+
+// The setting is per thread. The counters are thread-local, and updated in every key comparison.
+void disable_performance_counters() { rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable); }
+
 Error convert_rocksdb_status(const rocksdb::Status& status) {
   if (status.IsIncomplete()) return {kCacheMissCode};
   ErrorCode code = ErrorCode::kIoError;
@@ -35,6 +46,7 @@ Error convert_rocksdb_status(const rocksdb::Status& status) {
 // A full disk puts the database in read-only mode, which Resume ends if space is available again.
 template <typename Write>
 Status write_with_resumption(rocksdb::DB& database, Write write) {
+  disable_performance_counters();
   rocksdb::Status status = write();
   if (status.IsNoSpace() && database.Resume().ok()) status = write();
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
@@ -73,6 +85,9 @@ rocksdb::Options make_database_options(const MemoryBudget& budget) {
   // A compaction backlog slows writers only when it is far beyond the normal range.
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 64;
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindowRows, kTombstoneWindowTrigger,
+                                                    kTombstoneFileRatio));
   options.max_background_jobs = 4;
   options.bytes_per_sync = kBytesPerSync;
   options.enable_blob_files = true;
@@ -88,6 +103,7 @@ rocksdb::Options make_database_options(const MemoryBudget& budget) {
 }
 
 rocksdb::ReadOptions make_read_options(ReadMode mode) {
+  disable_performance_counters();
   rocksdb::ReadOptions options;
   if (mode == ReadMode::kCacheOnly) {
     options.read_tier = rocksdb::kBlockCacheTier;

@@ -1,5 +1,7 @@
 #include "storage/row_cache.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 namespace reelfs::storage {
@@ -36,25 +38,30 @@ class RowCache::PendingCursor final : public RowCursor {
   LogIndex& newest_index_;
 };
 
-CachedRow* RowCache::find_row(std::string_view key) {
-  const auto position = rows_.find(key);
-  if (position == rows_.end()) return nullptr;
-  position->second->is_recently_used = true;
-  return position->second.get();
+RowCache::HashedKey::HashedKey(std::string_view key_bytes)
+    : bytes(key_bytes), hash(absl::HashOf(absl::string_view(bytes.data(), bytes.size()))) {}
+
+CachedRow* RowCache::find_row(const HashedKey& key) {
+  SlotTable& table = get_table(key.hash);
+  const auto slot = table.find(key);
+  if (slot == table.end()) return nullptr;
+  slot->row->is_recently_used = true;
+  return slot->row.get();
 }
 
-CachedRow& RowCache::add_row(std::string_view key) {
+CachedRow& RowCache::add_row(const HashedKey& key) {
   auto owner = std::make_unique<CachedRow>();
   CachedRow& row = *owner;
-  row.key = key;
-  rows_.try_emplace(row.key, std::move(owner));
-  byte_count_ += kCachedRowOverhead + key.size();
+  row.key = key.bytes;
+  row.key_hash = key.hash;
+  get_table(key.hash).insert({key.hash, std::move(owner)});
+  byte_count_ += kCachedRowOverhead + row.key.size();
   return row;
 }
 
 void RowCache::remove_row(CachedRow& row) {
   byte_count_ -= kCachedRowOverhead + row.key.size() + get_value_size(row.value);
-  rows_.erase(rows_.find(row.key));
+  get_table(row.key_hash).erase(&row);
 }
 
 void RowCache::set_applied_value(CachedRow& row, std::optional<Bytes> value) {
@@ -94,7 +101,7 @@ void RowCache::clear_rows() {
   evictable_rows_.clear();
   pending_rows_.clear();
   sorted_pending_rows_.clear();
-  rows_.clear();
+  tables_ = {};
   byte_count_ = 0;
 }
 

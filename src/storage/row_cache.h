@@ -1,7 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <cstdint>
@@ -23,6 +24,7 @@ struct CachedRow : boost::intrusive::list_base_hook<AutoUnlink>,
   static constexpr uint32_t kNotStaged = UINT32_MAX;
 
   std::string key;
+  size_t key_hash = 0;
   // std::nullopt if the key has no row. Meaningful only if is_known.
   std::optional<Bytes> value;
   // The unapplied entry that wrote `value`, or LogIndex().
@@ -34,14 +36,21 @@ struct CachedRow : boost::intrusive::list_base_hook<AutoUnlink>,
 };
 
 // A leader's current value of recently used keys, present or absent, and of every key that has a
-// proposed but unapplied write. One table holds both, so that a read is one hash lookup. Pending
-// rows are never evicted.
+// proposed but unapplied write. One structure holds both, so that a read is one hash lookup.
+// Pending rows are never evicted.
 class RowCache {
  public:
+  struct HashedKey {
+    explicit HashedKey(std::string_view key_bytes);
+
+    std::string_view bytes;
+    size_t hash;
+  };
+
   // Returns nullptr if `key` is not cached.
-  CachedRow* find_row(std::string_view key);
+  CachedRow* find_row(const HashedKey& key);
   // Adds a row whose value is not known. `key` must not be cached.
-  CachedRow& add_row(std::string_view key);
+  CachedRow& add_row(const HashedKey& key);
   void remove_row(CachedRow& row);
   void set_applied_value(CachedRow& row, std::optional<Bytes> value);
   // `index` must not be lower than in earlier calls.
@@ -70,6 +79,31 @@ class RowCache {
   using RowSet =
       boost::intrusive::set<CachedRow, UnknownSize, boost::intrusive::key_of_value<KeyOfRow>>;
 
+  // Holds the hash, so that growing a table does not load its rows.
+  struct Slot {
+    size_t hash = 0;
+    std::unique_ptr<CachedRow> row;
+  };
+  struct SlotHash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    size_t operator()(const Slot& slot) const { return slot.hash; }
+    size_t operator()(const HashedKey& key) const { return key.hash; }
+    size_t operator()(const CachedRow* row) const { return row->key_hash; }
+  };
+  struct SlotEquality {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const Slot& left, const Slot& right) const { return left.row == right.row; }
+    bool operator()(const Slot& slot, const CachedRow* row) const { return slot.row.get() == row; }
+    bool operator()(const Slot& slot, const HashedKey& key) const {
+      return slot.hash == key.hash && slot.row->key == key.bytes;
+    }
+  };
+  using SlotTable = absl::flat_hash_set<Slot, SlotHash, SlotEquality>;
+
+  // Rehashing blocks the event loop, so the rows are spread over several tables.
+  static constexpr int kTableIndexBits = 4;
+
+  SlotTable& get_table(size_t hash) { return tables_[hash >> (64 - kTableIndexBits)]; }
   void replace_value(CachedRow& row, std::optional<Bytes> value);
 
   RowList evictable_rows_;
@@ -77,7 +111,7 @@ class RowCache {
   RowList pending_rows_;
   // A prefix of pending_rows_, ordered by key. Scans extend it, so that writes do not pay for it.
   RowSet sorted_pending_rows_;
-  absl::flat_hash_map<std::string_view, std::unique_ptr<CachedRow>> rows_;
+  std::array<SlotTable, size_t{1} << kTableIndexBits> tables_;
   size_t byte_count_ = 0;
 };
 

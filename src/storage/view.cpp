@@ -59,13 +59,14 @@ class View::StagedCursor final : public RowCursor {
 };
 
 std::optional<Bytes> View::get_value(std::string_view key) {
-  if (const CachedRow* row = cache_.find_row(key)) {
+  const RowCache::HashedKey hashed_key(key);
+  if (const CachedRow* row = cache_.find_row(hashed_key)) {
     if (row->staged_position != CachedRow::kNotStaged) return writes_[row->staged_position].value;
     newest_read_index_ = std::max(newest_read_index_, row->pending_index);
     return row->value;
   }
   std::optional<Bytes> value = reader_->get_value(key);
-  cache_.set_applied_value(cache_.add_row(key), value);
+  cache_.set_applied_value(cache_.add_row(hashed_key), value);
   return value;
 }
 
@@ -127,8 +128,9 @@ void View::move_writes_to_cache(LogIndex index) {
 }
 
 void View::stage_write(std::string_view key, std::optional<Bytes> value, bool is_known_absent) {
-  CachedRow* row = cache_.find_row(key);
-  if (row == nullptr) row = &cache_.add_row(key);
+  const RowCache::HashedKey hashed_key(key);
+  CachedRow* row = cache_.find_row(hashed_key);
+  if (row == nullptr) row = &cache_.add_row(hashed_key);
   if (row->staged_position != CachedRow::kNotStaged) {
     writes_[row->staged_position].value = std::move(value);
     return;

@@ -14,8 +14,8 @@ struct LogOptions {
   // The log keeps this many segments for lagging followers before it asks groups to compact.
   size_t retained_segment_count = 32;
   // Space that the log holds in a file, and releases when the disk is full so that deletions can
-  // still be logged and applied. At most 1/16 of the disk.
-  uint64_t reserve_bytes = uint64_t{128} << 20;
+  // still be logged and applied. At most 1/8 of the disk.
+  uint64_t reserve_bytes = uint64_t{256} << 20;
   // is_low_on_space is true below this much available space. At most 1/8 of the disk.
   uint64_t low_space_bytes = uint64_t{1} << 30;
 };

@@ -70,12 +70,6 @@ void SegmentedLog::start_maintenance() {
   maintenance_loop_->post_from_any_thread([this] { run_periodic_maintenance(); });
 }
 
-std::optional<IndexRange> SegmentedLog::get_index_range(ShardId shard) const {
-  const std::optional<GroupCheckpoint> group = directory_.find_checkpoint(shard);
-  if (!group || group->hard_state.is_removed) return std::nullopt;
-  return IndexRange{group->base.position.index, group->last_index};
-}
-
 RecoveredGroup SegmentedLog::take_recovered_group(ShardId shard) {
   const std::optional<GroupCheckpoint> state = directory_.find_checkpoint(shard);
   REELFS_CHECK(state.has_value(), "the log has no group for shard {}", shard);

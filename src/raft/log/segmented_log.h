@@ -16,12 +16,6 @@
 
 namespace reelfs::raft {
 
-// A group's entries are those in (base, last].
-struct IndexRange {
-  LogIndex base;
-  LogIndex last;
-};
-
 // The SharedLog in the directory "raft" of a process's data disk. One worker writes everything that
 // was submitted during its previous fdatasync as one record. It is destroyed after the process's
 // threads have stopped.
@@ -34,8 +28,6 @@ class SegmentedLog final : public SharedLog {
   // first write.
   void start_maintenance();
 
-  // Returns std::nullopt for an unknown or removed group.
-  [[nodiscard]] std::optional<IndexRange> get_index_range(ShardId shard) const;
   // For another writer on the disk that got kNoSpace and will retry. Blocks.
   void release_reserved_space() { reserve_.release_space(); }
 

@@ -8,7 +8,7 @@
 namespace reelfs::raft {
 namespace {
 
-constexpr uint64_t kReserveDiskDivisor = 16;
+constexpr uint64_t kReserveDiskDivisor = 8;
 constexpr uint64_t kLowSpaceDiskDivisor = 8;
 constexpr uint64_t kReservePartCount = 4;
 

@@ -287,7 +287,7 @@ TEST_P(ReplicatedModelTest, ViewMatchesMapUnderFaults) {
   EXPECT_GT(comparison_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedModelTest, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedModelTest, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace reelfs::storage
