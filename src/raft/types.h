@@ -72,6 +72,9 @@ struct HardState {
   bool is_verified = false;
   // Marks a tombstone: the replica left the group at the position of its log's base.
   bool is_removed = false;
+  // A committed position at which the replica once discarded its log. It supports no candidate
+  // whose log is less up to date, because it may have acknowledged entries up to there.
+  LogPosition vote_floor;
 
   friend bool operator==(const HardState&, const HardState&) = default;
 };

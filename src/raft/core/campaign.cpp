@@ -17,7 +17,8 @@ constexpr uint64_t kQuickRetryCount = 2;
 
 bool Core::can_campaign() const {
   const Configuration& configuration = log_.get_configuration();
-  return configuration.has_voter(self_) && (can_lead_ || configuration.voters.size() == 1);
+  return configuration.has_voter(self_) && log_.get_last_position() >= hard_state_.vote_floor &&
+         (can_lead_ || configuration.voters.size() == 1);
 }
 
 bool Core::has_live_leader() const {
@@ -55,7 +56,7 @@ void Core::advance_election_tick() {
   become_follower(std::nullopt);
   if (can_campaign()) {
     start_election(Role::kPreCandidate);
-  } else if (log_.get_configuration().has_voter(self_)) {
+  } else if (!can_lead_ && log_.get_configuration().has_voter(self_)) {
     set_election_timeout(1);
   } else {
     query_membership();
@@ -116,7 +117,8 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
   if (request.is_pre_vote && leader_member_ == sender && term >= hard_state_.term) {
     become_follower(std::nullopt);
   }
-  const bool is_log_current = request.last_position >= log_.get_last_position();
+  const bool is_log_current =
+      request.last_position >= std::max(log_.get_last_position(), hard_state_.vote_floor);
   const bool is_free = request.is_pre_vote
                            ? !has_live_leader()
                            : hard_state_.vote == Member() || hard_state_.vote == sender;
@@ -131,7 +133,7 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
     return;
   }
   send_message(sender, response);
-  if (!is_log_current) {
+  if (request.last_position < log_.get_last_position()) {
     expedite_campaign();
   } else if (response.is_granted) {
     yield_to_rival(request);

@@ -86,7 +86,8 @@ Replica* LaneHost::create_replica_for(ShardId shard, const Message& message) {
 
   record_coverage("raft.recreate_replica");
   tombstones_.erase(found);
-  const HardState hard_state{.term = tombstone.hard_state.term, .vote = tombstone.hard_state.vote};
+  HardState hard_state = tombstone.hard_state;
+  hard_state.is_removed = false;
   submit_writes({make_log_reset(shard, {}, hard_state)}, [] {});
   return open_replica({.shard = shard, .hard_state = hard_state});
 }
@@ -136,6 +137,7 @@ void LaneHost::remove_replica(Replica& replica, LogPosition position) {
 void LaneHost::store_tombstone(ShardId shard, LogPosition position, HardState hard_state) {
   hard_state.is_verified = false;
   hard_state.is_removed = true;
+  hard_state.vote_floor = std::max(hard_state.vote_floor, position);
   tombstones_[shard] = {position, hard_state};
   submit_writes({make_log_reset(shard, position, hard_state)},
                 [this, shard] { scope_.spawn_task(destroy_state(shard)); });

@@ -203,6 +203,25 @@ TEST_F(HostTest, ReplicaThatMissedItsRemovalIsRemovedByPosition) {
   EXPECT_FALSE(cluster_.run_until([&] { return cluster_.find_replica(2, kShard) != nullptr; }, 2s));
 }
 
+TEST_F(HostTest, RecreatedReplicasDoNotElectAVoterThatMissedItsRemoval) {
+  const auto count_replicas = [this] {
+    return std::ranges::count_if(
+        std::array{1, 2}, [this](size_t node) { return cluster_.find_replica(node, kShard); });
+  };
+  cluster_.get_machine(0).kill_process();
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  ASSERT_TRUE(cluster_.set_target_nodes(*cluster_.find_leader(kShard), kShard, {3, 4}));
+  ASSERT_TRUE(wait_for_convergence());
+  ASSERT_TRUE(cluster_.run_until([&] { return count_replicas() == 0; }));
+  run_for(100ms);
+  cluster_.get_network().set_conditions({.minimum_delay = 10ms, .maximum_delay = 10ms});
+  ASSERT_TRUE(cluster_.set_target_nodes(*cluster_.find_leader(kShard), kShard, {1, 2, 3, 4}));
+  ASSERT_TRUE(cluster_.run_until([&] { return count_replicas() == 2; }));
+  for (const size_t node : {3, 4}) cluster_.get_machine(node).cut_power();
+  cluster_.start_node(0);
+  EXPECT_FALSE(cluster_.run_until([&] { return cluster_.find_leader(kShard).has_value(); }));
+}
+
 TEST_F(HostTest, EmptyDiskRejoinsAsANewMember) {
   outgrow_log();
   const Member old_member = cluster_.get_member(0);
