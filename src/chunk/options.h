@@ -49,6 +49,7 @@ struct MaintenanceOptions {
 
   // Digests are also compared at startup, after a map change and after an incomplete write.
   Duration repair_period = 30s;
+  // Doubles after each incomplete round, up to repair_period.
   Duration repair_retry_delay = 2s;
   uint64_t repair_bytes_per_second = uint64_t{256} << 20;
 

@@ -14,12 +14,15 @@ Task<Status> reject_missing_chunks(ChunkList /*chunks*/) {
 
 Task<> AntiEntropy::run_rounds_forever() {
   const MaintenanceOptions& options = context_.options;
+  Duration retry_delay = options.repair_retry_delay;
   while (true) {
     is_round_scheduled_ = false;
     const MapVersion version = context_.peers.get_map().version;
     const bool is_complete = co_await run_round();
     const TimePoint next_round_time =
-        get_loop().get_time() + (is_complete ? options.repair_period : options.repair_retry_delay);
+        get_loop().get_time() + (is_complete ? options.repair_period : retry_delay);
+    retry_delay =
+        is_complete ? options.repair_retry_delay : std::min(2 * retry_delay, options.repair_period);
     do {
       co_await sleep_for(options.poll_period);
     } while (!is_round_scheduled_ && context_.peers.get_map().version == version &&

@@ -38,14 +38,14 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
   if (std::ranges::count(members, context_.peers.get_own_node()) > 0) {
     co_return make_error(ErrorCode::kConflict, "the node has rejoined chunk group {}", chunk.group);
   }
+  // This may be the only reachable copy, so one failed member does not deprive the others.
+  bool is_on_all_members = true;
   for (const NodeId node : members) {
-    Status status = co_await ensure_copy(node, chunk, members);
-    // The local copy is gone or awaits repair, which does not concern the other chunks.
-    if (has_error(status, ErrorCode::kNotFound) || has_error(status, ErrorCode::kCorruptData)) {
-      co_return Status();
-    }
-    if (!status) co_return status;
+    const Status status = co_await ensure_copy(node, chunk, members);
+    if (has_error(status, ErrorCode::kConflict)) co_return status;
+    is_on_all_members &= status.has_value();
   }
+  if (!is_on_all_members) co_return Status();
   record_coverage("chunk.handed_over");
   co_return co_await context_.store.delete_chunks({chunk});
 }

@@ -111,6 +111,18 @@ TEST_F(ChunkMaintenanceTest, FormerMemberHandsOverTheOnlyCopy) {
   EXPECT_EQ(nodes_[0]->store->get_usage().chunk_count, 0);
 }
 
+TEST_F(ChunkMaintenanceTest, FormerMemberHandsOverAndKeepsItsCopyWhileAMemberIsDead) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
+  hosts_[1]->kill_process();
+  for (ChunkGroupInfo& group : map_.chunk_groups) group.members = {NodeId(1), NodeId(2)};
+  publish_map();
+  restart_with_disk(2, {});
+  simulator_.run_for(10s);
+  expect_readable(2, chunks);
+  EXPECT_EQ(nodes_[0]->store->get_usage().chunk_count, chunks.size());
+}
+
 TEST_F(ChunkMaintenanceTest, WriterWithAStaleMapIsFenced) {
   start_cluster(5);
   map_.chunk_groups[0].members[2] = NodeId(3);
