@@ -123,7 +123,10 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
   }
   const std::string encoded_header = encode_batch_header(header);
   buffers.front() = encoded_header;
-  RETURN_IF_ERROR(segment.file->write_at(segment.size, buffers));
+  const StoredBatch batch = locate_chunks(std::move(header), encoded_header.size());
+  RETURN_IF_ERROR(batch.end_offset - segment.size >= options_.uncached_batch_bytes
+                      ? segment.file->write_uncached_at(segment.size, buffers)
+                      : segment.file->write_at(segment.size, buffers));
 
   if (!is_bug_planted("chunk.acknowledge_before_sync")) {
     if (Status status = segment.file->sync_data(); !status) {
@@ -133,7 +136,6 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
       return status;
     }
   }
-  const StoredBatch batch = locate_chunks(std::move(header), encoded_header.size());
   segment.size = batch.end_offset;
   return index_.add_batch(segment.id, batch, is_relocation);
 }

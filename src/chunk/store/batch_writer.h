@@ -17,7 +17,7 @@ namespace reelfs::chunk {
 
 // Appends chunks to segments with group commit. Each of a few writer threads takes the queued
 // chunks of all event loops, appends them to its own segment with one write call and one fdatasync,
-// and indexes them. One writer's copy into the page cache overlaps another's sync. Thread-safe.
+// and indexes them. One writer's write overlaps another's sync. Thread-safe.
 class BatchWriter {
  public:
   BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
