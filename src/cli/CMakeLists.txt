@@ -4,7 +4,8 @@ add_reelfs_module(cli DEPENDS
 target_compile_definitions(reelfs_cli PRIVATE REELFS_VERSION="${PROJECT_VERSION}")
 
 add_executable(reelfs main.cpp)
-target_link_libraries(reelfs PRIVATE reelfs_cli absl::failure_signal_handler absl::symbolize)
+target_link_libraries(reelfs PRIVATE reelfs_cli absl::failure_signal_handler absl::stacktrace
+  absl::symbolize)
 set_target_properties(reelfs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # The sanitizers bring their own allocators.
 if(NOT REELFS_SANITIZERS)

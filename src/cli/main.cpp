@@ -1,14 +1,37 @@
 #include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/stacktrace.h>
 #include <absl/debugging/symbolize.h>
+#include <execinfo.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "cli/command_line.h"
 
-int main(int argument_count, char** arguments) {
-  absl::InitializeSymbolizer(arguments[0]);
+namespace {
+
+// Abseil's own unwinder follows frame pointers, so it stops in the C library, which has none.
+int unwind_with_tables(void** addresses, int* frame_sizes, int maximum_depth, int /*skip_count*/,
+                       const void* /*signal_context*/, int* dropped_count) {
+  if (dropped_count != nullptr) *dropped_count = 0;
+  if (frame_sizes != nullptr) std::fill_n(frame_sizes, maximum_depth, 0);
+  return backtrace(addresses, maximum_depth);
+}
+
+void enable_crash_traces(const char* program_path) {
+  // The first call loads a library, which a signal handler cannot do safely.
+  void* address = nullptr;
+  backtrace(&address, 1);
+  absl::SetStackUnwinder(unwind_with_tables);
+  absl::InitializeSymbolizer(program_path);
   absl::InstallFailureSignalHandler({.use_alternate_stack = false, .call_previous_handler = true});
   // Abseil counts SIGTERM as a failure.
   std::signal(SIGTERM, SIG_DFL);
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  enable_crash_traces(arguments[0]);
   return reelfs::cli::run_command_line(argument_count, arguments);
 }

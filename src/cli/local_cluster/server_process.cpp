@@ -22,6 +22,8 @@ std::string read_log_tail(const std::string& path) {
   std::deque<std::string> lines;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
+    // Indented lines are stack frames.
+    if (line.starts_with(' ')) continue;
     lines.push_back("\n  " + line);
     if (lines.size() > kLineCount) lines.pop_front();
   }
