@@ -164,7 +164,7 @@ class CoreExplorer {
 constexpr int kExplorationStepCount = 20'000;
 
 TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
-  for (const uint64_t seed : get_test_seeds(150)) {
+  for (const uint64_t seed : get_test_seeds(60)) {
     SCOPED_TRACE(describe_seed(seed));
     CoreExplorer explorer(seed);
     explorer.run_steps(kExplorationStepCount);

@@ -94,6 +94,25 @@ TEST(CoreTest, LeaderWithoutQuorumStepsDownAndLosesItsUncommittedEntry) {
   EXPECT_THAT(cluster.get_violation(), IsEmpty());
 }
 
+TEST(CoreTest, EntryOfAnEarlierTermCommitsOnlyWithAnEntryOfTheCurrentTerm) {
+  CoreCluster cluster(3);
+  cluster.connect_only({0});
+  const LogIndex index = cluster.propose_entry(0, "earlier");
+  cluster.drain_events();
+  cluster.start_node(0);
+  cluster.set_filter([](const CoreCluster::Packet& packet) {
+    const auto* request = std::get_if<AppendRequest>(&packet.message.body);
+    return request == nullptr || request->entries.empty() ||
+           request->entries.back().type != EntryType::kNoOp;
+  });
+  ASSERT_TRUE(cluster.run_campaign(0));
+  cluster.run_ticks(kIdleHeartbeatTicks);
+  ASSERT_EQ(cluster.get_core(1).get_log().get_durable_index(), index);
+  EXPECT_FALSE(cluster.is_committed("earlier"));
+  cluster.connect_all();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_committed("earlier"); }));
+}
+
 TEST(CoreTest, DeposedLeaderCannotConfirmAReadWithOldResponses) {
   CoreCluster cluster(3);
   std::vector<CoreCluster::Packet> recorded;

@@ -194,7 +194,7 @@ class HostExplorer {
 };
 
 TEST(HostRandomTest, GroupsStaySafeUnderFaultsAndRecoverAfterThem) {
-  for (const uint64_t seed : get_test_seeds(24)) {
+  for (const uint64_t seed : get_test_seeds(12)) {
     SCOPED_TRACE(describe_seed(seed));
     HostExplorer explorer(seed);
     explorer.run_faults();

@@ -46,6 +46,17 @@ TEST(RollbackTest, ProcessRestartKeepsTheVote) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
 }
 
+TEST(RollbackTest, LeaderResendsEntriesThatARestoredFollowerHadAcknowledged) {
+  CoreCluster cluster(3);
+  const CoreCluster::Disk image = cluster.get_disk(1);
+  const LogIndex index = cluster.propose_entry(0, "acknowledged");
+  cluster.drain_events();
+  cluster.restore_disk(1, image);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_verified(1); }));
+  EXPECT_GT(cluster.get_core(1).get_log().get_durable_index(), index);
+  EXPECT_TRUE(cluster.is_leader(0));
+}
+
 TEST(RollbackTest, UnverifiedReplicaCountsTowardNoCommitOrRead) {
   CoreCluster cluster(3);
   cluster.stop_node(2);
