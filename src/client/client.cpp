@@ -31,6 +31,7 @@ Client::Client(Network& network, ClientOptions options)
       endpoint_(network, {.silence_timeout = options_.silence_timeout}),
       selector_(options_.addresses, options_.preferred_address),
       own_route_{.seed = get_loop().generate_random()},
+      metadata_budget_(options_.metadata_cache_bytes),
       write_budget_(options_.write_buffer_bytes),
       read_ahead_budget_(options_.read_ahead_bytes) {}
 

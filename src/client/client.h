@@ -33,6 +33,8 @@ struct ClientOptions {
   // Limits on the memory of all sessions together.
   size_t write_buffer_bytes = size_t{256} << 20;
   size_t read_ahead_bytes = size_t{256} << 20;
+  // Names, attributes and small files that are cached under leases. 0 disables the cache.
+  size_t metadata_cache_bytes = size_t{256} << 20;
 };
 
 // What failover needs to know about a request.
@@ -93,6 +95,8 @@ class Client {
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] MemoryBudget& get_read_ahead_budget() { return read_ahead_budget_; }
 
+  [[nodiscard]] MemoryBudget& get_metadata_budget() { return metadata_budget_; }
+
  private:
   class FailoverCall;
   // Sends the request once. Succeeds if the reply is final, and otherwise returns the error.
@@ -125,6 +129,7 @@ class Client {
   uint16_t data_lane_count_ = 0;
   // Moving averages, indexed by CallTraits::is_bulk.
   std::array<Duration, 2> average_latencies_{};
+  MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
   MemoryBudget read_ahead_budget_;
   TaskScope scope_;

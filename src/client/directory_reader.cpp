@@ -56,7 +56,8 @@ Task<Status> DirectoryReader::fetch_page(DirectoryCookie cookie) {
   ReadDirectoryRequest request = request_;
   request.cookie = cookie;
   if (should_force_path("client.small_directory_page")) request.entry_limit = kForcedEntryLimit;
-  CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await session_->call(std::move(request)));
+  CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,
+                      co_await session_->read_directory(std::move(request)));
   has_page_ = true;
   is_last_page_ = page.is_last_page;
   end_cookie_ = page.entries.empty() ? cookie : page.entries.back().cookie;

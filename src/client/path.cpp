@@ -49,7 +49,10 @@ Task<Result<WalkResult>> walk_path(Session& session, const Credentials& credenti
       current.attributes.reset();
       continue;
     }
-    auto attributes = co_await session.lookup_entry(credentials, {current.inode, std::move(name)});
+    const LookupDetail detail =
+        stack.empty() ? LookupDetail::kCurrentAttributes : LookupDetail::kDirectoryIdentity;
+    auto attributes =
+        co_await session.lookup_entry(credentials, {current.inode, std::move(name)}, detail);
     // A directory is empty when it is removed, so the name did not exist at that instant.
     if (has_error(attributes, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kNotFound);
     if (!attributes) co_return make_error(std::move(attributes.error()));

@@ -39,16 +39,31 @@ Task<Status> Session::close_session(std::optional<Duration> timeout) {
   for (const auto& inode : inodes) inode->get_write_buffer().seal_last_segment();
   for (const auto& inode : inodes) co_await inode->get_write_buffer().flush_segments();
   has_ended_ = true;
+  co_await cache_.release_leases();
   co_return discard_response(co_await client_.call(route_, CloseSessionRequest{id_}, timeout));
 }
 
-Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryName entry) {
+Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryName entry,
+                                               LookupDetail detail) {
+  CO_RETURN_IF_ERROR(check_not_ended());
   co_return merge_local_state(
-      co_await call(LookupRequest{std::move(credentials), std::move(entry)}));
+      co_await cache_.lookup_entry({std::move(credentials), std::move(entry)}, detail));
+}
+
+Task<Status> Session::check_access(Credentials credentials, InodeId inode, uint8_t access_mask) {
+  CO_RETURN_IF_ERROR(check_not_ended());
+  co_return discard_response(
+      co_await cache_.check_access({std::move(credentials), inode, access_mask}));
+}
+
+Task<Result<ReadDirectoryResponse>> Session::read_directory(ReadDirectoryRequest request) {
+  CO_RETURN_IF_ERROR(check_not_ended());
+  co_return co_await cache_.read_directory(std::move(request));
 }
 
 Task<Result<Attributes>> Session::get_attributes(InodeId inode) {
-  co_return merge_local_state(co_await call(GetAttributesRequest{inode}));
+  CO_RETURN_IF_ERROR(check_not_ended());
+  co_return merge_local_state(co_await cache_.get_attributes(inode));
 }
 
 Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
@@ -99,11 +114,13 @@ Task<Status> Session::rename_entry(Credentials credentials, EntryName source, En
 }
 
 Task<Result<std::string>> Session::read_symlink(InodeId inode) {
-  return call(ReadSymlinkRequest{inode});
+  CO_RETURN_IF_ERROR(check_not_ended());
+  co_return co_await cache_.read_symlink(inode);
 }
 
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentials, InodeId inode,
                                                            OpenOptions options) {
+  CO_RETURN_IF_ERROR(check_not_ended());
   std::shared_ptr<OpenInode> held = hold_inode(inode);
   if (options.round_count_before_lookup &&
       reports_.is_still_protected(*options.round_count_before_lookup)) {
@@ -113,7 +130,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentia
   const uint8_t access_mask = options.access_mask | (options.truncates ? kAccessWrite : 0);
   CO_ASSIGN_OR_RETURN(
       OpenResponse response,
-      co_await call(OpenRequest{id_, credentials, inode, access_mask, held->is_protected()}));
+      co_await cache_.open_file({id_, credentials, inode, access_mask, held->is_protected()}));
   held->mark_protected();
   // The content may predate a write or a lock that completed while the request was in flight.
   if (options.truncates || held->get_generation() != generation) response.content.reset();

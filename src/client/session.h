@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/client.h"
+#include "client/metadata_cache.h"
 #include "client/open_file.h"
 #include "client/report_tracker.h"
 #include "client/slot_table.h"
@@ -30,7 +31,11 @@ class Session {
   // second step. A session that is destroyed without this expires like that of a crashed client.
   Task<Status> close_session(std::optional<Duration> timeout = std::nullopt);
 
-  Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry);
+  Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry,
+                                        LookupDetail detail = LookupDetail::kCurrentAttributes);
+  Task<Status> check_access(Credentials credentials, InodeId inode, uint8_t access_mask);
+  // Returns one page of a listing; see DirectoryReader.
+  Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
   // The size includes this session's buffered writes; the times do not.
   Task<Result<Attributes>> get_attributes(InodeId inode);
   // Flushes the inode's buffered writes first.
@@ -98,6 +103,7 @@ class Session {
   bool has_ended_ = false;
   SlotTable slots_;
   ReportTracker reports_;
+  MetadataCache cache_{client_, route_};
   // The held inodes. Each removes itself when its last file, open request and write is gone.
   absl::btree_map<InodeId, OpenInode*> open_inodes_;
   TaskScope scope_;

@@ -57,9 +57,9 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
 }
 
 Task<Status> serve_check_access(Request& request, KernelNodeId node, int mask) {
-  CO_RETURN_IF_ERROR(co_await request.get_session()->call(
-      CheckAccessRequest{request.read_credentials(), request.get_inode(node),
-                         static_cast<uint8_t>(mask & (R_OK | W_OK | X_OK))}));
+  CO_RETURN_IF_ERROR(co_await request.get_session()->check_access(
+      request.read_credentials(), request.get_inode(node),
+      static_cast<uint8_t>(mask & (R_OK | W_OK | X_OK))));
   co_return Status();
 }
 

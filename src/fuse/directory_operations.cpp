@@ -78,7 +78,7 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const InodeId inode = request.get_inode(node);
   Credentials credentials = request.read_credentials();
   if (credentials.user != kRootUser) {
-    CO_RETURN_IF_ERROR(co_await session->call(CheckAccessRequest{credentials, inode, kAccessRead}));
+    CO_RETURN_IF_ERROR(co_await session->check_access(credentials, inode, kAccessRead));
   }
   const HandleId id = state.directories.add_handle(
       {session, {*session, std::move(credentials), inode, state.options.uses_readdirplus}});

@@ -16,10 +16,12 @@ Status reply_with_found_entry(Request& request, const KernelName& name, Result<A
   return {};
 }
 
+// The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   co_return reply_with_found_entry(request, name,
                                    co_await request.get_session()->lookup_entry(
-                                       request.read_credentials(), request.get_entry(name)));
+                                       request.read_credentials(), request.get_entry(name),
+                                       client::LookupDetail::kDirectoryIdentity));
 }
 
 // `mode` includes the file type.

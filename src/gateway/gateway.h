@@ -2,6 +2,7 @@
 
 #include "chunk/chunk_client.h"
 #include "gateway/data_path.h"
+#include "gateway/lease_broker.h"
 #include "gateway/namespace_reader.h"
 #include "gateway/open_token.h"
 #include "gateway/request_validation.h"
@@ -79,6 +80,7 @@ class Gateway {
   metadata::DirectoryRouter& directory_router_;
   NamespaceReader reader_;
   DataPath data_path_;
+  LeaseBroker lease_broker_;
 };
 
 }  // namespace reelfs::gateway

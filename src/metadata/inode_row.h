@@ -23,6 +23,7 @@ struct InodeRow {
   uint64_t size = 0;
   uint64_t allocated_bytes = 0;
   uint64_t device_number = 0;
+  // See Attributes::parent.
   InodeId parent;
   std::string symlink_target;
   // Directories only. LayoutVersion() until the first split, which creates the LayoutRow.

@@ -37,6 +37,10 @@ void register_namespace_handlers(MetadataService& service) {
       [](ShardLeader& leader, GetAttributesRequest request) {
         return leader.get_directory_reader().read_complete_attributes(request.inode);
       });
+  service.register_handler<LeasePartitionRequest>(
+      [](ShardLeader& leader, LeasePartitionRequest request) {
+        return leader.get_leases().grant_lease(request);
+      });
   service.register_handler(read_counters);
   service.register_handler(read_entry);
   service.register_handler(read_inodes);

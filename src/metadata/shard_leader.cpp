@@ -32,6 +32,7 @@ ShardLeader::~ShardLeader() = default;
 
 Task<Status> ShardLeader::recover_state() {
   CO_RETURN_IF_ERROR(co_await initialize_shard());
+  CO_RETURN_IF_ERROR(co_await leases_.recover_state());
   CO_RETURN_IF_ERROR(co_await participant_->recover_state());
   CO_RETURN_IF_ERROR(co_await files_->recover_state());
   CO_RETURN_IF_ERROR(co_await sessions_->recover_state());
@@ -43,6 +44,7 @@ Task<Status> ShardLeader::recover_state() {
 void ShardLeader::stop_tasks() {
   tasks_.cancel_tasks();
   participant_->release_intents();
+  leases_.wake_waiters();
 }
 
 const Options& ShardLeader::get_options() const { return service_.get_options(); }
@@ -52,6 +54,11 @@ Task<Result<std::vector<storage::Row>>> ShardLeader::scan_table(Table table) {
       [table](storage::View& view) -> Result<std::vector<storage::Row>> {
         return view.scan_rows(Key(table), Key(table).get_prefix_end(), kNoRowLimit);
       });
+}
+
+Status ShardLeader::admit_inode_change(storage::View& view, InodeId inode) {
+  const Result<InodeRow> row = load_inode(view, inode);
+  return row.has_value() ? leases_.admit_change({get_lease_directory(inode, *row)}) : Status();
 }
 
 // The first leader of the root's shard creates the root directory.

@@ -4,6 +4,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "metadata/lease/lease_table.h"
 #include "metadata/options.h"
 #include "metadata/request_records.h"
 #include "metadata/transaction/rows.h"
@@ -58,19 +59,24 @@ class ShardLeader {
         co_await lock.acquire_locks({{{LockScope::kInode, inode}, LockMode::kExclusive}},
                                     WaitPolicy::kWaitForAny, kLockTimeout));
     storage::StepReceipt receipt;
-    Result<Reply> reply = co_await leadership_->evaluate_step(
-        [&](storage::View& view) -> Result<Reply> {
-          if (const auto recorded = load_request_history(*this, view, id).reply) {
-            return Result<Reply>(tl::in_place, decode_reply<typename Reply::value_type>(*recorded));
-          }
-          const AdoptionNumber adoption = load_adoption_counter(view);
-          Reply new_reply = body(view);
-          if (has_transient_error(new_reply)) return make_error(std::move(new_reply.error()));
-          if (!new_reply.has_value()) view.discard_writes();
-          record_reply(view, id, adoption, encode_reply(new_reply));
-          return Result<Reply>(tl::in_place, std::move(new_reply));
-        },
-        &receipt);
+    bool is_leased = false;
+    const auto step = [&](storage::View& view) -> Result<Reply> {
+      if (const auto recorded = load_request_history(*this, view, id).reply) {
+        return Result<Reply>(tl::in_place, decode_reply<typename Reply::value_type>(*recorded));
+      }
+      is_leased = !admit_inode_change(view, inode);
+      if (is_leased) return make_error(ErrorCode::kConflict);
+      const AdoptionNumber adoption = load_adoption_counter(view);
+      Reply new_reply = body(view);
+      if (has_transient_error(new_reply)) return make_error(std::move(new_reply.error()));
+      if (!new_reply.has_value()) view.discard_writes();
+      record_reply(view, id, adoption, encode_reply(new_reply));
+      return Result<Reply>(tl::in_place, std::move(new_reply));
+    };
+    Result<Reply> reply = co_await leadership_->evaluate_step(step, &receipt);
+    while (std::exchange(is_leased, false) && co_await leases_.wait_for_recall()) {
+      reply = co_await leadership_->evaluate_step(step, &receipt);
+    }
     lock.release_locks();
     if (!reply.has_value()) co_return make_error(std::move(reply.error()));
     CO_RETURN_IF_ERROR(co_await leadership_->confirm_step(receipt));
@@ -97,6 +103,7 @@ class ShardLeader {
   [[nodiscard]] ShardRouter& get_router() const { return router_; }
   [[nodiscard]] const Options& get_options() const;
   [[nodiscard]] LockTable& get_locks() { return locks_; }
+  [[nodiscard]] LeaseTable& get_leases() { return leases_; }
   [[nodiscard]] Coordinator& get_coordinator() const { return *coordinator_; }
   [[nodiscard]] Participant& get_participant() const { return *participant_; }
   [[nodiscard]] InodeAllocator& get_inode_allocator() const { return *inode_allocator_; }
@@ -107,6 +114,7 @@ class ShardLeader {
 
  private:
   Task<Status> initialize_shard();
+  Status admit_inode_change(storage::View& view, InodeId inode);
 
   MetadataService& service_;
   ShardRouter& router_;
@@ -114,6 +122,7 @@ class ShardLeader {
   ShardId shard_;
   uint64_t last_issued_counter_ = 0;
   LockTable locks_;
+  LeaseTable leases_{*this};
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<Participant> participant_;
   std::unique_ptr<InodeAllocator> inode_allocator_;

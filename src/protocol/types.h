@@ -77,7 +77,9 @@ struct Attributes {
   WallTime change_time;
   // Rises with every change of the content or the attributes.
   uint64_t change_counter = 0;
-  // Directories only. The root is its own parent.
+  // A directory's parent; the root is its own. For other types, the directory in which the inode
+  // was
+  // created, whose lease covers it.
   InodeId parent;
   // Set for a directory whose times, link count and change_counter may lack recent entry changes.
   // GetAttributesRequest always returns complete attributes.

@@ -56,6 +56,7 @@ class Endpoint {
   // Hybrid logical clock: strictly increasing, at least the wall clock, and later than the clock of
   // every node whose frames this endpoint has received.
   WallTime get_hybrid_time() { return clock_.get_time(); }
+  [[nodiscard]] std::optional<LaneIndex> get_lane() const { return options_.lane; }
   [[nodiscard]] size_t get_accepted_connection_count() const {
     return server_->get_connection_count();
   }

@@ -18,7 +18,8 @@ class NativeSession final : public ProtocolSession {
   explicit NativeSession(std::unique_ptr<client::Session> session) : session_(std::move(session)) {}
 
   Task<Result<FileInfo>> look_up_entry(const EntryName& entry) override {
-    co_return convert_attributes(co_await session_->lookup_entry({}, entry));
+    co_return convert_attributes(
+        co_await session_->lookup_entry({}, entry, client::LookupDetail::kDirectoryIdentity));
   }
 
   Task<Result<FileInfo>> get_attributes(InodeId inode) override {

@@ -22,6 +22,7 @@ struct BenchArguments {
   // 0 selects the default.
   size_t loop_count = 0;
   size_t sessions_per_connection = 0;
+  bool disables_cache = false;
   bool prints_json = false;
 };
 
@@ -35,6 +36,8 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
   ASSIGN_OR_RETURN(ClientConfig config, load_client_config(arguments.config_path));
   ASSIGN_OR_RETURN(const auto process, create_client_process(config));
   config.client.name = "bench " + arguments.options.workload;
+  if (arguments.disables_cache || arguments.options.workload == "peak")
+    config.client.metadata_cache_bytes = 0;
   const size_t sessions_per_client =
       arguments.sessions_per_connection > 0 ? arguments.sessions_per_connection : SIZE_MAX;
   bench::Environment environment{
@@ -119,6 +122,8 @@ void add_bench_command(CLI::App& app) {
       .add_option("--sessions-per-connection", arguments->sessions_per_connection,
                   "The most sessions that share a connection; 0 is all sessions of an event loop")
       ->check(CLI::Range(0, 1'000'000));
+  command.add_flag("--no-cache", arguments->disables_cache,
+                   "Send every read to the cluster, as peak always does");
   command.add_flag("--json", arguments->prints_json, "Print one line of JSON");
   set_command_action(command, [arguments] { return run_bench(*arguments); });
 }

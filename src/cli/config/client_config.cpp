@@ -17,6 +17,8 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path, PeerR
                                    .value_or(options.write_buffer_bytes);
   options.read_ahead_bytes = reader.read_mebibytes("read_ahead_mib", kMinimumBufferMebibytes)
                                  .value_or(options.read_ahead_bytes);
+  options.metadata_cache_bytes =
+      reader.read_mebibytes("metadata_cache_mib", 0).value_or(options.metadata_cache_bytes);
   apply_log_level(reader);
   config.credentials = read_credentials(reader, minimum_role);
   RETURN_IF_ERROR(reader.get_status());

@@ -61,7 +61,7 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
                .change_time = now,
                .size = request.symlink_target.size(),
                .device_number = is_device ? request.device_number : 0,
-               .parent = is_directory ? entry.name.directory : InodeId(),
+               .parent = entry.name.directory,
                .symlink_target = request.symlink_target};
   const CreateResponse response{make_attributes(inode, row)};
   planner.get_plan().add_effect(shard, CreateInode{inode, std::move(row)});

@@ -18,10 +18,17 @@ Task<Status> Participant::recover_state() {
   for (const storage::Row& row : rows) {
     record_coverage("metadata.intent_recovered");
     const auto intent = storage::decode_row<IntentRow>(row.value);
+    CO_ASSIGN_OR_RETURN(
+        DirectoryList directories,
+        co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
+          return Result<DirectoryList>(list_changed_directories(view, intent.steps));
+        }));
+    auto change =
+        std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(), std::move(directories));
     auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
     locks->restore_locks(list_claims(intent.steps));
     register_intent({parse_term_scoped_id(leader_.get_shard_id(), row.key)},
-                    {std::move(locks), intent.attempt, get_loop().get_time()});
+                    {std::move(locks), std::move(change), intent.attempt, get_loop().get_time()});
   }
   leader_.spawn_task(monitor_intents());
   co_return {};
@@ -36,9 +43,13 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<IntentId> {
         RETURN_IF_ERROR(validate_checks(view, intent.steps));
+        DirectoryList directories = list_changed_directories(view, intent.steps);
+        RETURN_IF_ERROR(leader_.get_leases().admit_change(directories));
+        auto change = std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(),
+                                                                  std::move(directories));
         view.insert_row(make_intent_key(id), intent);
-        register_intent(
-            id, {std::move(locks), intent.attempt, get_loop().get_time() + kOutcomeQueryDelay});
+        register_intent(id, {std::move(locks), std::move(change), intent.attempt,
+                             get_loop().get_time() + kOutcomeQueryDelay});
         reach_crash_point("metadata.after_prepare");
         return id;
       });

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "metadata/lease/lease_table.h"
 #include "metadata/transaction/rows.h"
 
 namespace reelfs::metadata {
@@ -24,6 +25,7 @@ class Participant {
  private:
   struct Intent {
     std::unique_ptr<LockHolder> locks;
+    std::unique_ptr<LeaseTable::PendingChange> pending_change;
     AttemptId attempt;
     TimePoint query_time;
   };

@@ -1,0 +1,152 @@
+#include "client/lease_set.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::client {
+namespace {
+
+constexpr Duration kRenewalMargin = kLeaseDuration / 4;
+// Reads wait for an acquisition, so it must not delay their failover.
+constexpr Duration kAcquisitionTimeout = 100ms;
+constexpr Duration kRepeatedMissWindow = 10s;
+constexpr Duration kFirstAcquisitionRetryDelay = 200ms;
+constexpr Duration kMaximumAcquisitionRetryDelay = 4s;
+constexpr Duration kPollRetryDelay = 50ms;
+constexpr Duration kReleaseTimeout = 250ms;
+
+}  // namespace
+
+LeaseSet::LeaseSet(Client& client, Route& route, std::function<void(InodeId)> on_invalidated)
+    : client_(client),
+      route_(route),
+      on_invalidated_(std::move(on_invalidated)),
+      holder_(get_loop().generate_random()) {}
+
+const LeaseSet::Lease* LeaseSet::find_lease(InodeId directory) const {
+  const auto state = directories_.find(directory);
+  return state != directories_.end() && state->second.lease ? &*state->second.lease : nullptr;
+}
+
+const LeaseSet::Lease* LeaseSet::use_lease(InodeId directory) {
+  const auto state = directories_.find(directory);
+  if (state == directories_.end() || !state->second.lease) return nullptr;
+  const Duration remaining_time = state->second.lease->expiry - get_loop().get_time();
+  if (remaining_time <= Duration() && !is_bug_planted("lease.client_ignores_expiry"))
+    return nullptr;
+  if (remaining_time < kRenewalMargin) start_acquisition(directory, state->second);
+  return find_lease(directory);
+}
+
+void LeaseSet::record_miss(InodeId directory) {
+  const TimePoint now = get_loop().get_time();
+  const auto [iterator, is_first] = directories_.try_emplace(directory);
+  Directory& state = iterator->second;
+  const bool is_repeated = !is_first && now - state.last_miss_time < kRepeatedMissWindow;
+  state.last_miss_time = now;
+  if (is_repeated && !(state.lease && state.lease->expiry > now))
+    start_acquisition(directory, state);
+}
+
+Task<> LeaseSet::acquire_lease(InodeId directory) {
+  if (use_lease(directory) != nullptr) co_return;
+  if (const auto completion = start_acquisition(directory, directories_[directory])) {
+    co_await completion->wait_for(kAcquisitionTimeout);
+  }
+}
+
+void LeaseSet::clear_leases() {
+  for (const auto& [directory, state] : std::exchange(directories_, {})) on_invalidated_(directory);
+}
+
+Task<> LeaseSet::release_leases() {
+  is_released_ = true;
+  clear_leases();
+  std::vector<Task<Result<std::vector<LeaseRecall>>>> calls;
+  calls.reserve(poll_end_times_.size());
+  for (const auto& [address, end_time] : poll_end_times_) {
+    calls.push_back(client_.call_node(
+        address, PollRecallsRequest{.holder = holder_, .is_final = true}, kReleaseTimeout));
+  }
+  co_await wait_for_all(std::move(calls));
+}
+
+std::optional<Future<rpc::Empty>> LeaseSet::start_acquisition(InodeId directory, Directory& state) {
+  if (state.acquisition) return state.acquisition;
+  if (is_released_ || get_loop().get_time() < state.next_attempt_time) return std::nullopt;
+  const Future<rpc::Empty> completion;
+  state.acquisition = completion;
+  state.acquisition_tick = tick_ = tick_.get_next();
+  tasks_.spawn_task(run_acquisition(directory, tick_, completion));
+  return completion;
+}
+
+Task<> LeaseSet::run_acquisition(InodeId directory, LeaseTick tick, Future<rpc::Empty> completion) {
+  const std::string address = client_.get_current_address(route_);
+  const TimePoint request_time = get_loop().get_time();
+  if (poll_end_times_.insert_or_assign(address, request_time + kLeaseExpiryWait).second) {
+    tasks_.spawn_task(poll_recalls(address));
+  }
+  Result<std::optional<LeaseGrant>> grant =
+      co_await client_.call_node(address, AcquireLeaseRequest{holder_, directory}, kLeaseDuration);
+  completion.set_value({});
+  const auto iterator = directories_.find(directory);
+  if (iterator == directories_.end() || !iterator->second.acquisition ||
+      iterator->second.acquisition_tick != tick) {
+    record_coverage("lease.grant_overtaken_by_recall");
+    co_return;
+  }
+  Directory& state = iterator->second;
+  state.acquisition.reset();
+  if (grant.has_value() && *grant) {
+    store_grant(directory, state, std::move(**grant), request_time);
+  } else {
+    state.retry_delay = std::clamp(2 * state.retry_delay, kFirstAcquisitionRetryDelay,
+                                   kMaximumAcquisitionRetryDelay);
+    state.next_attempt_time = get_loop().get_time() + state.retry_delay;
+  }
+}
+
+void LeaseSet::store_grant(InodeId directory, Directory& state, LeaseGrant grant,
+                           TimePoint request_time) {
+  state.retry_delay = {};
+  if (!state.lease || state.lease->grant.epochs != grant.epochs) {
+    on_invalidated_(directory);
+    tick_ = tick_.get_next();
+    state.lease = {std::move(grant), tick_};
+  } else {
+    record_coverage("lease.renewed");
+  }
+  state.lease->expiry = request_time + kLeaseDuration;
+}
+
+void LeaseSet::revoke_lease(InodeId directory) {
+  const auto state = directories_.find(directory);
+  if (state == directories_.end()) return;
+  state->second.lease.reset();
+  state->second.acquisition.reset();
+  state->second.next_attempt_time = get_loop().get_time() + kFirstAcquisitionRetryDelay;
+  on_invalidated_(directory);
+}
+
+Task<> LeaseSet::poll_recalls(std::string address) {
+  PollRecallsRequest request{holder_};
+  while (!is_released_ && get_loop().get_time() < poll_end_times_.at(address)) {
+    const Result<std::vector<LeaseRecall>> recalls =
+        co_await client_.call_node(address, request, 2 * PollRecallsRequest::kMaximumWait);
+    if (!recalls.has_value()) {
+      co_await sleep_for(kPollRetryDelay);
+      continue;
+    }
+    request.acknowledged_recalls.clear();
+    for (const LeaseRecall& recall : *recalls) {
+      revoke_lease(recall.directory);
+      request.acknowledged_recalls.push_back(recall.id);
+    }
+  }
+  poll_end_times_.erase(address);
+}
+
+}  // namespace reelfs::client

@@ -1,0 +1,228 @@
+#include "client/metadata_cache.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+constexpr size_t kMaximumTrackedDirectoryCount = 65536;
+// Hash tables keep spare slots.
+constexpr size_t kTableOverheadFactor = 2;
+
+InodeId get_covering_directory(const Attributes& attributes) {
+  return attributes.type == FileType::kDirectory ? attributes.inode : attributes.parent;
+}
+
+Status check_inode_access(const Credentials& credentials, const Attributes& attributes,
+                          uint8_t access_mask) {
+  return check_access(credentials, get_permissions(attributes), attributes.type, access_mask);
+}
+
+}  // namespace
+
+MetadataCache::MetadataCache(Client& client, Route& route)
+    : client_(client),
+      route_(route),
+      is_enabled_(client.get_options().metadata_cache_bytes > 0),
+      reservation_(client.get_metadata_budget()),
+      leases_(client, route, [this](InodeId directory) { erase_directory(directory); }) {}
+
+Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, LookupDetail detail) {
+  if (!is_enabled_) co_return co_await client_.call(route_, std::move(request));
+  const InodeId directory = request.entry.directory;
+  if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
+  if (directories_.contains(directory) && leases_.use_lease(directory) == nullptr) {
+    co_await leases_.acquire_lease(directory);
+    if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
+  }
+  const LeaseTick tick = begin_read();
+  Result<Attributes> reply = co_await client_.call(route_, request);
+  if (reply.has_value() || has_error(reply, ErrorCode::kNotFound)) {
+    store_entry(request.entry, reply.has_value() ? &*reply : nullptr, tick);
+    leases_.record_miss(directory);
+  }
+  if (reply.has_value() && get_covering_directory(*reply) != directory &&
+      (reply->type != FileType::kDirectory || detail == LookupDetail::kCurrentAttributes)) {
+    leases_.record_miss(get_covering_directory(*reply));
+  }
+  co_return reply;
+}
+
+Task<Result<Attributes>> MetadataCache::get_attributes(InodeId inode) {
+  if (!is_enabled_) co_return co_await client_.call(route_, GetAttributesRequest{inode});
+  const CachedInode* cached = co_await revalidate_inode(inode);
+  if (cached != nullptr && !cached->attributes.has_partial_times) co_return cached->attributes;
+  const LeaseTick tick = begin_read();
+  Result<Attributes> reply = co_await client_.call(route_, GetAttributesRequest{inode});
+  if (reply.has_value() && store_inode(*reply, tick) == nullptr) {
+    leases_.record_miss(get_covering_directory(*reply));
+  }
+  co_return reply;
+}
+
+Task<Result<rpc::Empty>> MetadataCache::check_access(CheckAccessRequest request) {
+  const CachedInode* cached = find_inode(request.inode);
+  if (cached == nullptr) co_return co_await client_.call(route_, std::move(request));
+  CO_RETURN_IF_ERROR(
+      check_inode_access(request.credentials, cached->attributes, request.access_mask));
+  co_return rpc::Empty();
+}
+
+Task<Result<std::string>> MetadataCache::read_symlink(InodeId inode) {
+  const CachedInode* cached = co_await revalidate_inode(inode);
+  if (cached != nullptr && cached->attributes.type == FileType::kSymlink && cached->content) {
+    co_return std::string(cached->content->get_view());
+  }
+  Result<std::string> target = co_await client_.call(route_, ReadSymlinkRequest{inode});
+  // A target never changes, so it is right whenever it was read.
+  if (const auto iterator = inodes_.find(inode); target.has_value() && iterator != inodes_.end()) {
+    store_content(iterator->second, *target);
+  }
+  co_return target;
+}
+
+Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
+  if (!is_enabled_ || (request.access_mask & kAccessWrite) != 0) {
+    co_return co_await client_.call(route_, std::move(request));
+  }
+  const CachedInode* cached = co_await revalidate_inode(request.inode);
+  if (cached != nullptr && cached->token && cached->token->access_mask == request.access_mask &&
+      cached->attributes.link_count > 0) {
+    record_coverage("lease.open_from_cache");
+    CO_RETURN_IF_ERROR(
+        check_inode_access(request.credentials, cached->attributes, request.access_mask));
+    co_return OpenResponse{cached->attributes, *cached->token, cached->content};
+  }
+  const LeaseTick tick = begin_read();
+  Result<OpenResponse> reply = co_await client_.call(route_, std::move(request));
+  if (!reply.has_value() || reply->attributes.type != FileType::kRegular) co_return reply;
+  if (CachedInode* stored = store_inode(reply->attributes, tick)) {
+    stored->token = reply->token;
+    if (reply->content) store_content(*stored, reply->content->get_view());
+  } else {
+    leases_.record_miss(reply->attributes.parent);
+  }
+  co_return reply;
+}
+
+Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
+  if (!is_enabled_ || !request.with_attributes)
+    co_return co_await client_.call(route_, std::move(request));
+  const InodeId directory = request.directory;
+  co_await leases_.acquire_lease(directory);
+  const LeaseTick tick = begin_read();
+  Result<ReadDirectoryResponse> page = co_await client_.call(route_, std::move(request));
+  if (!page.has_value() || leases_.find_lease(directory) == nullptr) co_return page;
+  for (const DirectoryEntry& entry : page->entries) {
+    if (entry.attributes) store_entry({directory, entry.name}, &*entry.attributes, tick);
+  }
+  co_return page;
+}
+
+std::optional<Result<Attributes>> MetadataCache::find_entry(const LookupRequest& request,
+                                                            LookupDetail detail) {
+  const auto directory = directories_.find(request.entry.directory);
+  if (directory == directories_.end()) return std::nullopt;
+  const auto entry = directory->second.entries.find(request.entry.name);
+  if (entry == directory->second.entries.end()) return std::nullopt;
+  const LeaseSet::Lease* lease = leases_.use_lease(request.entry.directory);
+  if (lease == nullptr || !lease->grant.permissions) return std::nullopt;
+  record_coverage("lease.lookup_from_cache");
+  if (!reelfs::check_access(request.credentials, *lease->grant.permissions, FileType::kDirectory,
+                            kAccessExecute)) {
+    return make_error(ErrorCode::kAccessDenied);
+  }
+  const auto& [inode, directory_attributes] = entry->second;
+  if (inode == InodeId()) return make_error(ErrorCode::kNotFound);
+  if (directory_attributes && detail == LookupDetail::kDirectoryIdentity)
+    return *directory_attributes;
+  const CachedInode* cached = find_inode(inode);
+  if (cached == nullptr) return std::nullopt;
+  return cached->attributes;
+}
+
+const MetadataCache::CachedInode* MetadataCache::find_inode(InodeId inode) {
+  const auto cached = inodes_.find(inode);
+  if (cached == inodes_.end() ||
+      leases_.use_lease(get_covering_directory(cached->second.attributes)) == nullptr) {
+    return nullptr;
+  }
+  return &cached->second;
+}
+
+Task<const MetadataCache::CachedInode*> MetadataCache::revalidate_inode(InodeId inode) {
+  if (const CachedInode* cached = find_inode(inode)) co_return cached;
+  const auto expired = inodes_.find(inode);
+  if (expired == inodes_.end()) co_return nullptr;
+  co_await leases_.acquire_lease(get_covering_directory(expired->second.attributes));
+  co_return find_inode(inode);
+}
+
+void MetadataCache::store_entry(const EntryName& entry, const Attributes* attributes,
+                                LeaseTick tick) {
+  if (attributes != nullptr) store_inode(*attributes, tick);
+  const LeaseSet::Lease* lease = leases_.find_lease(entry.directory);
+  if (lease == nullptr || lease->first_tick > tick) return;
+  CachedDirectory& directory = directories_[entry.directory];
+  const auto [iterator, is_new] = directory.entries.try_emplace(entry.name);
+  if (!is_new) return;
+  add_bytes(directory, kTableOverheadFactor * sizeof(*iterator) + entry.name.size());
+  if (attributes == nullptr) return;
+  iterator->second.inode = attributes->inode;
+  if (attributes->type != FileType::kDirectory) return;
+  iterator->second.directory_attributes = std::make_unique<Attributes>(*attributes);
+  iterator->second.directory_attributes->has_partial_times = true;
+  add_bytes(directory, sizeof(Attributes));
+}
+
+MetadataCache::CachedInode* MetadataCache::store_inode(const Attributes& attributes,
+                                                       LeaseTick tick) {
+  const InodeId directory_inode = get_covering_directory(attributes);
+  const LeaseSet::Lease* lease = leases_.find_lease(directory_inode);
+  // An inode without links is reclaimed without a recall.
+  if (lease == nullptr || lease->first_tick > tick || attributes.link_count == 0 ||
+      std::ranges::count(lease->grant.epochs, get_home_shard(attributes.inode),
+                         &LeaseEpoch::shard) == 0) {
+    return nullptr;
+  }
+  const auto [iterator, is_new] = inodes_.try_emplace(attributes.inode, CachedInode{attributes});
+  if (!attributes.has_partial_times) iterator->second.attributes = attributes;
+  if (is_new) {
+    CachedDirectory& directory = directories_[directory_inode];
+    directory.inodes.push_back(attributes.inode);
+    add_bytes(directory, kTableOverheadFactor * sizeof(*iterator));
+  }
+  return &iterator->second;
+}
+
+void MetadataCache::store_content(CachedInode& cached, std::string_view content) {
+  if (cached.content) return;
+  cached.content = Bytes::copy_from(content);
+  add_bytes(directories_[get_covering_directory(cached.attributes)], content.size());
+}
+
+void MetadataCache::add_bytes(CachedDirectory& directory, size_t byte_count) {
+  directory.byte_count += byte_count;
+  byte_count_ += byte_count;
+  reservation_.set_size(byte_count_);
+}
+
+void MetadataCache::erase_directory(InodeId directory) {
+  const auto node = directories_.extract(directory);
+  if (!node) return;
+  for (const InodeId inode : node.mapped().inodes) inodes_.erase(inode);
+  byte_count_ -= node.mapped().byte_count;
+  reservation_.set_size(byte_count_);
+}
+
+LeaseTick MetadataCache::begin_read() {
+  if (client_.get_metadata_budget().is_exhausted() ||
+      leases_.get_directory_count() > kMaximumTrackedDirectoryCount) {
+    leases_.clear_leases();
+  }
+  return leases_.get_tick();
+}
+
+}  // namespace reelfs::client

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/lease_set.h"
+#include "protocol/data_operations.h"
+#include "protocol/inode_operations.h"
+#include "protocol/namespace_operations.h"
+
+namespace reelfs::client {
+
+// Whether a lookup that finds a directory must return its current attributes. A path walk needs
+// only the inode, which the parent's lease covers also while the directory itself keeps changing.
+enum class LookupDetail : uint8_t { kCurrentAttributes, kDirectoryIdentity };
+
+// Answers one session's reads from memory while it holds the lease that covers them, and sends the
+// other reads to the cluster. Either way they are linearizable.
+class MetadataCache {
+ public:
+  MetadataCache(Client& client, Route& route);
+
+  Task<Result<Attributes>> lookup_entry(LookupRequest request, LookupDetail detail);
+  Task<Result<Attributes>> get_attributes(InodeId inode);
+  Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
+  Task<Result<std::string>> read_symlink(InodeId inode);
+  Task<Result<OpenResponse>> open_file(OpenRequest request);
+  // Always asks the cluster, and caches the entries for the lookups that usually follow.
+  Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
+  Task<> release_leases() { return leases_.release_leases(); }
+
+ private:
+  struct CachedEntry {
+    // InodeId() for a name that does not exist.
+    InodeId inode;
+    // For a directory, the attributes at the time of the lookup.
+    std::unique_ptr<Attributes> directory_attributes;
+  };
+
+  struct CachedDirectory {
+    absl::flat_hash_map<std::string, CachedEntry> entries;
+    // The keys of inodes_ that the directory's lease covers.
+    std::vector<InodeId> inodes;
+    size_t byte_count = 0;
+  };
+
+  struct CachedInode {
+    Attributes attributes;
+    // A symbolic link's target, or all of a small file.
+    std::optional<Bytes> content;
+    std::optional<OpenToken> token;
+  };
+
+  // These return nothing unless a valid lease covers the answer.
+  std::optional<Result<Attributes>> find_entry(const LookupRequest& request, LookupDetail detail);
+  const CachedInode* find_inode(InodeId inode);
+  // Renews the expired lease that covers the cached `inode`, which may make it valid again.
+  Task<const CachedInode*> revalidate_inode(InodeId inode);
+
+  // These store the reply to a read that started at `tick`, if a lease covers it.
+  void store_entry(const EntryName& entry, const Attributes* attributes, LeaseTick tick);
+  CachedInode* store_inode(const Attributes& attributes, LeaseTick tick);
+  void store_content(CachedInode& cached, std::string_view content);
+
+  void add_bytes(CachedDirectory& directory, size_t byte_count);
+  void erase_directory(InodeId directory);
+  // Returns the tick at which a read starts, after making room for its reply.
+  LeaseTick begin_read();
+
+  Client& client_;
+  Route& route_;
+  bool is_enabled_;
+  absl::flat_hash_map<InodeId, CachedDirectory> directories_;
+  absl::flat_hash_map<InodeId, CachedInode> inodes_;
+  size_t byte_count_ = 0;
+  MemoryBudget::Reservation reservation_;
+  LeaseSet leases_;
+};
+
+}  // namespace reelfs::client

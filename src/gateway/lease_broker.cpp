@@ -1,0 +1,139 @@
+#include "gateway/lease_broker.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::gateway {
+namespace {
+
+constexpr Duration kBrokerCleanupInterval = 5s;
+// A lease that takes this long to obtain is of little use to its holder.
+constexpr Duration kGrantTimeout = kLeaseDuration / 4;
+
+}  // namespace
+
+LeaseBroker::LeaseBroker(ShardRouter& router)
+    : router_(router),
+      address_{router.get_own_node(), router.get_endpoint().get_lane().value(),
+               get_loop().generate_random()},
+      grants_([this](InodeId directory) { return fetch_grant(directory); }),
+      recalls_([this](InodeId directory) { return recall_from_holders(directory); }) {
+  rpc::Endpoint& endpoint = router.get_endpoint();
+  endpoint.register_handler<AcquireLeaseRequest>(
+      PeerRole::kClient,
+      [this](AcquireLeaseRequest request, rpc::CallContext) { return acquire_lease(request); });
+  endpoint.register_handler<PollRecallsRequest>(
+      PeerRole::kClient, [this](PollRecallsRequest request, rpc::CallContext) {
+        return poll_recalls(std::move(request));
+      });
+  endpoint.register_handler<metadata::RecallLeaseRequest>(
+      PeerRole::kNode, [this](metadata::RecallLeaseRequest request, rpc::CallContext) {
+        return recall_lease(request);
+      });
+  tasks_.spawn_task(remove_expired_state());
+}
+
+Task<Result<std::optional<LeaseGrant>>> LeaseBroker::acquire_lease(AcquireLeaseRequest request) {
+  // The client is noted first, because a recall can overtake the shard's reply.
+  const TimePoint expiry = get_loop().get_time() + kLeaseExpiryWait;
+  find_or_add_holder(request.holder)->expiry = expiry;
+  expiries_[request.directory][request.holder] = expiry;
+  return grants_.read_value(request.directory);
+}
+
+Task<Result<std::optional<LeaseGrant>>> LeaseBroker::fetch_grant(InodeId directory) {
+  const metadata::LeasePartitionRequest request{directory, address_};
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<metadata::PartitionLease> home,
+      co_await router_.call_leader(get_home_shard(directory), request, kGrantTimeout));
+  if (!home) co_return std::nullopt;
+  LeaseGrant grant{{home->epoch}, home->permissions};
+  std::vector<Task<Result<std::optional<metadata::PartitionLease>>>> calls;
+  calls.reserve(home->other_shards.size());
+  for (const ShardId shard : home->other_shards)
+    calls.push_back(router_.call_leader(shard, request, kGrantTimeout));
+  for (const auto& lease : co_await wait_for_all(std::move(calls))) {
+    if (!lease.has_value() || !*lease) co_return std::nullopt;
+    grant.epochs.push_back((*lease)->epoch);
+  }
+  co_return grant;
+}
+
+Task<Result<std::vector<LeaseRecall>>> LeaseBroker::poll_recalls(PollRecallsRequest request) {
+  const std::shared_ptr<Holder> holder = find_or_add_holder(request.holder);
+  holder->has_left |= request.is_final;
+  std::ranges::sort(request.acknowledged_recalls);
+  std::erase_if(holder->recalls, [&](const PendingRecall& pending) {
+    if (!request.is_final &&
+        !std::ranges::binary_search(request.acknowledged_recalls, pending.recall.id)) {
+      return false;
+    }
+    if (--pending.progress->remaining_count == 0) pending.progress->completion.notify_all();
+    return true;
+  });
+  if (holder->recalls.empty() && !holder->has_left) {
+    co_await holder->polls.wait_for(PollRecallsRequest::kMaximumWait);
+  }
+  std::vector<LeaseRecall> recalls;
+  recalls.reserve(holder->recalls.size());
+  for (const PendingRecall& pending : holder->recalls) recalls.push_back(pending.recall);
+  co_return recalls;
+}
+
+Task<Result<rpc::Empty>> LeaseBroker::recall_lease(metadata::RecallLeaseRequest request) {
+  if (request.incarnation != address_.incarnation) {
+    co_return make_error(ErrorCode::kUnavailable, "the gateway has restarted since the grant");
+  }
+  co_return co_await recalls_.read_value(request.directory);
+}
+
+Task<rpc::Empty> LeaseBroker::recall_from_holders(InodeId directory) {
+  const auto node = expiries_.extract(directory);
+  if (!node) co_return rpc::Empty();
+  const TimePoint now = get_loop().get_time();
+  const LeaseRecall recall{RecallId(get_loop().generate_random()), directory};
+  const auto progress = std::make_shared<RecallProgress>();
+  TimePoint last_expiry = now;
+  for (const auto& [id, expiry] : node.mapped()) {
+    if (expiry <= now) continue;
+    const std::shared_ptr<Holder> holder = find_or_add_holder(id);
+    if (holder->has_left) continue;
+    holder->recalls.push_back({recall, progress});
+    holder->polls.notify_all();
+    ++progress->remaining_count;
+    last_expiry = std::max(last_expiry, expiry);
+  }
+  if (progress->remaining_count > 0 && !is_bug_planted("lease.gateway_skips_wait") &&
+      !co_await progress->completion.wait_for(last_expiry - now)) {
+    record_coverage("lease.holder_expiry_awaited");
+  }
+  co_return rpc::Empty();
+}
+
+std::shared_ptr<LeaseBroker::Holder> LeaseBroker::find_or_add_holder(LeaseHolderId id) {
+  std::shared_ptr<Holder>& holder = holders_[id];
+  if (!holder) {
+    holder = std::make_shared<Holder>();
+    cleanup_.notify_all();
+  }
+  return holder;
+}
+
+Task<> LeaseBroker::remove_expired_state() {
+  while (true) {
+    if (holders_.empty() && expiries_.empty()) co_await cleanup_.wait();
+    co_await sleep_for(kBrokerCleanupInterval);
+    const TimePoint now = get_loop().get_time();
+    absl::erase_if(holders_, [now](const auto& holder) {
+      return holder.second->expiry < now && holder.second.use_count() == 1;
+    });
+    for (auto& [directory, expiries] : expiries_) {
+      absl::erase_if(expiries, [now](const auto& expiry) { return expiry.second < now; });
+    }
+    absl::erase_if(expiries_, [](const auto& directory) { return directory.second.empty(); });
+  }
+}
+
+}  // namespace reelfs::gateway

@@ -1,0 +1,69 @@
+// Leases let a client cache what it reads and stay linearizable (I11).
+//
+// A lease on a directory covers its names, misses, permissions and attributes, and the attributes
+// and content of the files that were created in it (Attributes::parent) on the granting shards.
+// None of these changes until every holder has acknowledged a recall or its lease has expired. A
+// client may cache the reply to any read that it sends after it has received a grant.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/permissions.h"
+#include "rpc/method.h"
+
+namespace reelfs {
+
+// A holder counts this time on its own monotonic clock, from before it sends its request.
+inline constexpr Duration kLeaseDuration = 1s;
+// How long grantors wait for a silent holder. The margin allows for clock rates that differ by 10%.
+inline constexpr Duration kLeaseExpiryWait = kLeaseDuration * 11 / 10;
+
+// Random identities.
+using LeaseHolderId = StrongId<struct LeaseHolderIdTag, uint64_t>;
+using RecallId = StrongId<struct RecallIdTag, uint64_t>;
+
+// Names a period without changes on one shard. It is never reused.
+struct LeaseEpoch {
+  ShardId shard;
+  Term term;
+  uint64_t counter = 0;
+
+  friend bool operator==(const LeaseEpoch&, const LeaseEpoch&) = default;
+};
+
+struct LeaseGrant {
+  // One per partition. If they equal those of an earlier grant, nothing has changed since then.
+  std::vector<LeaseEpoch> epochs;
+  // Absent if the directory has been removed.
+  std::optional<Permissions> permissions;
+};
+
+// The response is empty if the directory has changed recently. The holder must poll the same lane
+// for kLeaseDuration, and discard a grant if a recall of the directory arrives before it.
+struct AcquireLeaseRequest {
+  static constexpr MethodId kMethod{350};
+  using Response = std::optional<LeaseGrant>;
+
+  LeaseHolderId holder;
+  InodeId directory;
+};
+
+struct LeaseRecall {
+  RecallId id;
+  InodeId directory;
+};
+
+// Acknowledges recalls, and returns the holder's other recalls as soon as there are any.
+struct PollRecallsRequest {
+  static constexpr MethodId kMethod{351};
+  static constexpr Duration kMaximumWait = 2s;
+  using Response = std::vector<LeaseRecall>;
+
+  LeaseHolderId holder;
+  std::vector<RecallId> acknowledged_recalls;
+  // Gives up all leases for ever, and returns at once.
+  bool is_final = false;
+};
+
+}  // namespace reelfs
