@@ -9,3 +9,6 @@ set_target_properties(reelfs_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAK
 
 add_reelfs_test(simulation_test SOURCES scenario_test.cpp DEPENDS reelfs_simulation)
 add_test(NAME simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
+
+file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
+add_reelfs_test(scripted_scenario_test SOURCES ${scenario_sources} DEPENDS reelfs_simulation)

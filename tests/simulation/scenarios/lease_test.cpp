@@ -1,0 +1,113 @@
+// Client caching under leases (I11).
+#include "protocol/lease_operations.h"
+#include "simulation/scenarios/file_system_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class LeaseTest : public FileSystemTest {
+ protected:
+  // Makes the reader cache the texture and the absence of the override.
+  void warm_cache() {
+    simulator_.run_for(2s);
+    for (int round = 0; round < 3; ++round) {
+      reader_.find_inode(directory_, "texture");
+      reader_.find_inode(directory_, "override");
+      simulator_.run_for(10ms);
+    }
+    const Duration start = simulator_.get_time();
+    EXPECT_EQ(reader_.find_inode(directory_, "texture"), texture_);
+    EXPECT_EQ(reader_.find_inode(directory_, "override"), InodeId());
+    EXPECT_EQ(reader_.get_attributes(texture_).inode, texture_);
+    // One network hop takes longer.
+    EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+  }
+
+  // Creates the override, and returns how long that took.
+  Duration create_override() {
+    const Duration start = simulator_.get_time();
+    override_ = client_.create_file(directory_, "override");
+    return simulator_.get_time() - start;
+  }
+
+  TestClient reader_{cluster_};
+  InodeId directory_ = client_.create_directory(kRootInode, "textures");
+  InodeId texture_ = client_.create_file(directory_, "texture");
+  InodeId override_;
+};
+
+TEST_F(LeaseTest, CreateRecallsCachedMissWithoutWaitingForExpiry) {
+  warm_cache();
+  EXPECT_LT(create_override(), kLeaseDuration / 10);
+  EXPECT_EQ(reader_.find_inode(directory_, "override"), override_);
+}
+
+TEST_F(LeaseTest, WriteRecallsCachedAttributes) {
+  warm_cache();
+  ASSERT_TRUE(is_ok(
+      client_.run_task(session_.call(WriteRequest{.inode = texture_, .data = Bytes("texel")}))));
+  EXPECT_EQ(reader_.get_attributes(texture_).size, 5);
+}
+
+TEST_F(LeaseTest, LinkInAnotherDirectoryRecallsCachedLinkCount) {
+  warm_cache();
+  ASSERT_TRUE(is_ok(client_.run_task(session_.link_inode({}, texture_, {kRootInode, "link"}))));
+  EXPECT_EQ(reader_.get_attributes(texture_).link_count, 2);
+}
+
+TEST_F(LeaseTest, CachedLookupEnforcesSearchPermission) {
+  ASSERT_TRUE(
+      is_ok(client_.run_task(session_.set_attributes({.inode = directory_, .mode = 0700}))));
+  warm_cache();
+  EXPECT_TRUE(has_error(reader_.run_task(reader_.get_session().lookup_entry(
+                            {UserId(7), GroupId(7)}, {directory_, "texture"})),
+                        ErrorCode::kAccessDenied));
+}
+
+TEST_F(LeaseTest, SplitDirectoryIsCachedAndRecalled) {
+  split_directory(directory_);
+  warm_cache();
+  create_override();
+  EXPECT_EQ(reader_.find_inode(directory_, "override"), override_);
+}
+
+TEST_F(LeaseTest, CutOffHolderDelaysChangeByOneLeaseAndReadsNothingStale) {
+  warm_cache();
+  simulator_.get_network().isolate_host(reader_.get_process().get_host());
+  EXPECT_LT(create_override(), kLeaseExpiryWait + 100ms);
+  const auto lookup =
+      reader_.start_task(reader_.get_session().lookup_entry({}, {directory_, "override"}));
+  simulator_.run_for(1s);
+  EXPECT_FALSE(lookup.is_ready());
+  simulator_.get_network().heal_partitions();
+  EXPECT_EQ(wait_for_value(lookup).value().inode, override_);
+}
+
+TEST_F(LeaseTest, LeaseOutlivesRestartOfEveryNode) {
+  warm_cache();
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+    cluster_.get_host(node).kill_process();
+  }
+  restart_dead_nodes();
+  create_override();
+  EXPECT_EQ(reader_.find_inode(directory_, "override"), override_);
+  EXPECT_GT(get_coverage("lease.inherited_lease_awaited"), 0);
+}
+
+TEST_F(LeaseTest, ExpiredLeaseIsRenewedWithItsEntries) {
+  warm_cache();
+  simulator_.run_for(5 * kLeaseDuration);
+  const uint64_t hit_count = get_coverage("lease.lookup_from_cache");
+  EXPECT_EQ(reader_.find_inode(directory_, "texture"), texture_);
+  EXPECT_EQ(get_coverage("lease.lookup_from_cache"), hit_count + 1);
+}
+
+TEST_F(LeaseTest, ClosedSessionDelaysNoChange) {
+  warm_cache();
+  ASSERT_TRUE(is_ok(reader_.run_task(reader_.get_session().close_session())));
+  reader_.get_process().get_host().kill_process();
+  EXPECT_LT(create_override(), kLeaseDuration / 10);
+}
+
+}  // namespace
+}  // namespace reelfs::simulation

@@ -1,0 +1,108 @@
+// Directories with several partitions (I4).
+#include "simulation/scenarios/file_system_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class SplitTest : public FileSystemTest {
+ protected:
+  Status remove_directory() {
+    return client_.run_task(
+        session_.remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory));
+  }
+
+  InodeId directory_ = client_.create_directory(kRootInode, "shot");
+};
+
+TEST_F(SplitTest, CookieContinuesListingAfterSplitAndRemovalOfItsEntry) {
+  std::multiset<std::string> original_names;
+  for (int index = 0; index < 10; ++index)
+    client_.create_file(directory_, *original_names.insert(std::to_string(index)));
+  ReadDirectoryRequest request{.directory = directory_, .entry_limit = 3};
+  std::multiset<std::string> listed_names;
+  for (bool is_last_page = false; !is_last_page;) {
+    const ReadDirectoryResponse page = client_.send_copy(request).value();
+    for (const DirectoryEntry& entry : page.entries) {
+      if (original_names.contains(entry.name)) listed_names.insert(entry.name);
+    }
+    if (request.cookie == DirectoryCookie()) {
+      ASSERT_TRUE(is_ok(
+          client_.run_task(session_.remove_entry({}, {directory_, page.entries.back().name}))));
+      split_directory(directory_);
+    }
+    is_last_page = page.is_last_page;
+    if (!is_last_page) request.cookie = page.entries.back().cookie;
+  }
+  EXPECT_EQ(listed_names, original_names);
+}
+
+TEST_F(SplitTest, ChangeCounterAndTimeRiseWithEveryCreate) {
+  Attributes previous = client_.get_attributes(directory_);
+  for (uint32_t index = 0; index < 20 * kSplitThreshold; ++index) {
+    client_.create_file(directory_, std::to_string(index));
+    const Attributes current = client_.get_attributes(directory_);
+    ASSERT_GT(current.change_counter, previous.change_counter);
+    ASSERT_GT(current.modification_time, previous.modification_time);
+    previous = current;
+  }
+  EXPECT_EQ(previous.link_count, 1);
+  EXPECT_GT(get_coverage("metadata.partition_split"), 0);
+}
+
+TEST_F(SplitTest, ModeAndExplicitTimeApplyToEveryPartition) {
+  const std::multiset<std::string> names = split_directory(directory_);
+  for (const std::string& name : names) client_.create_file(directory_, name + ".later");
+  const WallTime past(1000s);
+  ASSERT_TRUE(is_ok(client_.run_task(session_.set_attributes(
+      {.inode = directory_, .mode = 0700, .modification_time = TimeUpdate{past}}))));
+  EXPECT_EQ(client_.get_attributes(directory_).modification_time, past);
+  for (const std::string& name : names) {
+    EXPECT_TRUE(has_error(
+        client_.run_task(session_.lookup_entry({UserId(7), GroupId(7)}, {directory_, name})),
+        ErrorCode::kAccessDenied));
+  }
+}
+
+TEST_F(SplitTest, CooledDirectoryIsReadWithoutFanOutUntilItChanges) {
+  split_directory(directory_);
+  const Attributes before = client_.get_attributes(directory_);
+  simulator_.run_for(3 * kIdleTimeout);
+  const uint64_t fan_out_count = get_coverage("metadata.stat_fan_out");
+  EXPECT_EQ(client_.get_attributes(directory_).change_counter, before.change_counter);
+  EXPECT_EQ(get_coverage("metadata.stat_fan_out"), fan_out_count);
+  for (uint64_t count = 1; count <= 8; ++count) {
+    client_.create_file(directory_, std::to_string(count));
+    EXPECT_EQ(client_.get_attributes(directory_).change_counter, before.change_counter + count);
+  }
+  EXPECT_GT(get_coverage("metadata.partition_activated"), 0);
+}
+
+TEST_F(SplitTest, RemovalFailsWhileAnyPartitionHasAnEntry) {
+  for (const std::string& name : split_directory(directory_)) {
+    EXPECT_TRUE(has_error(remove_directory(), ErrorCode::kNotEmpty));
+    ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, name}))));
+  }
+  EXPECT_TRUE(is_ok(remove_directory()));
+}
+
+TEST_F(SplitTest, RemovalAndRacingCreateNeverBothSucceed) {
+  std::set<bool> outcomes;
+  for (int round = 0; round < 24; ++round) {
+    const std::string name = fmt::format("round{}", round);
+    const InodeId directory = client_.create_directory(directory_, name);
+    for (const std::string& filler : split_directory(directory)) {
+      ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory, filler}))));
+    }
+    const auto removal =
+        client_.start_task(session_.remove_entry({}, {directory_, name}, RemoveKind::kDirectory));
+    simulator_.run_for(round * 200us);
+    const bool is_created =
+        client_.run_task(session_.create_entry({.entry = {directory, "frame"}})).has_value();
+    EXPECT_NE(wait_for_value(removal).has_value(), is_created);
+    outcomes.insert(is_created);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+}  // namespace
+}  // namespace reelfs::simulation

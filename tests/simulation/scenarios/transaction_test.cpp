@@ -1,0 +1,158 @@
+// Cross-shard transactions under races and crashes (I5, I6).
+#include "metadata/transaction/rows.h"
+#include "simulation/scenarios/file_system_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class TransactionTest : public FileSystemTest {
+ protected:
+  // Creates a directory whose home shard differs from that of `other`.
+  InodeId create_remote_directory(InodeId other) {
+    while (true) {
+      const InodeId directory =
+          client_.create_directory(kRootInode, fmt::format("d{}", ++name_count_));
+      if (get_home_shard(directory) != get_home_shard(other)) return directory;
+    }
+  }
+
+  // Starts the moves of each directory into the next one at once. Returns how many succeeded.
+  size_t race_cycle(size_t length) {
+    const InodeId parent = create_remote_directory(kRootInode);
+    std::vector<InodeId> destinations;
+    for (size_t index = 0; index < length; ++index) {
+      // The destination is a level below the moved directory, so that ancestors must be locked.
+      destinations.push_back(client_.create_directory(
+          client_.create_directory(parent, std::to_string(index)), "inner"));
+    }
+    std::vector<Future<Status>> moves;
+    for (size_t index = 0; index < length; ++index) {
+      moves.push_back(client_.start_task(session_.rename_entry(
+          {}, {parent, std::to_string(index)}, {destinations[(index + 1) % length], "moved"})));
+    }
+    size_t success_count = 0;
+    for (const Future<Status>& move : moves) {
+      const Status status = wait_for_value(move);
+      EXPECT_TRUE(status.has_value() || has_error(status, ErrorCode::kInvalidArgument));
+      success_count += status.has_value() ? 1 : 0;
+    }
+    return success_count;
+  }
+
+  int name_count_ = 0;
+};
+
+class TransactionCrashTest : public TransactionTest,
+                             public testing::WithParamInterface<const char*> {};
+
+// In the case before_commit, an attempt whose coordinator is gone never commits.
+TEST_P(TransactionCrashTest, MoveAppliesOnceWhenLeaderCrashes) {
+  const InodeId source = create_remote_directory(kRootInode);
+  const InodeId destination = create_remote_directory(source);
+  const InodeId shot = client_.create_directory(source, "shot");
+  const InodeId frame = client_.create_file(shot, "frame");
+  simulator_.run_for(1s);
+  simulator_.get_hooks().arm_crash_point(GetParam());
+  EXPECT_TRUE(
+      is_ok(client_.run_task(session_.rename_entry({}, {source, "shot"}, {destination, "shot"}))));
+  EXPECT_EQ(client_.find_inode(source, "shot"), InodeId());
+  EXPECT_EQ(client_.find_inode(destination, "shot"), shot);
+  EXPECT_EQ(client_.get_attributes(shot).parent, destination);
+  EXPECT_EQ(client_.find_inode(shot, "frame"), frame);
+  EXPECT_EQ(get_coverage(GetParam()), 1);
+}
+
+TEST_P(TransactionCrashTest, LinkCountsOnceWhenLeaderCrashes) {
+  const InodeId source = create_remote_directory(kRootInode);
+  const InodeId destination = create_remote_directory(source);
+  const InodeId file = client_.create_file(source, "frame");
+  simulator_.run_for(1s);
+  simulator_.get_hooks().arm_crash_point(GetParam());
+  EXPECT_TRUE(is_ok(client_.run_task(session_.link_inode({}, file, {destination, "link"}))));
+  EXPECT_EQ(client_.get_attributes(file).link_count, 2);
+  EXPECT_EQ(get_coverage(GetParam()), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryStep, TransactionCrashTest,
+                         testing::Values("metadata.after_prepare", "metadata.before_commit",
+                                         "metadata.after_commit", "metadata.after_resolve"));
+
+TEST_F(TransactionTest, RenamesRacingSplitOfDestinationLeaveOneNameEach) {
+  const InodeId destination = create_remote_directory(kRootInode);
+  std::vector<InodeId> sources;
+  std::multiset<std::string> expected_names;
+  for (uint32_t index = 0; index < 3 * kSplitThreshold; ++index) {
+    sources.push_back(create_remote_directory(destination));
+    client_.create_file(sources.back(), "frame");
+  }
+  const uint64_t split_count = get_coverage("metadata.directory_split");
+  std::vector<Future<Status>> renames;
+  for (const InodeId source : sources) {
+    const std::string& name = *expected_names.insert(std::to_string(source.value));
+    renames.push_back(
+        client_.start_task(session_.rename_entry({}, {source, "frame"}, {destination, name})));
+    simulator_.run_for(100us);
+  }
+  for (const Future<Status>& rename : renames) EXPECT_TRUE(is_ok(wait_for_value(rename)));
+  EXPECT_EQ(client_.list_names(destination), expected_names);
+  for (const InodeId source : sources) EXPECT_EQ(client_.find_inode(source, "frame"), InodeId());
+  EXPECT_GT(get_coverage("metadata.directory_split"), split_count);
+}
+
+TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
+  const InodeId directory = create_remote_directory(kRootInode);
+  const InodeId file = client_.create_file(directory, "frame");
+  const ShardId shard = get_home_shard(file);
+  const metadata::PrepareRequest prepare{
+      {.attempt = {{kRootShard, Term(1), 1}},
+       .steps = {.shard = shard, .effects = {metadata::AddToLinkCount{file, 1}}}}};
+  const SimulatedClient node = cluster_.start_client({}, PeerRole::kNode);
+  size_t prepared_count = 0;
+  for (NodeId id; id.value < cluster_.get_node_count(); id = id.get_next()) {
+    const auto reply = simulator_.run_task(
+        node.process.get_main_loop(),
+        node.client.call_node(cluster_.get_address(id),
+                              ShardRequest<metadata::PrepareRequest>{shard, prepare}, 1s));
+    prepared_count += reply.has_value() ? 1 : 0;
+  }
+  EXPECT_EQ(prepared_count, 1);
+  EXPECT_EQ(client_.get_attributes(file).link_count, 1);
+  EXPECT_EQ(get_coverage("metadata.abort_learned_by_query"), 1);
+}
+
+TEST_F(TransactionTest, RacingMovesNeverCloseACycle) {
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(race_cycle(2), 1);
+    EXPECT_EQ(race_cycle(3), 2);
+  }
+  EXPECT_GT(get_coverage("metadata.plan_retried"), 0);
+}
+
+TEST_F(TransactionTest, OnlyOneOfRacingMovesOfOneDirectorySucceeds) {
+  const InodeId source = create_remote_directory(kRootInode);
+  const InodeId shot = client_.create_directory(source, "shot");
+  const std::array destinations{create_remote_directory(source), create_remote_directory(source)};
+  const auto first =
+      client_.start_task(session_.rename_entry({}, {source, "shot"}, {destinations[0], "shot"}));
+  const auto second =
+      client_.start_task(session_.rename_entry({}, {source, "shot"}, {destinations[1], "shot"}));
+  const size_t winner = wait_for_value(first).has_value() ? 0 : 1;
+  EXPECT_TRUE(has_error(wait_for_value(winner == 0 ? second : first), ErrorCode::kNotFound));
+  EXPECT_EQ(client_.find_inode(destinations.at(winner), "shot"), shot);
+  EXPECT_EQ(client_.find_inode(destinations.at(1 - winner), "shot"), InodeId());
+}
+
+TEST_F(TransactionTest, ExchangeSwapsDirectoriesAndTheirParents) {
+  const InodeId left = create_remote_directory(kRootInode);
+  const InodeId right = create_remote_directory(left);
+  const InodeId staged = client_.create_directory(left, "staged");
+  const InodeId current = client_.create_directory(right, "current");
+  EXPECT_TRUE(is_ok(client_.run_task(
+      session_.rename_entry({}, {left, "staged"}, {right, "current"}, RenameMode::kExchange))));
+  EXPECT_EQ(client_.find_inode(right, "current"), staged);
+  EXPECT_EQ(client_.find_inode(left, "staged"), current);
+  EXPECT_EQ(client_.get_attributes(current).parent, left);
+}
+
+}  // namespace
+}  // namespace reelfs::simulation
