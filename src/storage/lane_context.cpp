@@ -47,11 +47,8 @@ size_t LaneContext::get_write_back_table_limit() const {
 }
 
 Task<Status> LaneContext::run_operation(WorkerPool& pool, StoreOperation operation) {
-  return run_blocking(pool, [storage = &storage_, operation = std::move(operation)] {
-    Status status = operation(*storage->store_);
-    if (has_error(status, ErrorCode::kNoSpace)) storage->log_->release_reserved_space();
-    return status;
-  });
+  return run_blocking(
+      pool, [store = &get_store(), operation = std::move(operation)] { return operation(*store); });
 }
 
 Task<> LaneContext::repeat_until_success(WorkerPool& pool, StoreOperation operation) {
@@ -60,6 +57,10 @@ Task<> LaneContext::repeat_until_success(WorkerPool& pool, StoreOperation operat
     if (status) co_return;
     if (!has_error(status, ErrorCode::kNoSpace)) report_store_failure(status.error());
     record_coverage("storage.write_retried");
+    co_await run_blocking(pool, [log = storage_.log_.get()] {
+      log->release_reserved_space();
+      return true;
+    });
     co_await sleep_for(kFullDiskRetryDelay);
   }
 }

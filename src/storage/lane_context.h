@@ -24,7 +24,7 @@ class LaneContext {
 
   // Runs `operation` once, after the lane's earlier writes, even if the task is cancelled.
   Task<Status> try_write(StoreOperation operation);
-  // Repeats `operation` while the disk is full.
+  // Repeats `operation` while the disk is full, with the help of the reserved space.
   Task<> write_until_success(StoreOperation operation);
   // Makes the completed writes durable. Concurrent callers share one flush.
   Task<> flush_store();

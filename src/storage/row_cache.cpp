@@ -12,6 +12,7 @@ using CachedRowSetHook = boost::intrusive::set_base_hook<AutoUnlink>;
 
 // The row, its hash table slot and the headers of its allocations.
 constexpr size_t kCachedRowOverhead = sizeof(CachedRow) + 96;
+constexpr size_t kMaximumProbationaryCount = 2048;
 
 size_t get_value_size(const std::optional<Bytes>& value) { return value ? value->size() : 0; }
 
@@ -44,9 +45,7 @@ RowCache::HashedKey::HashedKey(std::string_view key_bytes)
 CachedRow* RowCache::find_row(const HashedKey& key) {
   SlotTable& table = get_table(key.hash);
   const auto slot = table.find(key);
-  if (slot == table.end()) return nullptr;
-  slot->row->is_recently_used = true;
-  return slot->row.get();
+  return slot == table.end() ? nullptr : slot->row.get();
 }
 
 CachedRow& RowCache::add_row(const HashedKey& key) {
@@ -69,8 +68,10 @@ void RowCache::set_applied_value(CachedRow& row, std::optional<Bytes> value) {
   evictable_rows_.push_back(row);
 }
 
-void RowCache::set_pending_value(CachedRow& row, std::optional<Bytes> value, LogIndex index) {
+void RowCache::set_pending_value(CachedRow& row, std::optional<Bytes> value, bool was_absent,
+                                 LogIndex index) {
   replace_value(row, std::move(value));
+  row.is_probationary = was_absent || !row.value;
   row.pending_index = index;
   pending_rows_.push_back(row);
 }
@@ -78,27 +79,28 @@ void RowCache::set_pending_value(CachedRow& row, std::optional<Bytes> value, Log
 void RowCache::release_applied_rows(LogIndex applied_index) {
   while (!pending_rows_.empty() && pending_rows_.front().pending_index <= applied_index) {
     CachedRow& row = pending_rows_.front();
-    pending_rows_.pop_front();
-    row.CachedRowSetHook::unlink();
+    unlink_row(row);
     row.pending_index = LogIndex();
-    evictable_rows_.push_back(row);
+    (row.is_probationary ? probationary_rows_ : evictable_rows_).push_back(row);
+    if (row.is_probationary) ++probationary_count_;
   }
 }
 
 void RowCache::evict_rows(size_t byte_limit) {
-  while (byte_count_ > byte_limit && !evictable_rows_.empty()) {
-    CachedRow& row = evictable_rows_.front();
-    evictable_rows_.pop_front();
-    if (std::exchange(row.is_recently_used, false)) {
-      evictable_rows_.push_back(row);
-    } else {
-      remove_row(row);
-    }
+  while (probationary_count_ > kMaximumProbationaryCount) {
+    evict_or_requeue(probationary_rows_.front());
+  }
+  while (byte_count_ > byte_limit) {
+    RowList& queue = probationary_rows_.empty() ? evictable_rows_ : probationary_rows_;
+    if (queue.empty()) return;
+    evict_or_requeue(queue.front());
   }
 }
 
 void RowCache::clear_rows() {
   evictable_rows_.clear();
+  probationary_rows_.clear();
+  probationary_count_ = 0;
   pending_rows_.clear();
   sorted_pending_rows_.clear();
   tables_ = {};
@@ -120,6 +122,21 @@ void RowCache::replace_value(CachedRow& row, std::optional<Bytes> value) {
   byte_count_ -= get_value_size(row.value);
   row.value = std::move(value);
   row.is_known = true;
+  unlink_row(row);
+}
+
+void RowCache::evict_or_requeue(CachedRow& row) {
+  unlink_row(row);
+  row.is_probationary = false;
+  if (std::exchange(row.is_recently_used, false)) {
+    evictable_rows_.push_back(row);
+  } else {
+    remove_row(row);
+  }
+}
+
+void RowCache::unlink_row(CachedRow& row) {
+  if (row.is_probationary && row.pending_index == LogIndex()) --probationary_count_;
   row.CachedRowListHook::unlink();
   row.CachedRowSetHook::unlink();
 }

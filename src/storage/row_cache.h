@@ -32,12 +32,18 @@ struct CachedRow : boost::intrusive::list_base_hook<AutoUnlink>,
   // The position of the running step's write to this key.
   uint32_t staged_position = kNotStaged;
   bool is_known = false;
+  // Set by each read that finds the row in the cache.
   bool is_recently_used = false;
+  // The last write created or erased the row, and the row has not reached the main queue since.
+  bool is_probationary = false;
 };
 
 // A leader's current value of recently used keys, present or absent, and of every key that has a
 // proposed but unapplied write. One structure holds both, so that a read is one hash lookup.
 // Pending rows are never evicted.
+//
+// Most created or erased rows are not read again soon. They pass through a short probation queue,
+// so that a burst of creates neither displaces other rows nor outgrows the CPU's caches.
 class RowCache {
  public:
   struct HashedKey {
@@ -54,7 +60,8 @@ class RowCache {
   void remove_row(CachedRow& row);
   void set_applied_value(CachedRow& row, std::optional<Bytes> value);
   // `index` must not be lower than in earlier calls.
-  void set_pending_value(CachedRow& row, std::optional<Bytes> value, LogIndex index);
+  void set_pending_value(CachedRow& row, std::optional<Bytes> value, bool was_absent,
+                         LogIndex index);
 
   // Makes the rows written up to `applied_index` evictable.
   void release_applied_rows(LogIndex applied_index);
@@ -104,9 +111,13 @@ class RowCache {
   static constexpr int kTableIndexBits = 4;
 
   SlotTable& get_table(size_t hash) { return tables_[hash >> (64 - kTableIndexBits)]; }
+  void evict_or_requeue(CachedRow& row);
+  void unlink_row(CachedRow& row);
   void replace_value(CachedRow& row, std::optional<Bytes> value);
 
   RowList evictable_rows_;
+  RowList probationary_rows_;
+  size_t probationary_count_ = 0;
   // Ordered by pending_index.
   RowList pending_rows_;
   // A prefix of pending_rows_, ordered by key. Scans extend it, so that writes do not pay for it.

@@ -60,7 +60,8 @@ class View::StagedCursor final : public RowCursor {
 
 std::optional<Bytes> View::get_value(std::string_view key) {
   const RowCache::HashedKey hashed_key(key);
-  if (const CachedRow* row = cache_.find_row(hashed_key)) {
+  if (CachedRow* row = cache_.find_row(hashed_key)) {
+    row->is_recently_used = true;
     if (row->staged_position != CachedRow::kNotStaged) return writes_[row->staged_position].value;
     newest_read_index_ = std::max(newest_read_index_, row->pending_index);
     return row->value;
@@ -122,7 +123,7 @@ Bytes View::encode_writes() {
 void View::move_writes_to_cache(LogIndex index) {
   for (StagedWrite& write : writes_) {
     write.row->staged_position = CachedRow::kNotStaged;
-    cache_.set_pending_value(*write.row, std::move(write.value), index);
+    cache_.set_pending_value(*write.row, std::move(write.value), write.was_absent, index);
   }
   writes_.clear();
 }

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kReserveDiskDivisor = 8;
 constexpr uint64_t kLowSpaceDiskDivisor = 8;
 constexpr uint64_t kReservePartCount = 4;
+constexpr uint64_t kStartupBytes = uint64_t{1} << 20;
 
 }  // namespace
 
@@ -30,7 +31,8 @@ Status SpaceReserve::update_reserve() {
   if (is_low_ || missing_bytes == 0) return {};
   RETURN_IF_ERROR(file_->allocate_space(full_size_));
   size_ = full_size_;
-  return {};
+  RETURN_IF_ERROR(file_->sync_data());
+  return disk_.sync_directory(kLogDirectory);
 }
 
 void SpaceReserve::release_space() {
@@ -40,6 +42,13 @@ void SpaceReserve::release_space() {
   const uint64_t new_size = size_ - std::min(size_, full_size_ / kReservePartCount + 1);
   if (file_->set_size(new_size)) size_ = new_size;
   record_coverage("raft.log.reserve_released");
+}
+
+void release_space_for_startup(Disk& disk, const LogOptions& options) {
+  const Result<DiskUsage> usage = disk.get_usage();
+  if (!usage || usage->available_bytes >= kStartupBytes) return;
+  SpaceReserve reserve(disk, options);
+  if (reserve.update_reserve()) reserve.release_space();
 }
 
 }  // namespace reelfs::raft

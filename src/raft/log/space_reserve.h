@@ -31,4 +31,8 @@ class SpaceReserve {
   uint64_t size_ = 0;
 };
 
+// Releases a part of the reserve if `disk` has too little space to open a database. A node calls it
+// at startup, before it writes anything else.
+void release_space_for_startup(Disk& disk, const LogOptions& options);
+
 }  // namespace reelfs::raft

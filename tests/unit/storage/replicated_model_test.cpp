@@ -287,6 +287,19 @@ TEST_P(ReplicatedModelTest, ViewMatchesMapUnderFaults) {
   EXPECT_GT(comparison_count, 0);
 }
 
+TEST_P(ReplicatedModelTest, EmptiedFollowerRecoversThroughSnapshot) {
+  ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+  simulator_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+  SimulatedHost& follower = *hosts_[(find_healthy_leader().value() + 1) % kModelVoterCount];
+  follower.kill_process();
+  follower.get_data_disk().wipe_content();
+  start_stopped_nodes();
+  ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("raft.install_snapshot"), 0);
+  while (!compare_digests()) ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedModelTest, testing::Range(0, 8));
 
 }  // namespace

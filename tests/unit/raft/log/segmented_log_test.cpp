@@ -251,6 +251,17 @@ TEST_F(SegmentedLogTest, FullDiskKeepsAcceptingCompactedWrites) {
   EXPECT_TRUE(simulator_.run_until([&] { return !log_->is_low_on_space(); }, 1s));
 }
 
+TEST_F(SegmentedLogTest, StartupOnFullDiskReleasesReservedSpace) {
+  append_entries(10);
+  host_.cut_power();
+  disk_.set_capacity(disk_.get_used_bytes());
+  release_space_for_startup(disk_, options_);
+  EXPECT_GT(disk_.get_usage()->available_bytes, 0);
+  ASSERT_TRUE(is_ok(start_log()));
+  EXPECT_TRUE(log_->is_low_on_space());
+  EXPECT_EQ(read_entries(kBusyShard, 1, 10)->size(), 10);
+}
+
 TEST_F(SegmentedLogTest, WriteWithoutSpaceWaitsForSpace) {
   disk_.set_capacity(disk_.get_used_bytes());
   submit_write({.shard = kBusyShard, .entries = {make_log_test_entry(1, 1, 100000)}});
