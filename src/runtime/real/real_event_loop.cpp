@@ -12,7 +12,7 @@ namespace {
 // Bounds how long callbacks that post further callbacks delay output, timers and input.
 constexpr int kMaximumReadyRounds = 16;
 // Keeps deadlines far from the overflow of TimePoint.
-constexpr Duration kMaximumTimerDelay = std::chrono::years(10);
+constexpr Duration kLongestRealTimerDelay = std::chrono::years(10);
 
 }  // namespace
 
@@ -48,7 +48,7 @@ void RealEventLoop::post_from_any_thread(Callback callback) {
 }
 
 TimerId RealEventLoop::start_timer(Duration delay, Callback callback) {
-  return timers_.add_timer(get_time() + std::clamp(delay, Duration::zero(), kMaximumTimerDelay),
+  return timers_.add_timer(get_time() + std::clamp(delay, Duration::zero(), kLongestRealTimerDelay),
                            std::move(callback));
 }
 
