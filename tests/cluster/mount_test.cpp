@@ -51,7 +51,8 @@ TEST_F(MountedClusterTest, RsyncUpdatesACopyThroughEitherMount) {
   ASSERT_TRUE(run_script(R"sh(
     rm -r tree/runtime
     echo changed | dd of='tree/shot 010/é/plate' bs=1 seek=5000000 conv=notrunc status=none
-    rsync -aH --delete --inplace --no-whole-file tree/ b/copy
+    # By default rsync leaves a time that differs by less than a second.
+    rsync -aH --modify-window=-1 --delete --inplace --no-whole-file tree/ b/copy
   )sh"));
   EXPECT_TRUE(compare_with_tree("a/copy"));
 }
