@@ -12,8 +12,8 @@
 namespace reelfs::chunk {
 
 struct ChunkClient::Components {
-  Components(const Peers& lane_peers, ChunkCache& node_cache, const ClientOptions& options)
-      : peers(lane_peers),
+  Components(Peers lane_peers, ChunkCache& node_cache, const ClientOptions& options)
+      : peers(std::move(lane_peers)),
         cache(node_cache),
         reader(peers, options, ReplicaReader::RepairHints::kSend),
         writer(peers, options) {}

@@ -26,7 +26,7 @@ ChunkList GarbageCollector::take_due_candidates() {
   candidate_count_ -= chunks.size();
   // In inode order, a page concerns few shards.
   std::ranges::sort(chunks);
-  chunks.erase(std::unique(chunks.begin(), chunks.end()), chunks.end());
+  chunks.erase(std::ranges::unique(chunks).begin(), chunks.end());
   return chunks;
 }
 

@@ -21,7 +21,8 @@ ShardModel::ShardModel(Process& process, const std::string& address)
     : endpoint_(process.get_network(), {.lane = kMetadataLane, .own_address = address}) {
   endpoint_.register_handler<AwaitLeadershipRequest>(PeerRole::kNode, confirm_leadership);
   endpoint_.register_handler<ShardRequest<FindUnreferencedChunksRequest>>(
-      PeerRole::kNode, [this](auto call, rpc::CallContext) { return judge_chunks(call.request); });
+      PeerRole::kNode,
+      [this](const auto& call, rpc::CallContext) { return judge_chunks(call.request); });
   EXPECT_TRUE(is_ok(process.get_network().listen_on(address)));
 }
 

@@ -69,6 +69,7 @@ TEST(ChunkStoreThreadTest, ConcurrentLoopsAndCompactionKeepChunksAcrossARestart)
   {
     const RealStore node(directory.get_path());
     std::vector<std::jthread> threads;
+    threads.reserve(kLoopCount);
     for (uint64_t index = 0; index < kLoopCount; ++index) {
       threads.emplace_back([&node, index, &loop = node.process->create_loop("test")] {
         run_task_on_loop(loop, write_read_and_delete(*node.store, index * kChunksPerLoop));
