@@ -33,6 +33,10 @@ Simulated time, 500 seeds per cell, round trip 1.0-1.8 ms, half of the runs idle
   normal result. A pre-candidate now yields, once, to a rival with a better log or a greater random election id.
 - **Campaigning at once after refusing a worse log.** The random core test found elections that triggered each other
   for ever without a tick passing. The refusal now only shortens the timeout to the next tick.
+- **Doubling a candidate's timeout after each failed term.** The random part stayed at 150 ms, so in one of about 5,000
+  random runs three candidates waited 4 s, collided again, and had no leader after 10 s. Now only the random part
+  doubles. Ordinary recovery from a whole-cluster power cut is unchanged: a median of 55 ms with disk latency up to 1 ms,
+  and 0.75 s with up to 200 ms.
 - **Resigning whenever the disk stalls.** When all disks stalled together, as they do on one machine, the leader handed
   over as they recovered. It now resigns only to a follower that has kept up with the log.
 - **Treating entries as heartbeats.** A follower answers entries only after its sync, so a slow disk looked like silence.

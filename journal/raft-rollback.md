@@ -27,6 +27,9 @@ one. The price is that a new group needs all of its voters to start.
   the removal now survives as `HardState::vote_floor`.
 - **A sole voter led before its term was durable**, so after a crash it could lead that term again and contradict what
   its learners held. Review found this too. It now waits for the sync.
+- **A learner reported its verified flag before the flag was durable.** It was promoted, crashed and came back
+  unverified, and its group, which still counted the dead disk that it replaced, had no quorum. The random host test
+  found this once in about 5,000 runs. The flag is now reported after the sync.
 
 ## Not done
 

@@ -7,11 +7,9 @@
 namespace reelfs::raft {
 namespace {
 
-// Each failed term doubles the election timeout up to this many times, so that a group with slow
-// disks still elects a leader.
-constexpr uint64_t kMaximumTimeoutDoublings = 3;
-// A refusal ends this many elections early. Later ones wait for the votes of slow disks.
-constexpr uint64_t kQuickRetryCount = 2;
+// Each failed election doubles the random part of the timeouts, up to this many times, so that
+// candidates stop colliding however long a vote takes to sync.
+constexpr uint64_t kMaximumJitterDoublings = 5;
 
 }  // namespace
 
@@ -27,7 +25,12 @@ bool Core::has_live_leader() const {
 
 void Core::set_election_timeout(TickCount minimum_ticks) {
   elapsed_ticks_ = 0;
-  election_timeout_ticks_ = minimum_ticks + (random_() % kElectionJitterTicks);
+  election_timeout_ticks_ = minimum_ticks + draw_jitter();
+}
+
+TickCount Core::draw_jitter() {
+  const uint64_t failed_term_count = std::max<uint64_t>(leaderless_term_count_, 1) - 1;
+  return random_() % (kElectionJitterTicks << std::min(failed_term_count, kMaximumJitterDoublings));
 }
 
 void Core::confirm_leader() {
@@ -51,7 +54,6 @@ void Core::advance_election_tick() {
   if (election_) {
     awaited_voters_ = election_->list_silent_voters();
     ++failed_round_count_;
-    if (role_ == Role::kCandidate) ++failed_term_count_;
   }
   become_follower(std::nullopt);
   if (can_campaign()) {
@@ -82,7 +84,7 @@ void Core::start_election(Role role) {
   }
   role_ = role;
   leader_member_.reset();
-  set_election_timeout(kElectionTicks << std::min(failed_term_count_, kMaximumTimeoutDoublings));
+  set_election_timeout(kElectionTicks);
   const Election& election =
       election_.emplace(ElectionId(incarnation_.value + random_()), log_.get_configuration().voters,
                         self_, hard_state_.is_verified);
@@ -153,7 +155,7 @@ void Core::expedite_campaign() {
 }
 
 // The followers of a killed leader start their pre-votes at the same instant, and would then split
-// the vote. A replica yields only once, because its rival may be unable to win.
+// the vote. A replica yields once per term, because its rival may be unable to win.
 void Core::yield_to_rival(const VoteRequest& request) {
   if (role_ != Role::kPreCandidate || has_yielded_ ||
       (request.last_position == log_.get_last_position() &&
@@ -167,18 +169,18 @@ void Core::yield_to_rival(const VoteRequest& request) {
 
 void Core::reset_campaign_history() {
   failed_round_count_ = 0;
-  failed_term_count_ = 0;
+  leaderless_term_count_ = 0;
   has_yielded_ = false;
   awaited_voters_.clear();
 }
 
 void Core::handle_vote_response(Member sender, const VoteResponse& response) {
   if (!election_ || election_->get_id() != response.election) return;
+  const bool is_first_answer = !election_->get_votes().contains(sender);
   election_->record_vote(sender, response);
-  if (role_ == Role::kCandidate && !response.is_granted && failed_term_count_ < kQuickRetryCount) {
+  if (role_ == Role::kCandidate && !response.is_granted && is_first_answer) {
     record_coverage("raft.split_vote");
-    election_timeout_ticks_ = std::min<TickCount>(
-        election_timeout_ticks_, elapsed_ticks_ + 1 + (random_() % kElectionJitterTicks));
+    election_timeout_ticks_ = std::min(election_timeout_ticks_, elapsed_ticks_ + 1 + draw_jitter());
   }
   conclude_election();
 }

@@ -139,7 +139,7 @@ std::optional<LogWrite> Core::prepare_output() {
 
 void Core::complete_write() {
   log_.complete_write();
-  ++completed_write_count_;
+  if (++completed_write_count_ == verification_write_count_) must_respond_ = true;
   while (!held_messages_.empty() &&
          held_messages_.front().required_write_count <= completed_write_count_) {
     output_.messages.push_back(std::move(held_messages_.front().message));
@@ -194,6 +194,8 @@ void Core::enter_term(Term term) {
   hard_state_.vote = {};
   received_index_ = {};
   acknowledged_index_ = {};
+  ++leaderless_term_count_;
+  has_yielded_ = false;
   become_follower(std::nullopt);
 }
 

@@ -87,6 +87,7 @@ class Core {
   [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] bool has_live_leader() const;
   void set_election_timeout(TickCount minimum_ticks);
+  TickCount draw_jitter();
   void advance_election_tick();
   void query_membership();
   void start_election(Role role);
@@ -132,6 +133,8 @@ class Core {
   LogIndex received_index_;
   LogIndex acknowledged_index_;
   bool must_respond_ = false;
+  // The write that stores the verified flag of a follower.
+  uint64_t verification_write_count_ = 0;
 
   std::optional<Election> election_;
   // The write that holds the vote of a candidate for itself.
@@ -139,9 +142,9 @@ class Core {
   // Since the leader was last heard, or the election timeout was set.
   TickCount elapsed_ticks_ = 0;
   TickCount election_timeout_ticks_ = 0;
-  // The rounds, and among them the real elections, since the replica last had a leader.
+  // Counted since the replica last had a leader.
   uint64_t failed_round_count_ = 0;
-  uint64_t failed_term_count_ = 0;
+  uint64_t leaderless_term_count_ = 0;
   bool has_yielded_ = false;
   std::vector<Member> awaited_voters_;
 };

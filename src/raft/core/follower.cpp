@@ -72,13 +72,16 @@ void Core::accept_verification(const Verification& verification, Member leader) 
   }
   record_coverage("raft.verify_replica");
   hard_state_.is_verified = true;
+  verification_write_count_ = submitted_write_count_ + 1;
   // The replica may have forgotten a vote in this term, so it casts no other.
   hard_state_.vote = leader;
 }
 
+// The leader promotes a learner that reports the verified flag, so a crash must not lose it.
 AppendResponse Core::make_append_response() const {
+  const bool is_flag_durable = completed_write_count_ >= verification_write_count_;
   return {.incarnation = incarnation_,
-          .is_verified = hard_state_.is_verified,
+          .is_verified = hard_state_.is_verified && is_flag_durable,
           .can_lead = can_lead_,
           .received_index = received_index_,
           .durable_index = std::min(received_index_, log_.get_acknowledged_index()),

@@ -12,7 +12,8 @@ namespace {
 class HostExplorer {
  public:
   explicit HostExplorer(uint64_t seed, std::string_view planted_bug = "")
-      : cluster_(kNodeCount, seed),
+      : seed_(seed),
+        cluster_(kNodeCount, seed),
         random_(cluster_.get_simulator().get_random()),
         // A wiped disk is a voter that is gone, so a reboot beside it may need an administrator.
         wipes_disks_(seed % 4 == 0),
@@ -148,7 +149,7 @@ class HostExplorer {
   void lose_disk_content(size_t node) {
     if (has_lost_content_) {
       const std::string failure = recover_cluster();
-      REELFS_CHECK(failure.empty(), "{}", failure);
+      REELFS_CHECK(failure.empty(), "{}\n{}", failure, describe_seed(seed_));
       // Lets the replicas sync their verified flags.
       cluster_.get_simulator().run_for(500ms);
     }
@@ -183,6 +184,7 @@ class HostExplorer {
     return text;
   }
 
+  uint64_t seed_;
   HostCluster cluster_;
   Random& random_;
   bool wipes_disks_;

@@ -57,6 +57,21 @@ TEST(RollbackTest, LeaderResendsEntriesThatARestoredFollowerHadAcknowledged) {
   EXPECT_TRUE(cluster.is_leader(0));
 }
 
+TEST(RollbackTest, LearnerIsPromotedOnlyAfterItsVerifiedFlagIsDurable) {
+  CoreCluster cluster(3);
+  cluster.replace_disk(2);
+  cluster.set_disk_stalled(1, true);
+  // The learner stores the verifying entry before that entry commits.
+  cluster.run_ticks(5);
+  cluster.set_disk_stalled(2, true);
+  cluster.set_disk_stalled(1, false);
+  cluster.run_ticks(30);
+  ASSERT_TRUE(cluster.is_verified(2));
+  ASSERT_FALSE(cluster.get_disk(2).hard_state.is_verified);
+  EXPECT_EQ(cluster.get_core(0).get_status().configuration.learners,
+            std::vector{cluster.get_member(2)});
+}
+
 TEST(RollbackTest, UnverifiedReplicaCountsTowardNoCommitOrRead) {
   CoreCluster cluster(3);
   cluster.stop_node(2);
