@@ -96,6 +96,7 @@ class AssembledNode final : public Node {
 
   Status open_stores(Manifest& manifest) {
     const NodeOptions& options = context_.options;
+    raft::release_space_for_startup(context_.process.get_data_disk(), options.log);
     ASSIGN_OR_RETURN(std::unique_ptr<storage::KeyValueStore> store, options.open_store());
     storage::StorageOptions storage_options{.lane_count = manifest.map.metadata_lane_count,
                                             .cache_bytes = options.cache_bytes,

@@ -240,3 +240,11 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
 }
 
 }  // namespace reelfs::storage
+
+#if __has_feature(thread_sanitizer)
+// The packaged RocksDB is not instrumented, so ThreadSanitizer does not see its atomic operations.
+// It calls LZ4 to fill the blocks that those operations publish.
+extern "C" const char* __tsan_default_suppressions() {  // NOLINT
+  return "called_from_lib:librocksdb.so\ncalled_from_lib:liblz4.so\nrace:librocksdb.so\n";
+}
+#endif

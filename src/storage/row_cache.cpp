@@ -20,7 +20,8 @@ size_t get_value_size(const std::optional<Bytes>& value) { return value ? value-
 
 class RowCache::PendingCursor final : public RowCursor {
  public:
-  PendingCursor(RowSet::iterator position, RowSet::iterator end, LogIndex& newest_index)
+  PendingCursor(const RowSet::iterator& position, const RowSet::iterator& end,
+                LogIndex& newest_index)
       : position_(position), end_(end), newest_index_(newest_index) {}
 
   std::optional<std::string_view> get_key() override {

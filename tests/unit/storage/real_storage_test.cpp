@@ -71,6 +71,7 @@ void run_real_process(const RealProcessOptions& process_options, int expected_ro
       NodeStorage::open_storage(*process, std::move(store).value(), options).value();
   std::array<RealLane, kRealLaneCount> lanes;
   std::vector<std::jthread> threads;
+  threads.reserve(kRealLaneCount);
   for (uint16_t lane = 0; lane < kRealLaneCount; ++lane) {
     threads.emplace_back([&, lane, loop = &process->create_loop("lane")] {
       EXPECT_EQ(

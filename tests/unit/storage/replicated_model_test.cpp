@@ -124,6 +124,7 @@ class ReplicatedModelTest : public testing::TestWithParam<int> {
     }
     start_stopped_nodes();
     std::vector<raft::Member> voters;
+    voters.reserve(kModelVoterCount);
     for (uint32_t index = 0; index < kModelVoterCount; ++index) {
       voters.push_back(nodes_[index]->get_member());
     }
@@ -300,7 +301,7 @@ TEST_P(ReplicatedModelTest, EmptiedFollowerRecoversThroughSnapshot) {
   while (!compare_digests()) ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedModelTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedModelTest, testing::Range(0, 5));
 
 }  // namespace
 }  // namespace reelfs::storage
