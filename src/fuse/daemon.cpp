@@ -36,6 +36,7 @@ Status receive_status(const FileDescriptor& pipe) {
 void detach_from_caller() {
   std::ignore = chdir("/");
   const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  if (!null_device.is_open()) return;
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     dup2(null_device.get_value(), descriptor);
   }

@@ -58,8 +58,8 @@ class HandleTable {
 
 // Everything that the operations of one mount share. It belongs to one event loop.
 struct MountState {
-  MountState(const MountOptions& mount_options, Network& network, WorkerPool& invalidation_pool)
-      : options(mount_options),
+  MountState(MountOptions mount_options, Network& network, WorkerPool& invalidation_pool)
+      : options(std::move(mount_options)),
         client(network, options.client),
         sessions(client),
         kernel(*this, invalidation_pool) {}

@@ -3,6 +3,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "fuse/special_file_access.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -18,10 +19,14 @@ Status reply_with_found_entry(Request& request, const KernelName& name, Result<A
 
 // The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
 Task<Status> serve_lookup(Request& request, KernelName name) {
-  co_return reply_with_found_entry(request, name,
-                                   co_await request.get_session()->lookup_entry(
-                                       request.read_credentials(), request.get_entry(name),
-                                       client::LookupDetail::kDirectoryIdentity));
+  const Credentials credentials = request.read_credentials();
+  auto attributes =
+      co_await request.get_session()->lookup_entry(credentials, request.get_entry(name));
+  if (attributes) {
+    CO_RETURN_IF_ERROR(
+        co_await check_special_file_access(request.get_thread_id(), credentials, *attributes));
+  }
+  co_return reply_with_found_entry(request, name, std::move(attributes));
 }
 
 // `mode` includes the file type.

@@ -32,6 +32,9 @@ class ClusterFixture : public testing::Test {
   Outcome wait_until_healthy() const;
   Outcome run_fsck() const;
   [[nodiscard]] cli::NodeRecord get_node(size_t node_index) const;
+  [[nodiscard]] std::filesystem::path get_path(const std::string& name) const {
+    return directory_.get_path() / name;
+  }
 
  private:
   TemporaryDirectory directory_;

@@ -1,0 +1,206 @@
+// System calls on the mounts "a" and "b", which are separate sessions on different nodes.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <atomic>
+#include <csignal>
+#include <future>
+
+#include "cluster/cluster_fixture.h"
+#include "runtime/real/file_descriptor.h"
+#include "runtime/real/wait_until.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+// Returns 0, or the errno of a failed system call.
+int get_error_number(ssize_t result) { return result < 0 ? errno : 0; }
+
+int lock_range(const FileDescriptor& file, int command, int16_t type, off_t start = 0,
+               off_t length = 0) {
+  struct flock lock = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  return get_error_number(fcntl(file.get_value(), command, &lock));
+}
+
+int lock_file(const FileDescriptor& file, int operation) {
+  return get_error_number(flock(file.get_value(), operation));
+}
+
+std::string read_file_text(const FileDescriptor& file) {
+  std::string text(size_t{1} << 20, '\0');
+  const ssize_t size = pread(file.get_value(), text.data(), text.size(), 0);
+  return size < 0 ? std::generic_category().message(errno) : text.substr(0, size);
+}
+
+bool write_file_text(const FileDescriptor& file, std::string_view text, off_t offset = 0) {
+  return std::cmp_equal(pwrite(file.get_value(), text.data(), text.size(), offset), text.size());
+}
+
+class MountSemanticsTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(start_cluster(3));
+    ASSERT_TRUE(mount_through_node(0, "a"));
+    ASSERT_TRUE(mount_through_node(1, "b"));
+  }
+
+  [[nodiscard]] FileDescriptor open_file(const std::string& path,
+                                         int flags = O_RDWR | O_CREAT) const {
+    return FileDescriptor(open(get_path(path).c_str(), flags | O_CLOEXEC, 0644));
+  }
+};
+
+TEST_F(MountSemanticsTest, LocksExcludeOtherMountAndSurviveNodeFailure) {
+  FileDescriptor holder = open_file("a/file");
+  const FileDescriptor other = open_file("b/file");
+  ASSERT_EQ(lock_range(holder, F_SETLK, F_WRLCK, 10, 10), 0);
+  ASSERT_EQ(lock_range(holder, F_OFD_SETLK, F_WRLCK, 30, 10), 0);
+  ASSERT_EQ(lock_file(holder, LOCK_EX), 0);
+  ASSERT_TRUE(kill_nodes({0}));
+
+  EXPECT_EQ(lock_range(other, F_SETLK, F_RDLCK, 19, 1), EAGAIN);
+  EXPECT_EQ(lock_range(other, F_SETLK, F_WRLCK, 20, 10), 0);
+  EXPECT_EQ(lock_file(other, LOCK_SH | LOCK_NB), EAGAIN);
+  struct flock query = {.l_type = F_WRLCK, .l_len = 15};
+  ASSERT_EQ(fcntl(other.get_value(), F_GETLK, &query), 0);
+  EXPECT_EQ(std::tuple(query.l_type, query.l_start, query.l_len), std::tuple(F_WRLCK, 10, 10));
+
+  // Closing any descriptor releases the process's POSIX locks, but no OFD or flock lock.
+  std::ignore = open_file("a/file");
+  EXPECT_EQ(lock_range(other, F_SETLK, F_WRLCK, 10, 10), 0);
+  EXPECT_EQ(lock_range(other, F_SETLK, F_WRLCK, 30, 10), EAGAIN);
+  holder = FileDescriptor();
+  EXPECT_EQ(lock_range(other, F_SETLKW, F_WRLCK), 0);
+  EXPECT_EQ(lock_file(other, LOCK_EX), 0);
+}
+
+TEST_F(MountSemanticsTest, SignalInterruptsBlockedLock) {
+  const FileDescriptor holder = open_file("a/file");
+  const FileDescriptor other = open_file("b/file");
+  ASSERT_EQ(lock_range(holder, F_SETLK, F_WRLCK), 0);
+  struct sigaction action = {};
+  action.sa_handler = [](int /*signal_number*/) {};
+  ASSERT_EQ(sigaction(SIGUSR1, &action, nullptr), 0);
+  std::atomic<int> error_number = -1;
+  std::thread waiter([&] { error_number = lock_range(other, F_SETLKW, F_WRLCK); });
+  EXPECT_TRUE(wait_until([&] {
+    pthread_kill(waiter.native_handle(), SIGUSR1);
+    return error_number != -1;
+  }));
+  EXPECT_EQ(lock_range(holder, F_SETLK, F_UNLCK), 0);
+  waiter.join();
+  EXPECT_EQ(error_number, EINTR);
+}
+
+TEST_F(MountSemanticsTest, CounterUnderLockLosesNoIncrement) {
+  constexpr int kIncrementCount = 100;
+  ASSERT_TRUE(run_script("printf 0 >a/counter"));
+  const auto increment_counter = [&](const std::string& path) {
+    const FileDescriptor file = open_file(path);
+    for (int index = 0; index < kIncrementCount; ++index) {
+      EXPECT_EQ(lock_range(file, F_SETLKW, F_WRLCK), 0);
+      EXPECT_TRUE(write_file_text(file, std::to_string(std::stoi(read_file_text(file)) + 1)));
+      EXPECT_EQ(lock_range(file, F_SETLK, F_UNLCK), 0);
+    }
+  };
+  auto other_mount = std::async(std::launch::async, increment_counter, "b/counter");
+  increment_counter("a/counter");
+  other_mount.get();
+  EXPECT_EQ(read_file_text(open_file("a/counter")), std::to_string(2 * kIncrementCount));
+}
+
+TEST_F(MountSemanticsTest, AppendsOfTwoMountsStayWhole) {
+  constexpr size_t kRecordCount = 60;
+  // Records cross page boundaries.
+  constexpr size_t kRecordSize = 5000;
+  const FileDescriptor reader = open_file("a/log");
+  const auto append_records = [&](const std::string& path, char letter) {
+    const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND);
+    for (size_t index = 0; index < kRecordCount; ++index) {
+      EXPECT_TRUE(write_file_text(file, std::string(kRecordSize, letter)));
+      EXPECT_EQ(read_file_text(reader).find('\0'), std::string::npos);
+    }
+  };
+  auto other_mount = std::async(std::launch::async, append_records, "b/log", 'b');
+  append_records("a/log", 'a');
+  other_mount.get();
+  const std::string log = read_file_text(open_file("a/log"));
+  ASSERT_EQ(log.size(), 2 * kRecordCount * kRecordSize);
+  for (size_t offset = 0; offset < log.size(); offset += kRecordSize) {
+    ASSERT_TRUE(log.substr(offset, kRecordSize) == std::string(kRecordSize, log[offset])) << offset;
+  }
+}
+
+TEST_F(MountSemanticsTest, UnlinkedFileStaysUsableWhileUnheldOneIsReclaimed) {
+  const std::string content(300'000, 'x');
+  const FileDescriptor held = open_file("a/held", O_RDWR | O_CREAT | O_SYNC);
+  ASSERT_TRUE(write_file_text(held, content));
+  ASSERT_TRUE(run_script("touch a/unheld"));
+  // An O_PATH descriptor names the inode without opening it.
+  const FileDescriptor unheld = open_file("a/unheld", O_PATH);
+  ASSERT_TRUE(run_script("rm b/held; rm b/unheld"));
+  struct stat attributes = {};
+  ASSERT_TRUE(wait_until(
+      [&] { return get_error_number(fstat(unheld.get_value(), &attributes)) == ESTALE; }));
+
+  ASSERT_EQ(fstat(held.get_value(), &attributes), 0);
+  EXPECT_EQ(attributes.st_nlink, 0);
+  ASSERT_TRUE(write_file_text(held, "end", static_cast<off_t>(content.size())));
+  ASSERT_EQ(posix_fadvise(held.get_value(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  EXPECT_TRUE(read_file_text(held) == content + "end");
+}
+
+TEST_F(MountSemanticsTest, OpenNeverFailsWhileOtherMountReplacesFile) {
+  ASSERT_TRUE(run_script("printf frame >a/frame"));
+  std::atomic<bool> is_finished = false;
+  std::jthread publisher([&] {
+    for (int index = 0; index < 200; ++index) {
+      EXPECT_TRUE(write_file_text(open_file("b/frame.tmp"), "frame"));
+      EXPECT_EQ(rename(get_path("b/frame.tmp").c_str(), get_path("b/frame").c_str()), 0);
+    }
+    is_finished = true;
+  });
+  while (!is_finished) ASSERT_EQ(read_file_text(open_file("a/frame", O_RDONLY)), "frame");
+}
+
+TEST_F(MountSemanticsTest, RemoteDirectoryMovesCauseNoError) {
+  EXPECT_TRUE(run_script(R"sh(
+    top=$PWD
+    mkdir -p a/outer/inner a/{first/shot,second,third}
+    mv b/first/shot b/second; mv a/second/shot a/third
+    mv a/third/shot a/first; cd a/first/shot; mv "$top"/a/first/shot "$top"/a/second
+    test -d "$top"/a/second/shot; test "$(env pwd -P)" = "$top"/a/second/shot
+    echo found >"$top"/a/outer/file
+    cd "$top"/a/outer/inner
+    mv "$top"/b/outer/inner "$top"/b; mv "$top"/b/outer "$top"/b/inner
+    cat outer/file
+  )sh",
+                         "found"));
+}
+
+TEST_F(MountSemanticsTest, MappingsHolesExtendedAttributesAndExecutionWork) {
+  constexpr off_t kSize = 4 << 20;
+  {
+    const FileDescriptor file = open_file("a/file");
+    ASSERT_EQ(fallocate(file.get_value(), 0, 0, kSize), 0);
+    void* mapping = mmap(nullptr, kSize, PROT_WRITE, MAP_SHARED, file.get_value(), 0);
+    ASSERT_NE(mapping, MAP_FAILED);
+    std::fill_n(static_cast<char*>(mapping), kSize, 'm');
+    ASSERT_EQ(munmap(mapping, kSize), 0);
+    ASSERT_EQ(
+        fallocate(file.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kSize / 2, kSize),
+        0);
+    ASSERT_EQ(fsetxattr(file.get_value(), "user.shot", "010", 3, XATTR_CREATE), 0);
+  }
+  const FileDescriptor file = open_file("b/file");
+  EXPECT_EQ(read_file_text(file).find_first_not_of('m'), std::string::npos);
+  EXPECT_EQ(lseek(file.get_value(), 0, SEEK_HOLE), kSize / 2);
+  EXPECT_EQ(fgetxattr(file.get_value(), "user.shot", nullptr, 0), 3);
+  EXPECT_TRUE(run_script("cp /bin/echo a/program; b/program executed", "executed"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
