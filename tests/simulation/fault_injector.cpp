@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "admin/maintenance.h"
+
 namespace reelfs::simulation {
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHost*> client_hosts,
@@ -11,7 +13,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHos
     : context_{cluster, std::move(client_hosts),
                std::vector<NodeFaultState>(cluster.get_node_count())},
       simulator_(cluster.get_simulator()),
-      burst_period_(burst_period) {
+      burst_period_(burst_period),
+      maximum_clock_drift_(context_.get_random().choose_value({0.001, 0.04})) {
   const double probability = context_.get_random().choose_value({0.1, 0.3, 1.0});
   for (const Fault& fault : get_faults()) {
     if (fault_names.empty() ? context_.get_random().generate_bool(probability)
@@ -41,32 +44,51 @@ Status FaultInjector::run_episode() {
       simulator_.run_for(burst_period_ * random.generate_between(1, 4) -
                          simulator_.get_time() % burst_period_);
     }
-    simulator_.run_for(random.generate_duration({}, kBurstDuration));
+    context_.wait_randomly(kBurstDuration);
     inject_fault(fault);
   }
-  simulator_.run_for(
-      random.generate_duration({}, random.choose_value<Duration>({300ms, 2s, 2s, 6s})));
+  context_.wait_randomly(random.choose_value<Duration>({300ms, 2s, 2s, 6s}));
   RETURN_IF_ERROR(heal_faults());
-  simulator_.run_for(random.generate_duration({}, random.choose_value<Duration>({100ms, 2s})));
-  return {};
+  // A trigger that has not fired yet may hit the recovery.
+  context_.wait_randomly(random.choose_value<Duration>({100ms, 2s}));
+  simulator_.get_hooks().set_trigger(nullptr);
+  return heal_faults();
 }
 
 Status FaultInjector::wait_until_healthy() {
   constexpr Duration kRestartInterval = 2s;
+  constexpr Duration kScrubDuration = 15s;
   constexpr int kAttemptCount = 60;
   Status status;
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
     RETURN_IF_ERROR(restart_dead_nodes());
     status = context_.cluster.wait_until_healthy(kRestartInterval);
-    if (status.has_value()) break;
+    if (!status.has_value()) continue;
+    if (!std::exchange(context_.has_unscrubbed_damage, false)) break;
+    simulator_.run_for(kScrubDuration);
   }
   impacts_.clear();
   return status;
 }
 
+Status FaultInjector::change_membership() {
+  RETURN_IF_ERROR(wait_until_healthy());
+  SimulatedCluster& cluster = context_.cluster;
+  if (cluster.get_node_count() > cluster.get_replica_count() &&
+      context_.get_random().generate_bool()) {
+    record_coverage("fault.drain_node");
+    return simulator_.run_task(admin::set_node_state(cluster.get_admin_connection(),
+                                                     context_.choose_node(), NodeState::kDraining));
+  }
+  record_coverage("fault.add_node");
+  RETURN_IF_ERROR(cluster.add_node());
+  context_.nodes.emplace_back();
+  return {};
+}
+
 void FaultInjector::set_absent_client(SimulatedHost* host) {
-  absent_client_ = host;
-  heal_network();
+  context_.absent_client = host;
+  context_.heal_partitions();
 }
 
 bool FaultInjector::is_survivable(FaultImpact impact) const {
@@ -93,8 +115,8 @@ void FaultInjector::inject_fault(const Fault& fault) {
 
 Status FaultInjector::heal_faults() {
   spdlog::info("healing all faults");
-  heal_network();
-  simulator_.get_hooks().disarm_crash_point();
+  simulator_.get_network().set_conditions({});
+  context_.heal_partitions();
   for (SimulatedHost* host : context_.client_hosts) heal_host(*host);
   for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
     heal_host(context_.cluster.get_host(node));
@@ -102,15 +124,9 @@ Status FaultInjector::heal_faults() {
   return restart_dead_nodes();
 }
 
-void FaultInjector::heal_network() {
-  simulator_.get_network().set_conditions({});
-  simulator_.get_network().heal_partitions();
-  if (absent_client_ != nullptr) simulator_.get_network().isolate_host(*absent_client_);
-}
-
 void FaultInjector::heal_host(SimulatedHost& host) {
-  constexpr double kMaximumClockDrift = 0.001;
-  host.set_clock_rate(1 + kMaximumClockDrift * (2 * context_.get_random().generate_fraction() - 1));
+  host.set_clock_rate(1 +
+                      maximum_clock_drift_ * (2 * context_.get_random().generate_fraction() - 1));
   host.set_disk_latency(context_.get_random().choose_value<Duration>({100us, 300us, 2ms}));
   host.set_disk_stalled(false);
   host.get_data_disk().set_capacity(SimulatedDisk::kDefaultCapacity);

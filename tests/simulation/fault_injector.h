@@ -20,6 +20,8 @@ class FaultInjector {
   // Injects up to three overlapping faults, waits, and heals them.
   Status run_episode();
   Status wait_until_healthy();
+  // Adds a node, or drains one if enough remain. The next episodes overlap the moves.
+  Status change_membership();
   // Keeps `host` cut off through all episodes. nullptr ends that.
   void set_absent_client(SimulatedHost* host);
   [[nodiscard]] const FaultContext& get_context() const { return context_; }
@@ -28,7 +30,7 @@ class FaultInjector {
   [[nodiscard]] bool is_survivable(FaultImpact impact) const;
   void inject_fault(const Fault& fault);
   Status heal_faults();
-  void heal_network();
+
   void heal_host(SimulatedHost& host);
   Status restart_dead_nodes();
 
@@ -38,7 +40,7 @@ class FaultInjector {
   std::vector<const Fault*> faults_;
   // The impacts of the faults since the cluster was last healthy.
   std::set<FaultImpact> impacts_;
-  SimulatedHost* absent_client_ = nullptr;
+  double maximum_clock_drift_;
 };
 
 }  // namespace reelfs::simulation

@@ -23,10 +23,41 @@ void kill_all_nodes(FaultContext& context) {
   }
 }
 
-void arm_crash_point(FaultContext& context) {
-  SimulatedHooks& hooks = context.cluster.get_simulator().get_hooks();
-  const std::vector<std::string> names = hooks.list_reached_crash_points();
-  hooks.arm_crash_point(names.empty() ? "" : context.get_random().choose_element(names));
+// Applies `action` to the next node that takes a rare path or reaches a crash point.
+void set_node_trigger(FaultContext& context, const std::function<void(SimulatedHost&)>& action) {
+  context.cluster.get_simulator().get_hooks().set_trigger(
+      [&context, action](std::string_view site_name) {
+        SimulatedProcess& process = get_simulated_loop().get_process();
+        if (!process.is_alive() || !context.is_node_host(process.get_host())) return false;
+        spdlog::info("the fault triggers at {}", site_name);
+        action(process.get_host());
+        return true;
+      });
+}
+
+void kill_at_rare_path(FaultContext& context) {
+  set_node_trigger(context, [](SimulatedHost& host) { host.kill_process(); });
+}
+
+void pause_at_rare_path(FaultContext& context) {
+  set_node_trigger(context, [](SimulatedHost& host) { host.get_process()->set_paused(true); });
+}
+
+void isolate_at_rare_path(FaultContext& context) {
+  set_node_trigger(context,
+                   [&context](SimulatedHost& host) { context.get_network().isolate_host(host); });
+}
+
+void cut_power_at_rare_path(FaultContext& context) {
+  set_node_trigger(context, [](SimulatedHost& host) { host.cut_power(); });
+}
+
+// Further nodes fail while the cluster recovers from the earlier ones.
+void restart_nodes_repeatedly(FaultContext& context) {
+  for (size_t count = context.get_random().generate_between(3, 8); count > 0; --count) {
+    restart_node(context);
+    context.wait_randomly(context.get_random().choose_value<Duration>({20ms, 500ms}));
+  }
 }
 
 void kill_before_sync(FaultContext& context) {
@@ -68,6 +99,14 @@ void partition_cluster(FaultContext& context) {
       context.get_random().generate_between(1, context.cluster.get_node_count() / 2)));
 }
 
+void change_partitions_repeatedly(FaultContext& context) {
+  for (size_t count = context.get_random().generate_between(3, 6); count > 0; --count) {
+    context.wait_randomly(1s);
+    context.heal_partitions();
+    partition_cluster(context);
+  }
+}
+
 // Leaves the node with a frozen belief that it leads, while clients still reach it.
 void partition_with_stopped_clock(FaultContext& context) {
   const NodeId node = context.choose_node();
@@ -107,6 +146,16 @@ void block_client_links(FaultContext& context) {
 void pause_client(FaultContext& context) {
   SimulatedHost* host = context.get_random().choose_element(context.client_hosts);
   if (SimulatedProcess* process = host->get_process()) process->set_paused(true);
+}
+
+void isolate_client(FaultContext& context) {
+  context.get_network().isolate_host(*context.get_random().choose_element(context.client_hosts));
+}
+
+// The client keeps leases that the node has forgotten.
+void kill_node_and_isolate_client(FaultContext& context) {
+  isolate_client(context);
+  context.get_random().generate_bool() ? kill_node(context) : restart_node(context);
 }
 
 void degrade_network(FaultContext& context) {
@@ -163,6 +212,20 @@ void restore_disks(FaultContext& context) {
   }
 }
 
+// A node forgets entries that were committed with its help, and then forms a majority with the
+// nodes that never had them.
+void roll_back_majority_member(FaultContext& context) {
+  const std::vector<NodeId> nodes =
+      context.choose_nodes((context.cluster.get_replica_count() / 2) + 1);
+  const DiskImage backup = context.cluster.get_host(nodes.back()).get_data_disk().copy_image();
+  context.partition_nodes({nodes.begin(), nodes.end() - 1});
+  context.wait_randomly(2s);
+  stop_node(context, nodes.back()).restore_image(backup);
+  context.heal_partitions();
+  context.partition_nodes(nodes);
+  context.cluster.start_node(nodes.back());
+}
+
 void wipe_disks(FaultContext& context) {
   for (const NodeId node : context.choose_minority()) {
     stop_node(context, node).wipe_content();
@@ -170,19 +233,37 @@ void wipe_disks(FaultContext& context) {
   }
 }
 
+void corrupt_random_byte(Random& random, SimulatedDisk& disk, const std::string& path) {
+  const uint64_t size = disk.open_file(path, OpenMode::kExisting).value()->get_size().value();
+  // Low offsets are more likely, because the end of a preallocated file is unused.
+  const uint64_t offset = random.generate_below(random.generate_below(size + 1) + 1);
+  spdlog::info("corrupting path={} offset={} size={}", path, offset, size);
+  disk.corrupt_byte(path, offset);
+}
+
 void corrupt_disk(FaultContext& context) {
   const NodeId node = context.choose_node();
   SimulatedDisk& disk = stop_node(context, node);
   const std::vector<std::string> paths = disk.list_file_paths();
   if (paths.empty()) return;
-  const std::string& path = context.get_random().choose_element(paths);
-  const uint64_t size = *(*disk.open_file(path, OpenMode::kExisting))->get_size();
-  // Low offsets are more likely, because the end of a preallocated file is unused.
-  const uint64_t offset =
-      context.get_random().generate_below(context.get_random().generate_below(size + 1) + 1);
-  spdlog::info("corrupting path={} offset={} size={}", path, offset, size);
-  disk.corrupt_byte(path, offset);
+  corrupt_random_byte(context.get_random(), disk, context.get_random().choose_element(paths));
   context.nodes[node.value] = {.may_be_corrupt = true};
+  context.has_unscrubbed_damage = true;
+}
+
+void corrupt_chunks(FaultContext& context) {
+  constexpr int kByteCountPerFile = 20;
+  const NodeId node = context.choose_node();
+  SimulatedDisk& disk = context.cluster.get_host(node).get_data_disk();
+  for (const std::string& path : disk.list_file_paths()) {
+    if (!path.starts_with("chunks/")) continue;
+    for (int count = 0; count < kByteCountPerFile; ++count) {
+      corrupt_random_byte(context.get_random(), disk, path);
+    }
+  }
+  context.nodes[node.value].backup.reset();
+  context.nodes[node.value].may_be_corrupt = true;
+  context.has_unscrubbed_damage = true;
 }
 
 }  // namespace
@@ -202,6 +283,22 @@ std::vector<NodeId> FaultContext::choose_minority() const {
   return choose_nodes(get_random().generate_between(1, cluster.get_replica_count() / 2));
 }
 
+bool FaultContext::is_node_host(const SimulatedHost& host) const {
+  for (NodeId node; node.value < cluster.get_node_count(); node = node.get_next()) {
+    if (&cluster.get_host(node) == &host) return true;
+  }
+  return false;
+}
+
+void FaultContext::wait_randomly(Duration maximum) const {
+  cluster.get_simulator().run_for(get_random().generate_duration({}, maximum));
+}
+
+void FaultContext::heal_partitions() const {
+  get_network().heal_partitions();
+  if (absent_client != nullptr) get_network().isolate_host(*absent_client);
+}
+
 void FaultContext::partition_nodes(const std::vector<NodeId>& chosen) const {
   SimulatedNetwork::Hosts inside;
   SimulatedNetwork::Hosts outside;
@@ -216,7 +313,10 @@ std::span<const Fault> get_faults() {
       {"kill_node", kill_node},
       {"restart_node", restart_node},
       {"kill_all_nodes", kill_all_nodes},
-      {"arm_crash_point", arm_crash_point},
+      {"restart_nodes_repeatedly", restart_nodes_repeatedly},
+      {"kill_at_rare_path", kill_at_rare_path},
+      {"pause_at_rare_path", pause_at_rare_path},
+      {"isolate_at_rare_path", isolate_at_rare_path},
       {"kill_before_sync", kill_before_sync},
       {"pause_node", pause_node},
       {"stop_clock", stop_clock},
@@ -224,10 +324,13 @@ std::span<const Fault> get_faults() {
       {"isolate_node", isolate_node},
       {"partition_cluster", partition_cluster},
       {"partition_with_stopped_clock", partition_with_stopped_clock},
+      {"change_partitions_repeatedly", change_partitions_repeatedly},
       {"partition_one_way", partition_one_way},
       {"block_random_links", block_random_links},
       {"block_client_links", block_client_links},
       {"pause_client", pause_client},
+      {"isolate_client", isolate_client},
+      {"kill_node_and_isolate_client", kill_node_and_isolate_client},
       {"degrade_network", degrade_network},
       {"reset_connections", reset_connections},
       {"slow_disk", slow_disk},
@@ -236,8 +339,11 @@ std::span<const Fault> get_faults() {
       {"fail_sync", fail_sync},
       {"cut_power", cut_power, FaultImpact::kReboot},
       {"cut_power_before_sync", cut_power_before_sync, FaultImpact::kReboot},
+      {"cut_power_at_rare_path", cut_power_at_rare_path, FaultImpact::kReboot},
       {"cut_all_power", cut_all_power, FaultImpact::kReboot},
       {"restore_disks", restore_disks, FaultImpact::kDiskRollback},
+      {"roll_back_majority_member", roll_back_majority_member, FaultImpact::kDiskRollback},
+      {"corrupt_chunks", corrupt_chunks, FaultImpact::kDiskLoss},
       {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},
   });

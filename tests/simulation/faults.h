@@ -1,4 +1,4 @@
-// The catalog of faults. FaultInjector::heal_faults undoes each of them.
+// The catalog of faults. They may run the simulation. FaultInjector::heal_faults undoes them.
 #pragma once
 
 #include <span>
@@ -42,11 +42,19 @@ struct FaultContext {
   // Blocks the links between `nodes` and the other nodes. Clients reach both sides.
   void partition_nodes(const std::vector<NodeId>& nodes) const;
 
+  void heal_partitions() const;
+  void wait_randomly(Duration maximum) const;
+  [[nodiscard]] bool is_node_host(const SimulatedHost& host) const;
+
   SimulatedCluster& cluster;
   std::vector<SimulatedHost*> client_hosts;
   // Indexed by NodeId.
   std::vector<NodeFaultState> nodes;
+  // Stays cut off when partitions heal.
+  SimulatedHost* absent_client = nullptr;
   bool has_filled_disks = false;
+  // The cluster counts as healthy until the scrubber finds a corrupt chunk.
+  bool has_unscrubbed_damage = false;
 };
 
 struct Fault {

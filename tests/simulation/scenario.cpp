@@ -92,7 +92,8 @@ class Scenario {
   void start_clients() {
     for (size_t index = 0; index <= kWorkloadClientCount; ++index) {
       clients_.push_back(cluster_.start_client(
-          {.minimum_hedge_delay = random_.choose_value<Duration>({2ms, 250ms, 250ms})}));
+          {.minimum_hedge_delay = random_.choose_value<Duration>({2ms, 250ms, 250ms}),
+           .metadata_cache_bytes = random_.choose_value<size_t>({0, 2000, 1 << 20, 1 << 20})}));
     }
     auditor_ = &create_worker(ClientId(kWorkloadClientCount));
   }
@@ -106,7 +107,9 @@ class Scenario {
     RETURN_IF_ERROR(run_auditor_task(auditor_->open_session()));
     const auto factories = checker::get_workload_factories();
     for (size_t count = random_.generate_between(2, 4); count > 0; --count) {
-      workloads_.push_back(random_.choose_element(factories)(random_));
+      const bool needs_locks = has_absent_client_ && count <= 2;
+      workloads_.push_back(needs_locks ? checker::create_lock_workload(random_)
+                                       : random_.choose_element(factories)(random_));
       RETURN_IF_ERROR(run_auditor_task(
           workloads_.back()->create_scope(*auditor_, {kRootInode, fmt::format("scope{}", count)})));
     }
@@ -120,11 +123,12 @@ class Scenario {
   }
 
   Status inject_faults(FaultInjector& injector) {
+    if (random_.generate_bool(0.2)) RETURN_IF_ERROR(injector.change_membership());
     for (size_t count = random_.generate_between(2, 6); count > 0; --count) {
       RETURN_IF_ERROR(injector.run_episode());
     }
     if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
-    if (random_.generate_bool(0.1)) RETURN_IF_ERROR(make_client_absent(injector));
+    if (has_absent_client_) RETURN_IF_ERROR(make_client_absent(injector));
     return {};
   }
 
@@ -154,7 +158,7 @@ class Scenario {
 
   // The client returns just in time, returns after its sessions expired, or never returns.
   Status make_client_absent(FaultInjector& injector) {
-    constexpr Duration kLongestEpisode = 12s;
+    constexpr Duration kLongestEpisode = 32s;
     RETURN_IF_ERROR(injector.wait_until_healthy());
     simulator_.run_for(random_.generate_duration(5s, 10s));
     const ClientId client(random_.generate_below(kWorkloadClientCount));
@@ -184,16 +188,8 @@ class Scenario {
     return {};
   }
 
-  // A corrupt chunk stays unreadable until the scrubber reaches it.
   Status check_consistency() {
-    constexpr Duration kScrubWait = 15s;
-    admin::FsckReport report = cluster_.run_fsck();
-    const bool has_corrupted_disk =
-        simulator_.get_hooks().get_coverage_count("fault.corrupt_disk") > 0;
-    if (!report.is_clean() && has_corrupted_disk) {
-      simulator_.run_for(kScrubWait);
-      report = cluster_.run_fsck();
-    }
+    const admin::FsckReport report = cluster_.run_fsck();
     if (report.is_clean()) return {};
     return make_error(ErrorCode::kCorruptData, "fsck: {}", admin::format_fsck_text(report));
   }
@@ -235,6 +231,7 @@ class Scenario {
   Simulator simulator_;
   Random& random_;
   SimulatedCluster cluster_;
+  bool has_absent_client_ = random_.generate_bool(0.08);
   std::vector<SimulatedClient> clients_;
   Worker* auditor_ = nullptr;
   std::vector<RunningTask> worker_tasks_;

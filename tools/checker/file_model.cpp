@@ -16,21 +16,16 @@ struct FileMutator {
   static bool apply_call(const auto& /*call*/) { return false; }
 
   [[nodiscard]] bool apply_call(const WriteCall& call) const {
-    const uint64_t offset = call.offset.value_or(state.content.size());
-    if (offset > FileModel::kMaximumContentSize) return false;
-    state.content.resize(std::max(state.content.size(), offset + call.data.size()));
-    state.content.replace(offset, call.data.size(), call.data.get_view());
+    const uint64_t offset = call.offset.value_or(state.content.get_size());
+    state.content.write_bytes(offset, call.data);
     return call.offset || !operation.has_succeeded() || operation.outcome->value == offset;
   }
   [[nodiscard]] bool apply_call(const TruncateCall& call) const {
-    if (call.size > FileModel::kMaximumContentSize) return false;
-    state.content.resize(call.size);
+    state.content.set_size(call.size);
     return true;
   }
   [[nodiscard]] bool apply_call(const PunchHoleCall& call) const {
-    const size_t offset = std::min(call.offset, state.content.size());
-    std::fill_n(state.content.data() + offset, std::min(call.length, state.content.size() - offset),
-                '\0');
+    state.content.erase_bytes(call.offset, call.length);
     return true;
   }
   [[nodiscard]] bool apply_call(const LockCall& call) const {
@@ -56,7 +51,8 @@ struct FileMutator {
 }  // namespace
 
 bool FileModel::is_read_only(const Operation& operation) {
-  return operation.has_failed() || std::holds_alternative<ReadCall>(operation.call);
+  return operation.has_failed() || std::holds_alternative<ReadCall>(operation.call) ||
+         std::holds_alternative<GetSizeCall>(operation.call);
 }
 
 bool FileModel::is_legal_read(const State& state, const Operation& operation) {
@@ -65,13 +61,15 @@ bool FileModel::is_legal_read(const State& state, const Operation& operation) {
     return outcome.error->code == ErrorCode::kLockConflict &&
            has_lock_conflict(state, operation.session, *lock);
   }
+  if (std::holds_alternative<GetSizeCall>(operation.call)) {
+    return outcome.value == state.content.get_size();
+  }
   const auto* read = std::get_if<ReadCall>(&operation.call);
   if (read == nullptr) return false;
   // A client that has not learned of its expiry may still read its cache.
   if (state.expired_sessions.contains(operation.session)) return true;
-  const std::string_view content = state.content;
-  return !outcome.error && outcome.data.get_view() ==
-                               content.substr(std::min(read->offset, content.size()), read->length);
+  return !outcome.error &&
+         outcome.data.get_view() == state.content.read_bytes(read->offset, read->length);
 }
 
 std::vector<FileModel::State> FileModel::apply_mutation(const State& state,
@@ -86,7 +84,8 @@ std::vector<FileModel::State> FileModel::apply_mutation(const State& state,
 }
 
 std::string FileModel::describe_state(const State& state) {
-  std::string text = "content=" + describe_data(state.content);
+  std::string text = fmt::format("size={} first_bytes={}", state.content.get_size(),
+                                 describe_data(state.content.read_bytes(0, kMaximumTransferSize)));
   for (const auto& [key, type] : state.locks) {
     text += fmt::format(" byte {} {} by {:x};", key.first,
                         type == LockType::kShared ? "shared" : "exclusive", key.second);

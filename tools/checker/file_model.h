@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "checker/linearizability.h"
+#include "checker/sparse_content.h"
 
 namespace reelfs::checker {
 
@@ -13,9 +14,8 @@ namespace reelfs::checker {
 // change nothing from then on.
 class FileModel {
  public:
-  // Locks and content are stored per byte, so recorded offsets must be small.
+  // Locks are stored per byte, so their ranges must be small.
   static constexpr uint64_t kMaximumLockedByte = 1023;
-  static constexpr uint64_t kMaximumContentSize = uint64_t{64} << 20;
 
   struct State {
     template <typename Hash>
@@ -24,7 +24,7 @@ class FileModel {
       return Hash::combine(std::move(hash), state.content, state.locks, state.expired_sessions);
     }
 
-    std::string content;
+    SparseContent content;
     std::map<std::pair<uint64_t, SessionId>, LockType> locks;
     std::set<SessionId> expired_sessions;
   };

@@ -66,6 +66,9 @@ struct ReadCall {
   uint64_t offset = 0;
   uint64_t length = 0;
 };
+struct GetSizeCall {
+  static constexpr std::string_view kName = "get_size";
+};
 struct WriteCall {
   static constexpr std::string_view kName = "write";
   // Absent for O_APPEND.
@@ -111,9 +114,10 @@ struct ProbeCall {
   NodeId node;
 };
 
-using Call = std::variant<LookupCall, CreateCall, LinkCall, RemoveCall, RenameCall, ChangeModeCall,
-                          GetAttributesCall, ListCall, ReadCall, WriteCall, TruncateCall,
-                          PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall, ProbeCall>;
+using Call =
+    std::variant<LookupCall, CreateCall, LinkCall, RemoveCall, RenameCall, ChangeModeCall,
+                 GetAttributesCall, ListCall, ReadCall, GetSizeCall, WriteCall, TruncateCall,
+                 PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall, ProbeCall>;
 
 struct ObservedInode {
   InodeId inode;
@@ -137,7 +141,7 @@ struct Outcome {
   bool has_found_entry = false;
   std::vector<ListedEntry> entries;
   Bytes data;
-  // The offset of an append, or the digest of a fetched frame.
+  // The size of a file, the offset of an append, or the digest of a fetched frame.
   std::optional<uint64_t> value;
 };
 

@@ -1,6 +1,6 @@
 #include "runtime/simulated/hooks.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "runtime/simulated/host.h"
 
@@ -29,8 +29,9 @@ bool SimulatedHooks::is_bug_planted(std::string_view name) {
 }
 
 void SimulatedHooks::reach_crash_point(std::string_view name) {
+  const bool has_triggered = visit_site(name);
   Site& site = get_site(name);
-  site.is_crash_point = true;
+  site.hit_count += has_triggered ? 1 : 0;
   SimulatedProcess& process = get_simulated_loop().get_process();
   if (!armed_crash_point_ || !process.is_alive()) return;
   if (!armed_crash_point_->empty() && *armed_crash_point_ != name) return;
@@ -39,13 +40,20 @@ void SimulatedHooks::reach_crash_point(std::string_view name) {
   process.get_host().kill_process();
 }
 
-std::vector<std::string> SimulatedHooks::list_reached_crash_points() const {
-  std::vector<std::string> names;
-  for (const auto& [name, site] : sites_) {
-    if (site.is_crash_point) names.push_back(name);
-  }
-  std::ranges::sort(names);
-  return names;
+void SimulatedHooks::record_coverage(std::string_view name) {
+  ++get_site(name).hit_count;
+  visit_site(name);
+}
+
+bool SimulatedHooks::visit_site(std::string_view name) {
+  constexpr double kFirstVisitProbability = 0.2;
+  const auto visit_count = static_cast<double>(++get_site(name).visit_count);
+  if (!trigger_ || !random_.generate_bool(kFirstVisitProbability / visit_count)) return false;
+  // The trigger may reach further sites.
+  Trigger trigger = std::exchange(trigger_, nullptr);
+  if (trigger(name)) return true;
+  trigger_ = std::move(trigger);
+  return false;
 }
 
 std::map<std::string, uint64_t> SimulatedHooks::get_coverage() const {

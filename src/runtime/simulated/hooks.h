@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "runtime/simulated/random.h"
 #include "runtime/test_hooks.h"
@@ -15,10 +15,12 @@ namespace reelfs {
 // By default no path is forced, no bug is planted and no crash point kills.
 class SimulatedHooks final : public TestHooks {
  public:
+  using Trigger = std::function<bool(std::string_view site_name)>;
+
   explicit SimulatedHooks(Random& random) : random_(random) {}
 
   bool should_force_path(std::string_view name) override;
-  void record_coverage(std::string_view name) override { ++get_site(name).hit_count; }
+  void record_coverage(std::string_view name) override;
   bool is_bug_planted(std::string_view name) override;
   void reach_crash_point(std::string_view name) override;
 
@@ -32,8 +34,9 @@ class SimulatedHooks final : public TestHooks {
   // Kills the next process that reaches the crash point `name`, or any crash point if it is empty.
   void arm_crash_point(std::string_view name) { armed_crash_point_ = name; }
   void disarm_crash_point() { armed_crash_point_.reset(); }
-  // Sorted.
-  [[nodiscard]] std::vector<std::string> list_reached_crash_points() const;
+  // Calls `trigger` in the process that reaches a crash point or a coverage site, the more likely
+  // the less often that site has been reached. It is removed once it returns true, or by nullptr.
+  void set_trigger(Trigger trigger) { trigger_ = std::move(trigger); }
 
   // Counts record_coverage calls, forced paths, executions of the planted bug and crashes.
   [[nodiscard]] uint64_t get_coverage_count(std::string_view name) {
@@ -45,7 +48,7 @@ class SimulatedHooks final : public TestHooks {
  private:
   struct Site {
     uint64_t hit_count = 0;
-    bool is_crash_point = false;
+    uint64_t visit_count = 0;
     std::optional<double> path_probability;
     std::optional<double> drawn_probability;
   };
@@ -54,7 +57,11 @@ class SimulatedHooks final : public TestHooks {
     return sites_[absl::string_view(name.data(), name.size())];
   }
 
+  // Returns true if the trigger fired.
+  bool visit_site(std::string_view name);
+
   Random& random_;
+  Trigger trigger_;
   absl::flat_hash_map<std::string, Site> sites_;
   bool are_random_paths_enabled_ = false;
   std::string planted_bug_;

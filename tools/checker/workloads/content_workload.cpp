@@ -3,18 +3,36 @@
 namespace reelfs::checker {
 namespace {
 
-// Calls go through an O_DIRECT file or through a fresh open, which makes each of them linearizable.
+struct ContentParameters {
+  // The scale of lengths, and of the offsets within a region.
+  uint64_t region_size = 0;
+  // Each region but the first lies across a boundary between the server's blocks.
+  uint64_t region_count = 1;
+  bool is_append_only = false;
+};
+
+// Calls go through an O_DIRECT file, through a fresh open, or as single requests, which makes each
+// of them linearizable.
 class ContentWorkload final : public FileWorkload {
  public:
-  ContentWorkload(std::string name, uint64_t size_scale, bool is_append_only)
-      : FileWorkload(std::move(name)), size_scale_(size_scale), is_append_only_(is_append_only) {}
+  ContentWorkload(std::string name, ContentParameters parameters)
+      : FileWorkload(std::move(name)), parameters_(parameters) {}
 
  private:
+  static constexpr uint64_t kRegionDistance = uint64_t{4} << 20;
+
   Task<> run_session(Worker& worker) override {
     const File file = co_await open_file(worker, {.access_mask = kReadAndWrite, .is_direct = true});
     while (file && co_await worker.wait_for_next_step()) {
-      const Call call = is_append_only_ ? generate_append(worker) : generate_call(worker);
-      if (worker.get_random().generate_bool(0.25)) {
+      const Call call = generate_call(worker);
+      // An open file divides a transfer at block boundaries, and it is then not atomic.
+      const bool is_transfer =
+          std::holds_alternative<ReadCall>(call) || std::holds_alternative<WriteCall>(call);
+      if (std::holds_alternative<GetSizeCall>(call) ||
+          (is_transfer && parameters_.region_count > 1)) {
+        co_await worker.record_operation(get_scope(), call,
+                                         send_request(worker.get_session(), call));
+      } else if (worker.get_random().generate_bool(0.4)) {
         co_await record_call_with_open(worker, call);
       } else {
         co_await record_call(worker, *file, call);
@@ -22,40 +40,69 @@ class ContentWorkload final : public FileWorkload {
     }
   }
 
-  Call generate_append(Worker& worker) const {
+  Task<Outcome> send_request(client::Session& session, Call call) {
+    if (const auto* read = std::get_if<ReadCall>(&call)) {
+      const auto response =
+          co_await session.call(ReadRequest{.credentials = Worker::get_credentials(),
+                                            .inode = get_inode(),
+                                            .offset = read->offset,
+                                            .length = static_cast<uint32_t>(read->length)});
+      co_return response ? Outcome{.data = response->data} : convert_to_outcome(response);
+    }
+    if (const auto* write = std::get_if<WriteCall>(&call)) {
+      const auto response =
+          co_await session.call(WriteRequest{.credentials = Worker::get_credentials(),
+                                             .inode = get_inode(),
+                                             .offset = write->offset,
+                                             .data = write->data});
+      co_return response ? Outcome{.value = response->offset} : convert_to_outcome(response);
+    }
+    const Result<Attributes> attributes = co_await session.get_attributes(get_inode());
+    co_return attributes ? Outcome{.value = attributes->size} : convert_to_outcome(attributes);
+  }
+
+  [[nodiscard]] uint64_t choose_region_offset(Random& random) const {
+    const uint64_t index = random.generate_below(parameters_.region_count);
+    return index == 0 ? 0 : (index * kRegionDistance) - (parameters_.region_size / 2);
+  }
+
+  Call generate_call(Worker& worker) {
     constexpr uint64_t kMinimumRecordLength = 8;
-    const uint64_t length = kMinimumRecordLength + worker.get_random().generate_below(size_scale_);
-    return WriteCall{std::nullopt, worker.generate_data(length)};
-  }
-
-  Call generate_call(Worker& worker) const {
     Random& random = worker.get_random();
-    const uint64_t offset = random.generate_bool(0.2) ? 0 : random.generate_below(size_scale_);
-    const uint64_t length = 1 + random.generate_below(1 + random.generate_below(size_scale_));
-    const uint64_t percentile = random.generate_below(100);
+    const uint64_t region_size = parameters_.region_size;
+    const uint64_t length = 1 + random.generate_below(1 + random.generate_below(region_size));
+    if (parameters_.is_append_only) {
+      return WriteCall{std::nullopt, worker.generate_data(kMinimumRecordLength + length)};
+    }
+    const uint64_t region_offset = choose_region_offset(random);
+    const uint64_t offset =
+        region_offset + (random.generate_bool(0.2) ? 0 : random.generate_below(region_size));
+    const uint64_t percentile = random.generate_between(should_only_read(random) ? 58 : 0, 99);
     if (percentile < 40) return WriteCall{offset, worker.generate_data(length)};
-    if (percentile < 45) return WriteCall{std::nullopt, worker.generate_data(1 + length / 8)};
+    if (percentile < 45) return WriteCall{std::nullopt, worker.generate_data(1 + (length / 8))};
     if (percentile < 53) return TruncateCall{offset};
-    if (percentile < 58) return PunchHoleCall{offset, length};
+    if (percentile < 58) return PunchHoleCall{offset, length + choose_region_offset(random)};
+    if (percentile < 68) return GetSizeCall();
     if (percentile < 80) return ReadCall{offset, length};
-    return ReadCall{0, 2 * size_scale_};
+    return ReadCall{region_offset, 2 * region_size};
   }
 
-  uint64_t size_scale_;
-  bool is_append_only_;
+  ContentParameters parameters_;
 };
 
 }  // namespace
 
 std::unique_ptr<Workload> create_content_workload(Random& random) {
-  return std::make_unique<ContentWorkload>("file content (P1, P3)",
-                                           random.choose_value<uint64_t>({16, 300, 5000, 40000}),
-                                           /*is_append_only=*/false);
+  return std::make_unique<ContentWorkload>(
+      "file content (P1, P3)",
+      ContentParameters{.region_size = random.choose_value<uint64_t>({16, 300, 5000, 40000}),
+                        .region_count = random.choose_value<uint64_t>({1, 1, 5})});
 }
 
 std::unique_ptr<Workload> create_append_workload(Random& random) {
-  return std::make_unique<ContentWorkload>("appends (P3)", random.choose_value<uint64_t>({8, 100}),
-                                           /*is_append_only=*/true);
+  return std::make_unique<ContentWorkload>(
+      "appends (P3)", ContentParameters{.region_size = random.choose_value<uint64_t>({8, 200}),
+                                        .is_append_only = true});
 }
 
 }  // namespace reelfs::checker

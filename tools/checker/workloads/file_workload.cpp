@@ -71,8 +71,9 @@ Task<Outcome> FileWorkload::perform_call(client::OpenFile& file, Call call) {
 }
 
 Task<Outcome> FileWorkload::perform_call_with_open(Worker& worker, Call call) {
+  const uint8_t access_mask = std::holds_alternative<ReadCall>(call) ? kAccessRead : kReadAndWrite;
   const auto file = co_await worker.get_session().open_file(Worker::get_credentials(), inode_,
-                                                            {.access_mask = kReadAndWrite});
+                                                            {.access_mask = access_mask});
   if (!file.has_value()) co_return convert_to_outcome(file);
   Outcome outcome = co_await perform_call(**file, std::move(call));
   const Status status = co_await (*file)->close_file();

@@ -23,6 +23,7 @@ class FileWorkload : public Workload {
   // Records `call` around an open, the call and a close.
   Task<Outcome> record_call_with_open(Worker& worker, Call call);
 
+  [[nodiscard]] InodeId get_inode() const { return inode_; }
   static FileLock convert_to_lock(const LockCall& call);
   static Task<Outcome> perform_call(client::OpenFile& file, Call call);
 

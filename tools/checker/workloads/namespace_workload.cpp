@@ -41,9 +41,7 @@ class NamespaceWorkload final : public Workload {
   Task<> run_session(Worker& worker) override {
     Random& random = worker.get_random();
     while (co_await worker.wait_for_next_step()) {
-      const Call call = random.generate_bool(parameters_.directory_call_probability)
-                            ? generate_directory_call(random)
-                            : generate_entry_call(random);
+      const Call call = generate_call(random);
       update_hints(call, co_await record_namespace_call(worker, get_scope(), call));
     }
   }
@@ -64,6 +62,22 @@ class NamespaceWorkload final : public Workload {
                                 RenameMode::kNoReplace, RenameMode::kExchange});
   }
 
+  Call generate_call(Random& random) {
+    if (should_only_read(random)) return generate_read_call(random);
+    return random.generate_bool(parameters_.directory_call_probability)
+               ? generate_directory_call(random)
+               : generate_entry_call(random);
+  }
+
+  Call generate_read_call(Random& random) const {
+    const EntryName entry = choose_entry(random);
+    const uint64_t percentile = random.generate_below(100);
+    if (percentile < 25) return GetAttributesCall{choose_file(random)};
+    if (percentile < 35) return GetAttributesCall{entry.directory};
+    if (percentile < 45) return ListCall{entry.directory};
+    return LookupCall{entry};
+  }
+
   Call generate_entry_call(Random& random) const {
     const EntryName entry = choose_entry(random);
     const uint64_t percentile = random.generate_below(100);
@@ -79,9 +93,7 @@ class NamespaceWorkload final : public Workload {
       return ChangeModeCall{choose_file(random),
                             static_cast<uint16_t>(random.generate_below(0777))};
     }
-    if (percentile < 76) return GetAttributesCall{choose_file(random)};
-    if (percentile < 80) return ListCall{entry.directory};
-    return LookupCall{entry};
+    return generate_read_call(random);
   }
 
   Call generate_directory_call(Random& random) const {

@@ -10,11 +10,17 @@ Task<Status> Workload::create_scope(Worker& worker, EntryName entry) {
   client::Session& session = worker.get_session();
   CO_ASSIGN_OR_RETURN(const Attributes root, co_await session.create_directory({}, entry, 0755));
   root_ = root.inode;
+  mutation_probability_ = worker.get_random().choose_value({1.0, 1.0, 1.0, 0.05, 0.02});
   CO_RETURN_IF_ERROR(
       co_await session.set_attributes({.inode = root_, .user = Worker::get_credentials().user}));
   scope_ =
       worker.get_recorder().add_scope({fmt::format("{}: {}", entry.name, name_), kind_, root_});
   co_return co_await create_files(worker);
+}
+
+bool Workload::should_only_read(Random& random) {
+  constexpr uint64_t kStartUpStepCount = 40;
+  return ++step_count_ > kStartUpStepCount && !random.generate_bool(mutation_probability_);
 }
 
 Task<Status> Workload::run_worker(Worker& worker) {

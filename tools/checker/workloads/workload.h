@@ -31,6 +31,8 @@ class Workload {
   // Returns when Worker::wait_for_next_step returns false.
   virtual Task<> run_session(Worker& worker) = 0;
 
+  // Some workloads read nearly always after a start-up phase, so that clients obtain leases.
+  bool should_only_read(Random& random);
   [[nodiscard]] ScopeId get_scope() const { return scope_; }
   [[nodiscard]] InodeId get_root() const { return root_; }
 
@@ -39,6 +41,8 @@ class Workload {
   ScopeKind kind_;
   ScopeId scope_;
   InodeId root_;
+  double mutation_probability_ = 1;
+  uint64_t step_count_ = 0;
 };
 
 // Each function draws the parameters of its workload from `random`.
