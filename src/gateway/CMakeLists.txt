@@ -1,1 +1,1 @@
-add_reelfs_module(gateway DEPENDS reelfs_metadata)
+add_reelfs_module(gateway DEPENDS reelfs_metadata TEST_DEPENDS reelfs_simulation)
