@@ -20,8 +20,8 @@ Status reply_with_found_entry(Request& request, const KernelName& name, Result<A
 // The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   const Credentials credentials = request.read_credentials();
-  auto attributes =
-      co_await request.get_session()->lookup_entry(credentials, request.get_entry(name));
+  auto attributes = co_await request.get_session()->lookup_entry(
+      credentials, request.get_entry(name), client::LookupDetail::kDirectoryIdentity);
   if (attributes) {
     CO_RETURN_IF_ERROR(
         co_await check_special_file_access(request.get_thread_id(), credentials, *attributes));
