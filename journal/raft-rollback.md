@@ -30,6 +30,10 @@ one. The price is that a new group needs all of its voters to start.
 - **A learner reported its verified flag before the flag was durable.** It was promoted, crashed and came back
   unverified, and its group, which still counted the dead disk that it replaced, had no quorum. The random host test
   found this once in about 5,000 runs. The flag is now reported after the sync.
+- **A learner could hold the best log.** A leader sent entries to a learner and lost its own copy, while a voter held an
+  uncommitted promotion of that learner. In the unanimous election the learner refused every candidate and could not
+  campaign itself. The random core test found this once in about 90,000 runs. Learners now receive only committed
+  entries.
 
 ## Not done
 

@@ -88,7 +88,7 @@ class Leader {
   [[nodiscard]] LogIndex get_previous_index(const Progress& follower) const;
   void advance_follower_tick(Progress& follower);
   void replicate_to(Progress& follower);
-  [[nodiscard]] std::vector<Entry> collect_cached_entries(LogIndex first) const;
+  [[nodiscard]] std::vector<Entry> collect_cached_entries(LogIndex first, LogIndex last) const;
   void send_append_request(Progress& follower, std::vector<Entry> entries);
 
   Member self_;

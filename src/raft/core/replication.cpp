@@ -108,27 +108,28 @@ void Leader::replicate_to(Progress& follower) {
     follower.start_probing(log_.get_base().index);
     follower.needs_heartbeat = true;
   }
-  while (!follower.is_probing && !follower.is_fetching &&
-         follower.next_index <= log_.get_last_index() &&
+  // A learner cannot campaign, so it must never have a better log than every voter: it would then
+  // block a unanimous election in which an uncommitted promotion names it.
+  const LogIndex last = follower.is_voter ? log_.get_last_index() : log_.get_commit_index();
+  while (!follower.is_probing && !follower.is_fetching && follower.next_index <= last &&
          follower.in_flight_byte_count < kInFlightByteLimit) {
     const LogIndex first_cached_index = log_.get_first_cached_index();
     if (follower.next_index >= first_cached_index) {
-      send_append_request(follower, collect_cached_entries(follower.next_index));
+      send_append_request(follower, collect_cached_entries(follower.next_index, last));
     } else {
       follower.is_fetching = true;
-      output_.fetches.push_back(
-          {follower.member, follower.next_index, LogIndex(first_cached_index.value - 1)});
+      output_.fetches.push_back({follower.member, follower.next_index,
+                                 std::min(last, LogIndex(first_cached_index.value - 1))});
     }
   }
   if (std::exchange(follower.needs_heartbeat, false)) send_append_request(follower, {});
 }
 
-std::vector<Entry> Leader::collect_cached_entries(LogIndex first) const {
+std::vector<Entry> Leader::collect_cached_entries(LogIndex first, LogIndex last) const {
   const size_t byte_limit = should_force_path("raft.single_entry_append") ? 1 : kAppendByteLimit;
   std::vector<Entry> entries;
   size_t byte_count = 0;
-  for (LogIndex index = first; index <= log_.get_last_index() && byte_count < byte_limit;
-       index = index.get_next()) {
+  for (LogIndex index = first; index <= last && byte_count < byte_limit; index = index.get_next()) {
     entries.push_back(log_.get_cached_entry(index));
     byte_count += get_entry_size(entries.back());
   }

@@ -57,19 +57,32 @@ TEST(RollbackTest, LeaderResendsEntriesThatARestoredFollowerHadAcknowledged) {
   EXPECT_TRUE(cluster.is_leader(0));
 }
 
-TEST(RollbackTest, LearnerIsPromotedOnlyAfterItsVerifiedFlagIsDurable) {
+TEST(RollbackTest, VerifiedFlagIsReportedOnlyAfterItIsDurable) {
   CoreCluster cluster(3);
-  cluster.replace_disk(2);
+  const Progress& progress =
+      *cluster.get_core(0).get_leader()->find_follower(cluster.get_member(2));
+  cluster.reboot_node(2);
+  // Node 2 stores the verifying entry before that entry commits.
   cluster.set_disk_stalled(1, true);
-  // The learner stores the verifying entry before that entry commits.
   cluster.run_ticks(5);
   cluster.set_disk_stalled(2, true);
   cluster.set_disk_stalled(1, false);
-  cluster.run_ticks(30);
+  cluster.run_ticks(5);
   ASSERT_TRUE(cluster.is_verified(2));
-  ASSERT_FALSE(cluster.get_disk(2).hard_state.is_verified);
-  EXPECT_EQ(cluster.get_core(0).get_status().configuration.learners,
-            std::vector{cluster.get_member(2)});
+  EXPECT_FALSE(progress.is_verified);
+  cluster.set_disk_stalled(2, false);
+  cluster.drain_events();
+  EXPECT_TRUE(progress.is_verified);
+}
+
+TEST(RollbackTest, LearnerReceivesOnlyCommittedEntries) {
+  CoreCluster cluster(3);
+  cluster.replace_disk(2);
+  cluster.set_disk_stalled(1, true);
+  cluster.run_ticks(10);
+  const LogState& leader_log = cluster.get_core(0).get_log();
+  ASSERT_LT(leader_log.get_commit_index(), leader_log.get_last_index());
+  EXPECT_EQ(cluster.get_core(2).get_log().get_last_index(), leader_log.get_commit_index());
 }
 
 TEST(RollbackTest, UnverifiedReplicaCountsTowardNoCommitOrRead) {
