@@ -1,0 +1,44 @@
+# Sessions: expiry in ticks, whole-set broadcasts, and report rounds
+
+The options were compared by reasoning; the losing ones were not built.
+
+## Expiry
+
+A deadline on the leader's clock would expire every session after the whole cluster was paused. The leader counts ticks
+instead, each at least 1 s long and each ending with a ReadIndex round, so any pause counts as one tick. The timeout is
+70 ticks: the promised 60 s, the 3 s keep-alive interval, and 7 s for a keep-alive that was delayed by a failover before
+the client went away. Keep-alives are not logged; 9,500 sessions send about 3,200 per second.
+
+## Telling the other shards
+
+Storing the expired set at the home shard would rewrite it on every close, which is quadratic when 8,000 sessions close
+in random order. It is derived instead: the issued ids minus the live rows. A close erases one row. At most once per
+second the home shard sends the whole set to every shard that lacks the current version, and the receiver logs only if the
+set adds something. Leader changes, lost messages and new shards need no state of their own. The set has at most one more
+interval than there are live sessions.
+
+The price: steady churn costs every shard about two small commits per second for each home shard that has churn, and a
+lock that was not released before the close stays for up to a second longer.
+
+## Reclaiming unlinked files
+
+Sending the orphans' ids to the home shards makes the messages grow with the unlink rate. The shard asks each home shard
+for a new round, and then for the inodes of that shard which are held, so a cycle costs the same for one orphan as for a
+million.
+
+A round is (term, counter). That order is safe only if no later leader began a round before the unlink, so beginning a
+round needs ReadIndex. With it, a cycle can continue across a change of the home shard's leader.
+
+Measured with `bench hot-publish --sessions 2000 --duration 20 --frame-space 2MiB` on 3 local nodes, while other work kept
+the 32-core machine at a load average of 70 to 85: 13,400 replaced files per second, 270,000 in all. `fsck` counted
+117,600 orphans right after the run, which is about 9 s of unlinks, and none 9 s later. Higher rates were not measured.
+
+One dead client delays all reclaiming until it expires, and so does a home shard without a quorum.
+
+## Planted bugs
+
+| Bug | Fails |
+|---|---|
+| `session.skip_fencing` | `ExpiredSessionIsFencedBeforeItsLockIsGranted` |
+| `session.reclaim_held_inode` | `HeldInodeSurvivesLeaderChangesUntilReleased` |
+| `file.ignore_lock_conflict` | `ClientAwayFor59SecondsKeepsItsLock` |
