@@ -1,0 +1,45 @@
+# Leases: one per directory, apart from the reads
+
+## Problem
+
+A launch is 200 lookups and a `stat` through a mount is one lookup per component plus a getattr. Each was a round trip
+and a ReadIndex round. They must be cached without a mount ever showing a moved directory twice (I11).
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| No recall: a change waits for expiry | `ls` followed by `touch` would wait a second. |
+| A lease per inode and per name | A listing of 20,000 files logs 20,000 marks, `rm -r` recalls once per file, and a launch after an expiry needs all 200 reads again. |
+| Volume leases from each shard to each gateway | Renewals cost lanes times shards messages per period even when idle, and one unavailable shard voids every client's whole cache. |
+| **A lease per directory that also covers the files created in it** | Chosen. One constantly written file keeps its directory uncached. |
+
+A file's inode is on the shard of the partition in which it was created, so the directory's shards can vouch for it, also
+after it has been renamed elsewhere.
+
+## Acquisition is not part of a read
+
+The client acquires the lease with a request of its own, and may cache any reply to a read that it sends afterwards. No
+read handler knows about leases. A grant carries an epoch that lasts until the next change, so renewing an expired
+lease revalidates everything cached under it with one round trip.
+
+A lookup acquires a lease only on the second miss in a directory, and in the background. A listing with attributes
+acquires it first, because lookups of its entries nearly always follow.
+
+## What a change pays
+
+The step that would change a leased directory fails, starts the recall, and is retried. That is one check in three places
+(local commit, prepare, inode mutation), and it is atomic with the change, so no lock is held across a recall. A directory
+is leased only after 300 to 600 ms without a change, and each recall doubles a penalty from 0.5 to 32 s, so a shot
+directory that receives a frame every few seconds stops being leased.
+
+A dead holder, a dead gateway or a new leader delays the first change of a leased directory by up to 1.1 s, and nothing
+else. A shorter lease would shorten that stall and multiply the renewals.
+
+## The kernel caches nothing
+
+A kernel entry timeout starts when the calling thread processes the reply, which can be arbitrarily late, and
+invalidating an entry takes the parent's lock, which the mutation that caused the recall may hold. So kernel timeouts are
+zero and the cache is in the daemon.
