@@ -16,9 +16,9 @@ struct MountOptions {
   bool runs_in_foreground = false;
   // How long to try to reach the cluster before the mount fails.
   Duration connect_timeout = 30s;
-  // Lets a listing pass attributes to the kernel. It is off because the kernel may not cache them,
-  // so they save no later call; turn it on together with a kernel cache timeout above zero. See
-  // journal/fuse-mount.md.
+  // Fetches attributes with every listing, which saves a lookup per entry in the first `ls -l` of a
+  // directory. It is off because every listing then takes a lease and reads each inode, also for
+  // `find`. Turn it on where most listings are followed by stat. See journal/fuse-mount.md.
   bool uses_readdirplus = false;
 };
 

@@ -31,6 +31,8 @@ void add_mount_command(CLI::App& app) {
       ->check(create_address_validator());
   command.add_flag("--foreground", arguments->options.runs_in_foreground,
                    "Return after the unmount, and log to standard error");
+  command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
+                   "Fetch attributes with every listing");
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
       ->required();
   set_command_action(command, [arguments] { return mount_file_system(*arguments); });

@@ -30,6 +30,9 @@ struct FakeState {
   std::vector<RequestId> remove_ids;
   std::vector<OpenRequest> opens;
   std::vector<DirectoryEntry> entries;
+  // What lookups find, by directory and name.
+  std::map<std::pair<InodeId, std::string>, Attributes> names;
+  std::map<InodeId, std::string> symlink_targets;
 
   std::string content;
   uint64_t change_counter = 1;
@@ -64,11 +67,11 @@ class FakeNode {
       endpoints_.push_back(std::make_unique<rpc::Endpoint>(
           process.get_network(),
           rpc::Endpoint::Options{.lane = LaneIndex(lane), .own_address = address_}));
-      register_handlers<ListNodesRequest, CreateSessionRequest, KeepAliveRequest,
-                        CloseSessionRequest, CheckAccessRequest, GetAttributesRequest,
-                        SetAttributesRequest, CreateRequest, RemoveRequest, ReadDirectoryRequest,
-                        OpenRequest, ReadRequest, WriteRequest, SetLockRequest, TestLockRequest>(
-          *endpoints_.back());
+      register_handlers<LookupRequest, ReadSymlinkRequest, ListNodesRequest, CreateSessionRequest,
+                        KeepAliveRequest, CloseSessionRequest, CheckAccessRequest,
+                        GetAttributesRequest, SetAttributesRequest, CreateRequest, RemoveRequest,
+                        ReadDirectoryRequest, OpenRequest, ReadRequest, WriteRequest,
+                        SetLockRequest, TestLockRequest>(*endpoints_.back());
     }
     EXPECT_TRUE(process.get_network().listen_on(address_));
   }
@@ -107,7 +110,18 @@ class FakeNode {
   }
   static Task<rpc::Empty> answer_request(CloseSessionRequest /*request*/) { co_return {}; }
   static Task<rpc::Empty> answer_request(CheckAccessRequest /*request*/) { co_return {}; }
-  Task<Attributes> answer_request(GetAttributesRequest /*request*/) {
+  Task<Result<Attributes>> answer_request(LookupRequest request) {
+    const auto position = state_.names.find({request.entry.directory, request.entry.name});
+    if (position == state_.names.end()) co_return make_error(ErrorCode::kNotFound);
+    co_return position->second;
+  }
+  Task<std::string> answer_request(ReadSymlinkRequest request) {
+    co_return state_.symlink_targets.at(request.inode);
+  }
+  Task<Attributes> answer_request(GetAttributesRequest request) {
+    for (const auto& [name, attributes] : state_.names) {
+      if (attributes.inode == request.inode) co_return attributes;
+    }
     co_return state_.get_attributes();
   }
   Task<Attributes> answer_request(SetAttributesRequest request) {
