@@ -16,7 +16,10 @@ A replica without the `verified` flag counts toward no commit, read or majority.
 New replicas were going to need their own rules: who may create one, and how a stale message or a repeated bootstrap is
 kept from creating a voter. They need none, because **every replica is created unverified**, which makes it the same as a
 disk restored to a time before the group existed. Bootstrap is then idempotent, and the first election is a unanimous
-one. The price is that a new group needs all of its voters to start.
+one. The price is that a new group needs all of its voters to start. The whole-cluster simulation showed that price to be
+too high for the shards that a running cluster adds: in 4 of 1,400 seeds one disk was lost before the first election, and
+the shard waited for ever. A node therefore reads the controller's shard count once after it starts. A shard beyond that
+count is newer than the process, so no rollback can have erased its replica, which starts verified (`Host::start_group`).
 
 ## What failed
 

@@ -44,7 +44,13 @@ class Host {
   // once all `voters` are reachable. Every call for `shard` must pass the same `voters`. It has no
   // effect if this disk has or had a replica, and is safe to repeat on a disk that was rolled back,
   // provided that there are at least two voters.
-  virtual Status bootstrap_group(ShardId shard, std::vector<Member> voters) = 0;
+  Status bootstrap_group(ShardId shard, std::vector<Member> voters) {
+    return start_group(shard, std::move(voters), /*is_verified=*/false);
+  }
+  // Like bootstrap_group. `is_verified` asserts that no call for `shard` was made on any node
+  // before this process started, so that no rollback can have erased a replica. A majority of such
+  // voters elects a leader without the others.
+  virtual Status start_group(ShardId shard, std::vector<Member> voters, bool is_verified) = 0;
   // Destroys the replica of a group whose members have all changed while it was unreachable, so
   // that nobody reports its removal. `committed_position` is an entry at which this member is known
   // not to belong to the group. Has no effect if the replica's log is more up to date than that.

@@ -19,20 +19,25 @@ ReplicaSupervisor::ReplicaSupervisor(const NodeOptions& options, LaneIndex lane,
     : options_(options), lane_(lane), disk_(disk), router_(router), replicas_(replicas) {
   tasks_.spawn_task(supervise_leaderships());
   tasks_.spawn_task(supervise_storage());
+  tasks_.spawn_task(fetch_first_new_shard());
 }
 
-void ReplicaSupervisor::bootstrap_shards() {
+void ReplicaSupervisor::bootstrap_shards(bool includes_followers) {
   const ClusterMap& map = router_.get_map();
   const auto bootstrap_shard = [&](const ShardInfo& shard) {
-    if (map.get_lane(shard.id) != lane_ || shard.initial_disks.empty() ||
-        shard.replicas.front() != options_.node || shard.initial_disks.front() != disk_) {
+    const auto own_disk = std::ranges::find(shard.initial_disks, disk_);
+    if (map.get_lane(shard.id) != lane_ || own_disk == shard.initial_disks.end() ||
+        (own_disk != shard.initial_disks.begin() && !includes_followers)) {
       return;
     }
     std::vector<raft::Member> voters;
     for (size_t index = 0; index < shard.replicas.size(); ++index) {
       voters.push_back({shard.replicas[index], shard.initial_disks[index]});
     }
-    const Status status = replicas_.get_host().bootstrap_group(shard.id, std::move(voters));
+    const bool is_newer_than_process =
+        first_new_shard_ && shard.id >= *first_new_shard_ && shard.id != kControllerShard;
+    const Status status =
+        replicas_.get_host().start_group(shard.id, std::move(voters), is_newer_than_process);
     REELFS_CHECK(status.has_value(), "shard {}: {}", shard.id, describe_error(status.error()));
   };
   bootstrap_shard(map.controller);
@@ -60,6 +65,18 @@ std::vector<controller::ReplicaStatus> ReplicaSupervisor::get_replica_statuses()
         {std::move(status), is_serving, byte_count == byte_counts_.end() ? 0 : byte_count->second});
   }
   return statuses;
+}
+
+// The stored map cannot tell, because the disk may have been rolled back.
+Task<> ReplicaSupervisor::fetch_first_new_shard() {
+  while (!first_new_shard_) {
+    const auto shard_count = co_await router_.call_leader(kControllerShard, GetShardCountRequest{});
+    if (shard_count) {
+      first_new_shard_ = ShardId(*shard_count);
+    } else {
+      co_await sleep_for(options_.controller.report_interval);
+    }
+  }
 }
 
 Task<> ReplicaSupervisor::supervise_leaderships() {
@@ -107,6 +124,9 @@ Task<> ReplicaSupervisor::supervise_storage() {
     }
     byte_counts_ = std::move(byte_counts);
     co_await sleep_for(kReportIntervalsPerStorageCheck * options_.controller.report_interval);
+    // If the first replica is lost before it has started a shard, the others must exist to be
+    // recovered.
+    bootstrap_shards(/*includes_followers=*/true);
   }
 }
 

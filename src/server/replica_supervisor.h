@@ -19,8 +19,8 @@ class ReplicaSupervisor {
   ReplicaSupervisor(const NodeOptions& options, LaneIndex lane, DiskId disk, ShardRouter& router,
                     storage::ReplicaSet& replicas);
 
-  // Starts the shards of the current map whose first replica is this disk.
-  void bootstrap_shards();
+  // Starts the new shards of the current map whose first replica, or any replica, is this disk.
+  void bootstrap_shards(bool includes_followers = false);
   // Asks each leadership to pass to another voter. Returns how many were asked.
   size_t transfer_leaderships();
   [[nodiscard]] std::vector<controller::ReplicaStatus> get_replica_statuses() const;
@@ -34,6 +34,7 @@ class ReplicaSupervisor {
     TimePoint current_since;
   };
 
+  Task<> fetch_first_new_shard();
   Task<> supervise_leaderships();
   void return_leadership(const raft::GroupStatus& status, NodeId preferred_node);
   Task<> supervise_storage();
@@ -44,6 +45,8 @@ class ReplicaSupervisor {
   DiskId disk_;
   ShardRouter& router_;
   storage::ReplicaSet& replicas_;
+  // This shard and later ones were created after the process started.
+  std::optional<ShardId> first_new_shard_;
   std::map<ShardId, PreferredReplica> preferred_replicas_;
   std::map<ShardId, uint64_t> byte_counts_;
   TaskScope tasks_;

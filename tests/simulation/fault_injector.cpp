@@ -27,10 +27,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHos
 Status FaultInjector::run_episode() {
   constexpr Duration kBurstDuration = 5ms;
   Random& random = context_.get_random();
-  // A backup of a corrupt disk would bring the damage back without warning.
+  // Restoring the backup of a corrupt or an empty disk would be a disk loss.
   for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
     NodeFaultState& state = context_.nodes[node.value];
-    if (state.may_be_corrupt || (state.backup && random.generate_bool())) continue;
+    if (impacts_.contains(FaultImpact::kDiskLoss) || state.may_be_corrupt ||
+        (state.backup && random.generate_bool()))
+      continue;
     state.backup = context_.cluster.get_host(node).get_data_disk().copy_image();
   }
   const size_t fault_count = faults_.empty() ? 0 : random.generate_between(1, 3);
@@ -63,12 +65,32 @@ Status FaultInjector::wait_until_healthy() {
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
     RETURN_IF_ERROR(restart_dead_nodes());
     status = context_.cluster.wait_until_healthy(kRestartInterval);
-    if (!status.has_value()) continue;
+    if (!status.has_value()) {
+      if (attempt == kAttemptCount / 2) RETURN_IF_ERROR(recover_new_shards());
+      continue;
+    }
     if (!std::exchange(context_.has_unscrubbed_damage, false)) break;
     simulator_.run_for(kScrubDuration);
   }
   impacts_.clear();
   return status;
+}
+
+// A founding voter that restarted before the first election is unverified, like one that rebooted.
+// If another has lost its disk, the shard waits by design. It has no data, so recovery loses none.
+Status FaultInjector::recover_new_shards() {
+  ASSIGN_OR_RETURN(const admin::ClusterStatus status, context_.cluster.collect_status());
+  for (const ShardInfo& shard : status.map->shards) {
+    if (shard.initial_disks.empty() || !impacts_.contains(FaultImpact::kDiskLoss)) continue;
+    record_coverage("scenario.recover_new_shard");
+    ASSIGN_OR_RETURN(const auto plans, admin::plan_recovery(status, shard.replicas));
+    for (const admin::RecoveryPlan& plan : plans) {
+      if (plan.shard != shard.id) continue;
+      RETURN_IF_ERROR(
+          simulator_.run_task(admin::recover_shard(context_.cluster.get_admin_connection(), plan)));
+    }
+  }
+  return {};
 }
 
 Status FaultInjector::change_membership() {

@@ -1,5 +1,6 @@
 #include "simulation/simulated_cluster.h"
 
+#include "admin/maintenance.h"
 #include "server/data_directory.h"
 #include "storage/simulated_store.h"
 
@@ -30,8 +31,10 @@ void SimulatedCluster::start_node(NodeId node) {
   server::NodeOptions options = options_.node;
   options.node = node;
   options.address = get_address(node);
-  options.open_store = [&process] {
-    return storage::open_simulated_store(process.get_data_disk());
+  options.open_store = [this, &process, node] {
+    auto store = storage::open_simulated_store(process.get_data_disk());
+    if (store.has_value()) stores_[node] = store->get();
+    return store;
   };
   process.get_main_loop().call_function([&] {
     auto started = server::Node::start_node(process, std::move(options));
@@ -41,6 +44,17 @@ void SimulatedCluster::start_node(NodeId node) {
       process.exit_with_error(describe_error(started.error()));
     }
   });
+}
+
+Result<NodeId> SimulatedCluster::add_node() {
+  const std::string name = fmt::format("node{}", hosts_.size());
+  const std::string address = name + ":7000";
+  ASSIGN_OR_RETURN(const NodeId node,
+                   simulator_.run_task(admin::add_node(*admin_connection_, address, "")));
+  hosts_.push_back(&simulator_.create_host(name));
+  addresses_.push_back(address);
+  start_node(node);
+  return node;
 }
 
 SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerRole role) {
@@ -68,8 +82,7 @@ Status SimulatedCluster::wait_until_healthy(Duration timeout) {
     const Result<admin::ClusterStatus> status = collect_status();
     if (status && status->health == admin::Health::kHealthy) return {};
     if (simulator_.get_time() < deadline) continue;
-    return make_error(ErrorCode::kTimeout, "the cluster is not healthy after {} s:\n{}",
-                      timeout / 1s,
+    return make_error(ErrorCode::kTimeout, "the cluster is not healthy at {} s:\n{}", deadline / 1s,
                       status ? admin::format_status_text(*status) : describe_error(status.error()));
   }
 }

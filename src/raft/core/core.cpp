@@ -31,14 +31,14 @@ Status Core::recover_state(LogIndex applied_index,
   return {};
 }
 
-void Core::bootstrap_group(std::vector<Member> voters) {
+void Core::bootstrap_group(std::vector<Member> voters, bool is_verified) {
   REELFS_CHECK(log_.get_last_index() == LogIndex(), "cannot bootstrap a log with last_index={}",
                log_.get_last_index());
   std::ranges::sort(voters);
   Configuration configuration{.voters = std::move(voters)};
   for (const Member voter : configuration.voters) configuration.target_nodes.push_back(voter.node);
-  // No leader is ever elected in term 1. The replica stays unverified, because the disk may have
-  // been rolled back to a time before the group existed.
+  hard_state_.is_verified |= is_verified;
+  // No leader is ever elected in term 1.
   const Term first_term(1);
   if (hard_state_.term < first_term) enter_term(first_term);
   log_.append_entry(

@@ -26,7 +26,8 @@ class Core {
   // continue from `applied_index`.
   Status recover_state(LogIndex applied_index, std::optional<SnapshotMetadata> installed_snapshot);
   // Stores the first entry of a new group and campaigns. Requires an empty log.
-  void bootstrap_group(std::vector<Member> voters);
+  // See Host::start_group for `is_verified`.
+  void bootstrap_group(std::vector<Member> voters, bool is_verified = false);
   // See Group::force_recovery.
   Status force_recovery();
 

@@ -16,7 +16,7 @@ class LaneHost final : public Host {
   LaneHost(HostOptions options, rpc::Endpoint& endpoint, SharedLog& log,
            StateMachineFactory& factory);
 
-  Status bootstrap_group(ShardId shard, std::vector<Member> voters) override;
+  Status start_group(ShardId shard, std::vector<Member> voters, bool is_verified) override;
   void remove_group(ShardId shard, LogPosition committed_position) override;
   [[nodiscard]] Group* find_group(ShardId shard) override { return find_replica(shard); }
   [[nodiscard]] std::vector<GroupStatus> get_group_statuses() const override;

@@ -92,7 +92,7 @@ Replica* LaneHost::create_replica_for(ShardId shard, const Message& message) {
   return open_replica({.shard = shard, .hard_state = hard_state});
 }
 
-Status LaneHost::bootstrap_group(ShardId shard, std::vector<Member> voters) {
+Status LaneHost::start_group(ShardId shard, std::vector<Member> voters, bool is_verified) {
   std::ranges::sort(voters);
   if (!owns_shard(shard)) {
     return make_error(ErrorCode::kInvalidArgument, "shard_id={} does not belong to lane={}", shard,
@@ -110,7 +110,7 @@ Status LaneHost::bootstrap_group(ShardId shard, std::vector<Member> voters) {
   if (replica == nullptr) replica = open_replica({.shard = shard});
   // A replica that has heard from a leader or a candidate belongs to a running group.
   if (replica != nullptr && replica->get_core().get_term() == Term()) {
-    replica->get_core().bootstrap_group(std::move(voters));
+    replica->get_core().bootstrap_group(std::move(voters), is_verified);
     replica->schedule_flush();
   }
   return {};

@@ -24,7 +24,7 @@ bool SimulatedHooks::should_force_path(std::string_view name) {
 
 bool SimulatedHooks::is_bug_planted(std::string_view name) {
   if (name != planted_bug_) return false;
-  record_coverage(name);
+  ++get_site(name).hit_count;
   return true;
 }
 
