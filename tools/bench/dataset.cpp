@@ -119,6 +119,7 @@ NodeSet Dataset::add_textures(const TextureClass& texture_class, size_t count) {
 
 void Dataset::add_shots(size_t count) {
   std::vector<Node*> parents;
+  parents.reserve(kSequenceCount);
   for (size_t index = 0; index < kSequenceCount; ++index) {
     parents.push_back(
         add_deep_directory("shows", fmt::format("sequence{}", index), kMaximumDirectoryDepth - 1));
@@ -137,6 +138,7 @@ Task<bool> Dataset::create_nodes(std::span<const std::unique_ptr<CheckedSession>
   for (const auto& level : levels_) {
     std::span<const std::unique_ptr<Node>> remaining = level;
     std::vector<Task<bool>> tasks;
+    tasks.reserve(kSetupConcurrency);
     for (size_t index = 0; index < kSetupConcurrency; ++index) {
       tasks.push_back(create_remaining_nodes(*sessions[index % sessions.size()], remaining));
     }

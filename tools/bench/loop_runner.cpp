@@ -77,6 +77,7 @@ Task<bool> LoopRunner::open_sessions() {
   sessions_.resize(assignments_.size());
   size_t next_index = 0;
   std::vector<Task<>> tasks;
+  tasks.reserve(kOpenConcurrency);
   for (size_t count = 0; count < kOpenConcurrency; ++count) {
     tasks.push_back(open_remaining_sessions(next_index));
   }
@@ -141,6 +142,7 @@ Task<bool> LoopRunner::run_loads(TimePoint start, TimePoint end) {
   }
   recorder_.start_run(start, end);
   std::vector<Task<>> tasks;
+  tasks.reserve(agents_.size());
   for (size_t index = 0; index < agents_.size(); ++index) {
     tasks.push_back(run_agent(index, start, end));
   }
@@ -160,6 +162,7 @@ void LoopRunner::add_expected_entries(ExpectedListings& listings) const {
 
 Task<bool> LoopRunner::verify_results(std::span<const ExpectedListing> listings) {
   std::vector<Task<>> tasks;
+  tasks.reserve(agents_.size());
   for (const auto& agent : agents_) tasks.push_back(agent->verify_content());
   // The loops that have sessions are the first ones, and the main load is on all of them.
   const size_t stride = std::min(

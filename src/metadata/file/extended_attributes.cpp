@@ -84,12 +84,14 @@ Task<Result<std::string>> get_extended_attribute(ShardLeader& leader,
 Task<Result<std::vector<std::string>>> list_extended_attributes(
     ShardLeader& leader, ListExtendedAttributesRequest request) {
   const InodeId inode = request.inode;
-  return leader.read_inode(inode, [inode](storage::View& view) -> Result<std::vector<std::string>> {
-    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
-    std::vector<std::string> names;
-    for (const auto& [name, value] : load_attribute_map(view, inode, row)) names.push_back(name);
-    return names;
-  });
+  co_return co_await leader.read_inode(
+      inode, [inode](storage::View& view) -> Result<std::vector<std::string>> {
+        ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
+        std::vector<std::string> names;
+        for (const auto& [name, value] : load_attribute_map(view, inode, row))
+          names.push_back(name);
+        return names;
+      });
 }
 
 Task<Result<rpc::Empty>> set_extended_attribute(ShardLeader& leader,

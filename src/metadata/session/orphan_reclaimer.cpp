@@ -25,8 +25,10 @@ Task<Status> OrphanReclaimer::run_cycles() {
     CO_ASSIGN_OR_RETURN(std::vector<InodeId> orphans, co_await list_orphans());
     if (orphans.empty()) continue;
 
+    const uint32_t home_count = leader_.get_router().get_map().session_shard_count;
     std::vector<Task<std::vector<InodeId>>> queries;
-    for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home) {
+    queries.reserve(home_count);
+    for (uint32_t home = 0; home < home_count; ++home) {
       queries.push_back(fetch_held_inodes(ShardId(home)));
     }
     for (const std::vector<InodeId>& held : co_await wait_for_all(std::move(queries))) {
