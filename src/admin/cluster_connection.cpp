@@ -28,7 +28,7 @@ ClusterConnection::ClusterConnection(Network& network, std::vector<std::string> 
 
 Task<Status> ClusterConnection::refresh_map(std::string address) {
   const std::vector<std::string> addresses =
-      address.empty() ? seed_addresses_ : std::vector{address};
+      address.empty() ? list_addresses() : std::vector{address};
   std::string cause = "no address is configured";
   for (size_t first = 0; first < addresses.size(); first += kSeedBatchSize) {
     std::vector<Task<Status>> fetches;
@@ -49,6 +49,15 @@ Task<Status> ClusterConnection::refresh_map(std::string address) {
 rpc::Channel& ClusterConnection::get_channel(NodeId node, LaneIndex lane) {
   return endpoint_.get_channel(get_map().nodes.at(node.value).address, lane,
                                rpc::TrafficClass::kMetadata);
+}
+
+std::vector<std::string> ClusterConnection::list_addresses() const {
+  if (get_map().nodes.empty()) return seed_addresses_;
+  std::vector<std::string> addresses;
+  for (const NodeInfo& node : get_map().nodes) {
+    if (node.state != NodeState::kRemoved) addresses.push_back(node.address);
+  }
+  return addresses;
 }
 
 Task<Status> ClusterConnection::fetch_map(std::string address) {

@@ -22,7 +22,7 @@ class ClusterConnection {
   // Use connect_to_cluster.
   ClusterConnection(Network& network, std::vector<std::string> seed_addresses);
 
-  // Fetches the map again, from `address` or else from the seeds. Keeps it if it is newer.
+  // Fetches the map again, from `address` or else from any node. Keeps it if it is newer.
   Task<Status> refresh_map(std::string address = "");
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
@@ -34,6 +34,7 @@ class ClusterConnection {
   rpc::Channel& get_channel(NodeId node, LaneIndex lane = {});
 
  private:
+  [[nodiscard]] std::vector<std::string> list_addresses() const;
   Task<Status> fetch_map(std::string address);
 
   std::vector<std::string> seed_addresses_;

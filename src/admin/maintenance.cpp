@@ -48,7 +48,7 @@ Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address
   while (connection.get_map().find_node(node) == nullptr) {
     if (get_loop().get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout,
-                           "node {} was added, but no seed has the new map yet", node);
+                           "node {} was added, but no node has the new map yet", node);
     }
     co_await sleep_for(kNewMapPollInterval);
     CO_RETURN_IF_ERROR(co_await connection.refresh_map());

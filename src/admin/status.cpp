@@ -17,6 +17,7 @@ using controller::ReplicaStatus;
 // Under load a follower always trails its leader a little.
 constexpr uint64_t kCurrentReplicaLag = 4096;
 constexpr Duration kChunkComparisonTimeout = 10s;
+constexpr Duration kReconnectDelay = 150ms;
 constexpr int kMapRefreshLimit = 3;
 
 // Returns nullptr unless `node` answered and has a replica of `shard`.
@@ -41,16 +42,24 @@ bool is_voter_current(const ClusterStatus& status, const raft::GroupStatus& lead
   });
 }
 
+// A replica's list of awaited voters is as old as its last election round. Voters that do answer
+// the administrator therefore count only if nothing else explains the wait, as in a partition.
 std::vector<NodeId> list_awaited_nodes(const ClusterStatus& status, const ShardInfo& shard) {
-  std::set<NodeId> nodes;
+  std::set<NodeId> absent_nodes;
+  std::set<NodeId> silent_nodes;
   for (const auto* replicas : {&shard.replicas, &shard.leaving_replicas}) {
     for (const NodeId node : *replicas) {
-      if (!status.nodes[node.value]) nodes.insert(node);
+      if (!status.nodes[node.value]) absent_nodes.insert(node);
       const ReplicaStatus* replica = find_replica(status, node, shard.id);
       if (replica == nullptr) continue;
-      for (const raft::Member& voter : replica->group.awaited_voters) nodes.insert(voter.node);
+      for (const raft::Member& voter : replica->group.awaited_voters) {
+        const ReplicaStatus* awaited = find_replica(status, voter.node, shard.id);
+        (awaited != nullptr && awaited->group.self == voter ? silent_nodes : absent_nodes)
+            .insert(voter.node);
+      }
     }
   }
+  const std::set<NodeId>& nodes = absent_nodes.empty() ? silent_nodes : absent_nodes;
   return {nodes.begin(), nodes.end()};
 }
 
@@ -75,8 +84,14 @@ Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId
   const ClusterMap& map = connection.get_map();
   if (map.nodes[node.value].state == NodeState::kRemoved)
     co_return make_error(ErrorCode::kNotFound, "removed");
-  co_return co_await connection.get_channel(node).call(
-      server::GetNodeStatusRequest{map.cluster_id, node}, kNodeCallTimeout);
+  const server::GetNodeStatusRequest request{map.cluster_id, node};
+  rpc::Channel& channel = connection.get_channel(node);
+  const TimePoint start_time = get_loop().get_time();
+  Result<NodeStatus> status = co_await channel.call(request, kNodeCallTimeout);
+  // A connection from before the node's reboot fails at once, although the node is up.
+  if (status || get_loop().get_time() - start_time > kReconnectDelay) co_return status;
+  co_await sleep_for(kReconnectDelay);
+  co_return co_await channel.call(request, kNodeCallTimeout);
 }
 
 }  // namespace

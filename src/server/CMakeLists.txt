@@ -1,2 +1,2 @@
 add_reelfs_module(server DEPENDS reelfs_controller reelfs_gateway reelfs_metadata spdlog::spdlog
-                  TEST_DEPENDS reelfs_admin reelfs_client)
+                  TEST_DEPENDS reelfs_simulation)

@@ -17,6 +17,8 @@ constexpr Duration kHandOverPollInterval = 20ms;
 // Beyond the report interval, for which the controller may hold a report.
 constexpr Duration kReportTimeoutMargin = 1s;
 constexpr Duration kPeerMapTimeout = 1s;
+// A removed node serves as a gateway until every client has refreshed its list of nodes.
+constexpr Duration kRemovedNodeLifetime = 2min;
 
 // Returns the results of `function(lane)`, called for every lane on its own loop.
 template <typename Function, typename T = std::invoke_result_t<Function&, Lane&>>
@@ -170,8 +172,13 @@ Task<> NodeAgent::install_map(ClusterMap map) {
     return true;
   });
   if (const Status membership = check_membership(*shared_map, context_.options); !membership) {
-    context_.process.exit_with_error(describe_error(membership.error()));
+    tasks_.spawn_task(exit_after_removal(describe_error(membership.error())));
   }
+}
+
+Task<> NodeAgent::exit_after_removal(std::string message) {
+  co_await sleep_for(kRemovedNodeLifetime);
+  context_.process.exit_with_error(message);
 }
 
 // A node whose disk is full still uses the new map, and tries again after each report.

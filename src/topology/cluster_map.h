@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/ids.h"
+#include "topology/export.h"
 
 namespace reelfs {
 
@@ -76,6 +77,7 @@ struct ClusterMap {
   // The number of shards and chunk groups that the controller maintains per active node.
   uint32_t shards_per_node = 1;
   uint32_t chunk_groups_per_node = 1;
+  std::vector<Export> exports;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

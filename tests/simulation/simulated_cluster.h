@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -43,6 +44,10 @@ class SimulatedCluster {
 
   // Requires that the node is down. After a failure it is down, and its process has the message.
   void start_node(NodeId node);
+  // Adds a node to the map and starts it on a new host. Requires an earlier collect_status.
+  Result<NodeId> add_node();
+  // Requires that the node is up and has opened its store.
+  storage::KeyValueStore& get_store(NodeId node) { return *stores_.at(node); }
   // Starts a client on a new host. Assigns options.addresses.
   SimulatedClient start_client(client::ClientOptions options = {},
                                PeerRole role = PeerRole::kAdministrator);
@@ -60,6 +65,7 @@ class SimulatedCluster {
   ClusterOptions options_;
   std::vector<SimulatedHost*> hosts_;
   std::vector<std::string> addresses_;
+  std::map<NodeId, storage::KeyValueStore*> stores_;
   size_t client_count_ = 0;
   std::unique_ptr<admin::ClusterConnection> admin_connection_;
 };

@@ -72,7 +72,8 @@ Status remove_node(AdminClient& client, NodeId node) {
     std::this_thread::sleep_for(kNodePollInterval);
   }
   RETURN_IF_ERROR(status);
-  fmt::print("Node {} is removed. Its server ends by itself.\n", node);
+  fmt::print("Node {} is removed. Its server ends in two minutes, when clients know the others.\n",
+             node);
   return {};
 }
 

@@ -1,0 +1,50 @@
+// The directories that NFS clients may mount.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace reelfs {
+
+// An IPv4 network is stored in its IPv4-mapped IPv6 form.
+struct IpNetwork {
+  std::array<uint8_t, 16> address{};
+  uint8_t prefix_length = 0;
+
+  friend bool operator==(const IpNetwork&, const IpNetwork&) = default;
+};
+
+// Several exports may have one path. The one with the most specific network applies to a client.
+struct Export {
+  // What clients mount. Absolute, without "." and "..", and without repeated or trailing slashes.
+  std::string path;
+  // The directory that `path` named when the export was added.
+  InodeId root;
+  std::vector<IpNetwork> networks;
+  bool is_read_only = true;
+  bool squashes_root = true;
+  // From such a port, any user of a client machine can claim the identity of any other.
+  bool allows_unprivileged_ports = false;
+
+  friend bool operator==(const Export&, const Export&) = default;
+};
+
+// Parses "ADDRESS/PREFIX_LENGTH", or an address that stands for itself.
+Result<IpNetwork> parse_ip_network(std::string_view text);
+[[nodiscard]] std::string format_ip_network(const IpNetwork& network);
+[[nodiscard]] bool contains_network(const IpNetwork& outer, const IpNetwork& inner);
+
+// Returns the names in an export's path, or kInvalidArgument.
+Result<std::vector<std::string>> split_export_path(std::string_view path);
+// Adds `added`, in place of an export with the same path and networks. Fails with kInvalidArgument.
+Status add_export(std::vector<Export>& exports, Export added);
+// The whole file system for the processes of the server's own machine, root included.
+[[nodiscard]] Export make_loopback_export();
+
+}  // namespace reelfs

@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/maintenance.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::admin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StatusTest : public ClusterTest {
+ protected:
+  StatusTest() {
+    start_cluster(make_options(3));
+    EXPECT_TRUE(is_ok(run_client(publish_file("/shot/frame", kChunkedFileSize))));
+    simulator_.run_for(2s);
+  }
+
+  void lose_majority() {
+    cluster_->get_host(NodeId(1)).cut_power();
+    cluster_->get_host(NodeId(2)).cut_power();
+    simulator_.run_for(5s);
+  }
+};
+
+TEST_F(StatusTest, LeadsWithHealth) {
+  const ClusterStatus status = collect_status();
+  EXPECT_THAT(format_status_text(status), testing::StartsWith("health: healthy\n"));
+  const auto json = nlohmann::json::parse(format_status_json(status));
+  EXPECT_EQ(json["health"], "healthy");
+  EXPECT_EQ(json["shards"].size(), 6);
+  EXPECT_EQ(json["nodes"][0]["leader_count"], 2);
+  uint64_t request_count = 0;
+  for (const auto& node : status.nodes) request_count += node->request_count;
+  EXPECT_GE(request_count, 4);
+}
+
+TEST_F(StatusTest, NamesAStoppedNodeAndWhatItHeld) {
+  EXPECT_TRUE(is_ok(check_safe_to_stop(collect_status(), NodeId(0))));
+  cluster_->get_host(NodeId(1)).kill_process();
+  simulator_.run_for(2s);
+  const ClusterStatus status = collect_status();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  ASSERT_EQ(status.problems.size(), 1) << format_status_text(status);
+  EXPECT_THAT(status.problems[0].cause, HasSubstr("node 1 (node1:7000) does not answer"));
+  EXPECT_EQ(status.problems[0].shards.size(), 7);
+  EXPECT_EQ(status.problems[0].chunk_groups.size(), 6);
+  EXPECT_FALSE(check_safe_to_stop(status, NodeId(0)).has_value());
+  EXPECT_TRUE(is_ok(check_safe_to_stop(status, NodeId(1))));
+}
+
+TEST_F(StatusTest, NamesAStalledDisk) {
+  cluster_->get_host(NodeId(2)).set_disk_stalled(true);
+  start_load();
+  simulator_.run_for(10s);
+  EXPECT_THAT(format_status_text(collect_status()),
+              HasSubstr("the disk of node 2 (node2:7000) is stalled"));
+}
+
+TEST_F(StatusTest, SaysForWhomARebootedMajorityWaits) {
+  lose_majority();
+  cluster_->start_node(NodeId(1));
+  cluster_->get_host(NodeId(0)).cut_power();
+  cluster_->start_node(NodeId(0));
+  simulator_.run_for(5s);
+  const ClusterStatus status = collect_status();
+  EXPECT_EQ(status.health, Health::kUnavailable);
+  EXPECT_THAT(status.shards[0].awaited_nodes, ElementsAre(NodeId(2)));
+  EXPECT_THAT(status.problems[0].cause, HasSubstr("waiting for node 2"));
+  EXPECT_THAT(status.problems[0].remedy, HasSubstr("reelfs recover"));
+  cluster_->start_node(NodeId(2));
+  EXPECT_TRUE(is_ok(cluster_->wait_until_healthy()));
+}
+
+TEST_F(StatusTest, RecoveryRestartsShardsFromTheLastReplica) {
+  const std::vector<NodeId> lost_nodes = {NodeId(1), NodeId(2)};
+  EXPECT_FALSE(plan_recovery(collect_status(), lost_nodes).has_value());
+  lose_majority();
+  EXPECT_FALSE(plan_recovery(collect_status(), {NodeId(1)}).has_value());
+  for (const NodeId node : lost_nodes) {
+    cluster_->get_host(node).get_data_disk().wipe_content();
+    cluster_->start_node(node);
+  }
+  simulator_.run_for(5s);
+  ASSERT_EQ(collect_status().health, Health::kUnavailable);
+  const auto plans = plan_recovery(collect_status(), lost_nodes);
+  ASSERT_TRUE(is_ok(plans)) << format_status_text(collect_status());
+  EXPECT_EQ(plans->size(), 7);
+  for (const RecoveryPlan& plan : *plans) {
+    EXPECT_EQ(plan.survivor, NodeId(0));
+    EXPECT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+  }
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+}  // namespace
+}  // namespace reelfs::admin

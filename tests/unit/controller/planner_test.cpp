@@ -1,0 +1,234 @@
+#include "controller/planner.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/controller/map_fixtures.h"
+
+namespace reelfs::controller {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Ge;
+using testing::Le;
+
+// Runs the planner against nodes that finish every move within one round.
+class PlannerTest : public testing::Test {
+ protected:
+  void create_map(size_t node_count, size_t rack_size = 0) {
+    map_ = create_initial_map(make_specification(node_count, rack_size)).value();
+    plan_until_stable();
+  }
+
+  void report_leader(const ShardInfo& shard) {
+    const auto is_up = [&](NodeId node) { return !silences_.contains(node); };
+    if (2 * static_cast<size_t>(std::ranges::count_if(shard.replicas, is_up)) <=
+        shard.replicas.size())
+      return;
+    ReplicaStatus replica{{.shard = shard.id}, true, shard_sizes_[shard.id]};
+    for (const NodeId node : std::set(shard.replicas.begin(), shard.replicas.end())) {
+      replica.group.configuration.voters.push_back({node});
+      replica.group.configuration.target_nodes.push_back(node);
+    }
+    statuses_[std::ranges::find_if(shard.replicas, is_up)->value].replicas.push_back(replica);
+  }
+
+  Observation observe_cluster() {
+    statuses_.assign(map_.nodes.size(), {});
+    report_leader(map_.controller);
+    for (const ShardInfo& shard : map_.shards) report_leader(shard);
+    Observation observation;
+    for (const ChunkGroupInfo& group : map_.chunk_groups) {
+      if (finishes_chunk_moves_) observation.copied_groups.insert(group.id);
+      for (const NodeId node : group.members)
+        statuses_[node.value].chunk_groups.push_back({group.id, group_sizes_[group.id]});
+    }
+    for (const NodeInfo& node : map_.nodes) {
+      const bool is_up = !silences_.contains(node.id);
+      observation.add_node(is_up ? &statuses_[node.id.value] : nullptr,
+                           is_up ? 0s : silences_[node.id]);
+    }
+    return observation;
+  }
+
+  void plan_round() { plan_map_changes(map_, observe_cluster(), options_, round_++); }
+  void plan_until_stable() {
+    int stable_count = 0;
+    for (int round = 0; round < 500 && stable_count < 5; ++round) {
+      const ClusterMap previous = map_;
+      plan_round();
+      stable_count = map_ == previous ? stable_count + 1 : 0;
+    }
+    ASSERT_EQ(stable_count, 5) << "the map keeps changing";
+  }
+  void add_nodes(size_t count, const std::string& rack = "") {
+    for (; count > 0; --count)
+      ASSERT_TRUE(add_node(map_, fmt::format("node{}:7000", map_.nodes.size()), rack).has_value());
+  }
+  Status request_state(uint32_t node, NodeState state) {
+    return set_node_state(map_, observe_cluster(), NodeId(node), state);
+  }
+
+  ClusterMap map_;
+  ControllerOptions options_;
+  std::map<NodeId, Duration> silences_;
+  std::map<ShardId, uint64_t> shard_sizes_;
+  std::map<ChunkGroupId, uint64_t> group_sizes_;
+  bool finishes_chunk_moves_ = true;
+  std::vector<NodeStatus> statuses_;
+  uint64_t round_ = 0;
+};
+
+TEST_F(PlannerTest, LeavesANewClusterAlone) {
+  for (const size_t node_count : {3, 4, 5, 7, 48}) {
+    create_map(node_count);
+    ClusterMap expected = create_initial_map(make_specification(node_count)).value();
+    expected.controller.initial_disks.clear();
+    for (ShardInfo& shard : expected.shards) shard.initial_disks.clear();
+    EXPECT_TRUE(map_ == expected) << node_count << " nodes";
+  }
+}
+
+TEST_F(PlannerTest, RebuildsASilentNodeOnlyAfterTheTimeoutAndUsesItAgainWhenItReturns) {
+  create_map(12, 3);
+  const ClusterMap original = map_;
+  silences_[NodeId(11)] = options_.dead_node_timeout - 1s;
+  plan_until_stable();
+  EXPECT_TRUE(map_ == original);
+
+  silences_[NodeId(11)] = options_.dead_node_timeout;
+  plan_until_stable();
+  EXPECT_EQ(NodeCounts(map_).replicas[11] + NodeCounts(map_).chunk_groups[11], 0);
+  EXPECT_EQ(std::ranges::count(map_.controller.replicas, NodeId(11)), 0);
+  for (const ShardInfo& shard : map_.shards) EXPECT_EQ(count_domains(map_, shard.replicas), 3);
+  for (const ChunkGroupInfo& group : map_.chunk_groups)
+    EXPECT_EQ(count_domains(map_, group.members), 3);
+
+  silences_.clear();
+  plan_until_stable();
+  EXPECT_THAT(NodeCounts(map_).replicas, Each(AllOf(Ge(20), Le(28))));
+  EXPECT_THAT(NodeCounts(map_).leaders, Each(AllOf(Ge(6), Le(10))));
+}
+
+TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostEndangeredGroups) {
+  create_map(8);
+  options_.maximum_moves_per_node = 1;
+  finishes_chunk_moves_ = false;
+  silences_ = {{NodeId(0), options_.dead_node_timeout}, {NodeId(4), options_.dead_node_timeout}};
+  const auto count_dead = [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::count_if(nodes, [&](NodeId node) { return silences_.contains(node); });
+  };
+  const ClusterMap original = map_;
+  const auto endangered_count = std::ranges::count_if(
+      original.chunk_groups, [&](const auto& group) { return count_dead(group.members) == 2; });
+  plan_round();
+  plan_round();
+  std::set<NodeId> destinations;
+  int endangered_move_count = 0;
+  for (const ChunkGroupInfo& group : map_.chunk_groups) {
+    if (group.leaving_members.empty()) continue;
+    EXPECT_EQ(group.leaving_members.size(), 1);
+    EXPECT_TRUE(destinations.insert(group.members.back()).second);
+    if (count_dead(original.chunk_groups[group.id.value].members) == 2) ++endangered_move_count;
+  }
+  ASSERT_GT(endangered_count, 0);
+  EXPECT_GE(endangered_move_count, std::min<int>(endangered_count, 4));
+}
+
+TEST_F(PlannerTest, KeepsTheMembersOfSetsThatCannotBeCopied) {
+  create_map(8);
+  const ChunkGroupInfo group = map_.chunk_groups.front();
+  for (const NodeId node : group.members) silences_[node] = options_.dead_node_timeout;
+  plan_until_stable();
+  EXPECT_TRUE(map_.chunk_groups.front() == group);
+
+  silences_.clear();
+  create_map(8);
+  const ShardInfo shard = map_.shards.front();
+  silences_ = {{shard.replicas[0], options_.dead_node_timeout},
+               {shard.replicas[1], options_.dead_node_timeout}};
+  plan_until_stable();
+  EXPECT_TRUE(map_.shards.front() == shard);
+}
+
+TEST_F(PlannerTest, ReplacesADestinationThatDiesDuringTheMove) {
+  create_map(8);
+  finishes_chunk_moves_ = false;
+  ASSERT_TRUE(request_state(0, NodeState::kDraining).has_value());
+  plan_round();
+  const ChunkGroupInfo moving = *std::ranges::find_if(
+      map_.chunk_groups, [](const auto& group) { return !group.leaving_members.empty(); });
+  options_.maximum_moves_per_node = 100;
+  silences_[moving.members.back()] = options_.dead_node_timeout;
+  plan_round();
+  const ChunkGroupInfo& group = map_.chunk_groups[moving.id.value];
+  EXPECT_NE(group.members.back(), moving.members.back());
+  EXPECT_THAT(group.leaving_members, testing::ElementsAre(NodeId(0), moving.members.back()));
+}
+
+TEST_F(PlannerTest, GrowthAddsShardsAndEvensOutTheLoad) {
+  for (const size_t step : {1, 9}) {
+    create_map(3);
+    while (map_.nodes.size() < 12) {
+      add_nodes(step);
+      plan_until_stable();
+    }
+    EXPECT_EQ(map_.shards.size(), 96);
+    EXPECT_EQ(map_.chunk_groups.size(), 96);
+    EXPECT_EQ(std::ranges::count(map_.shards, true, &ShardInfo::accepts_directories), 96);
+    const NodeCounts counts(map_);
+    EXPECT_THAT(counts.replicas, Each(AllOf(Ge(20), Le(28))));
+    EXPECT_THAT(counts.chunk_groups, Each(AllOf(Ge(20), Le(28))));
+    EXPECT_THAT(counts.leaders, Each(AllOf(Ge(6), Le(10))));
+  }
+}
+
+TEST_F(PlannerTest, GrowthSpreadsExistingFileData) {
+  create_map(3);
+  for (const ChunkGroupInfo& group : map_.chunk_groups)
+    group_sizes_[group.id] = uint64_t{100} << 30;
+  add_nodes(9);
+  plan_until_stable();
+  std::vector<int> full_group_counts(12);
+  for (size_t index = 0; index < 24; ++index) {
+    for (const NodeId node : map_.chunk_groups[index].members) ++full_group_counts[node.value];
+  }
+  EXPECT_THAT(full_group_counts, Each(AllOf(Ge(4), Le(8))));
+}
+
+TEST_F(PlannerTest, AThirdRackGetsACopyOfEverything) {
+  create_map(4, 2);
+  add_nodes(2, "rack2");
+  plan_until_stable();
+  for (const ShardInfo& shard : map_.shards) EXPECT_EQ(count_domains(map_, shard.replicas), 3);
+  for (const ChunkGroupInfo& group : map_.chunk_groups)
+    EXPECT_EQ(count_domains(map_, group.members), 3);
+}
+
+TEST_F(PlannerTest, ALargeShardIsClosedToNewDirectoriesAndAnotherIsAdded) {
+  create_map(3);
+  shard_sizes_[ShardId(5)] = options_.maximum_shard_bytes;
+  plan_round();
+  EXPECT_FALSE(map_.shards[5].accepts_directories);
+  ASSERT_EQ(map_.shards.size(), 25);
+  EXPECT_FALSE(map_.shards.back().accepts_directories);
+  plan_round();
+  EXPECT_TRUE(map_.shards.back().accepts_directories);
+}
+
+TEST_F(PlannerTest, RemovesOnlyADrainedNodeAndKeepsEnoughNodes) {
+  create_map(4);
+  EXPECT_TRUE(has_error(request_state(3, NodeState::kRemoved), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(request_state(4, NodeState::kDraining), ErrorCode::kNotFound));
+  ASSERT_TRUE(request_state(3, NodeState::kDraining).has_value());
+  EXPECT_TRUE(has_error(request_state(2, NodeState::kDraining), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(request_state(3, NodeState::kRemoved), ErrorCode::kNotEmpty));
+  plan_until_stable();
+  EXPECT_TRUE(request_state(3, NodeState::kRemoved).has_value());
+  EXPECT_FALSE(request_state(3, NodeState::kActive).has_value());
+  EXPECT_EQ(add_node(map_, "node3:7000", "").value(), NodeId(4));
+  EXPECT_EQ(add_node(map_, "node3:7000", "").value(), NodeId(4));
+}
+
+}  // namespace
+}  // namespace reelfs::controller

@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::server {
+namespace {
+
+class MembershipTest : public ClusterTest {
+ protected:
+  void start_loaded_cluster(size_t node_count) {
+    simulation::ClusterOptions options = make_options(node_count);
+    options.node.controller.dead_node_timeout = 10s;
+    start_cluster(options);
+    start_load(200ms);
+    simulator_.run_for(5s);
+  }
+  Status request_state(NodeId node, NodeState state) {
+    return simulator_.run_task(
+        admin::set_node_state(cluster_->get_admin_connection(), node, state));
+  }
+  bool wait_until_removed(NodeId node) {
+    return wait_for_status([&](const auto& /*status*/) {
+      return request_state(node, NodeState::kRemoved).has_value();
+    });
+  }
+};
+
+TEST_F(MembershipTest, DeadNodesAreRebuiltOneAfterAnother) {
+  start_loaded_cluster(5);
+  // Node 4 leads the controller. Some shards have replicas on both nodes.
+  for (const NodeId node : {NodeId(4), NodeId(0)}) {
+    cluster_->get_host(node).cut_power();
+    simulator_.run_for(2s);
+    EXPECT_EQ(collect_status().health, admin::Health::kDegraded);
+    ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+    EXPECT_EQ(collect_status().map->nodes[node.value].state, NodeState::kDead);
+  }
+  EXPECT_TRUE(is_ok(request_state(NodeId(4), NodeState::kRemoved)));
+  expect_intact_files();
+}
+
+TEST_F(MembershipTest, ARebuiltNodeThatReturnsDropsItsOldReplicasAndGetsNewOnes) {
+  start_loaded_cluster(5);
+  cluster_->get_host(NodeId(1)).kill_process();
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  cluster_->start_node(NodeId(1));
+  EXPECT_TRUE(wait_for_status([](const admin::ClusterStatus& status) {
+    const auto& node = status.nodes[1];
+    return status.health == admin::Health::kHealthy && node && node->replicas.size() >= 4 &&
+           std::ranges::all_of(node->replicas, [&](const controller::ReplicaStatus& replica) {
+             return std::ranges::count(status.map->find_shard(replica.group.shard)->replicas,
+                                       NodeId(1)) == 1;
+           });
+  })) << admin::format_status_text(collect_status());
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_F(MembershipTest, GrowsFromThreeToEightNodesUnderLoad) {
+  start_loaded_cluster(3);
+  while (cluster_->get_node_count() < 8) ASSERT_TRUE(is_ok(cluster_->add_node()));
+  EXPECT_TRUE(wait_for_status([](const admin::ClusterStatus& status) {
+    return status.health == admin::Health::kHealthy && status.map->shards.size() == 16 &&
+           std::ranges::all_of(status.nodes, [](const auto& node) {
+             return node && node->disk_usage.chunk_count > 0 &&
+                    std::ranges::count(node->replicas, true,
+                                       &controller::ReplicaStatus::is_serving) > 0;
+           });
+  })) << admin::format_status_text(collect_status());
+  simulator_.run_for(20s);
+  EXPECT_LT(longest_stall_, 1s);
+  expect_intact_files();
+  const auto is_on_new_shard = [&](const auto& file) {
+    return get_home_shard(run_client(client::resolve_path(*session_, {}, file.first))->inode) >=
+           ShardId(6);
+  };
+  EXPECT_TRUE(std::ranges::any_of(published_files_, is_on_new_shard));
+}
+
+TEST_F(MembershipTest, EveryFoundingNodeIsReplacedUnderLoad) {
+  start_loaded_cluster(3);
+  EXPECT_TRUE(
+      has_error(request_state(NodeId(0), NodeState::kDraining), ErrorCode::kInvalidArgument));
+  for (const NodeId node : {NodeId(0), NodeId(1), NodeId(2)}) {
+    ASSERT_TRUE(is_ok(cluster_->add_node()));
+    ASSERT_TRUE(is_ok(request_state(node, NodeState::kDraining)));
+    ASSERT_TRUE(wait_until_removed(node)) << admin::format_status_text(collect_status());
+  }
+  simulator_.run_for(130s);
+  for (const NodeId node : {NodeId(0), NodeId(1), NodeId(2)}) {
+    EXPECT_THAT(cluster_->get_host(node).get_latest_process().get_exit_message(),
+                testing::HasSubstr("removed"));
+  }
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_LT(longest_stall_, 1s);
+  expect_intact_files();
+}
+
+TEST_F(MembershipTest, GrowthFinishesThroughCrashesAndPartitions) {
+  start_loaded_cluster(3);
+  while (cluster_->get_node_count() < 6) ASSERT_TRUE(is_ok(cluster_->add_node()));
+  Random& random = simulator_.get_random();
+  for (int fault = 0; fault < 20; ++fault) {
+    const NodeId node(random.generate_between(0, 5));
+    simulator_.get_network().isolate_host(
+        cluster_->get_host(NodeId(random.generate_between(0, 5))));
+    cluster_->get_host(node).kill_process();
+    simulator_.run_for(random.generate_between(1, 1500) * 1ms);
+    simulator_.get_network().heal_partitions();
+    cluster_->start_node(node);
+    simulator_.run_for(random.generate_between(1, 1500) * 1ms);
+  }
+  simulator_.run_for(15s);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_EQ(collect_status().map->shards.size(), 12);
+  expect_intact_files();
+}
+
+TEST_F(MembershipTest, ADrainFinishesThroughCrashes) {
+  start_loaded_cluster(5);
+  ASSERT_TRUE(is_ok(request_state(NodeId(2), NodeState::kDraining)));
+  for (const NodeId node : {NodeId(4), NodeId(2), NodeId(0), NodeId(1), NodeId(3)}) {
+    simulator_.run_for(700ms);
+    cluster_->get_host(node).kill_process();
+    simulator_.run_for(600ms);
+    cluster_->start_node(node);
+  }
+  ASSERT_TRUE(wait_until_removed(NodeId(2)));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+}  // namespace
+}  // namespace reelfs::server

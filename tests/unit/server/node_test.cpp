@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include "controller/requests.h"
+#include "server/requests.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::server {
+namespace {
+
+class NodeTest : public ClusterTest {
+ protected:
+  static bool has_preferred_leaders(const admin::ClusterStatus& status) {
+    return std::ranges::all_of(status.shards, [&](const admin::ShardHealth& shard) {
+      return shard.leader == status.map->find_shard(shard.shard)->replicas.front();
+    });
+  }
+};
+
+TEST_F(NodeTest, OneNodeServesAndSurvivesAPowerCut) {
+  simulation::ClusterOptions options = make_options(1);
+  options.specification.replica_count = 1;
+  start_cluster(options);
+  start_load();
+  simulator_.run_for(2s);
+  cluster_->get_host(NodeId(0)).cut_power();
+  cluster_->start_node(NodeId(0));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_F(NodeTest, LeadershipsReturnToARestartedNode) {
+  start_cluster(make_options(3));
+  EXPECT_TRUE(has_preferred_leaders(collect_status()));
+  start_load();
+  cluster_->get_host(NodeId(0)).kill_process();
+  simulator_.run_for(3s);
+  cluster_->start_node(NodeId(0));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_FALSE(has_preferred_leaders(collect_status()));
+  EXPECT_TRUE(wait_for_status(has_preferred_leaders, 10s));
+  EXPECT_LT(longest_stall_, 1s);
+  expect_intact_files();
+}
+
+TEST_F(NodeTest, AnEmptiedNodeFetchesTheMapAndRejoins) {
+  start_cluster(make_options(3));
+  start_load();
+  simulator_.run_for(2s);
+  const DiskId old_disk = collect_status().nodes[1]->disk;
+  cluster_->get_host(NodeId(1)).kill_process();
+  cluster_->get_host(NodeId(1)).get_data_disk().wipe_content();
+  cluster_->start_node(NodeId(1));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_NE(collect_status().nodes[1]->disk, old_disk);
+  expect_intact_files();
+}
+
+TEST_F(NodeTest, EmptyNodesNeverStartAClusterByThemselves) {
+  start_cluster(make_options(3));
+  for (const NodeId node : {NodeId(0), NodeId(1), NodeId(2)}) {
+    cluster_->get_host(node).kill_process();
+    cluster_->get_host(node).get_data_disk().wipe_content();
+  }
+  for (const NodeId node : {NodeId(0), NodeId(1), NodeId(2)}) cluster_->start_node(node);
+  simulator_.run_for(5s);
+  EXPECT_TRUE(std::ranges::none_of(collect_status().nodes,
+                                   [](const auto& node) { return node.has_value(); }));
+  EXPECT_THAT(cluster_->get_host(NodeId(0)).get_data_disk().list_file_paths(), testing::IsEmpty());
+}
+
+TEST_F(NodeTest, RefusesTheDataDirectoryOfAnotherNode) {
+  start_cluster(make_options(3));
+  SimulatedHost& host = cluster_->get_host(NodeId(1));
+  host.kill_process();
+  host.get_data_disk().restore_image(cluster_->get_host(NodeId(2)).get_data_disk().copy_image());
+  cluster_->start_node(NodeId(1));
+  EXPECT_THAT(host.get_latest_process().get_exit_message(),
+              testing::HasSubstr("belongs to node 2"));
+}
+
+TEST_F(NodeTest, RestartsServesAndFailsOverWithoutTheController) {
+  start_cluster(make_options(7));
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
+  const ClusterMap map = *collect_status().map;
+  // The root's replicas are nodes 0 to 2 and the controller's 6, 0 and 1, so cutting 6 off and
+  // stopping 0 leaves only the former a majority.
+  ASSERT_THAT(map.controller.replicas, testing::ElementsAre(NodeId(6), NodeId(0), NodeId(1)));
+  for (const NodeInfo& node : map.nodes) cluster_->get_host(node.id).kill_process();
+  for (NodeId node(1); node < NodeId(6); node = node.get_next()) cluster_->start_node(node);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  EXPECT_GT(run_client(session_->call(GetUsageRequest{})).value().total_bytes, 0);
+  EXPECT_FALSE(collect_status().shards.back().leader.has_value());
+}
+
+TEST_F(NodeTest, SurvivesDestructionAtEveryStageOfItsStart) {
+  start_cluster(make_options(3));
+  start_load();
+  SimulatedHost& host = cluster_->get_host(NodeId(2));
+  for (Duration lifetime = 1us; lifetime < 2s; lifetime = lifetime * 3 / 2) {
+    host.kill_process();
+    cluster_->start_node(NodeId(2));
+    simulator_.run_for(lifetime);
+  }
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_F(NodeTest, ClientsCannotReadTheMapOrTheRowsAndAdministratorsGetNoTokenKey) {
+  start_cluster(make_options(3));
+  const auto map = run_client(client_->client.call_node(cluster_->get_address(NodeId(0)),
+                                                        controller::GetClusterMapRequest{}, 1s));
+  EXPECT_EQ(map.value().value().token_key, HashKey{});
+  const simulation::SimulatedClient user = cluster_->start_client({}, PeerRole::kClient);
+  const auto is_refused = [&](auto request) {
+    return has_error(
+        simulator_.run_task(user.process.get_main_loop(),
+                            user.client.call_node(cluster_->get_address(NodeId(0)), request, 1s)),
+        ErrorCode::kUnauthenticated);
+  };
+  EXPECT_TRUE(is_refused(controller::GetClusterMapRequest{}));
+  EXPECT_TRUE(is_refused(ShardRequest<ScanRowsRequest>{}));
+  EXPECT_TRUE(is_refused(ForceRecoveryRequest{}));
+}
+
+}  // namespace
+}  // namespace reelfs::server
