@@ -118,6 +118,12 @@ Result<AcceptedSocket> accept_socket(const FileDescriptor& listener) {
   return make_system_error("accept", "a connection");
 }
 
+std::string get_local_address(const FileDescriptor& socket) {
+  SocketAddress address;
+  getsockname(socket.get_value(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return format_socket_address(address);
+}
+
 Result<FileDescriptor> start_connecting(const SocketAddress& address) {
   ASSIGN_OR_RETURN(FileDescriptor socket, open_tcp_socket(address));
   if (connect(socket.get_value(), get_generic_address(address), address.length) < 0 &&

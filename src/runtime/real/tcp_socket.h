@@ -36,6 +36,8 @@ Result<SocketAddress> resolve_address(const std::string& address);
 Result<FileDescriptor> open_listening_socket(const std::string& address);
 // Returns a closed descriptor if no connection is pending.
 Result<AcceptedSocket> accept_socket(const FileDescriptor& listener);
+// Returns the "host:port" of this end of a connection.
+std::string get_local_address(const FileDescriptor& socket);
 // The socket becomes writable when the attempt ends; get_connect_status then has the outcome.
 Result<FileDescriptor> start_connecting(const SocketAddress& address);
 Status get_connect_status(const FileDescriptor& socket);

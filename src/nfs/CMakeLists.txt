@@ -1,0 +1,1 @@
+add_reelfs_module(nfs DEPENDS reelfs_gateway TEST_DEPENDS reelfs_simulation)

@@ -1,0 +1,55 @@
+// Decoding of a whole call from untrusted input.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+#include <variant>
+#include <vector>
+
+#include "nfs/wire/session_operations.h"
+#include "nfs/wire/state_operations.h"
+#include "protocol/types.h"
+
+namespace reelfs::nfs {
+
+inline constexpr uint32_t kMaximumOperationCount = 32;
+// The identity of AUTH_NONE callers and of a squashed root.
+inline constexpr uint32_t kAnonymousId = 65534;
+
+// An operation that is illegal, unsupported or malformed. Decoding stops at it.
+struct RefusedOperation {
+  Opcode opcode = Opcode::kIllegal;
+  NfsStatus status = NfsStatus::kIllegalOperation;
+};
+
+using Operation = std::variant<
+    RefusedOperation, SequenceOperation, PutHandleOperation, GetAttributesOperation,
+    GetHandleOperation, AccessOperation, LookupOperation, OpenOperation, CloseOperation,
+    ReadOperation, WriteOperation, SaveHandleOperation, RestoreHandleOperation, RenameOperation,
+    RemoveOperation, CreateOperation, LinkOperation, SetAttributesOperation, ReadDirectoryOperation,
+    ReadLinkOperation, CommitOperation, LockOperation, TestLockOperation, UnlockOperation,
+    DowngradeOpenOperation, FreeStateIdOperation, TestStateIdsOperation, LookupParentOperation,
+    PutRootHandleOperation, PutPublicHandleOperation, SecurityInfoOperation,
+    SecurityInfoNoNameOperation, VerifyOperation, VerifyDifferentOperation, ExchangeIdOperation,
+    CreateSessionOperation, DestroySessionOperation, DestroyClientIdOperation,
+    BindConnectionOperation, ControlBackChannelOperation, ReclaimCompleteOperation>;
+
+// Its views point into the record.
+struct CompoundCall {
+  uint32_t transaction_id = 0;
+  Credentials credentials;
+  std::string_view tag;
+  uint32_t minor_version = 0;
+  // As the client stated it. `operations` may be shorter.
+  uint32_t operation_count = 0;
+  std::vector<Operation> operations;
+};
+
+[[nodiscard]] Opcode get_opcode(const Operation& operation);
+
+// Returns the COMPOUND call in `record`. For any other record it returns the complete reply, or an
+// empty string if the record is not an RPC call and the connection must be closed.
+tl::expected<CompoundCall, std::string> decode_call(std::string_view record);
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,70 @@
+#include "runtime/real/tcp_record_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/real/real_event_loop.h"
+#include "runtime/real/record_transport.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs {
+namespace {
+
+constexpr size_t kRecordAcceptBatchSize = 64;
+constexpr Duration kRecordAcceptRetryDelay = 100ms;
+
+}  // namespace
+
+std::unique_ptr<Connection> TcpRecordNetwork::connect_to(const std::string& address) {
+  auto transport = std::make_shared<RecordTransport>(get_loop(), address);
+  Result<FileDescriptor> socket = resolve_numeric_address(address).and_then(start_connecting);
+  if (socket) {
+    transport->attach_socket(std::move(*socket));
+  } else {
+    transport->close_with_error(std::move(socket.error()));
+  }
+  return Transport::create_connection(std::move(transport));
+}
+
+void TcpRecordNetwork::accept_connections(AcceptHandler handler) {
+  const std::scoped_lock lock(mutex_);
+  acceptors_.push_back({&get_loop(), std::move(handler)});
+}
+
+Status TcpRecordNetwork::listen_on(const std::string& address) {
+  ASSIGN_OR_RETURN(FileDescriptor listener, open_listening_socket(address));
+  const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(listener.get_value(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(reset_on_close));
+  listeners_.spawn_task(accept_sockets(std::move(listener)));
+  return {};
+}
+
+Task<> TcpRecordNetwork::accept_sockets(FileDescriptor listener) {
+  DescriptorWatcher watcher(RealEventLoop::get_current().get_poller(), listener.get_value());
+  WaitList readiness;
+  while (true) {
+    watcher.wait_until_readable([&readiness] { readiness.notify_all(); });
+    co_await readiness.wait();
+    for (size_t count = 0; count < kRecordAcceptBatchSize; ++count) {
+      Result<AcceptedSocket> accepted = accept_socket(listener);
+      if (!accepted) {
+        spdlog::warn("{}", describe_error(accepted.error()));
+        co_await sleep_for(kRecordAcceptRetryDelay);
+      }
+      if (!accepted || !accepted->descriptor.is_open()) break;
+      deliver_socket(std::move(*accepted));
+    }
+  }
+}
+
+void TcpRecordNetwork::deliver_socket(AcceptedSocket accepted) {
+  Acceptor& acceptor = acceptors_[accepted_count_++ % acceptors_.size()];
+  acceptor.loop->post_from_any_thread([&acceptor, accepted = std::move(accepted)]() mutable {
+    std::string local_address = get_local_address(accepted.descriptor);
+    auto transport =
+        std::make_shared<RecordTransport>(get_loop(), std::move(accepted.peer_address));
+    transport->attach_socket(std::move(accepted.descriptor));
+    acceptor.handler(Transport::create_connection(std::move(transport)), std::move(local_address));
+  });
+}
+
+}  // namespace reelfs
