@@ -35,12 +35,12 @@ std::string format_server_keys(const ClusterMap& map, NodeId node, const NodeSet
       map.cluster_id, node, format_toml_string(map.nodes[node.value].address),
       format_toml_list(list_seed_addresses(map, node)), format_toml_string(settings.data_directory),
       format_toml_string(settings.http_address));
-  if (settings.cache_size_mib > 0) {
-    text += fmt::format("cache_size_mib = {}\n", settings.cache_size_mib);
-  }
-  if (settings.handshake_thread_count > 0) {
-    text += fmt::format("handshake_thread_count = {}\n", settings.handshake_thread_count);
-  }
+  const auto append_optional_key = [&](std::string_view key, size_t value) {
+    if (value > 0) text += fmt::format("{} = {}\n", key, value);
+  };
+  append_optional_key("cache_size_mib", settings.cache_size_mib);
+  append_optional_key("handshake_thread_count", settings.handshake_thread_count);
+  append_optional_key("log_reserve_mib", settings.log_reserve_mib);
   return text;
 }
 

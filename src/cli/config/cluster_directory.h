@@ -24,6 +24,7 @@ struct NodeSettings {
   // 0 leaves the key out.
   size_t cache_size_mib = 0;
   size_t handshake_thread_count = 0;
+  size_t log_reserve_mib = 0;
 };
 
 class ClusterDirectory {

@@ -12,6 +12,7 @@ namespace reelfs::cli {
 namespace {
 
 constexpr int64_t kMinimumCacheMebibytes = 16;
+constexpr int64_t kMinimumReserveMebibytes = 32;
 constexpr int64_t kMaximumHandshakeThreadCount = 64;
 
 ClusterId read_cluster_id(ConfigReader& reader) {
@@ -37,6 +38,8 @@ void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
           .value_or(node.seed_addresses);
   node.cache_bytes =
       reader.read_mebibytes("cache_size_mib", kMinimumCacheMebibytes).value_or(node.cache_bytes);
+  node.log.reserve_bytes = reader.read_mebibytes("log_reserve_mib", kMinimumReserveMebibytes)
+                               .value_or(node.log.reserve_bytes);
   if (const auto count = reader.read_integer("tick_interval_ms", Presence::kOptional, 5, 1000)) {
     node.tick_interval = std::chrono::milliseconds(*count);
   }

@@ -1,11 +1,11 @@
 #include "cli/local_cluster/creation.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "cli/config/cluster_directory.h"
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
+#include "runtime/real/core_count.h"
 #include "runtime/real/tcp_socket.h"
 #include "storage/memory_budget.h"
 
@@ -69,7 +69,7 @@ bool does_local_cluster_exist(const std::filesystem::path& directory) {
 }
 
 Status create_local_cluster(const std::filesystem::path& directory, LocalClusterOptions options) {
-  const size_t core_count = std::thread::hardware_concurrency();
+  const size_t core_count = count_usable_cores();
   options =
       size_local_cluster(options, core_count, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   ASSIGN_OR_RETURN(const uint16_t base_port, choose_base_port(options));
@@ -85,7 +85,9 @@ Status create_local_cluster(const std::filesystem::path& directory, LocalCluster
         {.data_directory = kLocalDataDirectoryName,
          .http_address = nodes.back().http_address,
          .cache_size_mib = options.cache_size_mib,
-         .handshake_thread_count = std::clamp<size_t>(core_count / options.node_count / 2, 1, 4)});
+         .handshake_thread_count = std::clamp<size_t>(core_count / options.node_count / 2, 1, 4),
+         // The nodes share one disk.
+         .log_reserve_mib = std::clamp<size_t>(1024 / options.node_count, 32, 256)});
   }
   ASSIGN_OR_RETURN(const ClusterMap map,
                    cluster_directory.create_cluster(options.specification, settings));

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/check.h"
+#include "runtime/real/core_count.h"
 #include "runtime/real/pipe_transport.h"
 #include "runtime/real/real_event_loop.h"
 
@@ -22,8 +22,7 @@ size_t choose_handshake_thread_count(const NetworkOptions& options) {
   constexpr size_t kCoresPerThread = 4;
   constexpr size_t kMaximumThreadCount = 8;
   if (options.handshake_thread_count > 0) return options.handshake_thread_count;
-  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
-                            kMaximumThreadCount);
+  return std::clamp<size_t>(count_usable_cores() / kCoresPerThread, 1, kMaximumThreadCount);
 }
 
 }  // namespace
