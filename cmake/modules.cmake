@@ -15,11 +15,22 @@ function(add_reelfs_module name)
 endfunction()
 
 # Defines a GoogleTest executable in the build directory's tests/ and registers it with CTest.
+# With CORES_PER_CASE, CTest runs each test case separately and reserves that many cores for it.
 function(add_reelfs_test name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "" "CORES_PER_CASE" "SOURCES;DEPENDS" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_include_directories(${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
+  # Optimizing test code takes longer than running it (journal/ci-time.md).
+  if(CMAKE_UNITY_BUILD)
+    target_compile_options(${name} PRIVATE -O0)
+  endif()
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-  add_test(NAME ${name} COMMAND ${name})
+  if(ARG_CORES_PER_CASE)
+    include(GoogleTest)
+    gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES PROCESSORS ${ARG_CORES_PER_CASE})
+  else()
+    add_test(NAME ${name} COMMAND ${name})
+  endif()
 endfunction()

@@ -11,12 +11,15 @@ namespace reelfs::cluster_test {
 
 void ClusterFixture::TearDown() {
   for (const std::string& name : mount_names_) EXPECT_TRUE(run_script("fusermount3 -u -z " + name));
-  if (!cli::does_local_cluster_exist(directory_.get_path() / "cluster")) return;
+  if (cli::does_local_cluster_exist(directory_.get_path() / "cluster")) destroy_cluster();
+  EXPECT_TRUE(run_script("! cat sanitizer.* 2>/dev/null"));
+}
+
+void ClusterFixture::destroy_cluster() const {
   // An orderly exit includes the leak check of a sanitized build.
   EXPECT_TRUE(run_script("reelfs cluster stop --directory cluster"));
-  EXPECT_TRUE(expect_failure(
-      R"(grep -E -A 20 'Sanitizer|runtime error| critical |\*\*\* SIG' cluster/node-*/server.log)",
-      1, ""));
+  EXPECT_TRUE(
+      expect_failure(R"(grep -E -A 20 ' critical |\*\*\* SIG' cluster/node-*/server.log)", 1, ""));
   if (HasFailure()) {
     fmt::print("{}",
                run_shell(directory_.get_path(), "tail -n 40 cluster/node-*/server.log").output);

@@ -37,6 +37,8 @@ class ClusterFixture : public testing::Test {
   }
 
  private:
+  void destroy_cluster() const;
+
   TemporaryDirectory directory_;
   std::vector<std::string> mount_names_;
 };

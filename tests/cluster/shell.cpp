@@ -21,7 +21,8 @@ std::string quote_for_shell(const std::string& text) {
 
 ShellResult run_shell(const std::filesystem::path& directory, const std::string& script) {
   const std::string command = fmt::format(
-      "cd {} && PATH={}:$PATH SOURCE_DIRECTORY={} timeout {} bash -euo pipefail -c {} 2>&1 "
+      "cd {} && ASAN_OPTIONS=log_path=$PWD/sanitizer TSAN_OPTIONS=log_path=$PWD/sanitizer "
+      "PATH={}:$PATH SOURCE_DIRECTORY={} timeout {} bash -euo pipefail -c {} 2>&1 "
       "</dev/null",
       quote_for_shell(directory),
       quote_for_shell(std::filesystem::path(REELFS_EXECUTABLE).parent_path()),

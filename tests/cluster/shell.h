@@ -14,6 +14,7 @@ struct ShellResult {
 };
 
 // Runs `script` with bash -euo pipefail in `directory`, with the reelfs under test first in PATH.
+// Sanitizer reports, also those of daemons, go to the files sanitizer.PID in `directory`.
 ShellResult run_shell(const std::filesystem::path& directory, const std::string& script);
 
 // Succeeds if `result` has `exit_code`, and its output contains `text`.

@@ -1,0 +1,35 @@
+# Fitting CI into 90 minutes on two cores
+
+## Problem
+
+`make test` runs clang-tidy on all code, and builds and runs all tests twice: optimized, and with
+AddressSanitizer and UBSan. It must finish on two cores with an empty compiler cache.
+
+## Measurements
+
+User CPU time for about 59,000 lines, on a machine whose 32 vCPUs were three times oversubscribed.
+
+| One test directory (`tests/unit/client`) as a unity source | Seconds |
+|---|---|
+| Parsing only | 7.6 |
+| `-O0` / `-O1` / `-O2` | 12.8 / 21.8 / 23.0 |
+| Sanitizers at `-O0` / `-O1` | 18.8 / 46.8 |
+| clang-tidy with all of `bugprone`, `modernize` and `performance` | 42 |
+
+| Whole project | CPU minutes |
+|---|---|
+| Optimized build, tests at `-O2` | 23 |
+| Optimized build, tests at `-O0` | 15 |
+| Sanitized build, tests at `-O0` | 21 |
+| Sanitized unit and simulation tests | 7 |
+| clang-tidy with those three groups | 30 |
+
+## Choice
+
+- The Makefile compiles each module as one translation unit. Fixed-size batches would build in less
+  wall time on many cores, but a new file would move the batch boundaries and expose name collisions
+  between unrelated files. With one unit per module, precompiled headers have little left to save,
+  and were not tried.
+- Test code in a unity build is compiled at `-O0`. The product's libraries stay optimized.
+- `.clang-tidy` omits the static analyzer, and the slowest checks in `--enable-check-profile` that
+  concern constructs which the project does not use.
