@@ -76,7 +76,7 @@ Task<> LeaseSet::release_leases() {
 std::optional<Future<rpc::Empty>> LeaseSet::start_acquisition(InodeId directory, Directory& state) {
   if (state.acquisition) return state.acquisition;
   if (is_released_ || get_loop().get_time() < state.next_attempt_time) return std::nullopt;
-  const Future<rpc::Empty> completion;
+  Future<rpc::Empty> completion;
   state.acquisition = completion;
   state.acquisition_tick = tick_ = tick_.get_next();
   tasks_.spawn_task(run_acquisition(directory, tick_, completion));
