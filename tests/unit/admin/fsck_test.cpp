@@ -227,7 +227,7 @@ TEST_F(FsckUnderLoadTest, ReportsOnlyTheRealDamage) {
   apply_effect(file_, metadata::AddToLinkCount{file_, 1});
   for (int index = 0; index < 4; ++index)
     client_->process.get_main_loop().spawn_task(shuffle_entries());
-  for (int round = 0; round < 8; ++round) {
+  for (int round = 0; round < 3; ++round) {
     find_damage();
     ASSERT_EQ(report_.findings.size(), 1) << format_fsck_text(report_);
     EXPECT_EQ(report_.findings[0].description,

@@ -106,7 +106,10 @@ TEST_F(NodeTest, SurvivesDestructionAtEveryStageOfItsStart) {
 }
 
 TEST_F(NodeTest, ClientsCannotReadTheMapOrTheRowsAndAdministratorsGetNoTokenKey) {
-  start_cluster(make_options(3));
+  // A client picks a lane at random, and only lane 0 serves the map.
+  simulation::ClusterOptions options = make_options(3);
+  options.specification.metadata_lane_count = 1;
+  start_cluster(options);
   const auto map = run_client(client_->client.call_node(cluster_->get_address(NodeId(0)),
                                                         controller::GetClusterMapRequest{}, 1s));
   EXPECT_EQ(map.value().value().token_key, HashKey{});

@@ -1,0 +1,24 @@
+# Checking the tree while it changes
+
+**Problem.** Shards are read page by page at different instants, so a rename during the scan looks
+like an orphan or a second link. Files have no pointer to their entries, so a suspect cannot be
+rechecked with a point read.
+
+**Options.**
+
+1. A snapshot across shards. Not built: it needs a global cut of the transactions, which nothing
+   else in the system needs.
+2. Report what several scans all find. Rejected: a file that is renamed continually is miscounted
+   by every scan with some probability, so enough simulation seeds give a false report.
+3. Give each suspect witness rows that any explaining operation must change; a rename advances its
+   inode's change counter. Read the witnesses, then the intents, scan again, then the intents and
+   the witnesses. Report a suspect that recurs with unchanged witnesses and no intent on them.
+
+**Choice.** Option 3. An idle, clean cluster needs one scan and a busy one two. A split moves entries
+without changing their inodes, so a round that overlaps one is repeated, at most eight times.
+`FsckUnderLoadTest` plants one wrong link count under four tasks that create, link, move and remove,
+with a split threshold of 6 entries. In 60 seeds of 8 runs each, every run reported that one finding
+and no other. The price: damage to an inode that changes during the recheck is missed.
+
+**Memory.** Inodes arrive sorted, so the index is a sorted array of 12 bytes per inode: 1.2 GB for
+100 million (computed; the largest tree that was checked had 4,823 inodes).

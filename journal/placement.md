@@ -1,0 +1,44 @@
+# Placement, bootstrap and the controller
+
+**Shards.** Nodes are arranged in a ring with each rack's nodes evenly spaced. A copyset is a node
+and its nearest successors in other racks. With 48 nodes and three copies, 96 of the 1,128 pairs of
+nodes share a copyset (computed), so 8.5% of double failures cost a shard its majority. The price:
+the shards that a dead node led go to only two other nodes. Shard `i` is led from ring position
+`i + i / lcm(nodes, lanes)`. Without the second term, 48 nodes with 8 lanes would each lead all of
+their shards on one lane.
+
+**Chunk groups** go to the least loaded nodes with a hashed tie-break, because repair should have
+many sources. With 48 nodes and 8 groups per node, the test asks that a node shares groups with at least 19 others.
+
+**One load measure.** A set weighs its bytes plus a base weight (a quarter of the mean, at least
+256 MiB). Separate rules for counts and sizes would undo each other's moves. A move needs a gap of
+1.5 weights plus 10% of the mean load, so it narrows the gap; the planner's tests require that the
+map stops changing. Request load is not measured: the base weight stands for it.
+
+**Bootstrap.** Raft needs the same first voters, with disk ids, at every attempt. Asking the peers
+for their ids fails that after a rollback and a disk replacement. So the ids derive from the
+cluster's secret, are in the first map, and `format` hands one to the new log. Later shards use the
+same field, with the ids that the nodes report.
+
+**Who changes a shard's members.** Letting each leader follow its own map was rejected: a leader
+with an old map would move the shard back to a node that has been removed. The controller compares
+every leader's report with the map each second and sends the difference.
+
+**Spreading the map.** It has 18 KB at 48 nodes and 431 KB at 1,000, so sending it whole would cost
+431 MB per change. Reports are held until the map changes, and answered with the changed entries.
+
+**Measured** in the simulation, 8 shards and 8 chunk groups per node, 2 metadata lanes, one run each:
+
+| Nodes | Healthy at the first poll, after | Idle events per node and second | Accepted connections, median and maximum |
+|---|---|---|---|
+| 48 | 215 ms | 299 | 41, 90 |
+| 1,000 | 220 ms | 296 | 57, 1,058 (the controller's leader) |
+
+With real processes on one overloaded machine, under `bench render` with 8 sessions, a node was
+added to three and another drained (29 shard replicas, 29 chunk groups, 77 MiB) in 23 s, without an
+error or a wrong answer. Two moves per planning round of one second set that time, not the data.
+
+**What failed.** A removed node exited at once. A test that replaced all three nodes within a minute
+then hung, because its client refreshes its node list every 60 to 90 s. Refreshing after a failure
+did not help a client that never used the nodes that left first. A removed node now serves as a
+gateway for two more minutes.
