@@ -1,13 +1,18 @@
 add_library(reelfs_simulation STATIC
-  fault_injector.cpp faults.cpp random_options.cpp scenario.cpp simulated_cluster.cpp)
+  fault_injector.cpp faults.cpp random_options.cpp scenario.cpp seed_runner.cpp
+  simulated_cluster.cpp)
 target_include_directories(reelfs_simulation PUBLIC ${CMAKE_SOURCE_DIR}/tests)
 target_link_libraries(reelfs_simulation PUBLIC reelfs_admin reelfs_checker reelfs_server)
 
-add_executable(reelfs_simulate main.cpp seed_runner.cpp)
+add_executable(reelfs_simulate main.cpp)
 target_link_libraries(reelfs_simulate PRIVATE reelfs_simulation)
+if(NOT REELFS_SANITIZERS)
+  target_link_libraries(reelfs_simulate PRIVATE jemalloc)
+endif()
 set_target_properties(reelfs_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 add_reelfs_test(simulation_test SOURCES scenario_test.cpp DEPENDS reelfs_simulation)
+add_reelfs_test(planted_bug_test SOURCES planted_bug_test.cpp DEPENDS reelfs_simulation)
 add_test(NAME simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "checker/workloads/workload.h"
 #include "simulation/faults.h"
 #include "simulation/seed_runner.h"
 
@@ -49,6 +50,10 @@ class RunSummary {
       fmt::print("seed {} failed:\n  {}\n  replay: {}\n", seed,
                  fmt::join(report.violations, "\n  "), get_replay_command(seed));
     }
+    if (seed_count_ % kProgressInterval == 0) {
+      fmt::print(stderr, "{} of {} seeds have run, {} failed\n", seed_count_, options_.seed_count,
+                 failure_count_);
+    }
     return failure_count_ < options_.maximum_failure_count;
   }
 
@@ -65,11 +70,17 @@ class RunSummary {
   [[nodiscard]] bool has_failures() const { return failure_count_ > 0; }
 
  private:
+  static constexpr uint64_t kProgressInterval = 500;
+
   [[nodiscard]] std::string get_replay_command(uint64_t seed) const {
     const ScenarioOptions& scenario = options_.scenario;
     std::string command = fmt::format("{} --seed {} --verbose", program_, seed);
     if (!scenario.planted_bug.empty()) command += " --plant-bug " + scenario.planted_bug;
     for (const std::string& name : scenario.fault_names) command += " --fault " + name;
+    for (const std::string& name : scenario.workload_names) command += " --workload " + name;
+    if (scenario.absence_probability != ScenarioOptions().absence_probability) {
+      command += fmt::format(" --absence-probability {}", scenario.absence_probability);
+    }
     return command;
   }
 
@@ -99,6 +110,9 @@ ScenarioReport run_verbose_scenario(const ScenarioOptions& options) {
 void define_options(CLI::App& app, CommandOptions& options) {
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) fault_names.emplace_back(fault.name);
+  std::vector<std::string> workload_names;
+  for (const auto& factory : checker::get_workload_factories())
+    workload_names.emplace_back(factory.name);
   app.add_option("--seed", options.scenario.seed, "The first seed");
   CLI::Option* seed_count = app.add_option("--seed-count", options.seed_count, "Seeds to run")
                                 ->check(CLI::PositiveNumber);
@@ -108,6 +122,11 @@ void define_options(CLI::App& app, CommandOptions& options) {
                  "Enable the bug behind is_bug_planted(NAME); seeds are then expected to fail");
   app.add_option("--fault", options.scenario.fault_names, "Inject only these faults")
       ->check(CLI::IsMember(fault_names));
+  app.add_option("--workload", options.scenario.workload_names, "Run only these workloads")
+      ->check(CLI::IsMember(workload_names));
+  app.add_option("--absence-probability", options.scenario.absence_probability,
+                 "The share of seeds in which a client is absent for a minute or more")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_flag("--coverage", options.prints_coverage, "Print how many seeds reach each rare path");
   app.add_flag("--verbose", options.is_verbose, "Print the log and the history of one seed")
       ->excludes(seed_count);

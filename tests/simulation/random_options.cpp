@@ -41,6 +41,15 @@ void generate_metadata_options(Random& random, metadata::Options& options) {
   options.sessions.orphan_batch_size = random.choose_value<size_t>({4, 1 << 20});
 }
 
+// Makes the collector race the commits of the chunks that it finds unreferenced.
+void shorten_collection_delays(server::NodeOptions& options) {
+  options.chunks.maintenance.poll_period = 100ms;
+  options.chunks.maintenance.abandoned_write_delay = 20ms;
+  options.chunks.maintenance.garbage_retry_delay = 100ms;
+  options.chunks.maintenance.sweep_period = 500ms;
+  options.metadata.files.epoch_grace_period = 20ms;
+}
+
 }  // namespace
 
 ClusterOptions generate_cluster_options(Random& random) {
@@ -57,6 +66,7 @@ ClusterOptions generate_cluster_options(Random& random) {
   generate_storage_options(random, options.node);
   generate_chunk_options(random, options.node.chunks);
   generate_metadata_options(random, options.node.metadata);
+  if (random.generate_bool(0.25)) shorten_collection_delays(options.node);
   return options;
 }
 

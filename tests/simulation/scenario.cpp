@@ -105,11 +105,17 @@ class Scenario {
 
   Status start_workloads() {
     RETURN_IF_ERROR(run_auditor_task(auditor_->open_session()));
-    const auto factories = checker::get_workload_factories();
+    std::vector<checker::WorkloadFactory> factories;
+    std::ranges::copy_if(checker::get_workload_factories(), std::back_inserter(factories),
+                         [&](const auto& factory) {
+                           return options_.workload_names.empty() ||
+                                  std::ranges::count(options_.workload_names, factory.name) > 0;
+                         });
     for (size_t count = random_.generate_between(2, 4); count > 0; --count) {
       const bool needs_locks = has_absent_client_ && count <= 2;
-      workloads_.push_back(needs_locks ? checker::create_lock_workload(random_)
-                                       : random_.choose_element(factories)(random_));
+      workloads_.push_back(needs_locks
+                               ? checker::create_lock_workload(random_)
+                               : random_.choose_element(factories).create_workload(random_));
       RETURN_IF_ERROR(run_auditor_task(
           workloads_.back()->create_scope(*auditor_, {kRootInode, fmt::format("scope{}", count)})));
     }
@@ -231,7 +237,7 @@ class Scenario {
   Simulator simulator_;
   Random& random_;
   SimulatedCluster cluster_;
-  bool has_absent_client_ = random_.generate_bool(0.08);
+  bool has_absent_client_ = random_.generate_bool(options_.absence_probability);
   std::vector<SimulatedClient> clients_;
   Worker* auditor_ = nullptr;
   std::vector<RunningTask> worker_tasks_;

@@ -16,6 +16,10 @@ struct ScenarioOptions {
   std::string planted_bug;
   // Names from get_faults(). Empty lets the seed choose.
   std::vector<std::string> fault_names;
+  // Names from checker::get_workload_factories(). Empty allows all.
+  std::vector<std::string> workload_names;
+  // Ends the run with a client that is absent for about a minute, for longer, or for ever.
+  double absence_probability = 0.08;
 };
 
 struct ScenarioReport {

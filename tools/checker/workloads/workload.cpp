@@ -40,10 +40,16 @@ Task<Status> Workload::run_worker(Worker& worker) {
 }
 
 std::span<const WorkloadFactory> get_workload_factories() {
-  static constexpr std::array<WorkloadFactory, 7> kFactories{
-      create_namespace_workload, create_move_workload,   create_hot_directory_workload,
-      create_content_workload,   create_append_workload, create_lock_workload,
-      create_frame_workload};
+  static constexpr auto kFactories = std::to_array<WorkloadFactory>({
+      {"namespace", create_namespace_workload},
+      {"move", create_move_workload},
+      {"hot_directory", create_hot_directory_workload},
+      {"lease", create_lease_workload},
+      {"content", create_content_workload},
+      {"append", create_append_workload},
+      {"lock", create_lock_workload},
+      {"frame", create_frame_workload},
+  });
   return kFactories;
 }
 

@@ -53,6 +53,8 @@ std::unique_ptr<Workload> create_namespace_workload(Random& random);
 std::unique_ptr<Workload> create_move_workload(Random& random);
 // Names that are used once, in a directory that grows and splits while it is listed.
 std::unique_ptr<Workload> create_hot_directory_workload(Random& random);
+// Reads that clients answer from their caches, against occasional changes.
+std::unique_ptr<Workload> create_lease_workload(Random& random);
 // Racing writes, truncations, holes and reads in one file.
 std::unique_ptr<Workload> create_content_workload(Random& random);
 // Racing O_APPEND records.
@@ -62,7 +64,10 @@ std::unique_ptr<Workload> create_lock_workload(Random& random);
 // Frames that are written, closed and renamed into place while readers hold the old ones open.
 std::unique_ptr<Workload> create_frame_workload(Random& random);
 
-using WorkloadFactory = std::unique_ptr<Workload> (*)(Random&);
+struct WorkloadFactory {
+  std::string_view name;
+  std::unique_ptr<Workload> (*create_workload)(Random& random);
+};
 std::span<const WorkloadFactory> get_workload_factories();
 
 // Records a lookup or a create that is sent only to `node`, at `address`.

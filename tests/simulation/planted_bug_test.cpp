@@ -1,0 +1,94 @@
+// Shows that the random simulation detects each planted bug.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "simulation/seed_runner.h"
+
+namespace reelfs::simulation {
+namespace {
+
+// The faults and workloads only shorten the search. Any change to the system changes what a seed
+// does, so the test searches instead of naming a seed.
+struct PlantedBug {
+  std::string name;
+  std::vector<std::string> workload_names;
+  std::vector<std::string> fault_names;
+  double absence_probability = 0;
+};
+
+void PrintTo(const PlantedBug& bug,
+             std::ostream* stream) {  // NOLINT(readability-identifier-naming)
+  *stream << bug.name;
+}
+
+std::vector<PlantedBug> list_planted_bugs() {
+  return {
+      {"chunk.acknowledge_before_sync", {"frame"}, {"cut_all_power"}},
+      {"chunk.skip_checksum", {"frame"}, {"corrupt_chunks"}},
+      {"client.new_identity_on_resend", {"append"}, {"block_client_links"}},
+      {"client.omit_held_inodes", {"frame"}, {"shift_wall_clock"}},
+      {"file.accept_stale_epoch",
+       {"frame"},
+       {"partition_cluster", "stall_disk", "degrade_network"}},
+      {"file.ignore_lock_conflict", {"lock"}, {"shift_wall_clock"}},
+      {"lease.change_skips_recall", {"lease"}, {"isolate_client"}},
+      {"lease.client_ignores_expiry", {"lease"}, {"isolate_client"}},
+      {"lease.gateway_skips_wait", {"lease"}, {"isolate_client"}},
+      {"lease.new_leader_skips_wait", {"lease"}, {"kill_all_nodes"}},
+      {"metadata.drop_request_record", {"append"}, {"block_client_links"}},
+      {"metadata.participant_aborts_on_timeout", {"move"}, {"isolate_node", "pause_node"}},
+      {"metadata.reader_ignores_intent", {"hot_directory", "move"}, {"slow_disk"}},
+      {"metadata.resolve_before_commit",
+       {"move"},
+       {"change_partitions_repeatedly", "slow_disk", "cut_all_power"}},
+      {"metadata.rmdir_skips_emptiness_check", {"move"}, {"shift_wall_clock"}},
+      {"metadata.skip_ancestor_intent", {"move"}, {"shift_wall_clock"}},
+      {"metadata.split_forgets_records",
+       {"namespace", "move"},
+       {"block_client_links", "degrade_network"}},
+      {"raft.acknowledge_before_sync", {"append"}, {"cut_all_power", "slow_disk"}},
+      {"raft.commit_without_majority", {"append"}, {"isolate_node"}},
+      {"raft.skip_read_index", {"namespace"}, {"partition_with_stopped_clock"}},
+      {"raft.trust_restored_disk", {"append"}, {"roll_back_majority_member"}},
+      {"session.reclaim_held_inode", {"frame"}, {"shift_wall_clock"}},
+      {"session.skip_fencing", {"lock"}, {"shift_wall_clock"}, 1.0},
+  };
+}
+
+// Returns the lowest failing seed among those that ran.
+std::optional<uint64_t> find_failing_seed(const ScenarioOptions& options, uint64_t seed_count) {
+  constexpr size_t kJobCount = 2;
+  std::optional<uint64_t> failing_seed;
+  run_seeds(options, seed_count, kJobCount, [&](uint64_t seed, const ScenarioReport& report) {
+    if (!report.violations.empty()) failing_seed = std::min(seed, failing_seed.value_or(seed));
+    return !failing_seed;
+  });
+  return failing_seed;
+}
+
+using PlantedBugTest = testing::TestWithParam<PlantedBug>;
+
+TEST_P(PlantedBugTest, FailsSeedThatPassesWithoutBug) {
+  constexpr uint64_t kMaximumSeedCount = 400;
+  spdlog::set_level(spdlog::level::off);
+  const PlantedBug& bug = GetParam();
+  ScenarioOptions options{1, bug.name, bug.fault_names, bug.workload_names,
+                          bug.absence_probability};
+  const std::optional<uint64_t> seed = find_failing_seed(options, kMaximumSeedCount);
+  ASSERT_TRUE(seed.has_value());
+  options.seed = seed.value_or(0);
+  options.planted_bug.clear();
+  EXPECT_EQ(find_failing_seed(options, 1), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PlantedBugTest, testing::ValuesIn(list_planted_bugs()),
+                         [](const testing::TestParamInfo<PlantedBug>& parameter) {
+                           std::string name = parameter.param.name;
+                           std::ranges::replace(name, '.', '_');
+                           return name;
+                         });
+
+}  // namespace
+}  // namespace reelfs::simulation
