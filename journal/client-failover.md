@@ -34,6 +34,14 @@ Bounds that `client_test` checks in virtual time, against scripted servers:
 | Node silent | ten calls under 350 ms together |
 | Node without quorum | ten calls under 350 ms together |
 
+### What failed
+
+Session creation was first hedged like any other request, on the guess that a spare session is
+harmless. A mount test under AddressSanitizer then saw no reclamation for 60 s. A session that nobody
+uses never reports, so it blocks every orphan until it expires after 70 s; a simulated test with a
+forced hedge shows the same symptom. The request now carries a random creation id, which selects
+the home shard and finds the session of an earlier copy.
+
 ## Held inodes
 
 A create that opens its file does not know the inode until the reply. While one is in flight, the

@@ -26,7 +26,9 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
   Route route{.seed = get_loop().generate_random()};
   CO_ASSIGN_OR_RETURN(
       const CreateSessionResponse response,
-      co_await client.call(route, CreateSessionRequest{client.get_options().name}, timeout));
+      co_await client.call(
+          route, CreateSessionRequest{client.get_options().name, get_loop().generate_random()},
+          timeout));
   std::unique_ptr<Session> session(new Session(client, route, response.session));
   session->scope_.spawn_task(
       session->send_keep_alives(std::max(response.keep_alive_interval, kMinimumKeepAliveInterval)));

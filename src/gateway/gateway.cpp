@@ -96,9 +96,12 @@ Task<Result<WriteResponse>> Gateway::execute_request(WriteRequest request) {
 }
 
 Task<Result<CreateSessionResponse>> Gateway::execute_request(CreateSessionRequest request) {
+  // Copies of one request reach the same shard, unless the gateways differ on its reachability.
+  const uint64_t seed =
+      request.creation_id != 0 ? request.creation_id : get_loop().generate_random();
   ShardId shard;
   for (int attempt = 0; attempt < kSessionPlacementAttemptCount; ++attempt) {
-    shard = ShardId(get_loop().generate_random() % router_.get_map().session_shard_count);
+    shard = ShardId((seed + attempt) % router_.get_map().session_shard_count);
     if (router_.is_shard_reachable(shard)) break;
   }
   return router_.call_leader(shard, std::move(request));

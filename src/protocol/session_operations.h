@@ -22,6 +22,9 @@ struct CreateSessionRequest {
 
   // Shown to administrators.
   std::string client_name;
+  // Random, and the same in every copy of one request, so that a resend finds the session of an
+  // earlier copy. An unused session would delay all reclamation until it expired. 0 for none.
+  uint64_t creation_id = 0;
 };
 
 // Renews the session and reports the inodes that it holds open. The response is the home shard's
