@@ -1,10 +1,11 @@
-// Readiness notification for one event loop, on Boost.Asio.
+// Readiness notification for one event loop, on epoll.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "runtime/event_loop.h"
+#include "runtime/real/file_descriptor.h"
 
 namespace reelfs {
 
@@ -12,10 +13,9 @@ class Poller {
  public:
   // Readiness callbacks are posted to `loop`.
   explicit Poller(EventLoop& loop);
-  ~Poller();
 
   // Posts the callbacks of the ready descriptors without waiting.
-  void poll_events();
+  void poll_events() { dispatch_events(/*timeout_ms=*/0); }
   // Also waits for the first event, `deadline` or interrupt_wait. May return early.
   void wait_for_events(std::optional<TimePoint> deadline);
   // Thread-safe.
@@ -23,9 +23,15 @@ class Poller {
 
  private:
   friend class DescriptorWatcher;
-  struct State;
 
-  std::unique_ptr<State> state_;
+  void dispatch_events(int timeout_ms);
+  void control_descriptor(int operation, int descriptor, uint32_t events, void* owner);
+
+  EventLoop& loop_;
+  FileDescriptor epoll_;
+  FileDescriptor interruption_;
+  FileDescriptor timer_;
+  std::optional<TimePoint> armed_deadline_;
 };
 
 // One-shot, level-triggered waits on a descriptor, which must stay open while the watcher exists.
@@ -42,6 +48,7 @@ class DescriptorWatcher {
   void wait_until_writable(Callback callback);
 
  private:
+  friend class Poller;
   struct State;
 
   std::shared_ptr<State> state_;
