@@ -49,6 +49,35 @@ void Client::plant_new_identity(RequestId& id) {
   }
 }
 
+Route Client::create_route() {
+  ++route_count_;
+  return {.seed = get_loop().generate_random()};
+}
+
+bool Client::is_routing_direct() const {
+  return direct_lane_count_ &&
+         *direct_lane_count_ <= std::max(options_.direct_lane_limit, route_count_) &&
+         !should_force_path("client.forward_request");
+}
+
+ShardId Client::locate_entry(const EntryName& entry) {
+  const auto [shard, is_layout_due] = locator_.locate_entry(entry);
+  if (is_layout_due) scope_.spawn_task(fetch_layout(entry.directory));
+  return shard;
+}
+
+Task<> Client::fetch_layout(InodeId directory) {
+  Result<DirectoryLayout> layout =
+      co_await call(own_route_, GetDirectoryLayoutRequest{directory}, kProbeTimeout);
+  if (layout) locator_.store_layout(directory, std::move(*layout));
+}
+
+size_t Client::select_first_node(Route& route, CallTraits traits) const {
+  const std::optional<size_t> leader =
+      traits.shard ? locator_.find_leader(*traits.shard) : std::nullopt;
+  return leader && !selector_.is_suspected(*leader) ? *leader : selector_.select_first_node(route);
+}
+
 Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                                   AttemptFunction attempt) {
   FailoverCall call(*this, route, traits, attempt);
@@ -66,9 +95,10 @@ Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional
 
 rpc::Channel& Client::get_channel(const std::string& address, const Route& route,
                                   CallTraits traits) {
+  const uint64_t lane_key = traits.shard ? traits.shard->value : route.seed;
   const uint64_t lane = traits.is_bulk && data_lane_count_ > 0
                             ? metadata_lane_count_ + route.seed % data_lane_count_
-                            : route.seed % metadata_lane_count_;
+                            : lane_key % metadata_lane_count_;
   return endpoint_.get_channel(
       address, LaneIndex(static_cast<uint16_t>(lane)),
       traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
@@ -113,6 +143,11 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
   }
   metadata_lane_count_ = std::max<uint16_t>(directory.metadata_lane_count, 1);
   data_lane_count_ = directory.data_lane_count;
+  if (options_.discovers_nodes && options_.preferred_address.empty() &&
+      !directory.leader_indexes.empty()) {
+    direct_lane_count_ = directory.addresses.size() * metadata_lane_count_;
+    locator_.set_directory(directory, selector_);
+  }
   co_return Status();
 }
 

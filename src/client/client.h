@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/leader_locator.h"
 #include "client/memory_budget.h"
 #include "client/node_selector.h"
 #include "protocol/data_operations.h"
@@ -20,10 +21,14 @@ namespace reelfs::client {
 struct ClientOptions {
   // At least one node. The others are discovered.
   std::vector<std::string> addresses;
-  // The node to use whenever it works. By default each session picks one at random.
+  // The node to use whenever it works. By default the client chooses.
   std::string preferred_address;
   // False to use only the addresses above.
   bool discovers_nodes = true;
+  // Requests go straight to the leader of their shard if the cluster has at most this many metadata
+  // lanes, or at most as many as the client has created sessions. Otherwise, and if one of the two
+  // options above restricts the nodes, each session uses one lane, which forwards.
+  size_t direct_lane_limit = 32;
   // Shown to administrators.
   std::string name;
   // A connection that is silent for this long, although it is probed, has failed.
@@ -42,6 +47,8 @@ struct CallTraits {
   bool is_bulk = false;
   // How long the server may delay the reply on purpose.
   Duration server_wait{};
+  // Set if the request goes to the lane and, first, to the leader of this shard.
+  std::optional<ShardId> shard;
 };
 
 // Larger reads and writes go to a data lane.
@@ -87,10 +94,17 @@ class Client {
   [[nodiscard]] std::vector<std::string> list_node_addresses() const {
     return selector_.list_member_addresses();
   }
-  // Returns the address to which the next request of `route` goes.
+  // Returns the address of the node that forwards the requests of `route`.
   [[nodiscard]] const std::string& get_current_address(Route& route) const {
     return selector_.get_address(selector_.select_first_node(route));
   }
+  // Returns the shard to whose leader `request` goes, or nothing if its route's node forwards it.
+  template <typename Request>
+  std::optional<ShardId> locate_request(const Request& request);
+
+  // Returns the route of a new session.
+  Route create_route();
+
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] MemoryBudget& get_read_ahead_budget() { return read_ahead_budget_; }
@@ -110,6 +124,11 @@ class Client {
                                    std::optional<Result<typename Request::Response>>& final_reply);
   static void plant_new_identity(RequestId& id);
 
+  [[nodiscard]] bool is_routing_direct() const;
+  ShardId locate_entry(const EntryName& entry);
+  Task<> fetch_layout(InodeId directory);
+  [[nodiscard]] size_t select_first_node(Route& route, CallTraits traits) const;
+
   Task<Status> run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                             AttemptFunction attempt);
   rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
@@ -123,7 +142,11 @@ class Client {
   ClientOptions options_;
   rpc::Endpoint endpoint_;
   NodeSelector selector_;
+  LeaderLocator locator_;
   Route own_route_;
+  size_t route_count_ = 0;
+  // The metadata lanes of all nodes, or nothing if requests must not choose among them.
+  std::optional<size_t> direct_lane_count_;
   bool has_node_directory_ = false;
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
@@ -148,8 +171,25 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     }
     return attempt_call(channel, request, final_reply);
   };
-  CO_RETURN_IF_ERROR(co_await run_attempts(route, get_call_traits(request), timeout, attempt));
+  CallTraits traits = get_call_traits(request);
+  if constexpr (Mutation<Request>) traits.shard = request.id.prior_owner;
+  if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
+  CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   co_return std::move(*final_reply);
+}
+
+template <typename Request>
+std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& request) {
+  if (!is_routing_direct()) return std::nullopt;
+  if constexpr (requires { request.entry; }) {
+    return locate_entry(request.entry);
+  } else if constexpr (requires { request.inode; }) {
+    return get_home_shard(request.inode);
+  } else if constexpr (requires { request.directory; }) {
+    return get_home_shard(request.directory);
+  } else {
+    return std::nullopt;
+  }
 }
 
 template <typename Request>

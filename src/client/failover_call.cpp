@@ -42,7 +42,7 @@ Error Client::FailoverCall::get_last_error() const {
 
 std::optional<size_t> Client::FailoverCall::select_next_node() {
   const NodeSelector& selector = client_.selector_;
-  if (attempt_count_ == 0) return selector.select_first_node(route_);
+  if (attempt_count_ == 0) return client_.select_first_node(route_, traits_);
   if (pending_nodes_.size() >= kMaximumConcurrentAttempts) return std::nullopt;
   if (tried_nodes_.size() < kMaximumTriedNodes) {
     if (const auto node_index = selector.select_node(route_, tried_nodes_)) return node_index;

@@ -87,12 +87,16 @@ std::vector<std::string> NodeSelector::list_member_addresses() const {
   return addresses;
 }
 
+std::optional<size_t> NodeSelector::find_node(const std::string& address) const {
+  const auto node = std::ranges::find(nodes_, compute_keyed_hash({}, address), &Node::address_hash);
+  if (node == nodes_.end()) return std::nullopt;
+  return node - nodes_.begin();
+}
+
 NodeSelector::Node& NodeSelector::find_or_add_node(const std::string& address) {
-  const uint64_t address_hash = compute_keyed_hash({}, address);
-  for (Node& node : nodes_) {
-    if (node.address_hash == address_hash && node.address == address) return node;
-  }
-  return nodes_.emplace_back(Node{.address = address, .address_hash = address_hash});
+  if (const std::optional<size_t> index = find_node(address)) return nodes_[*index];
+  return nodes_.emplace_back(
+      Node{.address = address, .address_hash = compute_keyed_hash({}, address)});
 }
 
 }  // namespace reelfs::client

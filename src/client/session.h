@@ -115,6 +115,9 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
   if constexpr (Mutation<Request>) {
     slot.emplace(slots_, co_await slots_.wait_for_slot());
     request.id = slot->get_request_id(id_);
+    if constexpr (requires { request.entry; }) {
+      request.id.prior_owner = client_.locate_request(request);
+    }
   }
   CO_RETURN_IF_ERROR(check_not_ended());
   auto reply = co_await client_.call(route_, std::move(request));

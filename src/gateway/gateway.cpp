@@ -21,8 +21,7 @@ Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request r
   if constexpr (requires { check_arguments(request); })
     CO_RETURN_IF_ERROR(check_arguments(request));
   const InodeId directory = request.entry.directory;
-  const metadata::NameHash hash =
-      metadata::compute_name_hash(router_.get_map().name_hash_key, request.entry.name);
+  const NameHash hash = compute_name_hash(router_.get_map().name_hash_key, request.entry.name);
   co_return co_await directory_router_.call_partition(directory, hash, std::move(request));
 }
 

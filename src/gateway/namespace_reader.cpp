@@ -68,8 +68,8 @@ Task<Result<ReadDirectoryResponse>> NamespaceReader::read_directory(ReadDirector
   ReadDirectoryResponse response;
   bool may_read_attributes = false;
   while (true) {
-    const metadata::NameHash start = metadata::get_hash_after(request.cookie);
-    response.is_last_page = start == metadata::kNameHashEnd;
+    const NameHash start = get_hash_after(request.cookie);
+    response.is_last_page = start == kNameHashEnd;
     if (response.is_last_page || !response.entries.empty()) break;
     CO_ASSIGN_OR_RETURN(metadata::PartitionPage page,
                         co_await directory_router_.call_partition(

@@ -16,12 +16,12 @@ void register_requests(rpc::Endpoint& endpoint, Gateway& gateway) {
 
 void register_native_front_end(rpc::Endpoint& endpoint, Gateway& gateway) {
   register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-                    ReadDirectoryRequest, GetAttributesRequest, SetAttributesRequest,
-                    CheckAccessRequest, ReadSymlinkRequest, GetExtendedAttributeRequest,
-                    ListExtendedAttributesRequest, SetExtendedAttributeRequest, OpenRequest,
-                    ReadRequest, WriteRequest, AllocateRequest, SeekRequest, SetLockRequest,
-                    TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest>(
-      endpoint, gateway);
+                    ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
+                    SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
+                    GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+                    SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
+                    AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
+                    CreateSessionRequest, KeepAliveRequest, CloseSessionRequest>(endpoint, gateway);
 }
 
 }  // namespace reelfs::gateway

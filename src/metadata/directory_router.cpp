@@ -24,8 +24,7 @@ HashedName DirectoryRouter::hash_entry(const EntryName& entry) const {
 ShardId DirectoryRouter::find_owner(InodeId directory, NameHash hash) const {
   const auto layout = layouts_.find(directory);
   if (layout == layouts_.end()) return get_home_shard(directory);
-  return std::prev(std::ranges::upper_bound(layout->second, hash, {}, &PartitionStart::start))
-      ->shard;
+  return reelfs::find_owner(layout->second, hash);
 }
 
 Task<Status> DirectoryRouter::correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
@@ -42,9 +41,9 @@ Task<Status> DirectoryRouter::correct_layout(InodeId directory, NameHash hash, S
 }
 
 Task<Status> DirectoryRouter::fetch_layout(InodeId directory) {
-  CO_ASSIGN_OR_RETURN(
-      std::vector<PartitionStart> layout,
-      co_await router_.call_leader(get_home_shard(directory), PeekLayoutRequest{directory}));
+  CO_ASSIGN_OR_RETURN(DirectoryLayout layout,
+                      co_await router_.call_leader(get_home_shard(directory),
+                                                   GetDirectoryLayoutRequest{directory}));
   if (layouts_.size() >= kLayoutCacheCapacity) layouts_.clear();
   if (layout.size() > 1) {
     layouts_[directory] = std::move(layout);

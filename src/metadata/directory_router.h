@@ -42,7 +42,7 @@ class DirectoryRouter {
 
   ShardRouter& router_;
   // Only split directories.
-  absl::flat_hash_map<InodeId, std::vector<PartitionStart>> layouts_;
+  absl::flat_hash_map<InodeId, DirectoryLayout> layouts_;
   ReadCoalescer<InodeId, Status> layout_fetches_;
 };
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "metadata/inode_row.h"
-#include "metadata/name_hash.h"
+#include "protocol/name_hash.h"
 
 namespace reelfs::metadata {
 

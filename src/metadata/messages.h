@@ -39,19 +39,6 @@ struct PeekInodeRequest {
   InodeId inode;
 };
 
-struct PartitionStart {
-  NameHash start;
-  ShardId shard;
-};
-
-// Empty for a missing directory, whose requests go to its home shard.
-struct PeekLayoutRequest {
-  static constexpr MethodId kMethod{413};
-  using Response = std::vector<PartitionStart>;
-
-  InodeId directory;
-};
-
 // kStaleInode if the shard has no partition of the directory.
 struct ReadCountersRequest {
   static constexpr MethodId kMethod{414};

@@ -28,7 +28,7 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler(probe_shard);
   service.register_handler(peek_entry);
   service.register_handler(peek_inode);
-  service.register_handler(peek_layout);
+  service.register_handler(read_directory_layout);
   service.register_handler(find_reply);
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/name_hash.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
 
@@ -117,6 +118,14 @@ struct ReadDirectoryRequest {
   DirectoryCookie cookie;
   uint32_t entry_limit = kMaximumEntryCount;
   bool with_attributes = false;
+};
+
+// Returns a committed layout, or an empty one for a missing directory.
+struct GetDirectoryLayoutRequest {
+  static constexpr MethodId kMethod{309};
+  using Response = DirectoryLayout;
+
+  InodeId inode;
 };
 
 }  // namespace reelfs

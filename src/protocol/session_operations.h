@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
 
@@ -53,6 +54,9 @@ struct NodeDirectory {
   std::vector<std::string> addresses;
   uint16_t metadata_lane_count = 1;
   uint16_t data_lane_count = 1;
+  // For each shard, the index in `addresses` of its preferred leader.
+  std::vector<uint32_t> leader_indexes;
+  HashKey name_hash_key{};
 };
 
 // Returns what a client needs to connect to any lane. Lane 0 always exists.

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,9 @@ struct RequestId {
   SessionId session;
   SlotIndex slot;
   SequenceNumber sequence;
+  // A shard that owned the request's entry before the request was first sent, if the sender knows
+  // one. No earlier owner can have run the request, so that shard need not ask them.
+  std::optional<ShardId> prior_owner;
 };
 
 struct Credentials {

@@ -106,9 +106,15 @@ Task<Result<FileSystemUsage>> Lane::get_usage() {
 Task<Result<NodeDirectory>> Lane::list_nodes() {
   const ClusterMap& map = map_holder_.get_map();
   NodeDirectory directory{.metadata_lane_count = map.metadata_lane_count,
-                          .data_lane_count = map.data_lane_count};
+                          .data_lane_count = map.data_lane_count,
+                          .name_hash_key = map.name_hash_key};
+  std::vector<uint32_t> address_indexes;
   for (const NodeInfo& node : map.nodes) {
+    address_indexes.push_back(directory.addresses.size());
     if (node.state != NodeState::kRemoved) directory.addresses.push_back(node.address);
+  }
+  for (const ShardInfo& shard : map.shards) {
+    directory.leader_indexes.push_back(address_indexes[shard.replicas.front().value]);
   }
   co_return directory;
 }

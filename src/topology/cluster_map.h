@@ -60,7 +60,7 @@ struct ChunkGroupInfo {
 
 struct ClusterMap {
   MapVersion version;
-  // Keys of the directory name hash and of open tokens. They are never sent to clients.
+  // Keys of the directory name hash and of open tokens. The latter is never sent to clients.
   HashKey name_hash_key{};
   HashKey token_key{};
   uint16_t metadata_lane_count = 1;

@@ -26,8 +26,8 @@ RowAddress locate_inode(InodeId inode) { return {get_home_shard(inode), Table::k
 struct PartitionScan {
   bool has_partition_row = false;
   bool has_counters_row = false;
-  metadata::NameHash start;
-  metadata::NameHash end;
+  NameHash start;
+  NameHash end;
   // The stored counts, minus the entries that were found.
   int64_t entry_balance = 0;
   int64_t subdirectory_balance = 0;
@@ -153,9 +153,8 @@ class TreeScanner {
       return;
     }
     ++directory->found_partition_count;
-    const metadata::NameHash start = entry == layout.begin() ? metadata::NameHash() : entry->start;
-    const metadata::NameHash end =
-        entry + 1 == layout.end() ? metadata::kNameHashEnd : (entry + 1)->start;
+    const NameHash start = entry == layout.begin() ? NameHash() : entry->start;
+    const NameHash end = entry + 1 == layout.end() ? kNameHashEnd : (entry + 1)->start;
     if (row.start != start || row.end != end || entry->start != start || start >= end) {
       add_suspect(DamageKind::kWrongPartitionRanges, std::move(witnesses),
                   "the partition of directory {} on shard {} covers [{}, {}), but the layout needs "
@@ -195,7 +194,7 @@ class TreeScanner {
     ++result_.entry_count;
     --partition.entry_balance;
     if (entry.target.type == FileType::kDirectory) --partition.subdirectory_balance;
-    const metadata::NameHash hash = metadata::compute_name_hash(map_->name_hash_key, entry.name);
+    const NameHash hash = compute_name_hash(map_->name_hash_key, entry.name);
     if (hash == metadata::parse_bucket_hash(key) && partition.start <= hash && hash < partition.end)
       return;
     add_suspect(DamageKind::kMisplacedEntry, {{shard, Table::kPartition, parse_inode(key)}},

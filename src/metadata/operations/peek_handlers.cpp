@@ -50,18 +50,20 @@ Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest req
                    });
 }
 
-Task<Result<std::vector<PartitionStart>>> peek_layout(ShardLeader& leader,
-                                                      PeekLayoutRequest request) {
-  const InodeId directory = request.directory;
-  return peek_rows(leader, {{{LockScope::kInode, directory}}},
-                   [directory](storage::View& view) -> Result<std::vector<PartitionStart>> {
-                     std::vector<PartitionStart> starts;
-                     if (!view.get_value(make_partition_key(directory))) return starts;
-                     for (const LayoutEntry& entry : load_layout(view, directory)) {
-                       starts.push_back({entry.start, entry.shard});
-                     }
-                     return starts;
-                   });
+Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
+                                                    GetDirectoryLayoutRequest request) {
+  const InodeId directory = request.inode;
+  CO_RETURN_IF_ERROR(
+      co_await leader.get_locks().wait_for_intents({{{LockScope::kInode, directory}}}));
+  co_return co_await leader.get_leadership().execute_step(
+      [directory](storage::View& view) -> Result<DirectoryLayout> {
+        DirectoryLayout layout;
+        if (!view.get_value(make_partition_key(directory))) return layout;
+        for (const LayoutEntry& entry : load_layout(view, directory)) {
+          layout.push_back({entry.start, entry.shard});
+        }
+        return layout;
+      });
 }
 
 Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request) {

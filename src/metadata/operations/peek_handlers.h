@@ -8,8 +8,8 @@ namespace reelfs::metadata {
 Task<Result<rpc::Empty>> probe_shard(ShardLeader& leader, ProbeShardRequest request);
 Task<Result<EntryState>> peek_entry(ShardLeader& leader, PeekEntryRequest request);
 Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest request);
-Task<Result<std::vector<PartitionStart>>> peek_layout(ShardLeader& leader,
-                                                      PeekLayoutRequest request);
+Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
+                                                    GetDirectoryLayoutRequest request);
 Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request);
 
 }  // namespace reelfs::metadata

@@ -22,7 +22,7 @@ struct OwnEntryState {
 };
 
 OwnEntryState load_own_entry(storage::View& view, ShardId shard, const HashedName& name,
-                             AdoptionNumber known_adoption) {
+                             const RequestId& id, AdoptionNumber known_adoption) {
   Result<PartitionRow> partition = load_partition(view, shard, name.directory, name.hash);
   if (!partition.has_value()) {
     OwnEntryState own{make_error(partition.error())};
@@ -34,8 +34,9 @@ OwnEntryState load_own_entry(storage::View& view, ShardId shard, const HashedNam
   }
   OwnEntryState own{
       make_entry_state(*partition, load_bucket(view, name.directory, name.hash), name.name)};
-  if (known_adoption < partition->adoption)
+  if (known_adoption < partition->adoption && id.prior_owner != shard) {
     own.previous_owners = std::move(partition->previous_owners);
+  }
   return own;
 }
 
@@ -79,10 +80,10 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
 Task<Result<ObservedEntry>> Planner::read_own_entry(HashedName name) {
   const ShardId shard = leader_.get_shard_id();
   CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents(make_entry_read_claims(name)));
-  CO_ASSIGN_OR_RETURN(OwnEntryState own,
-                      co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
-                        return Result<OwnEntryState>(load_own_entry(view, shard, name, adoption_));
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      OwnEntryState own, co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
+        return Result<OwnEntryState>(load_own_entry(view, shard, name, id_, adoption_));
+      }));
   if (!own.previous_owners.empty()) {
     CO_RETURN_IF_ERROR(co_await consult_previous_owners(std::move(own.previous_owners)));
   }

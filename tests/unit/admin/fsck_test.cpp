@@ -50,8 +50,7 @@ class FsckTest : public ClusterTest {
                metadata::ResolveRequest{prepare_effect(subject, std::move(effect)), WallTime()});
   }
   [[nodiscard]] metadata::HashedName hash_name(InodeId directory, const std::string& name) const {
-    return {directory, metadata::compute_name_hash(connection_->get_map().name_hash_key, name),
-            name};
+    return {directory, compute_name_hash(connection_->get_map().name_hash_key, name), name};
   }
   void set_entry(InodeId directory, const std::string& name,
                  std::optional<metadata::EntryTarget> target) {
@@ -137,12 +136,12 @@ TEST_F(FsckTest, DetectsALoopWhoseCountsAreAllConsistent) {
 
 TEST_F(FsckTest, DetectsAnEntryUnderTheWrongHash) {
   set_entry(inner_, "frame", std::nullopt);
-  apply_effect(inner_, metadata::SetEntry{{inner_, metadata::NameHash(5), "frame"}, {{file_}}});
+  apply_effect(inner_, metadata::SetEntry{{inner_, NameHash(5), "frame"}, {{file_}}});
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kMisplacedEntry));
 }
 
 TEST_F(FsckTest, DetectsAGapBetweenPartitionsAndAnEntryInIt) {
-  apply_effect(inner_, metadata::ShrinkPartition{inner_, metadata::NameHash(2)});
+  apply_effect(inner_, metadata::ShrinkPartition{inner_, NameHash(2)});
   set_entry(inner_, "frame", {{file_}});
   EXPECT_THAT(find_damage(),
               ElementsAre(DamageKind::kWrongPartitionRanges, DamageKind::kMisplacedEntry));

@@ -1,4 +1,4 @@
-#include "metadata/name_hash.h"
+#include "protocol/name_hash.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "metadata/name_hash.h"
+#include "protocol/name_hash.h"
 
 #include <algorithm>
 
-namespace reelfs::metadata {
+namespace reelfs {
 namespace {
 
 constexpr int kStemHashBits = 22;
@@ -34,4 +34,10 @@ NameHash compute_name_hash(const HashKey& key, std::string_view name) {
   return NameHash(std::max<uint64_t>(hash, 1));
 }
 
-}  // namespace reelfs::metadata
+ShardId find_owner(const DirectoryLayout& layout, NameHash hash) {
+  return std::prev(std::ranges::upper_bound(layout.begin() + 1, layout.end(), hash, {},
+                                            &PartitionStart::start))
+      ->shard;
+}
+
+}  // namespace reelfs

@@ -3,11 +3,12 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/hash.h"
 #include "protocol/types.h"
 
-namespace reelfs::metadata {
+namespace reelfs {
 
 // From 1 to kNameHashEnd - 1.
 using NameHash = StrongId<struct NameHashTag, uint64_t>;
@@ -21,6 +22,17 @@ inline constexpr int kCollisionBits = 3;
 [[nodiscard]] std::string_view get_name_stem(std::string_view name);
 // The top bits depend only on the stem, so a temporary name and its final name share a partition.
 [[nodiscard]] NameHash compute_name_hash(const HashKey& key, std::string_view name);
+
+struct PartitionStart {
+  NameHash start;
+  ShardId shard;
+};
+
+// The partitions of a directory, ordered by start. The first one starts below every hash.
+using DirectoryLayout = std::vector<PartitionStart>;
+
+// Requires that `layout` is not empty.
+[[nodiscard]] ShardId find_owner(const DirectoryLayout& layout, NameHash hash);
 
 constexpr DirectoryCookie make_cookie(NameHash hash, uint8_t collision_index) {
   return DirectoryCookie(hash.value << kCollisionBits | collision_index);
@@ -36,4 +48,4 @@ constexpr NameHash get_hash_after(DirectoryCookie cookie) {
              : NameHash((cookie.value + 1) >> kCollisionBits);
 }
 
-}  // namespace reelfs::metadata
+}  // namespace reelfs

@@ -1,0 +1,52 @@
+#include "client/leader_locator.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+
+void LeaderLocator::set_directory(const NodeDirectory& directory, const NodeSelector& selector) {
+  name_hash_key_ = directory.name_hash_key;
+  std::vector<std::optional<size_t>> node_indexes;
+  node_indexes.reserve(directory.addresses.size());
+  for (const std::string& address : directory.addresses) {
+    node_indexes.push_back(selector.find_node(address));
+  }
+  leader_indexes_.clear();
+  for (const uint32_t index : directory.leader_indexes) {
+    leader_indexes_.push_back(index < node_indexes.size() ? node_indexes[index] : std::nullopt);
+  }
+}
+
+std::optional<size_t> LeaderLocator::find_leader(ShardId shard) const {
+  return shard.value < leader_indexes_.size() ? leader_indexes_[shard.value] : std::nullopt;
+}
+
+LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry) {
+  if (directories_.size() >= kDirectoryCapacity) directories_.clear();
+  TrackedDirectory& tracked = directories_[entry.directory];
+  EntryLocation location{get_home_shard(entry.directory)};
+  if (tracked.layout.size() > 1) {
+    location.shard = find_owner(tracked.layout, compute_name_hash(name_hash_key_, entry.name));
+  }
+  if (++tracked.request_count >= tracked.fetch_interval ||
+      should_force_path("client.fetch_layout")) {
+    location.is_layout_due = true;
+    tracked.request_count = 0;
+    tracked.fetch_interval = std::min(2 * tracked.fetch_interval, kMaximumFetchInterval);
+  }
+  return location;
+}
+
+void LeaderLocator::store_layout(InodeId directory, DirectoryLayout layout) {
+  // Partitions never merge, so a layout that is not longer is not newer.
+  const auto tracked = directories_.find(directory);
+  if (tracked == directories_.end() ||
+      layout.size() <= std::max<size_t>(tracked->second.layout.size(), 1)) {
+    return;
+  }
+  tracked->second = {std::move(layout)};
+}
+
+}  // namespace reelfs::client

@@ -1,0 +1,50 @@
+// Predicts the shard and the node that serve a request. See journal/direct-routing.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "client/node_selector.h"
+#include "protocol/namespace_operations.h"
+#include "protocol/session_operations.h"
+
+namespace reelfs::client {
+
+// Its answers are hints: a gateway forwards a request that its lane does not serve. Performs no
+// I/O.
+class LeaderLocator {
+ public:
+  struct EntryLocation {
+    ShardId shard;
+    // The caller should fetch the directory's layout and pass it to store_layout.
+    bool is_layout_due = false;
+  };
+
+  void set_directory(const NodeDirectory& directory, const NodeSelector& selector);
+  // Returns an index of the selector.
+  [[nodiscard]] std::optional<size_t> find_leader(ShardId shard) const;
+  EntryLocation locate_entry(const EntryName& entry);
+  void store_layout(InodeId directory, DirectoryLayout layout);
+
+ private:
+  // A layout is fetched after this many requests to its directory. The interval doubles until the
+  // layout changes, so a directory that is used little or never splits causes few fetches.
+  static constexpr uint32_t kMinimumFetchInterval = 32;
+  static constexpr uint32_t kMaximumFetchInterval = 2048;
+  static constexpr size_t kDirectoryCapacity = 8192;
+
+  struct TrackedDirectory {
+    DirectoryLayout layout;
+    uint32_t request_count = 0;
+    uint32_t fetch_interval = kMinimumFetchInterval;
+  };
+
+  HashKey name_hash_key_{};
+  // Indexed by ShardId.
+  std::vector<std::optional<size_t>> leader_indexes_;
+  absl::flat_hash_map<InodeId, TrackedDirectory> directories_;
+};
+
+}  // namespace reelfs::client
