@@ -32,7 +32,7 @@ class LeaderLocator {
   // A layout is fetched after this many requests to its directory. The interval doubles until the
   // layout changes, so a directory that is used little or never splits causes few fetches.
   static constexpr uint32_t kMinimumFetchInterval = 32;
-  static constexpr uint32_t kMaximumFetchInterval = 2048;
+  static constexpr uint32_t kMaximumFetchInterval = 256;
   static constexpr size_t kDirectoryCapacity = 8192;
 
   struct TrackedDirectory {

@@ -100,7 +100,12 @@ TEST_F(TransactionTest, RenamesRacingSplitOfDestinationLeaveOneNameEach) {
 }
 
 TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
-  const InodeId directory = create_remote_directory(kRootInode);
+  // A client that has not discovered the lanes sends to lane 0.
+  const uint16_t lane_count = make_cluster_options().specification.metadata_lane_count;
+  InodeId directory = create_remote_directory(kRootInode);
+  while (get_home_shard(directory).value % lane_count != 0) {
+    directory = create_remote_directory(kRootInode);
+  }
   const InodeId file = client_.create_file(directory, "frame");
   const ShardId shard = get_home_shard(file);
   const metadata::PrepareRequest prepare{
