@@ -25,8 +25,10 @@ The client acquires the lease with a request of its own, and may cache any reply
 read handler knows about leases. A grant carries an epoch that lasts until the next change, so renewing an expired
 lease revalidates everything cached under it with one round trip.
 
-A lookup acquires a lease only on the second miss in a directory, and in the background. A listing with attributes
-acquires it first, because lookups of its entries nearly always follow.
+The first version acquired a lease at the second miss in a directory, and renewed an expired one before any lookup there.
+A search path visits each directory with one miss and one hit, so a cold launch sent more requests than with no cache.
+A lease is now acquired when a *name* is read again, and renewed only for a name that is cached. A listing with
+attributes acquires it first, because lookups of its entries nearly always follow.
 
 ## What a change pays
 

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kRenewalMargin = kLeaseDuration / 4;
 // Reads wait for an acquisition, so it must not delay their failover.
 constexpr Duration kAcquisitionTimeout = 100ms;
-constexpr Duration kRepeatedMissWindow = 10s;
+
 constexpr Duration kFirstAcquisitionRetryDelay = 200ms;
 constexpr Duration kMaximumAcquisitionRetryDelay = 4s;
 constexpr Duration kPollRetryDelay = 50ms;
@@ -40,14 +40,13 @@ const LeaseSet::Lease* LeaseSet::use_lease(InodeId directory) {
   return find_lease(directory);
 }
 
-void LeaseSet::record_miss(InodeId directory) {
-  const TimePoint now = get_loop().get_time();
-  const auto [iterator, is_first] = directories_.try_emplace(directory);
-  Directory& state = iterator->second;
-  const bool is_repeated = !is_first && now - state.last_miss_time < kRepeatedMissWindow;
-  state.last_miss_time = now;
-  if (is_repeated && !(state.lease && state.lease->expiry > now))
-    start_acquisition(directory, state);
+bool LeaseSet::record_miss(InodeId directory, uint64_t key_hash) {
+  Directory& state = directories_[directory];
+  // Replies are cached under an expired lease too. It is renewed when one of them is read again.
+  if (state.lease) return false;
+  const uint64_t bit = uint64_t{1} << (key_hash % 64);
+  const bool is_repeated = (std::exchange(state.missed_keys, state.missed_keys | bit) & bit) != 0;
+  return is_repeated && start_acquisition(directory, state).has_value();
 }
 
 Task<> LeaseSet::acquire_lease(InodeId directory) {

@@ -34,8 +34,9 @@ class LeaseSet {
   [[nodiscard]] const Lease* find_lease(InodeId directory) const;
   // Returns the lease if it is valid now, and renews it in the background if it ends soon.
   const Lease* use_lease(InodeId directory);
-  // Notes a read that a lease might have saved. Repeated ones acquire it in the background.
-  void record_miss(InodeId directory);
+  // Notes a read of the name or inode with `key_hash` in a directory that has no lease. If the read
+  // repeats an earlier one, starts to acquire the lease and returns true.
+  bool record_miss(InodeId directory, uint64_t key_hash);
   // Tries to obtain a valid lease, unless a recent attempt has failed.
   Task<> acquire_lease(InodeId directory);
   // Forgets every lease and its cached data.
@@ -50,7 +51,8 @@ class LeaseSet {
     // Set while a request is outstanding and has not been overtaken by a recall.
     std::optional<Future<rpc::Empty>> acquisition;
     LeaseTick acquisition_tick;
-    TimePoint last_miss_time;
+    // A Bloom filter of the reads that a lease might have saved.
+    uint64_t missed_keys = 0;
     TimePoint next_attempt_time;
     Duration retry_delay{};
   };

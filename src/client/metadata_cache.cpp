@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::client {
@@ -33,19 +34,22 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   if (!is_enabled_) co_return co_await client_.call(route_, std::move(request));
   const InodeId directory = request.entry.directory;
   if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
-  if (directories_.contains(directory) && leases_.use_lease(directory) == nullptr) {
+  if (const CachedEntry* entry = find_cached_entry(request.entry)) {
+    const InodeId inode = needs_inode(*entry, detail) ? entry->inode : InodeId();
     co_await leases_.acquire_lease(directory);
+    co_await revalidate_inode(inode);
     if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
+  } else if (leases_.record_miss(directory, compute_crc32c(request.entry.name))) {
+    co_await leases_.acquire_lease(directory);
   }
   const LeaseTick tick = begin_read();
   Result<Attributes> reply = co_await client_.call(route_, request);
   if (reply.has_value() || has_error(reply, ErrorCode::kNotFound)) {
     store_entry(request.entry, reply.has_value() ? &*reply : nullptr, tick);
-    leases_.record_miss(directory);
   }
   if (reply.has_value() && get_covering_directory(*reply) != directory &&
       (reply->type != FileType::kDirectory || detail == LookupDetail::kCurrentAttributes)) {
-    leases_.record_miss(get_covering_directory(*reply));
+    leases_.record_miss(get_covering_directory(*reply), reply->inode.value);
   }
   co_return reply;
 }
@@ -57,7 +61,7 @@ Task<Result<Attributes>> MetadataCache::get_attributes(InodeId inode) {
   const LeaseTick tick = begin_read();
   Result<Attributes> reply = co_await client_.call(route_, GetAttributesRequest{inode});
   if (reply.has_value() && store_inode(*reply, tick) == nullptr) {
-    leases_.record_miss(get_covering_directory(*reply));
+    leases_.record_miss(get_covering_directory(*reply), inode.value);
   }
   co_return reply;
 }
@@ -102,7 +106,7 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
     stored->token = reply->token;
     if (reply->content) store_content(*stored, reply->content->get_view());
   } else {
-    leases_.record_miss(reply->attributes.parent);
+    leases_.record_miss(reply->attributes.parent, reply->attributes.inode.value);
   }
   co_return reply;
 }
@@ -121,12 +125,21 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryR
   co_return page;
 }
 
+bool MetadataCache::needs_inode(const CachedEntry& entry, LookupDetail detail) {
+  return !entry.directory_attributes || detail == LookupDetail::kCurrentAttributes;
+}
+
+const MetadataCache::CachedEntry* MetadataCache::find_cached_entry(const EntryName& name) const {
+  const auto directory = directories_.find(name.directory);
+  if (directory == directories_.end()) return nullptr;
+  const auto entry = directory->second.entries.find(name.name);
+  return entry == directory->second.entries.end() ? nullptr : &entry->second;
+}
+
 std::optional<Result<Attributes>> MetadataCache::find_entry(const LookupRequest& request,
                                                             LookupDetail detail) {
-  const auto directory = directories_.find(request.entry.directory);
-  if (directory == directories_.end()) return std::nullopt;
-  const auto entry = directory->second.entries.find(request.entry.name);
-  if (entry == directory->second.entries.end()) return std::nullopt;
+  const CachedEntry* entry = find_cached_entry(request.entry);
+  if (entry == nullptr) return std::nullopt;
   const LeaseSet::Lease* lease = leases_.use_lease(request.entry.directory);
   if (lease == nullptr || !lease->grant.permissions) return std::nullopt;
   record_coverage("lease.lookup_from_cache");
@@ -134,11 +147,9 @@ std::optional<Result<Attributes>> MetadataCache::find_entry(const LookupRequest&
                             kAccessExecute)) {
     return make_error(ErrorCode::kAccessDenied);
   }
-  const auto& [inode, directory_attributes] = entry->second;
-  if (inode == InodeId()) return make_error(ErrorCode::kNotFound);
-  if (directory_attributes && detail == LookupDetail::kDirectoryIdentity)
-    return *directory_attributes;
-  const CachedInode* cached = find_inode(inode);
+  if (entry->inode == InodeId()) return make_error(ErrorCode::kNotFound);
+  if (!needs_inode(*entry, detail)) return *entry->directory_attributes;
+  const CachedInode* cached = find_inode(entry->inode);
   if (cached == nullptr) return std::nullopt;
   return cached->attributes;
 }

@@ -54,6 +54,11 @@ class MetadataCache {
     std::optional<OpenToken> token;
   };
 
+  // True if a lookup of `entry` also depends on the lease that covers its inode.
+  static bool needs_inode(const CachedEntry& entry, LookupDetail detail);
+  // The entry's lease may have expired.
+  [[nodiscard]] const CachedEntry* find_cached_entry(const EntryName& name) const;
+
   // These return nothing unless a valid lease covers the answer.
   std::optional<Result<Attributes>> find_entry(const LookupRequest& request, LookupDetail detail);
   const CachedInode* find_inode(InodeId inode);
