@@ -39,6 +39,11 @@ class TransactionTest : public FileSystemTest {
     return success_count;
   }
 
+  std::shared_ptr<const ClusterMap> get_cluster_map() {
+    EXPECT_TRUE(is_ok(cluster_.wait_until_healthy()));
+    return cluster_.get_admin_connection().share_map();
+  }
+
   int name_count_ = 0;
 };
 
@@ -111,16 +116,11 @@ TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
   const metadata::PrepareRequest prepare{
       {.attempt = {{kRootShard, Term(1), 1}},
        .steps = {.shard = shard, .effects = {metadata::AddToLinkCount{file, 1}}}}};
-  const SimulatedClient node = cluster_.start_client({}, PeerRole::kNode);
-  size_t prepared_count = 0;
-  for (NodeId id; id.value < cluster_.get_node_count(); id = id.get_next()) {
-    const auto reply = simulator_.run_task(
-        node.process.get_main_loop(),
-        node.client.call_node(cluster_.get_address(id),
-                              ShardRequest<metadata::PrepareRequest>{shard, prepare}, 1s));
-    prepared_count += reply.has_value() ? 1 : 0;
-  }
-  EXPECT_EQ(prepared_count, 1);
+  SimulatedProcess& node = simulator_.create_host("coordinator").start_process();
+  auto& endpoint = node.create_object<rpc::Endpoint>(node.get_network(), rpc::Endpoint::Options());
+  auto& map_holder = node.create_object<ClusterMapHolder>(get_cluster_map());
+  auto& router = node.create_object<ShardRouter>(endpoint, map_holder, kNoNode);
+  ASSERT_TRUE(is_ok(simulator_.run_task(node.get_main_loop(), router.call_leader(shard, prepare))));
   EXPECT_EQ(client_.get_attributes(file).link_count, 1);
   EXPECT_EQ(get_coverage("metadata.abort_learned_by_query"), 1);
 }
@@ -145,6 +145,37 @@ TEST_F(TransactionTest, OnlyOneOfRacingMovesOfOneDirectorySucceeds) {
   EXPECT_TRUE(has_error(wait_for_value(winner == 0 ? second : first), ErrorCode::kNotFound));
   EXPECT_EQ(client_.find_inode(destinations.at(winner), "shot"), shot);
   EXPECT_EQ(client_.find_inode(destinations.at(1 - winner), "shot"), InodeId());
+}
+
+TEST_F(TransactionTest, UnavailableShardBlocksOnlyTheMovesThatNeedIt) {
+  const std::shared_ptr<const ClusterMap> map = get_cluster_map();
+  const std::span dead_nodes = std::span(map->shards.back().replicas).first(2);
+  const auto create_on_shard = [&](InodeId parent, bool keeps_quorum) {
+    while (true) {
+      std::string name = std::to_string(++name_count_);
+      const InodeId inode = client_.create_directory(parent, name);
+      const std::vector<NodeId>& replicas = map->find_shard(get_home_shard(inode))->replicas;
+      const auto dead_count =
+          std::ranges::count(replicas, dead_nodes[0]) + std::ranges::count(replicas, dead_nodes[1]);
+      if ((dead_count < 2) == keeps_quorum) return std::pair(inode, name);
+    }
+  };
+  const InodeId source = create_on_shard(kRootInode, true).first;
+  const InodeId destination = create_on_shard(kRootInode, true).first;
+  const std::string blocked_name = create_on_shard(source, false).second;
+  const std::string free_name = create_on_shard(source, true).second;
+  for (const NodeId node : dead_nodes) cluster_.get_host(node).kill_process();
+
+  const auto blocked_move = client_.start_task(
+      session_.rename_entry({}, {source, blocked_name}, {destination, blocked_name}));
+  simulator_.run_for(5s);
+  const auto free_move =
+      client_.start_task(session_.rename_entry({}, {source, free_name}, {destination, free_name}));
+  ASSERT_TRUE(simulator_.run_until([&] { return free_move.is_ready(); }, 1s));
+  EXPECT_TRUE(is_ok(wait_for_value(free_move)));
+  EXPECT_FALSE(blocked_move.is_ready());
+  restart_dead_nodes();
+  EXPECT_TRUE(is_ok(wait_for_value(blocked_move)));
 }
 
 TEST_F(TransactionTest, ExchangeSwapsDirectoriesAndTheirParents) {
