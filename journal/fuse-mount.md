@@ -1,0 +1,83 @@
+# The FUSE mount
+
+The measurements here were taken on a 32-core machine with a load average of 60 to 110 from other
+work. They show correctness, and say little about speed.
+
+## One thread
+
+The event loop that talks to the cluster also reads `/dev/fuse`, so a request has no handoff inside
+the daemon. libfuse's own loops would add one in each direction; they were not built. A write hands
+its request buffer to the write buffer, so a 1 MiB write is not copied there.
+
+Only page cache invalidation, after a lock or an append, runs on other threads: the kernel waits in
+it for reads that the loop must answer. A daemon that gets SIGKILL during that wait can keep the
+device open until the connection is aborted (`umount -f`). That follows from the design and has not
+been observed.
+
+## Flags that libfuse 3.14 drops
+
+`do_init` in libfuse 3.14.0 accepts `FUSE_CAP_PARALLEL_DIROPS` and `FUSE_CAP_HANDLE_KILLPRIV` but
+never copies them into its reply, and does not know `FUSE_HANDLE_KILLPRIV_V2`. The mount installs a
+`writev` hook through `fuse_session_custom_io`, and sets the three bits in the INIT reply if the
+kernel offered them. None changes a message's layout. The alternatives were a private copy of a newer
+libfuse, or the raw protocol.
+
+## Moved directories
+
+When a lookup returns a directory that the kernel already has under another parent, the kernel moves
+its dentry. That fails with ELOOP if its old view makes the directory an ancestor, and with ESTALE if
+it cannot take the rename lock at once. So a directory gets a new node id under a new parent, and the
+kernel never sees an alias. `st_ino` does not change. The mount's own renames keep their ids.
+
+The cost: after another client moves a process's working directory to another parent, relative paths
+and open files keep working, but `getcwd` and `..` do not follow the move.
+
+## Permissions
+
+The server checks permissions. `default_permissions` would add a getattr to each step of a path walk,
+and on a split directory that getattr fans out to every partition.
+
+Without it the kernel opens a FIFO with no check at all. That failed 15 cases of pjdfstest's
+`open/06.t`, and nothing else (8,783 of 8,798). Now the lookup of a FIFO or socket on which the
+caller lacks a right reads `/proc/<id>/syscall`, and refuses an `openat` or `connect` that the mode
+forbids. It is not a security boundary: `O_PATH` and io_uring get around it. The data of a FIFO never
+leaves the client machine.
+
+Supplementary groups are read from `/proc` for each request that needs credentials, except for root.
+Caching them by process id would be wrong after `setgroups`. Trying without groups first would be
+wrong for a mode such as 0604. Only the descriptor of the status file is cached.
+
+## Smaller choices
+
+- `stat` of a file with buffered writes flushes them. Otherwise the modification time would change
+  after the `stat`, and git would see a modified file.
+- `O_APPEND` handles bypass the page cache, which would split an append at page boundaries.
+- `opendir` fetches no entries, because programs open a directory, change it and then list it.
+- Pages are kept across an open only if the change counter is that of an earlier open whose own
+  invalidation is known to have finished.
+
+## readdirplus
+
+Seconds for a tree of 1,308 entries, three alternating runs, three nodes:
+
+| | Off (default) | `--readdirplus` |
+|---|---|---|
+| `find` | 0.38, 0.25, 0.18 | 0.36, 0.23, 0.25 |
+| `ls -lR` | 1.31, 0.32, 0.28 | 0.45, 0.39, 0.33 |
+
+Only the first `ls -lR` differs by more than the noise, and there the other mount's runs had already
+warmed the servers. It stays off until it is measured on a quiet machine.
+
+## Outside test suites
+
+| Suite | Conditions | Result |
+|---|---|---|
+| pjdfstest | Three nodes, one mount | 8,798 of 8,798 |
+| fsx | Five nodes, three mounts, ten instances on separate files, 93 node kills and restarts | No mismatch in 1,170,721 operations |
+| fsstress | The same cluster at the same time; nine processes on three mounts in the same directories, 54,000 operations | No EIO, ESTALE, ELOOP or hang; `fsck` clean |
+
+Eight fsx instances ran 125,000 operations each, one of them with `O_DIRECT`. The two slowest (8 MB
+files; frequent reopening) were stopped after 78,402 and 92,319.
+
+A mount that was stopped with SIGSTOP lost its lock to another mount after 70.9 s. After SIGCONT its
+handles with a lock or a buffered write returned EIO, and its other handle and new opens worked.
