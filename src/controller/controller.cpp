@@ -26,6 +26,7 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
   register_handler<GetShardCountRequest>(PeerRole::kAdministrator);
   register_handler<AddNodeRequest>(PeerRole::kAdministrator);
   register_handler<SetNodeStateRequest>(PeerRole::kAdministrator);
+  register_handler<ChangeExportsRequest>(PeerRole::kAdministrator);
   const auto on_change = [this](const auto& leadership) { update_leader(leadership); };
   replicas.add_observer({on_change, on_change});
 }

@@ -156,6 +156,7 @@ Result<ClusterMap> create_initial_map(const ClusterSpecification& specification)
   for (const NodeSpecification& node : specification.nodes) {
     map.nodes.push_back({NodeId(map.nodes.size()), node.address, node.failure_domain});
   }
+  for (const Export& entry : specification.exports) RETURN_IF_ERROR(add_export(map.exports, entry));
   place_shards(specification.secret, map);
   place_chunk_groups(map);
   return map;

@@ -32,6 +32,7 @@ struct ClusterSpecification {
   uint32_t shards_per_node = 8;
   // The cluster has this many chunk groups for each node.
   uint32_t chunk_groups_per_node = 8;
+  std::vector<Export> exports;
 };
 
 // Fails with kInvalidArgument unless `address` has the form host:port.

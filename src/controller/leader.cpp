@@ -86,6 +86,18 @@ Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
   co_return rpc::Empty{};
 }
 
+Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) {
+    std::erase_if(map.exports,
+                  [&](const Export& entry) { return entry.path == request.removed_path; });
+    return request.added ? add_export(map.exports, *request.added) : Status();
+  }));
+  // A request that changes nothing commits nothing, and a deposed leader would not notice.
+  CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));
+  co_return get_map().version;
+}
+
 Task<Result<uint32_t>> Leader::handle_request(GetShardCountRequest /*request*/) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
   CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));

@@ -30,6 +30,7 @@ class Leader {
   Task<Result<ReportNodeResponse>> handle_request(ReportNodeRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
+  Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
   Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
 
  private:

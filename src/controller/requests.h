@@ -66,4 +66,15 @@ struct GetClusterMapRequest {
   MapVersion known_version;
 };
 
+// From an administrator to the controller shard. Returns the version of the map with the change.
+struct ChangeExportsRequest {
+  static constexpr MethodId kMethod{530};
+  using Response = MapVersion;
+
+  // See add_export.
+  std::optional<Export> added;
+  // Every export of this path is removed.
+  std::optional<std::string> removed_path;
+};
+
 }  // namespace reelfs::controller

@@ -15,10 +15,10 @@ Status check_enumerator(std::string_view field_name, Enum value, Enum last_value
 }  // namespace
 
 Status check_request_id(const RequestId& id) {
-  if (id.slot.value < kMaximumSlotCount && id.sequence != SequenceNumber()) return {};
+  if (id.slot.value < kRequestSlotLimit && id.sequence != SequenceNumber()) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "slot={} must be below {} and sequence={} must be positive", id.slot,
-                    kMaximumSlotCount, id.sequence);
+                    kRequestSlotLimit, id.sequence);
 }
 
 Status check_credentials(const Credentials& credentials) {

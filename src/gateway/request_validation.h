@@ -7,6 +7,10 @@
 
 namespace reelfs::gateway {
 
+// Native clients use kMaximumSlotCount slots. The NFS front end uses one for each step of each
+// operation of each of its slots.
+inline constexpr uint32_t kRequestSlotLimit = 1U << 15;
+
 Status check_request_id(const RequestId& id);
 Status check_credentials(const Credentials& credentials);
 Status check_arguments(const CreateRequest& request);

@@ -37,6 +37,10 @@ enum class Table : uint8_t {
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet
   kUnpurgedSessions = 67,    // none: IntervalSet
+  // Tables 96 to 127 belong to NFS clients.
+  kNfsClient = 96,       // session: ClientRow
+  kNfsFileStates = 97,   // inode, session: FileStates
+  kNfsReservation = 98,  // inode, state number: SessionId
 };
 
 class Key {

@@ -3,6 +3,7 @@
 #include "metadata/directory/directory_reader.h"
 #include "metadata/directory/entry_reads.h"
 #include "metadata/file/handlers.h"
+#include "metadata/nfs/leader_state.h"
 #include "metadata/operations/operations.h"
 #include "metadata/operations/peek_handlers.h"
 #include "metadata/session/handlers.h"
@@ -66,6 +67,7 @@ MetadataService::MetadataService(storage::ReplicaSet& replicas, ShardRouter& rou
   register_namespace_handlers(*this);
   file::register_handlers(*this);
   session::register_handlers(*this);
+  nfs::register_handlers(*this);
   replicas_.add_observer(
       {.on_gained = [this](const auto& leadership) { start_leader(leadership); },
        .on_lost = [this](const auto& leadership) { stop_leader(leadership->get_shard_id()); }});

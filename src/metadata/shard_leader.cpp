@@ -3,6 +3,7 @@
 #include "metadata/directory/directory_reader.h"
 #include "metadata/directory/partition_manager.h"
 #include "metadata/file/leader_state.h"
+#include "metadata/nfs/leader_state.h"
 #include "metadata/service.h"
 #include "metadata/session/leader_state.h"
 #include "metadata/transaction/coordinator.h"
@@ -26,7 +27,8 @@ ShardLeader::ShardLeader(MetadataService& service, std::shared_ptr<storage::Lead
       partitions_(std::make_unique<PartitionManager>(*this)),
       directory_reader_(std::make_unique<DirectoryReader>(*this)),
       files_(std::make_unique<file::LeaderState>(*this)),
-      sessions_(std::make_unique<session::LeaderState>(*this)) {}
+      sessions_(std::make_unique<session::LeaderState>(*this)),
+      nfs_(std::make_unique<nfs::LeaderState>(*this)) {}
 
 ShardLeader::~ShardLeader() = default;
 
@@ -36,6 +38,7 @@ Task<Status> ShardLeader::recover_state() {
   CO_RETURN_IF_ERROR(co_await participant_->recover_state());
   CO_RETURN_IF_ERROR(co_await files_->recover_state());
   CO_RETURN_IF_ERROR(co_await sessions_->recover_state());
+  CO_RETURN_IF_ERROR(co_await nfs_->recover_state());
   CO_RETURN_IF_ERROR(co_await coordinator_->recover_state());
   spawn_task(partitions_->monitor_idle_partitions());
   co_return {};

@@ -23,6 +23,9 @@ class PartitionManager;
 namespace file {
 class LeaderState;
 }
+namespace nfs {
+class LeaderState;
+}
 namespace session {
 class LeaderState;
 }
@@ -111,6 +114,7 @@ class ShardLeader {
   [[nodiscard]] DirectoryReader& get_directory_reader() const { return *directory_reader_; }
   [[nodiscard]] file::LeaderState& get_files() const { return *files_; }
   [[nodiscard]] session::LeaderState& get_sessions() const { return *sessions_; }
+  [[nodiscard]] nfs::LeaderState& get_nfs() const { return *nfs_; }
 
  private:
   Task<Status> initialize_shard();
@@ -130,6 +134,7 @@ class ShardLeader {
   std::unique_ptr<DirectoryReader> directory_reader_;
   std::unique_ptr<file::LeaderState> files_;
   std::unique_ptr<session::LeaderState> sessions_;
+  std::unique_ptr<nfs::LeaderState> nfs_;
   TaskScope tasks_;
 };
 

@@ -97,6 +97,12 @@ struct NfsSessionId {
   uint32_t nonce = 0;
 
   friend auto operator<=>(const NfsSessionId&, const NfsSessionId&) = default;
+
+  template <typename State>
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  friend State AbslHashValue(State state, const NfsSessionId& id) {
+    return State::combine(std::move(state), id.client, id.generation);
+  }
 };
 
 // stateid4

@@ -32,6 +32,9 @@ Lane::Lane(NodeContext& context, LaneIndex index)
     start_data_services();
   }
   gateway::register_native_front_end(endpoint_, gateway_);
+  if (context.record_network) {
+    nfs_server_.emplace(*context.record_network, gateway_, router_, [this] { return get_usage(); });
+  }
   endpoint_.register_handler<GetUsageRequest>(
       PeerRole::kClient, [this](GetUsageRequest, rpc::CallContext) { return get_usage(); });
   endpoint_.register_handler<ListNodesRequest>(
@@ -49,6 +52,10 @@ controller::NodeStatus Lane::get_status() const {
   status.request_count = endpoint_.count_calls(kFirstFileSystemMethod, kFirstShardMethod);
   status.shard_request_count = endpoint_.count_calls(kFirstRoutedMethod, kRoutedMethodEnd);
   status.connection_count = endpoint_.get_accepted_connection_count();
+  if (nfs_server_) {
+    status.request_count += nfs_server_->get_call_count();
+    status.connection_count += nfs_server_->get_connection_count();
+  }
   if (replica_supervisor_) {
     status.replicas = replica_supervisor_->get_replica_statuses();
     status.is_disk_stalled = replica_supervisor_->is_disk_stalled();

@@ -11,6 +11,7 @@
 #include "gateway/gateway.h"
 #include "metadata/directory_router.h"
 #include "metadata/service.h"
+#include "nfs/server.h"
 #include "protocol/session_operations.h"
 #include "server/node_context.h"
 #include "server/replica_service.h"
@@ -25,6 +26,8 @@ class Lane {
   ~Lane() { endpoint_.cancel_handlers(); }
 
   [[nodiscard]] ShardRouter& get_router() { return router_; }
+  // Returns nullptr if the node does not serve NFS.
+  [[nodiscard]] nfs::Server* get_nfs_server() { return nfs_server_ ? &*nfs_server_ : nullptr; }
   void install_map(std::shared_ptr<const ClusterMap> map);
   // Returns the lane's part of the node's status: its replicas and counters.
   [[nodiscard]] controller::NodeStatus get_status() const;
@@ -53,6 +56,7 @@ class Lane {
   std::optional<chunk::ChunkService> chunk_service_;
   std::optional<chunk::ChunkMaintenance> chunk_maintenance_;
   gateway::Gateway gateway_;
+  std::optional<nfs::Server> nfs_server_;
 };
 
 // A lane with its loop. `lane` is set on that loop, before the node listens.

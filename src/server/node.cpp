@@ -87,9 +87,14 @@ class AssembledNode final : public Node {
       context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
     }
     CO_RETURN_IF_ERROR(open_stores(*manifest));
+    const NodeOptions& options = context_.options;
+    if (!options.nfs_addresses.empty()) context_.record_network = options.create_record_network();
     co_await start_lanes(manifest->map);
     agent_.emplace(context_, lanes_);
     CO_RETURN_IF_ERROR(process.get_network().listen_on(context_.options.address));
+    for (const std::string& address : options.nfs_addresses) {
+      CO_RETURN_IF_ERROR(context_.record_network->listen_on(address));
+    }
     is_listening_ = true;
     co_return Status();
   }

@@ -41,6 +41,8 @@ struct NodeContext {
   std::unique_ptr<storage::NodeStorage> storage;
   std::unique_ptr<chunk::ChunkStore> chunk_store;
   chunk::ChunkCache chunk_cache;
+  // Null if the node does not serve NFS.
+  std::unique_ptr<RecordNetwork> record_network;
   SharedValue<std::shared_ptr<const ClusterMap>> map;
   SharedValue<controller::NodeStatus> statistics;
   // The controller's last summary.

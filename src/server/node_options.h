@@ -9,6 +9,7 @@
 #include "controller/options.h"
 #include "metadata/options.h"
 #include "rpc/endpoint.h"
+#include "runtime/record_network.h"
 #include "storage/node_storage.h"
 #include "topology/cluster_map.h"
 
@@ -40,6 +41,9 @@ struct NodeOptions {
   // A shard's preferred replica gets the leadership back after it has kept up for this long.
   Duration leadership_return_delay = 5s;
   controller::ControllerOptions controller;
+  // Where the node listens for NFS clients. Unless it is empty, create_record_network is required.
+  std::vector<std::string> nfs_addresses;
+  std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
 };
 
 inline constexpr const char* kStoreDirectory = "store";

@@ -1,6 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
 #include "admin/maintenance.h"
+#include "runtime/simulated/record_network.h"
 #include "server/data_directory.h"
 #include "storage/simulated_store.h"
 
@@ -31,6 +32,10 @@ void SimulatedCluster::start_node(NodeId node) {
   server::NodeOptions options = options_.node;
   options.node = node;
   options.address = get_address(node);
+  options.nfs_addresses = {options.address};
+  options.create_record_network = [&process] {
+    return std::make_unique<SimulatedRecordNetwork>(process.get_network());
+  };
   options.open_store = [this, &process, node] {
     auto store = storage::open_simulated_store(process.get_data_disk());
     if (store.has_value()) stores_[node] = store->get();

@@ -22,6 +22,7 @@ Status initialize_cluster(InitArguments arguments) {
     arguments.specification.nodes.push_back(
         {address, separator == std::string::npos ? "" : node.substr(separator + 1)});
     settings.push_back({.data_directory = arguments.data_directory,
+                        .nfs_address = choose_nfs_address(parts),
                         .http_address = fmt::format("127.0.0.1:{}", parts.port + kHttpPortOffset)});
   }
   const ClusterDirectory directory(arguments.directory);

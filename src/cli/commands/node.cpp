@@ -34,6 +34,7 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
       client->run_task(admin::add_node(connection, arguments.address, arguments.failure_domain)));
   const NodeSettings settings{
       .data_directory = arguments.data_directory,
+      .nfs_address = choose_nfs_address(address),
       .http_address = fmt::format("127.0.0.1:{}", address.port + kHttpPortOffset)};
   const std::filesystem::path output_directory = directory.get_node_directory(node);
   RETURN_IF_ERROR(

@@ -35,6 +35,9 @@ std::string format_server_keys(const ClusterMap& map, NodeId node, const NodeSet
       map.cluster_id, node, format_toml_string(map.nodes[node.value].address),
       format_toml_list(list_seed_addresses(map, node)), format_toml_string(settings.data_directory),
       format_toml_string(settings.http_address));
+  if (!settings.nfs_address.empty()) {
+    text += fmt::format("nfs_address = {}\n", format_toml_string(settings.nfs_address));
+  }
   const auto append_optional_key = [&](std::string_view key, size_t value) {
     if (value > 0) text += fmt::format("{} = {}\n", key, value);
   };
@@ -51,6 +54,14 @@ Status check_path_is_unused(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+std::string choose_nfs_address(const HostAndPort& node_address) {
+  const std::string& host = node_address.host;
+  if (!host.starts_with("127.") && host != "localhost" && host != "::1") {
+    return host.find(':') == std::string::npos ? "0.0.0.0:2049" : "[::]:2049";
+  }
+  return fmt::format("{}:{}", host == "::1" ? "[::1]" : host, node_address.port + kNfsPortOffset);
+}
 
 Result<ClusterMap> ClusterDirectory::create_cluster(
     controller::ClusterSpecification specification,

@@ -8,6 +8,7 @@
 
 #include "controller/initial_map.h"
 #include "runtime/real/credentials.h"
+#include "runtime/real/tcp_socket.h"
 
 namespace reelfs::cli {
 
@@ -20,12 +21,17 @@ inline constexpr int kHttpPortOffset = 2;
 // The keys of server.toml that the cluster map does not determine.
 struct NodeSettings {
   std::string data_directory;
+  std::string nfs_address;
   std::string http_address;
   // 0 leaves the key out.
   size_t cache_size_mib = 0;
   size_t handshake_thread_count = 0;
   size_t log_reserve_mib = 0;
 };
+
+// Returns the standard NFS port on all interfaces, or for a node on loopback, whose machine may
+// have several, the port kNfsPortOffset above its own.
+[[nodiscard]] std::string choose_nfs_address(const HostAndPort& node_address);
 
 class ClusterDirectory {
  public:

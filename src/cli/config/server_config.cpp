@@ -6,6 +6,7 @@
 
 #include "cli/config/common_keys.h"
 #include "controller/initial_map.h"
+#include "runtime/real/tcp_record_network.h"
 #include "storage/rocksdb_store.h"
 
 namespace reelfs::cli {
@@ -49,6 +50,16 @@ void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
   }
 }
 
+void read_nfs_options(ConfigReader& reader, server::NodeOptions& node) {
+  node.nfs_addresses =
+      reader.read_string_list("additional_nfs_addresses", Presence::kOptional, validate_address)
+          .value_or(node.nfs_addresses);
+  if (auto address = reader.read_string("nfs_address", Presence::kOptional, validate_address)) {
+    node.nfs_addresses.insert(node.nfs_addresses.begin(), std::move(*address));
+  }
+  node.create_record_network = [] { return std::make_unique<TcpRecordNetwork>(); };
+}
+
 void read_process_options(ConfigReader& reader, const server::NodeOptions& node,
                           RealProcessOptions& process) {
   process.network.bind_address =
@@ -71,6 +82,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
   ServerConfig config;
   read_node_options(reader, config.node);
+  read_nfs_options(reader, config.node);
   read_process_options(reader, config.node, config.process);
   config.http_address =
       reader.read_string("http_address", Presence::kOptional, validate_address).value_or("");

@@ -83,12 +83,14 @@ Status create_local_cluster(const std::filesystem::path& directory, LocalCluster
     options.specification.nodes.push_back({.address = nodes.back().address});
     settings.push_back(
         {.data_directory = kLocalDataDirectoryName,
+         .nfs_address = nodes.back().nfs_address,
          .http_address = nodes.back().http_address,
          .cache_size_mib = options.cache_size_mib,
          .handshake_thread_count = std::clamp<size_t>(core_count / options.node_count / 2, 1, 4),
          // The nodes share one disk.
          .log_reserve_mib = std::clamp<size_t>(1024 / options.node_count, 32, 256)});
   }
+  options.specification.exports = {make_loopback_export()};
   ASSIGN_OR_RETURN(const ClusterMap map,
                    cluster_directory.create_cluster(options.specification, settings));
   for (const NodeInfo& node : map.nodes) {

@@ -21,6 +21,10 @@ struct FenceSessionsRequest {
   IntervalSet expired_sessions;
 };
 
+// An NFS open is logged after the inode was seen to be linked. A home shard with NFS clients
+// answers for a round only after this long, so an open that is logged sooner needs no second check.
+inline constexpr Duration kLoggedHoldDelay = 5s;
+
 // Returns a round of the home shard that began after this request was sent.
 struct BeginReportRoundRequest {
   static constexpr MethodId kMethod{451};

@@ -12,6 +12,9 @@ struct Options {
   // Measured from the last keep-alive, in time during which the home shard had a quorum. It exceeds
   // the promised 60 s by the keep-alive interval and by the delay of a keep-alive in a failover.
   Duration expiry_timeout = 70s;
+  // The same for an NFS client, which is silent for up to 20 s while it is idle, and waits for up
+  // to 30 s between attempts to reconnect.
+  Duration nfs_expiry_timeout = 120s;
   // The resolution of expiry, and the shortest time between two broadcasts of expired sessions.
   Duration tick_interval = 1s;
   size_t session_limit_per_shard = 1'000'000;

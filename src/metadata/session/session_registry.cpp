@@ -1,5 +1,6 @@
 #include "metadata/session/session_registry.h"
 
+#include "metadata/nfs/leader_state.h"
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
@@ -29,30 +30,76 @@ Task<Status> SessionRegistry::load_sessions() {
     sessions_[SessionId(Key::parse_integer(row.key, 0))].row =
         storage::decode_row<SessionRow>(row.value);
   }
+  for (const auto& [id, session] : sessions_) {
+    if (session.row.creation_id != 0) sessions_by_creation_id_[session.row.creation_id] = id;
+  }
   if (sessions_.size() < issued_count_) ++expiry_version_;
   co_return Status();
 }
 
 Task<Result<CreateSessionResponse>> SessionRegistry::create_session(CreateSessionRequest request) {
-  const Options& options = leader_.get_options().sessions;
-  request.client_name.resize(std::min(request.client_name.size(), kMaximumClientNameLength));
-  co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<CreateSessionResponse> {
-        if (sessions_.size() >= options.session_limit_per_shard) {
-          return make_error(ErrorCode::kNoSpace, "shard {} has the maximum of {} sessions",
-                            leader_.get_shard_id(), options.session_limit_per_shard);
-        }
-        const auto session =
-            make_shard_scoped_id<SessionId>(leader_.get_shard_id(), issued_count_ + 1);
-        SessionRow row{request.client_name, leader_.get_time()};
-        view.put_row(Key(Table::kSessionCounter), issued_count_ + 1);
-        view.insert_row(make_session_key(session), row);
-        ++issued_count_;
-        // A new session cannot open what was unlinked before the current round began.
-        sessions_[session] = {std::move(row), tick_, round_};
-        first_session_waiter_.notify_all();
-        return CreateSessionResponse{session, options.keep_alive_interval};
-      });
+  CO_ASSIGN_OR_RETURN(const SessionId session,
+                      co_await leader_.get_leadership().execute_step(
+                          [&](storage::View& view) { return find_or_add_session(view, request); }));
+  co_return CreateSessionResponse{session, leader_.get_options().sessions.keep_alive_interval};
+}
+
+Result<SessionId> SessionRegistry::find_or_add_session(storage::View& view,
+                                                       const CreateSessionRequest& request) {
+  const auto existing = sessions_by_creation_id_.find(request.creation_id);
+  if (existing != sessions_by_creation_id_.end() && is_session_live(view, existing->second)) {
+    record_coverage("session.creation_repeated");
+    return existing->second;
+  }
+  ASSIGN_OR_RETURN(
+      const SessionId session,
+      add_session(view, {.client_name = request.client_name, .creation_id = request.creation_id}));
+  if (request.creation_id != 0) sessions_by_creation_id_[request.creation_id] = session;
+  return session;
+}
+
+Result<SessionId> SessionRegistry::add_session(storage::View& view, SessionRow row) {
+  const size_t session_limit = leader_.get_options().sessions.session_limit_per_shard;
+  if (sessions_.size() >= session_limit) {
+    return make_error(ErrorCode::kNoSpace, "shard {} has the maximum of {} sessions",
+                      leader_.get_shard_id(), session_limit);
+  }
+  const auto session = make_shard_scoped_id<SessionId>(leader_.get_shard_id(), ++issued_count_);
+  row.client_name.resize(std::min(row.client_name.size(), kMaximumClientNameLength));
+  row.creation_time = leader_.get_time();
+  view.put_row(Key(Table::kSessionCounter), issued_count_);
+  view.insert_row(make_session_key(session), row);
+  // A new session cannot open what was unlinked before the current round began.
+  sessions_[session] = {std::move(row), tick_, round_};
+  first_session_waiter_.notify_all();
+  return session;
+}
+
+void SessionRegistry::erase_session(storage::View& view, SessionId session) {
+  view.erase_row(make_session_key(session));
+  sessions_.at(session).is_ending = true;
+  sessions_by_creation_id_.erase(sessions_.at(session).row.creation_id);
+}
+
+void SessionRegistry::forget_sessions(std::span<const SessionId> sessions) {
+  for (const SessionId session : sessions) expiry_version_ += sessions_.erase(session);
+}
+
+bool SessionRegistry::is_session_live(storage::View& view, SessionId session) const {
+  return sessions_.contains(session) && view.get_value(make_session_key(session));
+}
+
+bool SessionRegistry::record_contact(SessionId session) {
+  const auto position = sessions_.find(session);
+  if (position == sessions_.end() || position->second.is_ending) return false;
+  position->second.last_contact_tick = tick_;
+  return true;
+}
+
+std::optional<Duration> SessionRegistry::find_idle_time(SessionId session) const {
+  const auto position = sessions_.find(session);
+  if (position == sessions_.end() || position->second.is_ending) return std::nullopt;
+  return get_idle_time(position->second);
 }
 
 Task<Result<ReportRound>> SessionRegistry::renew_session(KeepAliveRequest request) {
@@ -89,14 +136,16 @@ Task<Status> SessionRegistry::end_sessions(std::span<const SessionId> sessions,
   const auto erase_rows = [&](storage::View& view) -> Status {
     ended.clear();
     for (const SessionId session : sessions) {
-      if (!sessions_.contains(session) || (requires_timeout && !has_timed_out(session))) continue;
-      view.erase_row(make_session_key(session));
+      if (!sessions_.contains(session) ||
+          (requires_timeout && !has_timed_out(sessions_.at(session))))
+        continue;
+      erase_session(view, session);
       ended.push_back(session);
     }
     return {};
   };
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_rows));
-  for (const SessionId session : ended) expiry_version_ += sessions_.erase(session);
+  forget_sessions(ended);
   co_return Status();
 }
 
@@ -106,8 +155,19 @@ Duration SessionRegistry::get_idle_time(const LiveSession& session) const {
   return std::max<int64_t>(full_tick_count, 0) * leader_.get_options().sessions.tick_interval;
 }
 
-bool SessionRegistry::has_timed_out(SessionId session) const {
-  return get_idle_time(sessions_.at(session)) >= leader_.get_options().sessions.expiry_timeout;
+bool SessionRegistry::has_timed_out(const LiveSession& session) const {
+  const Options& options = leader_.get_options().sessions;
+  return get_idle_time(session) >=
+         (session.row.is_nfs_client ? options.nfs_expiry_timeout : options.expiry_timeout);
+}
+
+void SessionRegistry::advance_settled_round() {
+  const TimePoint now = get_loop().get_time();
+  recent_rounds_.emplace_back(now, round_);
+  while (now - recent_rounds_.front().first >= kLoggedHoldDelay) {
+    settled_round_ = recent_rounds_.front().second;
+    recent_rounds_.pop_front();
+  }
 }
 
 Task<Status> SessionRegistry::run_expiry() {
@@ -117,9 +177,10 @@ Task<Status> SessionRegistry::run_expiry() {
     co_await sleep_for(options.tick_interval);
     CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
     ++tick_;
+    advance_settled_round();
     std::vector<SessionId> timed_out;
     for (const auto& [id, session] : sessions_) {
-      if (get_idle_time(session) >= options.expiry_timeout) timed_out.push_back(id);
+      if (has_timed_out(session)) timed_out.push_back(id);
     }
     for (size_t begin = 0; begin < timed_out.size(); begin += kSessionPageSize) {
       record_coverage("session.expired");
@@ -152,7 +213,8 @@ Task<Result<ReportRound>> SessionRegistry::begin_round() {
 Task<Result<ListHeldInodesRequest::Response>> SessionRegistry::list_held_inodes(
     ListHeldInodesRequest request) {
   for (const auto& [id, session] : sessions_) {
-    if (session.reported_round < request.round) co_return ListHeldInodesRequest::Response();
+    const ReportRound round = session.row.is_nfs_client ? settled_round_ : session.reported_round;
+    if (round < request.round) co_return ListHeldInodesRequest::Response();
   }
   std::vector<InodeId> held;
   for (const auto& [id, session] : sessions_) {
@@ -161,6 +223,7 @@ Task<Result<ListHeldInodesRequest::Response>> SessionRegistry::list_held_inodes(
                                  [](InodeId inode) { return get_home_shard(inode); });
     held.insert(held.end(), inodes.begin(), inodes.end());
   }
+  leader_.get_nfs().get_opens().list_held_inodes(request.inode_shard, held);
   std::ranges::sort(held);
   held.erase(std::ranges::unique(held).begin(), held.end());
   // A deposed leader would not know the sessions that its successor has created.

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+#include <optional>
 #include <span>
 
 #include "metadata/session/messages.h"
@@ -18,6 +20,10 @@ namespace reelfs::metadata::session {
 struct SessionRow {
   std::string client_name;
   WallTime creation_time;
+  // Its opens are logged (metadata/nfs), so it sends no reports.
+  bool is_nfs_client = false;
+  // See CreateSessionRequest.
+  uint64_t creation_id = 0;
 };
 
 // The sessions whose home is this shard (I9). Only their creation and their end are logged. Timers
@@ -34,9 +40,24 @@ class SessionRegistry {
   Task<Result<ReportRound>> renew_session(KeepAliveRequest request);
   Task<Result<rpc::Empty>> close_session(SessionId session);
   Task<Result<ReportRound>> begin_round();
-  // Holds of any other kind than reported ones, such as logged holds, must be added here.
   Task<Result<ListHeldInodesRequest::Response>> list_held_inodes(ListHeldInodesRequest request);
   Task<Result<std::vector<SessionSummary>>> list_sessions(SessionId after);
+
+  // These two are parts of a step, after its last read. add_session sets row.creation_time.
+  Result<SessionId> add_session(storage::View& view, SessionRow row);
+  // When the step has committed, the caller passes `session` to forget_sessions.
+  void erase_session(storage::View& view, SessionId session);
+  void forget_sessions(std::span<const SessionId> sessions);
+  // Reads the session's row, so the step waits for the commit of its creation or its end.
+  bool is_session_live(storage::View& view, SessionId session) const;
+  // Restarts the session's timer. Returns false if its end has been proposed.
+  bool record_contact(SessionId session);
+  // Returns nothing if the session's end has been proposed.
+  [[nodiscard]] std::optional<Duration> find_idle_time(SessionId session) const;
+  // True if the end of a session of this shard is committed.
+  [[nodiscard]] bool has_session_ended(SessionId session) const {
+    return !sessions_.contains(session);
+  }
 
   // Returns the ids whose end is committed.
   [[nodiscard]] IntervalSet list_expired_sessions() const;
@@ -50,15 +71,20 @@ class SessionRegistry {
     ReportRound reported_round;
     // Sorted.
     std::vector<InodeId> held_inodes;
+    bool is_ending = false;
   };
 
+  Result<SessionId> find_or_add_session(storage::View& view, const CreateSessionRequest& request);
   [[nodiscard]] Duration get_idle_time(const LiveSession& session) const;
-  [[nodiscard]] bool has_timed_out(SessionId session) const;
+  [[nodiscard]] bool has_timed_out(const LiveSession& session) const;
+  void advance_settled_round();
   Task<Status> end_sessions(std::span<const SessionId> sessions, bool requires_timeout);
 
   ShardLeader& leader_;
   // From the proposal of a session's creation until the commit of its end.
   absl::btree_map<SessionId, LiveSession> sessions_;
+  // The sessions that have a creation id, until their end is proposed.
+  absl::btree_map<uint64_t, SessionId> sessions_by_creation_id_;
   uint64_t issued_count_ = 0;
   uint64_t expiry_version_ = 0;
   // Advances once per tick interval, and only after a quorum has confirmed the leadership. A pause
@@ -66,6 +92,9 @@ class SessionRegistry {
   uint64_t tick_ = 0;
   // The term is in the high bits, so every round exceeds those of earlier leaders.
   ReportRound round_;
+  // The values of round_ at the recent ticks, and the newest that is kLoggedHoldDelay old.
+  std::deque<std::pair<TimePoint, ReportRound>> recent_rounds_;
+  ReportRound settled_round_;
   WaitList first_session_waiter_;
 };
 

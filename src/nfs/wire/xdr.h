@@ -34,6 +34,7 @@ class XdrEncoder {
   explicit XdrEncoder(std::string& output) : output_(output) {}
 
   [[nodiscard]] size_t get_size() const { return output_.size(); }
+  void reserve_space(size_t added_size) { output_.reserve(output_.size() + added_size); }
   void truncate_output(size_t size) { output_.resize(size); }
 
   template <typename... Values>

@@ -115,6 +115,18 @@ CO_TEST_F(SessionLifecycleTest, ClosingManySessionsPurgesOnlyTheirRecords) {
   EXPECT_EQ(listed_count, 101);
 }
 
+CO_TEST_F(SessionLifecycleTest, HedgedSessionCreationDoesNotDelayReclamation) {
+  simulator_.get_hooks().set_path_probability("client.hedge_early", 1);
+  CO_ASSERT_OK_AND_ASSIGN(const auto session,
+                          co_await client::Session::create_session(session_->get_client()));
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("client.hedged_request"), 0);
+  simulator_.get_hooks().set_path_probability("client.hedge_early", 0);
+  const InodeId inode = co_await create_file("removed");
+  CO_ASSERT_OK(co_await session_->remove_entry({}, {kRootInode, "removed"}));
+  co_await sleep_for(15s);
+  EXPECT_TRUE(co_await is_reclaimed(inode));
+}
+
 CO_TEST_F(SessionLifecycleTest, HeldInodeSurvivesLeaderChangesUntilReleased) {
   const InodeId held = co_await create_file("held");
   const InodeId unheld = co_await create_file("unheld");

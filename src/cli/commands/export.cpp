@@ -1,0 +1,87 @@
+#include <fmt/format.h>
+
+#include "admin/exports.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+
+namespace reelfs::cli {
+namespace {
+
+struct ExportArguments {
+  std::string config_path;
+  std::string path;
+  std::vector<std::string> networks;
+  bool is_writable = false;
+  bool trusts_root = false;
+  bool allows_unprivileged_ports = false;
+};
+
+void print_exports(const ClusterMap& map) {
+  if (map.exports.empty()) fmt::print("Nothing is exported, so NFS serves nobody.\n");
+  for (const Export& entry : map.exports) {
+    std::vector<std::string> networks;
+    std::ranges::transform(entry.networks, std::back_inserter(networks), format_ip_network);
+    fmt::print("{}  {}  {}, {}, {}\n", entry.path, fmt::join(networks, ","),
+               entry.is_read_only ? "read-only" : "read-write",
+               entry.squashes_root ? "root squashed" : "root not squashed",
+               entry.allows_unprivileged_ports ? "any port" : "privileged ports");
+  }
+}
+
+Status request_export_addition(AdminClient& client, const ExportArguments& arguments) {
+  Export added{.path = arguments.path,
+               .is_read_only = !arguments.is_writable,
+               .squashes_root = !arguments.trusts_root,
+               .allows_unprivileged_ports = arguments.allows_unprivileged_ports};
+  for (const std::string& network : arguments.networks) {
+    ASSIGN_OR_RETURN(added.networks.emplace_back(), parse_ip_network(network));
+  }
+  return client.run_task(admin::add_export(client.get_connection(), std::move(added)));
+}
+
+Status request_export_removal(AdminClient& client, const ExportArguments& arguments) {
+  return client.run_task(admin::remove_export(client.get_connection(), arguments.path));
+}
+
+// Every subcommand ends by printing the exports.
+CLI::App& add_export_action(CLI::App& parent, const std::string& name,
+                            const std::string& description,
+                            const std::shared_ptr<ExportArguments>& arguments,
+                            Status (*action)(AdminClient&, const ExportArguments&)) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_config_option(command, arguments->config_path, "An administrator's client.toml");
+  if (action != nullptr) {
+    command.add_option("--path", arguments->path, "A directory of the file system")->required();
+  }
+  set_command_action(command, [arguments, action]() -> Status {
+    ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
+    if (action != nullptr) RETURN_IF_ERROR(action(*client, *arguments));
+    print_exports(client->get_connection().get_map());
+    return {};
+  });
+  return command;
+}
+
+}  // namespace
+
+void add_export_command(CLI::App& app) {
+  auto arguments = std::make_shared<ExportArguments>();
+  CLI::App& command = *app.add_subcommand("export", "Choose what NFS clients may mount.");
+  command.require_subcommand(1);
+  CLI::App& addition = add_export_action(
+      command, "add", "Export a directory, or change the export with the same path and networks.",
+      arguments, request_export_addition);
+  addition.add_option("--network", arguments->networks, "Allowed clients; repeat it for each")
+      ->type_name("ADDRESS[/PREFIX_LENGTH]")
+      ->required();
+  addition.add_flag("--read-write", arguments->is_writable, "Allow changes");
+  addition.add_flag("--no-root-squash", arguments->trusts_root,
+                    "Let a client's root act as root, not as user 65534");
+  addition.add_flag("--any-port", arguments->allows_unprivileged_ports,
+                    "Accept connections from ports above 1023, such as a load balancer's");
+  add_export_action(command, "remove", "Remove every export of a path.", arguments,
+                    request_export_removal);
+  add_export_action(command, "list", "Print the exports.", arguments, nullptr);
+}
+
+}  // namespace reelfs::cli

@@ -1,0 +1,272 @@
+#include "metadata/nfs/client_table.h"
+
+#include <algorithm>
+
+#include "metadata/nfs/client_step.h"
+#include "metadata/nfs/leader_state.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::nfs {
+namespace {
+
+// Front ends renew leases in batches, a little after the client's request.
+constexpr Duration kRenewalAllowance = 2s;
+constexpr size_t kClientsPerPurgeStep = 256;
+
+Key make_client_key(SessionId client) { return {Table::kNfsClient, client.value}; }
+
+std::optional<uint32_t> find_free_slot_bank(const std::vector<SessionRecord>& sessions) {
+  for (uint32_t bank = 0; bank < kSlotBankCount; ++bank) {
+    if (std::ranges::count(sessions, bank, &SessionRecord::slot_bank) == 0) return bank;
+  }
+  return std::nullopt;
+}
+
+ExchangeIdResponse describe_client(SessionId id, const ClientRow& row) {
+  return {id, row.creation_sequence + 1, row.last_created_session.has_value()};
+}
+
+}  // namespace
+
+Task<Status> ClientTable::load_clients() {
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kNfsClient));
+  for (const storage::Row& row : rows) {
+    const SessionId id(Key::parse_integer(row.key, 0));
+    const Client& client = clients_[id] = {storage::decode_row<ClientRow>(row.value)};
+    clients_by_owner_.emplace(client.row.owner, id);
+  }
+  co_return Status();
+}
+
+Task<Status> ClientTable::purge_ended_clients() {
+  std::vector<SessionId> ended;
+  for (const auto& [id, client] : clients_) {
+    if (get_session_registry(leader_).has_session_ended(id)) ended.push_back(id);
+  }
+  const auto erase_page = [&](storage::View& view) -> Status {
+    for (size_t count = 0; count < kClientsPerPurgeStep && !ended.empty(); ++count) {
+      const SessionId id = ended.back();
+      ended.pop_back();
+      view.erase_row(make_client_key(id));
+      auto position = clients_by_owner_.lower_bound(clients_.at(id).row.owner);
+      while (position->second != id) ++position;
+      clients_by_owner_.erase(position);
+      clients_.erase(id);
+    }
+    return {};
+  };
+  while (!ended.empty()) {
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_page));
+  }
+  co_return Status();
+}
+
+ClientTable::Client* ClientTable::find_client(storage::View& view, SessionId id) {
+  const auto position = clients_.find(id);
+  if (position == clients_.end()) return nullptr;
+  view.get_value(make_client_key(id));
+  return get_session_registry(leader_).is_session_live(view, id) ? &position->second : nullptr;
+}
+
+Result<SessionRecord*> ClientTable::find_session(storage::View& view, const NfsSessionId& id) {
+  if (Client* const client = find_client(view, id.client)) {
+    const auto session = std::ranges::find(client->row.sessions, id, &SessionRecord::id);
+    if (session != client->row.sessions.end()) return &*session;
+  }
+  return make_error(NfsStatus::kBadSession);
+}
+
+std::optional<SessionId> ClientTable::find_by_owner(storage::View& view, const ClientOwner& owner,
+                                                    bool is_confirmed) {
+  for (auto [position, end] = clients_by_owner_.equal_range(owner); position != end; ++position) {
+    const Client* const client = find_client(view, position->second);
+    if (client != nullptr && client->row.last_created_session.has_value() == is_confirmed) {
+      return position->second;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ClientTable::has_current_lease(SessionId client) const {
+  const std::optional<Duration> idle_time = get_session_registry(leader_).find_idle_time(client);
+  return idle_time && *idle_time < kNfsLeaseDuration + kRenewalAllowance;
+}
+
+bool ClientTable::has_state(SessionId id) const {
+  return !clients_.at(id).row.sessions.empty() || leader_.get_nfs().get_opens().has_opens(id);
+}
+
+void ClientTable::store_client(storage::View& view, SessionId id) {
+  view.put_row(make_client_key(id), clients_.at(id).row);
+}
+
+template <typename Body>
+Task<std::invoke_result_t<Body&, storage::View&, std::vector<SessionId>&>>
+ClientTable::execute_ending_step(Body body) {
+  session::SessionRegistry& registry = get_session_registry(leader_);
+  std::vector<SessionId> ended;
+  auto reply = co_await leader_.get_leadership().execute_step([&](storage::View& view) {
+    ended.clear();
+    auto result = body(view, ended);
+    if (!result) ended.clear();
+    for (const SessionId id : ended) registry.erase_session(view, id);
+    return result;
+  });
+  if (reply) registry.forget_sessions(ended);
+  co_return reply;
+}
+
+Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
+                                                    const ExchangeIdRequest& request,
+                                                    std::vector<SessionId>& ended_clients) {
+  const std::optional<SessionId> confirmed = find_by_owner(view, request.owner, true);
+  const std::optional<SessionId> unconfirmed = find_by_owner(view, request.owner, false);
+  if (confirmed) {
+    const ClientRow& row = clients_.at(*confirmed).row;
+    const bool has_same_principal = row.principal == request.principal;
+    if (has_same_principal && row.verifier == request.verifier) {
+      return describe_client(*confirmed, row);
+    }
+    if (request.is_update) {
+      return make_error(has_same_principal ? NfsStatus::kNotSame : NfsStatus::kNotPermitted);
+    }
+    if (!has_same_principal) {
+      // Another principal must not take the state that a client may still come back for.
+      if (has_state(*confirmed)) return make_error(NfsStatus::kClientIdInUse);
+      ended_clients.push_back(*confirmed);
+    }
+  }
+  if (request.is_update) return make_error(NfsStatus::kNotFound);
+  if (unconfirmed) ended_clients.push_back(*unconfirmed);
+  ASSIGN_OR_RETURN(const SessionId id,
+                   get_session_registry(leader_).add_session(
+                       view, {.client_name = request.client_name, .is_nfs_client = true}));
+  const Client& client =
+      clients_[id] = {{request.owner, request.verifier, request.principal}, FrontEndId()};
+  clients_by_owner_.emplace(request.owner, id);
+  store_client(view, id);
+  return describe_client(id, client.row);
+}
+
+Task<Result<ExchangeIdResponse>> ClientTable::handle_request(ExchangeIdRequest request) {
+  co_return co_await execute_ending_step([&](storage::View& view, std::vector<SessionId>& ended) {
+    return exchange_id(view, request, ended);
+  });
+}
+
+Result<SessionRecord> ClientTable::create_session(storage::View& view,
+                                                  const CreateNfsSessionRequest& request,
+                                                  std::vector<SessionId>& ended_clients) {
+  Client* const client = find_client(view, request.client);
+  if (client == nullptr) return make_error(NfsStatus::kStaleClientId);
+  ClientRow& row = client->row;
+  const bool is_confirmed = row.last_created_session.has_value();
+  if (is_confirmed && request.sequence == row.creation_sequence) return *row.last_created_session;
+  if (request.sequence != row.creation_sequence + 1) {
+    return make_error(NfsStatus::kSequenceMisordered);
+  }
+  if (!is_confirmed) {
+    if (!has_current_lease(request.client)) return make_error(NfsStatus::kStaleClientId);
+    if (request.principal != row.principal) return make_error(NfsStatus::kClientIdInUse);
+    if (const std::optional<SessionId> previous_boot = find_by_owner(view, row.owner, true)) {
+      record_coverage("nfs.client_rebooted");
+      ended_clients.push_back(*previous_boot);
+    }
+  }
+  const uint32_t generation = is_confirmed ? row.last_created_session->id.generation + 1 : 1;
+  const std::optional<uint32_t> bank = find_free_slot_bank(row.sessions);
+  if (!bank || generation >> kGenerationBits != 0) return make_error(NfsStatus::kNoSpace);
+
+  const auto nonce = static_cast<uint32_t>(get_loop().generate_random());
+  row.sessions.push_back(
+      {{request.client, generation, nonce}, *bank, request.fore_channel, request.back_channel});
+  if (!ended_clients.empty()) row.sessions.back().previous_boot = ended_clients.front();
+  row.creation_sequence = request.sequence;
+  row.last_created_session = row.sessions.back();
+  get_session_registry(leader_).record_contact(request.client);
+  store_client(view, request.client);
+  return row.sessions.back();
+}
+
+Task<Result<SessionRecord>> ClientTable::handle_request(CreateNfsSessionRequest request) {
+  co_return co_await execute_ending_step([&](storage::View& view, std::vector<SessionId>& ended) {
+    return create_session(view, request, ended);
+  });
+}
+
+Task<Result<LoadSessionResponse>> ClientTable::handle_request(LoadSessionRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<LoadSessionResponse> {
+        ASSIGN_OR_RETURN(const SessionRecord* const session, find_session(view, request.session));
+        Client& client = clients_.at(request.session.client);
+        if (client.sole_front_end == FrontEndId()) client.sole_front_end = request.front_end;
+        if (client.sole_front_end != request.front_end) client.sole_front_end.reset();
+        get_session_registry(leader_).record_contact(request.session.client);
+        return LoadSessionResponse{*session, client.row.has_completed_reclaim,
+                                   !client.sole_front_end};
+      });
+}
+
+// Reads no row, so a session may be listed whose end is never committed. It is then loaded again.
+Task<Result<std::vector<NfsSessionId>>> ClientTable::handle_request(RenewSessionsRequest request) {
+  std::erase_if(request.sessions, [&](const NfsSessionId& id) {
+    const auto client = clients_.find(id.client);
+    return client != clients_.end() &&
+           std::ranges::count(client->second.row.sessions, id, &SessionRecord::id) > 0 &&
+           get_session_registry(leader_).record_contact(id.client);
+  });
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+  co_return std::move(request.sessions);
+}
+
+Task<Result<rpc::Empty>> ClientTable::handle_request(CheckpointSlotRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<rpc::Empty> {
+        ASSIGN_OR_RETURN(SessionRecord* const session, find_session(view, request.session));
+        if (request.slot >= session->fore_channel.slot_count)
+          return make_error(NfsStatus::kBadSlot);
+        std::vector<uint64_t>& checkpoints = session->slot_checkpoints;
+        checkpoints.resize(std::max<size_t>(checkpoints.size(), request.slot + 1));
+        checkpoints[request.slot] = std::max(checkpoints[request.slot], request.sequence);
+        store_client(view, request.session.client);
+        return rpc::Empty();
+      });
+}
+
+Task<Result<rpc::Empty>> ClientTable::handle_request(DestroyNfsSessionRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<rpc::Empty> {
+        RETURN_IF_ERROR(find_session(view, request.session));
+        std::erase_if(clients_.at(request.session.client).row.sessions,
+                      [&](const SessionRecord& session) { return session.id == request.session; });
+        store_client(view, request.session.client);
+        return rpc::Empty();
+      });
+}
+
+Task<Result<rpc::Empty>> ClientTable::handle_request(DestroyClientRequest request) {
+  co_return co_await execute_ending_step(
+      [&](storage::View& view, std::vector<SessionId>& ended) -> Result<rpc::Empty> {
+        if (find_client(view, request.client) == nullptr) {
+          return make_error(NfsStatus::kStaleClientId);
+        }
+        if (has_state(request.client)) return make_error(NfsStatus::kClientIdBusy);
+        ended.push_back(request.client);
+        return rpc::Empty();
+      });
+}
+
+Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest request) {
+  co_return co_await mutate_client_state(
+      leader_, request.id, [&](storage::View& view) -> Result<rpc::Empty> {
+        Client* const client = find_client(view, request.id.session);
+        if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
+        if (std::exchange(client->row.has_completed_reclaim, true)) {
+          return make_error(NfsStatus::kCompleteAlready);
+        }
+        store_client(view, request.id.session);
+        return rpc::Empty();
+      });
+}
+
+}  // namespace reelfs::metadata::nfs

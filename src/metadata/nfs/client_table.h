@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "metadata/nfs/messages.h"
+#include "runtime/task.h"
+#include "storage/view.h"
+
+namespace reelfs::metadata {
+class ShardLeader;
+}
+
+namespace reelfs::metadata::nfs {
+
+struct ClientRow {
+  ClientOwner owner{};
+  uint64_t verifier = 0;
+  UserId principal;
+  // The sequence and the reply of the last CREATE_SESSION. The client is confirmed once it is set.
+  uint32_t creation_sequence = 0;
+  std::optional<SessionRecord> last_created_session;
+  std::vector<SessionRecord> sessions;
+  bool has_completed_reclaim = false;
+};
+
+// The records and sessions of the NFS clients whose home is this shard (RFC 8881, sections 18.35
+// and 18.36). Each record is a session of the SessionRegistry, and ends with it.
+class ClientTable {
+ public:
+  explicit ClientTable(ShardLeader& leader) : leader_(leader) {}
+
+  Task<Status> load_clients();
+  // Erases the records whose sessions have ended.
+  Task<Status> purge_ended_clients();
+
+  Task<Result<ExchangeIdResponse>> handle_request(ExchangeIdRequest request);
+  Task<Result<SessionRecord>> handle_request(CreateNfsSessionRequest request);
+  Task<Result<LoadSessionResponse>> handle_request(LoadSessionRequest request);
+  Task<Result<std::vector<NfsSessionId>>> handle_request(RenewSessionsRequest request);
+  Task<Result<rpc::Empty>> handle_request(CheckpointSlotRequest request);
+  Task<Result<rpc::Empty>> handle_request(DestroyNfsSessionRequest request);
+  Task<Result<rpc::Empty>> handle_request(DestroyClientRequest request);
+  Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
+
+  // False for a client that has been silent for longer than the advertised lease.
+  [[nodiscard]] bool has_current_lease(SessionId client) const;
+
+ private:
+  struct Client {
+    ClientRow row;
+    // The only front end that has loaded a session, or FrontEndId() before the first. Unset if
+    // there are several, or if an earlier leader may have served one.
+    std::optional<FrontEndId> sole_front_end;
+  };
+
+  // Returns nullptr for a client that is unknown or has ended. The step's result then depends on
+  // the client's rows, so it waits for their commit.
+  Client* find_client(storage::View& view, SessionId id);
+  // Returns NFS4ERR_BADSESSION for an unknown session.
+  Result<SessionRecord*> find_session(storage::View& view, const NfsSessionId& id);
+  std::optional<SessionId> find_by_owner(storage::View& view, const ClientOwner& owner,
+                                         bool is_confirmed);
+  [[nodiscard]] bool has_state(SessionId id) const;
+  void store_client(storage::View& view, SessionId id);
+
+  Result<ExchangeIdResponse> exchange_id(storage::View& view, const ExchangeIdRequest& request,
+                                         std::vector<SessionId>& ended_clients);
+  Result<SessionRecord> create_session(storage::View& view, const CreateNfsSessionRequest& request,
+                                       std::vector<SessionId>& ended_clients);
+  // Runs `body`, a function Result<T>(View&, std::vector<SessionId>&), and atomically ends the
+  // clients that it lists.
+  template <typename Body>
+  Task<std::invoke_result_t<Body&, storage::View&, std::vector<SessionId>&>> execute_ending_step(
+      Body body);
+
+  ShardLeader& leader_;
+  // Equal to the rows as proposed.
+  absl::btree_map<SessionId, Client> clients_;
+  absl::btree_multimap<ClientOwner, SessionId> clients_by_owner_;
+};
+
+}  // namespace reelfs::metadata::nfs

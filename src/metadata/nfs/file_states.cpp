@@ -1,0 +1,165 @@
+#include "metadata/nfs/file_states.h"
+
+#include <algorithm>
+
+#include "runtime/event_loop.h"
+
+namespace reelfs::metadata::nfs {
+namespace {
+
+constexpr size_t kMaximumOpensPerFile = 1024;
+constexpr size_t kMaximumLockStatesPerFile = size_t{1} << kLockStateIndexBits;
+
+// Returns nullptr if no element of `states` has `number`.
+template <typename States>
+auto* find_by_number(States& states, uint32_t number) {
+  const auto position =
+      std::ranges::find(states, number, [](const auto& state) { return state.id.number; });
+  return position == states.end() ? nullptr : &*position;
+}
+
+template <typename States>
+auto* find_by_lock_owner(States& states, LockOwnerId owner) {
+  const auto position =
+      std::ranges::find(states, owner, [](const LockState& state) { return state.target.owner; });
+  return position == states.end() ? nullptr : &*position;
+}
+
+// Also checks the sequence of `id` (RFC 8881, section 8.2.2).
+template <typename States>
+auto find_valid_state(States& states, const NfsStateId& id) -> Result<decltype(states.data())> {
+  auto* const state = find_by_number(states, id.number);
+  if (state == nullptr) return make_error(NfsStatus::kBadStateId);
+  if (id.sequence == 0 || id.sequence == state->id.sequence) return state;
+  const bool is_old = static_cast<int32_t>(id.sequence - state->id.sequence) < 0;
+  return make_error(is_old ? NfsStatus::kOldStateId : NfsStatus::kBadStateId);
+}
+
+NfsStateId advance_sequence(NfsStateId& id) {
+  if (++id.sequence == 0) id.sequence = 1;
+  return id;
+}
+
+// The sequence of the result is 0.
+NfsStateId generate_state_id(const FileStates& states, InodeId inode) {
+  while (true) {
+    const auto number = static_cast<uint32_t>(get_loop().generate_random());
+    if (find_by_number(states.opens, number) == nullptr &&
+        find_by_number(states.lock_states, number) == nullptr) {
+      return {.inode = inode, .number = number};
+    }
+  }
+}
+
+}  // namespace
+
+Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
+  AddOpenResponse response;
+  auto open = std::ranges::find(opens, request.owner, &OpenState::owner);
+  if (open != opens.end()) {
+    response.previous_open = *open;
+  } else if (opens.size() < kMaximumOpensPerFile) {
+    open = opens.insert(open, {generate_state_id(*this, request.inode), request.owner});
+  } else {
+    return make_error(NfsStatus::kNoSpace);
+  }
+  advance_sequence(open->id);
+  open->mode.access |= request.mode.access;
+  open->mode.deny |= request.mode.deny;
+  if (open->mode.deny != 0 && std::ranges::count(reserving_numbers, open->id.number) == 0) {
+    reserving_numbers.push_back(open->id.number);
+  }
+  response.open = *open;
+  return response;
+}
+
+void FileStates::undo_open(const AddOpenResponse& added) {
+  OpenState* const open = find_by_number(opens, added.open.id.number);
+  // A later operation of the same owner has built on this one.
+  if (open == nullptr || open->id != added.open.id) return;
+  if (added.previous_open) {
+    *open = *added.previous_open;
+  } else {
+    static_cast<void>(close_open(added.open.id));
+  }
+}
+
+Result<NfsStateId> FileStates::downgrade_open(const NfsStateId& state, ShareMode mode) {
+  ASSIGN_OR_RETURN(OpenState* const open, find_valid_state(opens, state));
+  if (mode.access == 0 || (mode.access & ~open->mode.access) != 0 ||
+      (mode.deny & ~open->mode.deny) != 0) {
+    return make_error(NfsStatus::kInvalidArgument);
+  }
+  open->mode = mode;
+  return advance_sequence(open->id);
+}
+
+Result<CloseOpenResponse> FileStates::close_open(const NfsStateId& state) {
+  RETURN_IF_ERROR(find_valid_state(opens, state));
+  CloseOpenResponse response{.had_reservation = std::erase(reserving_numbers, state.number) > 0};
+  std::erase_if(opens, [&](const OpenState& open) { return open.id.number == state.number; });
+  std::erase_if(lock_states, [&](const LockState& lock_state) {
+    if (lock_state.target.open_number != state.number) return false;
+    if (!lock_state.locks.empty()) response.lock_owners.push_back(lock_state.target.owner);
+    return true;
+  });
+  return response;
+}
+
+Result<uint32_t> FileStates::get_share_access(const NfsStateId& state) const {
+  if (find_by_number(opens, state.number) != nullptr) {
+    ASSIGN_OR_RETURN(const OpenState* const open, find_valid_state(opens, state));
+    return open->mode.access;
+  }
+  ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));
+  return find_by_number(opens, lock_state->target.open_number)->mode.access;
+}
+
+Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) const {
+  LockTarget target;
+  if (request.new_owner) {
+    RETURN_IF_ERROR(find_valid_state(opens, request.state));
+    if (lock_states.size() >= kMaximumLockStatesPerFile) return make_error(NfsStatus::kNoSpace);
+    target = {request.state.number, *request.new_owner};
+  } else {
+    ASSIGN_OR_RETURN(const LockState* const state, find_valid_state(lock_states, request.state));
+    target = state->target;
+  }
+  const uint32_t access = find_by_number(opens, target.open_number)->mode.access;
+  if ((request.type == LockType::kShared && (access & kNfsShareRead) == 0) ||
+      (request.type == LockType::kExclusive && (access & kNfsShareWrite) == 0)) {
+    return make_error(NfsStatus::kOpenMode);
+  }
+  return target;
+}
+
+Result<NfsStateId> FileStates::record_lock(const RecordLockRequest& request) {
+  if (find_by_number(opens, request.open_number) == nullptr) {
+    return make_error(NfsStatus::kBadStateId);
+  }
+  LockState* state = find_by_lock_owner(lock_states, request.lock.owner);
+  if (state == nullptr) {
+    if (lock_states.size() >= kMaximumLockStatesPerFile) return make_error(NfsStatus::kNoSpace);
+    state = &lock_states.emplace_back(generate_state_id(*this, request.inode),
+                                      LockTarget{request.open_number, request.lock.owner});
+  }
+  file::apply_lock(state->locks, request.lock);
+  return advance_sequence(state->id);
+}
+
+Status FileStates::free_lock_state(const NfsStateId& state) {
+  if (find_by_number(opens, state.number) != nullptr) return make_error(NfsStatus::kLocksHeld);
+  ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));
+  if (!lock_state->locks.empty()) return make_error(NfsStatus::kLocksHeld);
+  lock_states.erase(lock_states.begin() + (lock_state - lock_states.data()));
+  return {};
+}
+
+bool FileStates::has_share_conflict(const OpenState& open) const {
+  return std::ranges::any_of(opens, [&](const OpenState& other) {
+    return other.id.number != open.id.number &&
+           ((other.mode.access & open.mode.deny) != 0 || (other.mode.deny & open.mode.access) != 0);
+  });
+}
+
+}  // namespace reelfs::metadata::nfs

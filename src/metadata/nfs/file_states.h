@@ -1,0 +1,38 @@
+// The opens and lock states of one client on one inode. No I/O.
+#pragma once
+
+#include <vector>
+
+#include "metadata/file/lock_list.h"
+#include "metadata/nfs/messages.h"
+
+namespace reelfs::metadata::nfs {
+
+struct LockState {
+  NfsStateId id;
+  LockTarget target;
+  // A copy of the owner's locks at the inode's shard.
+  file::LockList locks;
+};
+
+// The methods that fail change nothing.
+struct FileStates {
+  std::vector<OpenState> opens;
+  std::vector<LockState> lock_states;
+  // The numbers of the opens that have ever denied access.
+  std::vector<uint32_t> reserving_numbers;
+
+  Result<AddOpenResponse> add_open(const AddOpenRequest& request);
+  void undo_open(const AddOpenResponse& added);
+  Result<NfsStateId> downgrade_open(const NfsStateId& state, ShareMode mode);
+  Result<CloseOpenResponse> close_open(const NfsStateId& state);
+  // Returns the share access of an open, or of the open of a lock state.
+  [[nodiscard]] Result<uint32_t> get_share_access(const NfsStateId& state) const;
+  [[nodiscard]] Result<LockTarget> prepare_lock(const PrepareLockRequest& request) const;
+  Result<NfsStateId> record_lock(const RecordLockRequest& request);
+  Status free_lock_state(const NfsStateId& state);
+  // True if an open with another number than `open` conflicts with it.
+  [[nodiscard]] bool has_share_conflict(const OpenState& open) const;
+};
+
+}  // namespace reelfs::metadata::nfs

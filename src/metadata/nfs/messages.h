@@ -1,0 +1,262 @@
+// Requests from NFS front ends to the home shards of NFS clients. Each is sent as a ShardRequest.
+// Protocol errors are those of make_error(NfsStatus). A request with a RequestId is applied exactly
+// once, and concerns the client id.session.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "protocol/lock_operations.h"
+#include "protocol/nfs_types.h"
+
+namespace reelfs::metadata::nfs {
+
+// A keyed hash of a client's owner string.
+using ClientOwner = std::array<uint64_t, 2>;
+// Random identity of one lane of one run of a node.
+using FrontEndId = StrongId<struct FrontEndIdTag, uint64_t>;
+
+// The concurrent sessions of a client. Each uses its own bank of the client's request slots.
+inline constexpr uint32_t kSlotBankCount = 4;
+// Both widths are parts of a SequenceNumber.
+inline constexpr int kGenerationBits = 14;
+inline constexpr int kLockStateIndexBits = 10;
+
+// What a front end needs to serve a session on any node.
+struct SessionRecord {
+  NfsSessionId id;
+  uint32_t slot_bank = 0;
+  NfsChannelAttributes fore_channel;
+  NfsChannelAttributes back_channel;
+  // By slot, a recent sequence with its wraps counted. Absent elements are 0.
+  std::vector<uint64_t> slot_checkpoints;
+  // The client that this session's creation ended, or SessionId().
+  SessionId previous_boot;
+};
+
+struct ExchangeIdResponse {
+  SessionId client;
+  uint32_t next_sequence = 0;
+  bool is_confirmed = false;
+};
+
+struct ExchangeIdRequest {
+  static constexpr MethodId kMethod{500};
+  using Response = ExchangeIdResponse;
+
+  ClientOwner owner{};
+  uint64_t verifier = 0;
+  UserId principal;
+  bool is_update = false;
+  // Shown to administrators.
+  std::string client_name;
+};
+
+// Confirms the client, and ends the previous boot of its owner.
+struct CreateNfsSessionRequest {
+  static constexpr MethodId kMethod{501};
+  using Response = SessionRecord;
+
+  SessionId client;
+  uint32_t sequence = 0;
+  UserId principal;
+  NfsChannelAttributes fore_channel;
+  NfsChannelAttributes back_channel;
+};
+
+struct LoadSessionResponse {
+  SessionRecord session;
+  bool has_completed_reclaim = false;
+  // False only if no other front end has loaded the session.
+  bool is_shared = true;
+};
+
+// Also renews the client's lease.
+struct LoadSessionRequest {
+  static constexpr MethodId kMethod{502};
+  using Response = LoadSessionResponse;
+
+  NfsSessionId session;
+  FrontEndId front_end;
+};
+
+// Renews the leases of the clients of `sessions`. Returns the sessions that no longer exist.
+struct RenewSessionsRequest {
+  static constexpr MethodId kMethod{503};
+  using Response = std::vector<NfsSessionId>;
+
+  std::vector<NfsSessionId> sessions;
+};
+
+// Raises one of SessionRecord::slot_checkpoints.
+struct CheckpointSlotRequest {
+  static constexpr MethodId kMethod{504};
+  using Response = rpc::Empty;
+
+  NfsSessionId session;
+  uint32_t slot = 0;
+  uint64_t sequence = 0;
+};
+
+struct DestroyNfsSessionRequest {
+  static constexpr MethodId kMethod{505};
+  using Response = rpc::Empty;
+
+  NfsSessionId session;
+};
+
+struct DestroyClientRequest {
+  static constexpr MethodId kMethod{506};
+  using Response = rpc::Empty;
+
+  SessionId client;
+};
+
+struct CompleteReclaimRequest {
+  static constexpr MethodId kMethod{507};
+  using Response = rpc::Empty;
+
+  RequestId id;
+};
+
+// Returns the `result` of the first copy of the request, so that a read on which a later mutation
+// depends has the same result in every execution of a compound.
+struct PinResultRequest {
+  static constexpr MethodId kMethod{508};
+  using Response = Bytes;
+
+  RequestId id;
+  Result<Bytes> result;
+};
+
+struct ShareMode {
+  uint32_t access = 0;
+  uint32_t deny = 0;
+};
+
+struct OpenState {
+  NfsStateId id;
+  LockOwnerId owner;
+  ShareMode mode;
+};
+
+struct AddOpenResponse {
+  OpenState open;
+  // The owner's open before this request.
+  std::optional<OpenState> previous_open;
+  // If set, the sender must look for conflicts at every home shard and send SettleOpenRequest.
+  bool needs_share_check = false;
+};
+
+// Creates or upgrades the owner's open, which keeps the inode from being reclaimed.
+struct AddOpenRequest {
+  static constexpr MethodId kMethod{510};
+  using Response = AddOpenResponse;
+
+  RequestId id;
+  InodeId inode;
+  LockOwnerId owner;
+  ShareMode mode;
+};
+
+// Returns whether an open other than `open`, of a client with a current lease, conflicts with it.
+// If `open` denies access, later opens of the inode at this shard get needs_share_check.
+struct CheckShareRequest {
+  static constexpr MethodId kMethod{511};
+  using Response = bool;
+
+  SessionId client;
+  OpenState open;
+};
+
+// Undoes the open and returns NFS4ERR_SHARE_DENIED if has_conflict.
+struct SettleOpenRequest {
+  static constexpr MethodId kMethod{512};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  AddOpenResponse added;
+  bool has_conflict = false;
+};
+
+// Ends the effect of CheckShareRequest after the open was closed.
+struct ReleaseShareRequest {
+  static constexpr MethodId kMethod{513};
+  using Response = rpc::Empty;
+
+  NfsStateId state;
+};
+
+struct DowngradeOpenRequest {
+  static constexpr MethodId kMethod{514};
+  using Response = NfsStateId;
+
+  RequestId id;
+  NfsStateId state;
+  ShareMode mode;
+};
+
+struct CloseOpenResponse {
+  // The owners whose locks the sender must release.
+  std::vector<LockOwnerId> lock_owners;
+  bool had_reservation = false;
+};
+
+struct CloseOpenRequest {
+  static constexpr MethodId kMethod{515};
+  using Response = CloseOpenResponse;
+
+  RequestId id;
+  NfsStateId state;
+};
+
+// Returns, for each open or lock state, the share access of its open.
+struct CheckStatesRequest {
+  static constexpr MethodId kMethod{516};
+  using Response = std::vector<Result<uint32_t>>;
+
+  SessionId client;
+  std::vector<NfsStateId> states;
+};
+
+struct LockTarget {
+  // The number of the open's state.
+  uint32_t open_number = 0;
+  LockOwnerId owner;
+};
+
+// Validates the state id of a LOCK or LOCKU.
+struct PrepareLockRequest {
+  static constexpr MethodId kMethod{517};
+  using Response = LockTarget;
+
+  RequestId id;
+  // The state of an open if new_owner is set, and otherwise a lock state.
+  NfsStateId state;
+  std::optional<LockOwnerId> new_owner;
+  LockType type = LockType::kUnlock;
+};
+
+// Records a change that the inode's shard has made, and returns the next lock state id.
+struct RecordLockRequest {
+  static constexpr MethodId kMethod{518};
+  using Response = NfsStateId;
+
+  RequestId id;
+  InodeId inode;
+  uint32_t open_number = 0;
+  FileLock lock;
+};
+
+struct FreeStateRequest {
+  static constexpr MethodId kMethod{519};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  NfsStateId state;
+};
+
+}  // namespace reelfs::metadata::nfs

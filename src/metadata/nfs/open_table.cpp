@@ -1,0 +1,217 @@
+#include "metadata/nfs/open_table.h"
+
+#include "metadata/nfs/client_step.h"
+#include "metadata/nfs/leader_state.h"
+
+namespace reelfs::metadata::nfs {
+namespace {
+
+constexpr size_t kOpensPerPurgeStep = 512;
+
+Key make_states_key(InodeId inode, SessionId client) {
+  return {Table::kNfsFileStates, inode.value, client.value};
+}
+
+Key make_reservation_key(InodeId inode, uint32_t number) {
+  return {Table::kNfsReservation, inode.value, number};
+}
+
+}  // namespace
+
+Task<Status> OpenTable::load_indexes() {
+  CO_ASSIGN_OR_RETURN(auto rows, co_await leader_.scan_table(Table::kNfsFileStates));
+  for (const storage::Row& row : rows) {
+    const SessionId client(Key::parse_integer(row.key, 1));
+    holds_.emplace(InodeId(Key::parse_integer(row.key, 0)), client);
+    ++file_counts_[client];
+  }
+  CO_ASSIGN_OR_RETURN(rows, co_await leader_.scan_table(Table::kNfsReservation));
+  for (const storage::Row& row : rows) {
+    reservations_[{InodeId(Key::parse_integer(row.key, 0)), Key::parse_integer(row.key, 1)}] =
+        storage::decode_row<SessionId>(row.value);
+  }
+  co_return Status();
+}
+
+Task<Status> OpenTable::purge_opens() {
+  const session::SessionRegistry& registry = get_session_registry(leader_);
+  const auto has_ended = [&](const auto& entry) { return registry.has_session_ended(entry.first); };
+  if (std::ranges::none_of(file_counts_, has_ended)) co_return Status();
+  std::vector<Hold> ended;
+  for (const Hold& hold : holds_) {
+    if (registry.has_session_ended(hold.second)) ended.push_back(hold);
+  }
+  const auto erase_page = [&](storage::View& view) -> Status {
+    for (size_t count = 0; count < kOpensPerPurgeStep && !ended.empty(); ++count) {
+      store_states(view, ended.back(), {});
+      ended.pop_back();
+    }
+    return {};
+  };
+  while (!ended.empty()) {
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_page));
+  }
+  co_return Status();
+}
+
+Task<Status> OpenTable::purge_reservations() {
+  if (reservations_.empty()) co_return Status();
+  co_return co_await leader_.get_leadership().evaluate_step([&](storage::View& view) -> Status {
+    std::vector<Reservation> ended;
+    for (const auto& [reservation, client] : reservations_) {
+      if (ended.size() == kOpensPerPurgeStep) break;
+      if (leader_.get_sessions().is_session_expired(view, client)) ended.push_back(reservation);
+    }
+    for (const Reservation& reservation : ended) {
+      view.erase_row(make_reservation_key(reservation.first, reservation.second));
+      reservations_.erase(reservation);
+    }
+    return {};
+  });
+}
+
+void OpenTable::list_held_inodes(ShardId inode_shard, std::vector<InodeId>& inodes) const {
+  for (auto hold = holds_.lower_bound({make_shard_scoped_id<InodeId>(inode_shard, 0), {}});
+       hold != holds_.end() && get_home_shard(hold->first) == inode_shard; ++hold) {
+    inodes.push_back(hold->first);
+  }
+}
+
+FileStates OpenTable::load_states(storage::View& view, const Hold& hold) const {
+  if (!holds_.contains(hold)) return {};
+  return view.get_row<FileStates>(make_states_key(hold.first, hold.second)).value();
+}
+
+void OpenTable::store_states(storage::View& view, const Hold& hold, const FileStates& states) {
+  const auto [inode, client] = hold;
+  const Key key = make_states_key(inode, client);
+  if (states.opens.empty()) {
+    if (holds_.erase(hold) == 0) return;
+    view.erase_row(key);
+    if (--file_counts_[client] == 0) file_counts_.erase(client);
+  } else if (holds_.insert(hold).second) {
+    view.insert_row(key, states);
+    ++file_counts_[client];
+  } else {
+    view.put_row(key, states);
+  }
+}
+
+template <typename Change>
+Task<std::invoke_result_t<Change&, FileStates&>> OpenTable::change_states(RequestId id,
+                                                                          InodeId inode,
+                                                                          Change change) {
+  const Hold hold{inode, id.session};
+  return mutate_client_state(leader_, id, [this, hold, change](storage::View& view) {
+    FileStates states = load_states(view, hold);
+    auto reply = change(states);
+    // An undone open is both a change and an error.
+    store_states(view, hold, states);
+    return reply;
+  });
+}
+
+bool OpenTable::is_reserved(InodeId inode) const {
+  const auto position = reservations_.lower_bound({inode, 0});
+  return position != reservations_.end() && position->first.first == inode;
+}
+
+Task<Result<AddOpenResponse>> OpenTable::handle_request(AddOpenRequest request) {
+  return change_states(
+      request.id, request.inode, [this, request](FileStates& states) -> Result<AddOpenResponse> {
+        const auto count = file_counts_.find(request.id.session);
+        if (count != file_counts_.end() &&
+            count->second >= leader_.get_options().sessions.held_inode_limit) {
+          return make_error(NfsStatus::kNoSpace);
+        }
+        ASSIGN_OR_RETURN(AddOpenResponse response, states.add_open(request));
+        response.needs_share_check = response.open.mode.deny != 0 || is_reserved(request.inode);
+        return response;
+      });
+}
+
+Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
+  const NfsStateId& state = request.open.id;
+  const ClientTable& clients = leader_.get_nfs().get_clients();
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<bool> {
+        for (auto hold = holds_.lower_bound({state.inode, {}});
+             hold != holds_.end() && hold->first == state.inode; ++hold) {
+          if (clients.has_current_lease(hold->second) &&
+              load_states(view, *hold).has_share_conflict(request.open)) {
+            return true;
+          }
+        }
+        if (request.open.mode.deny != 0) {
+          view.put_row(make_reservation_key(state.inode, state.number), request.client);
+          reservations_[{state.inode, state.number}] = request.client;
+        }
+        return false;
+      });
+}
+
+Task<Result<rpc::Empty>> OpenTable::handle_request(SettleOpenRequest request) {
+  return change_states(request.id, request.added.open.id.inode,
+                       [request](FileStates& states) -> Result<rpc::Empty> {
+                         if (!request.has_conflict) return rpc::Empty();
+                         states.undo_open(request.added);
+                         return make_error(NfsStatus::kShareDenied);
+                       });
+}
+
+Task<Result<rpc::Empty>> OpenTable::handle_request(ReleaseShareRequest request) {
+  return leader_.get_leadership().execute_step(
+      [this, state = request.state](storage::View& view) -> Result<rpc::Empty> {
+        if (reservations_.erase({state.inode, state.number}) > 0) {
+          view.erase_row(make_reservation_key(state.inode, state.number));
+        }
+        return rpc::Empty();
+      });
+}
+
+Task<Result<NfsStateId>> OpenTable::handle_request(DowngradeOpenRequest request) {
+  return change_states(request.id, request.state.inode, [request](FileStates& states) {
+    return states.downgrade_open(request.state, request.mode);
+  });
+}
+
+Task<Result<CloseOpenResponse>> OpenTable::handle_request(CloseOpenRequest request) {
+  return change_states(request.id, request.state.inode,
+                       [request](FileStates& states) { return states.close_open(request.state); });
+}
+
+Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStatesRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<CheckStatesRequest::Response> {
+        if (!get_session_registry(leader_).is_session_live(view, request.client)) {
+          return make_error(ErrorCode::kSessionExpired);
+        }
+        CheckStatesRequest::Response accesses;
+        for (const NfsStateId& state : request.states) {
+          accesses.push_back(
+              load_states(view, {state.inode, request.client}).get_share_access(state));
+        }
+        return accesses;
+      });
+}
+
+Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
+  return mutate_client_state(leader_, request.id, [this, request](storage::View& view) {
+    return load_states(view, {request.state.inode, request.id.session}).prepare_lock(request);
+  });
+}
+
+Task<Result<NfsStateId>> OpenTable::handle_request(RecordLockRequest request) {
+  return change_states(request.id, request.inode,
+                       [request](FileStates& states) { return states.record_lock(request); });
+}
+
+Task<Result<rpc::Empty>> OpenTable::handle_request(FreeStateRequest request) {
+  return change_states(request.id, request.state.inode,
+                       [request](FileStates& states) -> Result<rpc::Empty> {
+                         RETURN_IF_ERROR(states.free_lock_state(request.state));
+                         return rpc::Empty();
+                       });
+}
+
+}  // namespace reelfs::metadata::nfs

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <utility>
+#include <vector>
+
+#include "metadata/nfs/file_states.h"
+#include "runtime/task.h"
+#include "storage/view.h"
+
+namespace reelfs::metadata {
+class ShardLeader;
+}
+
+namespace reelfs::metadata::nfs {
+
+// The opens and lock states of the NFS clients whose home is this shard. Opens that deny access are
+// rare, so they pay for the check of share reservations: they mark their inode at every home shard,
+// and only the opens of a marked inode are compared with those of the other shards.
+class OpenTable {
+ public:
+  explicit OpenTable(ShardLeader& leader) : leader_(leader) {}
+
+  Task<Status> load_indexes();
+  // Erases the opens of the clients that have ended.
+  Task<Status> purge_opens();
+  // Erases the marks of the clients, of any home shard, that have ended.
+  Task<Status> purge_reservations();
+
+  [[nodiscard]] bool has_opens(SessionId client) const { return file_counts_.contains(client); }
+  // Appends the open inodes of `inode_shard`, including those whose open is not yet committed.
+  void list_held_inodes(ShardId inode_shard, std::vector<InodeId>& inodes) const;
+
+  Task<Result<AddOpenResponse>> handle_request(AddOpenRequest request);
+  Task<Result<bool>> handle_request(CheckShareRequest request);
+  Task<Result<rpc::Empty>> handle_request(SettleOpenRequest request);
+  Task<Result<rpc::Empty>> handle_request(ReleaseShareRequest request);
+  Task<Result<NfsStateId>> handle_request(DowngradeOpenRequest request);
+  Task<Result<CloseOpenResponse>> handle_request(CloseOpenRequest request);
+  Task<Result<CheckStatesRequest::Response>> handle_request(CheckStatesRequest request);
+  Task<Result<LockTarget>> handle_request(PrepareLockRequest request);
+  Task<Result<NfsStateId>> handle_request(RecordLockRequest request);
+  Task<Result<rpc::Empty>> handle_request(FreeStateRequest request);
+
+ private:
+  using Hold = std::pair<InodeId, SessionId>;
+  // An inode and the number of an open's state.
+  using Reservation = std::pair<InodeId, uint32_t>;
+
+  FileStates load_states(storage::View& view, const Hold& hold) const;
+  void store_states(storage::View& view, const Hold& hold, const FileStates& states);
+  // Applies `change`, a function Result<T>(FileStates&), exactly once.
+  template <typename Change>
+  Task<std::invoke_result_t<Change&, FileStates&>> change_states(RequestId id, InodeId inode,
+                                                                 Change change);
+  [[nodiscard]] bool is_reserved(InodeId inode) const;
+
+  ShardLeader& leader_;
+  // The keys of the rows, as proposed. An open therefore never reads the disk for an absent row.
+  absl::btree_set<Hold> holds_;
+  absl::btree_map<SessionId, size_t> file_counts_;
+  absl::btree_map<Reservation, SessionId> reservations_;
+};
+
+}  // namespace reelfs::metadata::nfs

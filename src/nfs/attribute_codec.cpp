@@ -1,0 +1,282 @@
+#include "nfs/attribute_codec.h"
+
+#include <sys/sysmacros.h>
+
+#include <charconv>
+
+#include "base/check.h"
+#include "protocol/nfs_types.h"
+#include "protocol/permissions.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// The times hold the verifier of an exclusive create.
+constexpr Bitmap kExclusiveCreateAttributes{Attribute::kSize, Attribute::kMode, Attribute::kOwner,
+                                            Attribute::kOwnerGroup};
+constexpr Bitmap kWritableAttributes{Attribute::kSize,          Attribute::kMode,
+                                     Attribute::kOwner,         Attribute::kOwnerGroup,
+                                     Attribute::kSetAccessTime, Attribute::kSetModificationTime};
+// Inodes are not preallocated, so their number is limited by space alone.
+constexpr uint64_t kBytesPerFreeInode = 4096;
+
+ObjectType convert_file_type(FileType type) {
+  switch (type) {
+    case FileType::kDirectory:
+      return ObjectType::kDirectory;
+    case FileType::kSymlink:
+      return ObjectType::kSymlink;
+    case FileType::kFifo:
+      return ObjectType::kFifo;
+    case FileType::kSocket:
+      return ObjectType::kSocket;
+    case FileType::kCharacterDevice:
+      return ObjectType::kCharacterDevice;
+    case FileType::kBlockDevice:
+      return ObjectType::kBlockDevice;
+    default:
+      return ObjectType::kRegular;
+  }
+}
+
+Timestamp convert_time(WallTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
+  const Duration remainder = time.time_since_epoch() % 1s;
+  return {seconds.count(), static_cast<uint32_t>(((remainder + 1s) % 1s).count())};
+}
+
+// Returns false, and writes nothing, if `attribute` is not a property of one inode.
+bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
+                            const AttributeSource& source) {
+  const Attributes& inode = source.attributes;
+  const auto write = [&](const auto&... values) {
+    encoder.write_values(values...);
+    return true;
+  };
+  switch (attribute) {
+    case Attribute::kType:
+      return write(convert_file_type(inode.type));
+    case Attribute::kChange:
+      return write(inode.change_counter);
+    case Attribute::kSize:
+      return write(inode.size);
+    case Attribute::kFileSystemId:
+      return write(source.map.cluster_id, source.handle.export_root);
+    case Attribute::kFileHandle:
+      return write(encode_file_handle(source.map.token_key, source.handle));
+    case Attribute::kFileId:
+    case Attribute::kMountedOnFileId:
+      return write(inode.inode);
+    case Attribute::kMode:
+      return write(uint32_t{inode.mode});
+    case Attribute::kLinkCount:
+      return write(inode.link_count);
+    case Attribute::kOwner:
+      return write(std::to_string(inode.user.value));
+    case Attribute::kOwnerGroup:
+      return write(std::to_string(inode.group.value));
+    case Attribute::kRawDevice:
+      return write(DeviceNumber{major(inode.device_number), minor(inode.device_number)});
+    case Attribute::kSpaceUsed:
+      return write(inode.allocated_bytes);
+    case Attribute::kAccessTime:
+      return write(convert_time(inode.access_time));
+    case Attribute::kMetadataTime:
+      return write(convert_time(inode.change_time));
+    case Attribute::kModificationTime:
+      return write(convert_time(inode.modification_time));
+    default:
+      return false;
+  }
+}
+
+// Returns false, and writes nothing, if `attribute` is not a property of the file system.
+bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
+                                  const FileSystemUsage& usage) {
+  const auto write = [&](const auto& value) {
+    encoder.write_values(value);
+    return true;
+  };
+  const uint64_t free_inode_count = usage.available_bytes / kBytesPerFreeInode;
+  switch (attribute) {
+    case Attribute::kSupportedAttributes:
+      return write(get_supported_attributes());
+    case Attribute::kExclusiveCreateAttributes:
+      return write(kExclusiveCreateAttributes);
+    case Attribute::kLinkSupport:
+    case Attribute::kSymlinkSupport:
+    case Attribute::kCanSetTime:
+    case Attribute::kCasePreserving:
+    case Attribute::kChownRestricted:
+    case Attribute::kHomogeneous:
+    case Attribute::kNoTruncation:
+    case Attribute::kUniqueHandles:
+      return write(true);
+    // FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
+    case Attribute::kHandleExpiryType:
+    case Attribute::kReadError:
+    case Attribute::kAclSupport:
+    case Attribute::kHasNamedAttributes:
+    case Attribute::kCaseInsensitive:
+      return write(uint32_t{0});
+    case Attribute::kLeaseTime:
+      return write(static_cast<uint32_t>(kNfsLeaseDuration / 1s));
+    case Attribute::kFileSizeLimit:
+      return write(kMaximumFileSize);
+    case Attribute::kLinkCountLimit:
+      return write(kMaximumLinkCount);
+    case Attribute::kNameLengthLimit:
+      return write(uint32_t{kMaximumNameLength});
+    case Attribute::kReadSizeLimit:
+    case Attribute::kWriteSizeLimit:
+      return write(uint64_t{kMaximumTransferSize});
+    case Attribute::kTimeResolution:
+      return write(Timestamp{.nanoseconds = 1});
+    case Attribute::kFilesAvailable:
+    case Attribute::kFilesFree:
+      return write(free_inode_count);
+    case Attribute::kFilesTotal:
+      return write(usage.inode_count + free_inode_count);
+    case Attribute::kSpaceAvailable:
+    case Attribute::kSpaceFree:
+      return write(usage.available_bytes);
+    case Attribute::kSpaceTotal:
+      return write(usage.total_bytes);
+    default:
+      return false;
+  }
+}
+
+// Owners are decimal numbers (RFC 8881, section 5.9).
+template <typename Id>
+Status decode_owner(XdrDecoder& decoder, std::optional<Id>& owner) {
+  const auto text = decoder.read_value<std::string_view>();
+  if (text.empty()) return make_error(NfsStatus::kInvalidArgument);
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), owner.emplace().value);
+  if (error != std::errc() || end != text.end()) return make_error(NfsStatus::kBadOwner);
+  return {};
+}
+
+// Times outside the range of WallTime are clamped, as Linux does for a local file system.
+Status decode_time_update(XdrDecoder& decoder, std::optional<TimeUpdate>& update) {
+  constexpr int64_t kMaximumSeconds = (Duration::max() / 1s) - 1;
+  update.emplace();
+  const auto time = decoder.read_value<std::optional<Timestamp>>();
+  if (!time) return {};
+  if (Duration(time->nanoseconds) >= 1s) return make_error(NfsStatus::kInvalidArgument);
+  const std::chrono::seconds seconds(std::clamp(time->seconds, -kMaximumSeconds, kMaximumSeconds));
+  update->time = WallTime(seconds + Duration(time->nanoseconds));
+  return {};
+}
+
+Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
+                               SetAttributesRequest& request) {
+  switch (attribute) {
+    case Attribute::kSize:
+      request.size = decoder.read_value<uint64_t>();
+      return {};
+    case Attribute::kMode:
+      request.mode = decoder.read_value<uint32_t>() & kModeMask;
+      return {};
+    case Attribute::kOwner:
+      return decode_owner(decoder, request.user);
+    case Attribute::kOwnerGroup:
+      return decode_owner(decoder, request.group);
+    case Attribute::kSetAccessTime:
+      return decode_time_update(decoder, request.access_time);
+    default:
+      return decode_time_update(decoder, request.modification_time);
+  }
+}
+
+}  // namespace
+
+Bitmap get_supported_attributes() {
+  using enum Attribute;
+  static constexpr Bitmap kSupported{kSupportedAttributes,
+                                     kType,
+                                     kHandleExpiryType,
+                                     kChange,
+                                     kSize,
+                                     kLinkSupport,
+                                     kSymlinkSupport,
+                                     kHasNamedAttributes,
+                                     kFileSystemId,
+                                     kUniqueHandles,
+                                     kLeaseTime,
+                                     kReadError,
+                                     kAclSupport,
+                                     kCanSetTime,
+                                     kCaseInsensitive,
+                                     kCasePreserving,
+                                     kChownRestricted,
+                                     kFileHandle,
+                                     kFileId,
+                                     kFilesAvailable,
+                                     kFilesFree,
+                                     kFilesTotal,
+                                     kHomogeneous,
+                                     kFileSizeLimit,
+                                     kLinkCountLimit,
+                                     kNameLengthLimit,
+                                     kReadSizeLimit,
+                                     kWriteSizeLimit,
+                                     kMode,
+                                     kNoTruncation,
+                                     kLinkCount,
+                                     kOwner,
+                                     kOwnerGroup,
+                                     kRawDevice,
+                                     kSpaceAvailable,
+                                     kSpaceFree,
+                                     kSpaceTotal,
+                                     kSpaceUsed,
+                                     kAccessTime,
+                                     kSetAccessTime,
+                                     kTimeResolution,
+                                     kMetadataTime,
+                                     kModificationTime,
+                                     kSetModificationTime,
+                                     kMountedOnFileId,
+                                     Attribute::kExclusiveCreateAttributes};
+  return kSupported;
+}
+
+void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source) {
+  const Bitmap encoded = requested & get_supported_attributes();
+  encoder.write_values(encoded);
+  const size_t length_offset = encoder.reserve_integer();
+  encoded.visit_attributes([&](Attribute attribute) {
+    REELFS_CHECK(encode_inode_attribute(encoder, attribute, source) ||
+                     encode_file_system_attribute(encoder, attribute, source.usage),
+                 "attribute {} has no value", static_cast<int>(attribute));
+  });
+  encoder.finish_opaque(length_offset);
+}
+
+Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list) {
+  if (list.attributes.has_any_of(~get_supported_attributes())) {
+    return make_error(NfsStatus::kAttributeNotSupported);
+  }
+  if (list.attributes.has_any_of(~kWritableAttributes)) {
+    return make_error(NfsStatus::kInvalidArgument);
+  }
+  SetAttributesRequest request;
+  XdrDecoder decoder(list.values);
+  Status status;
+  list.attributes.visit_attributes([&](Attribute attribute) {
+    if (status) status = decode_attribute_change(decoder, attribute, request);
+  });
+  if (decoder.is_valid()) RETURN_IF_ERROR(std::move(status));
+  if (!decoder.is_valid() || !decoder.get_remaining_input().empty()) {
+    return make_error(NfsStatus::kBadXdr);
+  }
+  return request;
+}
+
+bool has_attribute_changes(const SetAttributesRequest& request) {
+  return request.size || request.mode || request.user || request.group || request.access_time ||
+         request.modification_time;
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,35 @@
+// Translation between attributes and fattr4.
+#pragma once
+
+#include "nfs/file_handle.h"
+#include "nfs/wire/attribute_types.h"
+#include "nfs/wire/xdr.h"
+#include "protocol/inode_operations.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::nfs {
+
+inline constexpr Bitmap kUsageAttributes{Attribute::kFilesAvailable, Attribute::kFilesFree,
+                                         Attribute::kFilesTotal,     Attribute::kSpaceAvailable,
+                                         Attribute::kSpaceFree,      Attribute::kSpaceTotal};
+inline constexpr Bitmap kWriteOnlyAttributes{Attribute::kSetAccessTime,
+                                             Attribute::kSetModificationTime};
+// What a directory entry tells without its inode.
+inline constexpr Bitmap kEntryAttributes{Attribute::kType, Attribute::kReadError,
+                                         Attribute::kFileId, Attribute::kMountedOnFileId};
+
+struct AttributeSource {
+  const ClusterMap& map;
+  FileHandle handle;
+  const Attributes& attributes;
+  FileSystemUsage usage;
+};
+
+[[nodiscard]] Bitmap get_supported_attributes();
+// Writes a fattr4 with those of `requested` that are supported. None of them is write-only.
+void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source);
+// Returns a request of which only the new values are set.
+Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list);
+[[nodiscard]] bool has_attribute_changes(const SetAttributesRequest& request);
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "nfs/directory_changes.h"
+#include "nfs/export_view.h"
+#include "nfs/retry.h"
+#include "nfs/session_cache.h"
+#include "nfs/wire/call.h"
+
+namespace reelfs::nfs {
+
+using UsageReader = std::function<Task<Result<FileSystemUsage>>()>;
+
+// What the compounds of one lane share.
+struct LaneServices {
+  gateway::Gateway& gateway;
+  ShardRouter& router;
+  UsageReader read_usage;
+  SessionCache sessions{router};
+  DirectoryChanges directory_changes{gateway};
+};
+
+// The current or the saved file of a compound.
+struct SelectedFile {
+  FileHandle handle;
+  std::optional<NfsStateId> state;
+  // From this compound's last read or mutation of the inode.
+  std::optional<Attributes> attributes;
+};
+
+// One operation sends up to four mutations. Each has a request slot of its own, because a shard
+// keeps only the last reply of a slot, and a resend needs all of them.
+enum class Step : uint8_t { kPrepare, kExecute, kSettle, kFinish };
+
+// The state of one execution of a COMPOUND, on which its operations work.
+class Compound {
+ public:
+  Compound(LaneServices& services, std::shared_ptr<const ExportView> exports,
+           ConnectionId connection, Bytes record, CompoundCall call);
+
+  // Returns the complete reply, or the transient error that prevents any reply.
+  Task<Result<std::string>> execute_operations();
+
+  [[nodiscard]] LaneServices& get_services() const { return services_; }
+  [[nodiscard]] const ClusterMap& get_map() const { return services_.router.get_map(); }
+  [[nodiscard]] const ExportView& get_exports() const { return *exports_; }
+  // An operation appends its result. If it fails, that is discarded, except for a LockConflict.
+  [[nodiscard]] XdrEncoder& get_output() { return output_; }
+  // Returns `part` of the call's record without a copy.
+  [[nodiscard]] Bytes share_bytes(std::string_view part) const {
+    return record_.get_slice(part.data() - record_.data(), part.size());
+  }
+
+  // Executes SEQUENCE. The methods down to pin_result require that it has succeeded.
+  Task<Status> enter_session(SequenceOperation operation);
+  [[nodiscard]] CachedSession& get_session() const { return *claim_->session; }
+  [[nodiscard]] SessionId get_client() const { return get_session().get_record().id.client; }
+  [[nodiscard]] bool may_be_resend() const { return claim_->may_be_resend; }
+  // The bytes that the reply may still grow by.
+  [[nodiscard]] size_t get_remaining_reply_size() const;
+  // Is the same in every execution of the compound. Several mutations of one step have rising
+  // values of `index`, and only the last one's reply is kept. Discards cached attributes.
+  RequestId make_request_id(Step step, uint32_t index = 0);
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_home(Request request) {
+    return call_shard(services_.router, get_home_shard(get_client()), std::move(request));
+  }
+  // True if an operation after the running one may change something.
+  [[nodiscard]] bool has_later_mutation() const { return index_ < last_mutation_index_; }
+  // Returns the `result` of the first execution of the compound that came this far.
+  template <typename T>
+  Task<Result<T>> pin_result(Result<T> result) {
+    if (metadata::has_transient_error(result)) co_return result;
+    co_return metadata::decode_reply<T>(co_await call_home(
+        home::PinResultRequest{make_request_id(Step::kPrepare), metadata::encode_reply(result)}));
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_gateway(Request request) {
+    return retry_transient_errors([&gateway = services_.gateway, request = std::move(request)] {
+      return gateway.execute_request(request);
+    });
+  }
+
+  // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
+  Result<FileHandle> get_current_handle() const;
+  Result<FileHandle> get_current_directory() const;
+  Result<FileHandle> get_current_regular_file() const;
+  // Returns complete attributes of the current file.
+  Task<Result<Attributes>> read_current_attributes();
+  // Replaces the special state id that stands for the current one.
+  Result<NfsStateId> resolve_state(const NfsStateId& state) const;
+  // Also fails unless the state belongs to the current file.
+  Result<NfsStateId> resolve_file_state(const NfsStateId& state) const;
+
+  // As the client sent them.
+  [[nodiscard]] const Credentials& get_principal() const { return call_.credentials; }
+  // As the export of the current file maps them. Requires a current file.
+  [[nodiscard]] Credentials get_credentials() const;
+  // Fails with NFS4ERR_ROFS. Requires a current file.
+  Status check_export_is_writable() const;
+
+  std::optional<SelectedFile> current_file;
+  std::optional<SelectedFile> saved_file;
+
+ private:
+  // Appends the status and the result of the operation at index_.
+  Task<Status> execute_next_operation();
+  Status check_position(Opcode opcode) const;
+  Status check_reply_size() const;
+  Task<Status> pin_resolution(Status status);
+  [[nodiscard]] ExportRules get_export_rules() const;
+
+  LaneServices& services_;
+  std::shared_ptr<const ExportView> exports_;
+  ConnectionId connection_;
+  Bytes record_;
+  CompoundCall call_;
+  uint32_t index_ = 0;
+  uint32_t last_mutation_index_ = 0;
+  std::optional<SlotClaim> claim_;
+  bool should_cache_reply_ = false;
+  std::string reply_;
+  XdrEncoder output_{reply_};
+};
+
+[[nodiscard]] Attributes make_pseudo_attributes(InodeId id, MapVersion version);
+// Fails with NFS4ERR_NOTDIR or NFS4ERR_SYMLINK.
+Status check_is_directory(FileType type);
+// Fails with NFS4ERR_ISDIR, NFS4ERR_SYMLINK or NFS4ERR_WRONG_TYPE.
+Status check_is_regular_file(FileType type);
+// Returns the name as an entry of `directory`, or the protocol's error for an invalid name.
+Result<EntryName> make_entry_name(const FileHandle& directory, std::string_view name);
+[[nodiscard]] NfsStatus convert_to_nfs_status(const Error& error);
+
+}  // namespace reelfs::nfs

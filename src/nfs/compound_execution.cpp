@@ -1,0 +1,186 @@
+// The rules that concern a COMPOUND as a whole (RFC 8881, sections 2.10.6 and 16.2).
+#include "gateway/request_validation.h"
+#include "nfs/operations/operations.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::nfs {
+namespace {
+
+constexpr uint32_t kStepCount = static_cast<uint32_t>(Step::kFinish) + 1;
+constexpr size_t kTypicalReplySize = 512;
+static_assert(home::kSlotBankCount * kMaximumSessionSlotCount * kMaximumOperationCount *
+                  kStepCount <=
+              gateway::kRequestSlotLimit);
+
+bool is_one_of(Opcode opcode, std::initializer_list<Opcode> opcodes) {
+  return std::ranges::find(opcodes, opcode) != opcodes.end();
+}
+
+bool is_mutation(Opcode opcode) {
+  using enum Opcode;
+  return is_one_of(opcode, {kOpen, kClose, kWrite, kRename, kRemove, kCreate, kLink, kSetAttributes,
+                            kLock, kUnlock, kDowngradeOpen, kFreeStateId});
+}
+
+// The outcome of these decides whether, and on which file, the later operations run.
+bool is_resolution(Opcode opcode) {
+  using enum Opcode;
+  return is_one_of(opcode, {kLookup, kLookupParent, kVerify, kVerifyDifferent});
+}
+
+bool is_allowed_without_session(Opcode opcode) {
+  using enum Opcode;
+  return is_one_of(
+      opcode, {kExchangeId, kCreateSession, kDestroySession, kDestroyClientId, kBindConnection});
+}
+
+// The result of an operation that needs no suspension, or else its task.
+using StartedOperation = std::variant<Status, Task<Status>>;
+
+// Returns the status with which SEQUENCE reports `error`, if it concerns the slot as a whole.
+std::optional<NfsStatus> find_sequence_status(const Error& error) {
+  if (error.code == ErrorCode::kSessionExpired) return NfsStatus::kBadSession;
+  if (error.code == ErrorCode::kSupersededRequest) return NfsStatus::kSequenceMisordered;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Compound::Compound(LaneServices& services, std::shared_ptr<const ExportView> exports,
+                   ConnectionId connection, Bytes record, CompoundCall call)
+    : services_(services),
+      exports_(std::move(exports)),
+      connection_(connection),
+      record_(std::move(record)),
+      call_(std::move(call)) {
+  for (uint32_t index = 0; index < call_.operations.size(); ++index) {
+    if (is_mutation(get_opcode(call_.operations[index]))) last_mutation_index_ = index;
+  }
+}
+
+Task<Result<std::string>> Compound::execute_operations() {
+  reply_.reserve(kTypicalReplySize);
+  output_.write_values(AcceptedReplyHeader{call_.transaction_id});
+  const size_t status_offset = output_.reserve_integer();
+  output_.write_values(call_.tag);
+  const size_t count_offset = output_.reserve_integer();
+  Status status;
+  if (call_.minor_version != kNfsMinorVersion) {
+    status = make_error(NfsStatus::kMinorVersionMismatch);
+  }
+  for (; status && index_ < call_.operations.size(); ++index_) {
+    status = co_await execute_next_operation();
+    if (claim_ && !claim_->slot->cached_reply.empty()) {
+      reply_.replace(status_offset, std::string::npos, claim_->slot->cached_reply);
+      co_return std::move(reply_);
+    }
+  }
+  if (metadata::has_transient_error(status)) co_return make_error(std::move(status.error()));
+  NfsStatus final_status = status ? NfsStatus::kOk : convert_to_nfs_status(status.error());
+  if (const auto sequence_status = status ? std::nullopt : find_sequence_status(status.error())) {
+    if (sequence_status == NfsStatus::kBadSession) services_.sessions.forget_client(get_client());
+    output_.truncate_output(count_offset + kXdrUnitSize);
+    output_.write_values(Opcode::kSequence, *sequence_status);
+    final_status = *sequence_status;
+    index_ = 1;
+  }
+  output_.replace_integer(status_offset, static_cast<uint32_t>(final_status));
+  output_.replace_integer(count_offset, index_);
+  if (should_cache_reply_) claim_->slot->cached_reply.assign(reply_, status_offset);
+  reach_crash_point("nfs.compound_executed");
+  co_return std::move(reply_);
+}
+
+Task<Status> Compound::execute_next_operation() {
+  const Operation& operation = call_.operations[index_];
+  const Opcode opcode = get_opcode(operation);
+  output_.write_values(opcode);
+  const size_t status_offset = output_.reserve_integer();
+  StartedOperation started = check_position(opcode);
+  if (std::get<Status>(started)) {
+    started = std::visit(
+        [this](const auto& arguments) -> StartedOperation {
+          return execute_operation(*this, arguments);
+        },
+        operation);
+  }
+  Status status;
+  if (auto* const task = std::get_if<Task<Status>>(&started)) {
+    status = co_await *task;
+  } else {
+    status = std::move(std::get<Status>(started));
+  }
+  if (claim_ && has_later_mutation() && is_resolution(opcode)) {
+    status = co_await pin_resolution(std::move(status));
+  }
+  if (status) status = check_reply_size();
+  if (status) co_return status;
+
+  const NfsStatus failure = convert_to_nfs_status(status.error());
+  if (failure != NfsStatus::kDenied) output_.truncate_output(status_offset + kXdrUnitSize);
+  if (opcode == Opcode::kSetAttributes) output_.write_values(Bitmap());
+  output_.replace_integer(status_offset, static_cast<uint32_t>(failure));
+  co_return status;
+}
+
+Status Compound::check_position(Opcode opcode) const {
+  if (opcode == Opcode::kSequence) {
+    return index_ == 0 ? Status() : make_error(NfsStatus::kSequencePosition);
+  }
+  if (claim_) {
+    return opcode == Opcode::kBindConnection ? make_error(NfsStatus::kNotOnlyOperation) : Status();
+  }
+  if (opcode == Opcode::kIllegal) return {};
+  if (!is_allowed_without_session(opcode)) return make_error(NfsStatus::kOperationNotInSession);
+  return call_.operation_count == 1 ? Status() : make_error(NfsStatus::kNotOnlyOperation);
+}
+
+Status Compound::check_reply_size() const {
+  if (!claim_) return {};
+  const NfsChannelAttributes& channel = get_session().get_record().fore_channel;
+  if (reply_.size() > channel.maximum_reply_size) return make_error(NfsStatus::kReplyTooBig);
+  if (should_cache_reply_ && reply_.size() > channel.maximum_cached_reply_size) {
+    return make_error(NfsStatus::kReplyTooBigToCache);
+  }
+  return {};
+}
+
+size_t Compound::get_remaining_reply_size() const {
+  const size_t limit = get_session().get_record().fore_channel.maximum_reply_size;
+  return limit - std::min(limit, reply_.size());
+}
+
+Task<Status> Compound::pin_resolution(Status status) {
+  const Result<FileHandle> resolved = status.map([this] { return current_file->handle; });
+  CO_ASSIGN_OR_RETURN(const FileHandle pinned, co_await pin_result(resolved));
+  if (!resolved || *resolved != pinned) {
+    record_coverage("nfs.resolution_pinned");
+    current_file = {pinned};
+  }
+  co_return Status();
+}
+
+Task<Status> Compound::enter_session(SequenceOperation operation) {
+  const RequestSize size{record_.size(), call_.operation_count};
+  CO_ASSIGN_OR_RETURN(claim_, co_await services_.sessions.claim_slot(operation, size, connection_));
+  should_cache_reply_ = operation.should_cache_reply;
+  const uint32_t highest_slot = get_session().get_record().fore_channel.slot_count - 1;
+  output_.write_values(SequenceOperation::Response{operation.session, operation.sequence,
+                                                   operation.slot, highest_slot, highest_slot});
+  co_return Status();
+}
+
+RequestId Compound::make_request_id(Step step, uint32_t index) {
+  for (std::optional<SelectedFile>* file : {&current_file, &saved_file}) {
+    if (*file) (*file)->attributes.reset();
+  }
+  const home::SessionRecord& session = get_session().get_record();
+  const uint32_t client_slot = (session.slot_bank * kMaximumSessionSlotCount) + claim_->slot_index;
+  const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + index_;
+  const uint64_t generation = uint64_t{session.id.generation} << (64 - home::kGenerationBits);
+  return {
+      session.id.client, SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),
+      SequenceNumber(generation | (claim_->slot->sequence << home::kLockStateIndexBits) | index)};
+}
+
+}  // namespace reelfs::nfs

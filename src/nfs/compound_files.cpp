@@ -1,0 +1,145 @@
+// The current file of a COMPOUND, and the protocol's errors for files and names.
+#include "nfs/compound.h"
+
+namespace reelfs::nfs {
+namespace {
+
+constexpr uint16_t kPseudoDirectoryMode = 0555;
+
+template <typename Id>
+void squash_root_id(Id& id) {
+  if (id.value == 0) id.value = kAnonymousId;
+}
+
+}  // namespace
+
+Result<FileHandle> Compound::get_current_handle() const {
+  if (!current_file) return make_error(NfsStatus::kNoFileHandle);
+  return current_file->handle;
+}
+
+Result<FileHandle> Compound::get_current_directory() const {
+  ASSIGN_OR_RETURN(const FileHandle handle, get_current_handle());
+  RETURN_IF_ERROR(check_is_directory(handle.type));
+  return handle;
+}
+
+Result<FileHandle> Compound::get_current_regular_file() const {
+  ASSIGN_OR_RETURN(const FileHandle handle, get_current_handle());
+  RETURN_IF_ERROR(check_is_regular_file(handle.type));
+  return handle;
+}
+
+Task<Result<Attributes>> Compound::read_current_attributes() {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, get_current_handle());
+  if (handle.is_pseudo_directory()) {
+    co_return make_pseudo_attributes(handle.inode, exports_->get_map_version());
+  }
+  std::optional<Attributes>& attributes = current_file->attributes;
+  if (!attributes || attributes->has_partial_times) {
+    CO_ASSIGN_OR_RETURN(attributes, co_await call_gateway(GetAttributesRequest{handle.inode}));
+  }
+  if (handle.type == FileType::kDirectory) {
+    // Unlike a file, a directory cannot be held open, so it ends with its removal.
+    if (attributes->link_count == 0) co_return make_error(NfsStatus::kStale);
+    services_.directory_changes.record_attributes(*attributes);
+  }
+  co_return *attributes;
+}
+
+Result<NfsStateId> Compound::resolve_state(const NfsStateId& state) const {
+  if (state != kCurrentStateId) return state;
+  if (!current_file || !current_file->state) return make_error(NfsStatus::kBadStateId);
+  return *current_file->state;
+}
+
+Result<NfsStateId> Compound::resolve_file_state(const NfsStateId& state) const {
+  ASSIGN_OR_RETURN(const FileHandle handle, get_current_handle());
+  ASSIGN_OR_RETURN(const NfsStateId resolved, resolve_state(state));
+  if (resolved.inode != handle.inode) return make_error(NfsStatus::kBadStateId);
+  return resolved;
+}
+
+ExportRules Compound::get_export_rules() const {
+  const ExportRules* const rules = exports_->find_rules(current_file->handle.export_root);
+  return rules != nullptr ? *rules : ExportRules();
+}
+
+Credentials Compound::get_credentials() const {
+  Credentials credentials = call_.credentials;
+  if (!get_export_rules().squashes_root) return credentials;
+  squash_root_id(credentials.user);
+  squash_root_id(credentials.group);
+  for (GroupId& group : credentials.supplementary_groups) squash_root_id(group);
+  return credentials;
+}
+
+Status Compound::check_export_is_writable() const {
+  return get_export_rules().is_read_only ? make_error(NfsStatus::kReadOnly) : Status();
+}
+
+Attributes make_pseudo_attributes(InodeId id, MapVersion version) {
+  return {.inode = id,
+          .type = FileType::kDirectory,
+          .mode = kPseudoDirectoryMode,
+          .link_count = 1,
+          .change_counter = version.value};
+}
+
+Status check_is_directory(FileType type) {
+  if (type == FileType::kDirectory) return {};
+  return make_error(type == FileType::kSymlink ? NfsStatus::kSymlink : NfsStatus::kNotDirectory);
+}
+
+Status check_is_regular_file(FileType type) {
+  if (type == FileType::kRegular) return {};
+  if (type == FileType::kDirectory) return make_error(NfsStatus::kIsDirectory);
+  return make_error(type == FileType::kSymlink ? NfsStatus::kSymlink : NfsStatus::kWrongType);
+}
+
+Result<EntryName> make_entry_name(const FileHandle& directory, std::string_view name) {
+  const Status status = check_name(name);
+  if (status) return EntryName{directory.inode, std::string(name)};
+  if (name.empty() || has_error(status, ErrorCode::kNameTooLong)) return make_error(status.error());
+  return make_error(name == "." || name == ".." ? NfsStatus::kBadName : NfsStatus::kBadCharacter);
+}
+
+NfsStatus convert_to_nfs_status(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kNotPermitted:
+      return NfsStatus::kNotPermitted;
+    case ErrorCode::kNotFound:
+      return NfsStatus::kNotFound;
+    case ErrorCode::kAccessDenied:
+      return NfsStatus::kAccessDenied;
+    case ErrorCode::kAlreadyExists:
+      return NfsStatus::kAlreadyExists;
+    case ErrorCode::kNotDirectory:
+      return NfsStatus::kNotDirectory;
+    case ErrorCode::kIsDirectory:
+      return NfsStatus::kIsDirectory;
+    case ErrorCode::kInvalidArgument:
+      return NfsStatus::kInvalidArgument;
+    case ErrorCode::kFileTooLarge:
+      return NfsStatus::kFileTooLarge;
+    case ErrorCode::kNoSpace:
+    case ErrorCode::kTooManyLocks:
+      return NfsStatus::kNoSpace;
+    case ErrorCode::kReadOnly:
+      return NfsStatus::kReadOnly;
+    case ErrorCode::kTooManyLinks:
+      return NfsStatus::kTooManyLinks;
+    case ErrorCode::kNameTooLong:
+      return NfsStatus::kNameTooLong;
+    case ErrorCode::kNotEmpty:
+      return NfsStatus::kNotEmpty;
+    case ErrorCode::kStaleInode:
+      return NfsStatus::kStale;
+    case ErrorCode::kNotSupported:
+      return NfsStatus::kNotSupported;
+    default:
+      return find_nfs_status(error).value_or(NfsStatus::kIoError);
+  }
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,43 @@
+#include "nfs/file_handle.h"
+
+#include "nfs/wire/xdr.h"
+#include "protocol/nfs_types.h"
+
+namespace reelfs::nfs {
+namespace {
+
+constexpr uint32_t kHandleVersion = 1;
+constexpr int kHandleTypeBits = 8;
+// Differs from the size of an open token's message, which is signed with the same key.
+constexpr size_t kSignedHandleSize = 20;
+constexpr size_t kHandleSize = kSignedHandleSize + sizeof(uint64_t);
+
+}  // namespace
+
+std::string encode_file_handle(const HashKey& key, const FileHandle& handle) {
+  std::string bytes;
+  bytes.reserve(kHandleSize);
+  XdrEncoder encoder(bytes);
+  encoder.write_values((kHandleVersion << kHandleTypeBits) | static_cast<uint32_t>(handle.type),
+                       handle.export_root, handle.inode);
+  encoder.write_values(compute_keyed_hash(key, bytes));
+  return bytes;
+}
+
+Result<FileHandle> decode_file_handle(const HashKey& key, std::string_view bytes) {
+  XdrDecoder decoder(bytes);
+  uint32_t header = 0;
+  FileHandle handle;
+  uint64_t signature = 0;
+  decoder.transfer_values(header, handle.export_root, handle.inode, signature);
+  if (bytes.size() != kHandleSize || header >> kHandleTypeBits != kHandleVersion) {
+    return make_error(NfsStatus::kBadHandle);
+  }
+  if (signature != compute_keyed_hash(key, bytes.substr(0, kSignedHandleSize))) {
+    return make_error(NfsStatus::kStale);
+  }
+  handle.type = static_cast<FileType>(static_cast<uint8_t>(header));
+  return handle;
+}
+
+}  // namespace reelfs::nfs

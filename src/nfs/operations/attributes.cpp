@@ -1,0 +1,102 @@
+#include "nfs/attribute_codec.h"
+#include "nfs/operations/operations.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// Appends a fattr4 of the current file.
+Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, XdrEncoder& encoder) {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
+  if (requested.has_any_of(kWriteOnlyAttributes)) co_return make_error(NfsStatus::kInvalidArgument);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
+  CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await read_usage_for(compound, requested));
+  encode_attributes(encoder, requested, {compound.get_map(), handle, attributes, usage});
+  co_return Status();
+}
+
+// Fails with `failure` unless the equality of `list` and the current values is `expects_equal`.
+Task<Status> compare_attributes(Compound& compound, const AttributeList& list, bool expects_equal,
+                                NfsStatus failure) {
+  CO_RETURN_IF_ERROR(compound.get_current_handle());
+  if (list.attributes.has_any_of(~get_supported_attributes())) {
+    co_return make_error(NfsStatus::kAttributeNotSupported);
+  }
+  if (list.attributes.has_attribute(Attribute::kReadError)) {
+    co_return make_error(NfsStatus::kInvalidArgument);
+  }
+  std::string actual;
+  XdrEncoder encoder(actual);
+  CO_RETURN_IF_ERROR(co_await encode_current_attributes(compound, list.attributes, encoder));
+  if ((actual == encode_xdr(list)) != expects_equal) co_return make_error(failure);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attributes) {
+  if (!attributes.has_any_of(kUsageAttributes)) co_return FileSystemUsage();
+  co_return co_await compound.get_services().read_usage();
+}
+
+Task<Status> execute_operation(Compound& compound, const AccessOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
+  const Credentials credentials = compound.get_credentials();
+  const bool is_directory = attributes.type == FileType::kDirectory;
+  AccessOperation::Response response;
+  const auto evaluate_rights = [&](uint32_t rights, uint8_t access_mask) {
+    rights &= operation.rights;
+    response.supported_rights |= rights;
+    if (rights == 0 ||
+        ((access_mask & kAccessWrite) != 0 && !compound.check_export_is_writable())) {
+      return;
+    }
+    if (check_access(credentials, get_permissions(attributes), attributes.type, access_mask)) {
+      response.granted_rights |= rights;
+    }
+  };
+  constexpr uint32_t kWriteRights = AccessOperation::kModify | AccessOperation::kExtend;
+  evaluate_rights(AccessOperation::kRead, kAccessRead);
+  if (is_directory) {
+    evaluate_rights(AccessOperation::kLookup, kAccessExecute);
+    evaluate_rights(kWriteRights | AccessOperation::kDelete, kAccessWrite | kAccessExecute);
+  } else {
+    evaluate_rights(AccessOperation::kExecute, kAccessExecute);
+    evaluate_rights(kWriteRights, kAccessWrite);
+  }
+  compound.get_output().write_values(response);
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const GetAttributesOperation& operation) {
+  return encode_current_attributes(compound, operation.attributes, compound.get_output());
+}
+
+Task<Status> execute_operation(Compound& compound, const SetAttributesOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
+  CO_RETURN_IF_ERROR(compound.check_export_is_writable());
+  CO_ASSIGN_OR_RETURN(SetAttributesRequest request, decode_attribute_changes(operation.attributes));
+  if (request.size) {
+    CO_RETURN_IF_ERROR(check_is_regular_file(handle.type));
+    CO_ASSIGN_OR_RETURN(request.token,
+                        co_await authorize_state(compound, operation.state, kNfsShareWrite));
+  }
+  if (has_attribute_changes(request)) {
+    request.id = compound.make_request_id(Step::kExecute);
+    request.credentials = compound.get_credentials();
+    request.inode = handle.inode;
+    CO_ASSIGN_OR_RETURN(compound.current_file->attributes,
+                        co_await compound.call_gateway(std::move(request)));
+  }
+  compound.get_output().write_values(operation.attributes.attributes);
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const VerifyOperation& operation) {
+  return compare_attributes(compound, operation.attributes, true, NfsStatus::kNotSame);
+}
+
+Task<Status> execute_operation(Compound& compound, const VerifyDifferentOperation& operation) {
+  return compare_attributes(compound, operation.attributes, false, NfsStatus::kSame);
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,95 @@
+// File data. Every write is stable when it is answered, so the write verifier never changes.
+#include "nfs/operations/operations.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// Leaves room for the results that follow the data.
+constexpr size_t kReadReplyOverhead = 256;
+
+// A client may read a file that it has opened for writing, to fill a partly written page.
+bool allows_access(uint32_t granted_access, uint32_t share_access) {
+  return share_access == kNfsShareRead || (granted_access & share_access) != 0;
+}
+
+Task<Result<uint32_t>> fetch_share_access(Compound& compound, NfsStateId state) {
+  CO_ASSIGN_OR_RETURN(const auto accesses, co_await compound.call_home(home::CheckStatesRequest{
+                                               compound.get_client(), {state}}));
+  const Result<uint32_t>& access = accesses.at(0);
+  if (access) compound.get_session().record_share_access(state, *access);
+  co_return access;
+}
+
+}  // namespace
+
+Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
+                                                       uint32_t share_access) {
+  if (state == kAnonymousStateId || state == kBypassStateId) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(state, compound.resolve_file_state(state));
+  Result<uint32_t> access = compound.get_session().find_share_access(state).value_or(0);
+  // Another lane may have upgraded the open.
+  if (*access == 0 || !allows_access(*access, share_access)) {
+    access = co_await fetch_share_access(compound, state);
+  }
+  // The compound may go on to close the state.
+  if (compound.has_later_mutation()) access = co_await compound.pin_result(std::move(access));
+  CO_RETURN_IF_ERROR(access);
+  if (!allows_access(*access, share_access)) co_return make_error(NfsStatus::kOpenMode);
+  if ((*access & share_access) == 0) co_return std::nullopt;
+  co_return gateway::issue_open_token(compound.get_map(), compound.get_client(), state.inode,
+                                      share_access == kNfsShareRead ? kAccessRead : kAccessWrite);
+}
+
+Task<Status> execute_operation(Compound& compound, const ReadOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle file, compound.get_current_regular_file());
+  ReadRequest request{.credentials = compound.get_credentials(),
+                      .inode = file.inode,
+                      .offset = std::min(operation.offset, kMaximumFileSize),
+                      .length = std::min(operation.length, kMaximumTransferSize)};
+  CO_ASSIGN_OR_RETURN(request.token,
+                      co_await authorize_state(compound, operation.state, kNfsShareRead));
+  CO_ASSIGN_OR_RETURN(const ReadResponse response, co_await compound.call_gateway(request));
+  const bool is_end_of_file = request.offset + response.data.size() >= response.file_size;
+  compound.get_output().reserve_space(response.data.size() + kReadReplyOverhead);
+  compound.get_output().write_values(
+      ReadOperation::Response{is_end_of_file, response.data.get_view()});
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const WriteOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle file, compound.get_current_regular_file());
+  CO_RETURN_IF_ERROR(compound.check_export_is_writable());
+  if (operation.stability > Stability::kFileSync) co_return make_error(NfsStatus::kBadXdr);
+  WriteRequest request{
+      .credentials = compound.get_credentials(),
+      .inode = file.inode,
+      .offset = operation.offset,
+      .data = compound.share_bytes(operation.data.substr(0, kMaximumTransferSize))};
+  const auto length = static_cast<uint32_t>(request.data.size());
+  CO_ASSIGN_OR_RETURN(request.token,
+                      co_await authorize_state(compound, operation.state, kNfsShareWrite));
+  request.id = compound.make_request_id(Step::kExecute);
+  CO_ASSIGN_OR_RETURN(const WriteResponse response,
+                      co_await compound.call_gateway(std::move(request)));
+  compound.current_file->attributes = response.attributes;
+  compound.get_output().write_values(
+      WriteOperation::Response{length, Stability::kFileSync, compound.get_map().cluster_id.value});
+  co_return Status();
+}
+
+Status execute_operation(Compound& compound, const CommitOperation& /*operation*/) {
+  RETURN_IF_ERROR(compound.get_current_regular_file());
+  compound.get_output().write_values(compound.get_map().cluster_id);
+  return {};
+}
+
+Task<Status> execute_operation(Compound& compound, const ReadLinkOperation& /*operation*/) {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
+  if (handle.type != FileType::kSymlink) co_return make_error(NfsStatus::kWrongType);
+  CO_ASSIGN_OR_RETURN(const std::string target,
+                      co_await compound.call_gateway(ReadSymlinkRequest{handle.inode}));
+  compound.get_output().write_values(target);
+  co_return Status();
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,152 @@
+// The mutations of directory entries, other than OPEN.
+#include <sys/sysmacros.h>
+
+#include "nfs/attribute_codec.h"
+#include "nfs/operations/operations.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// For clients that send no mode.
+constexpr uint16_t kDefaultFileMode = 0644;
+constexpr uint16_t kDefaultDirectoryMode = 0755;
+
+Result<FileType> convert_created_type(ObjectType type) {
+  switch (type) {
+    case ObjectType::kDirectory:
+      return FileType::kDirectory;
+    case ObjectType::kBlockDevice:
+      return FileType::kBlockDevice;
+    case ObjectType::kCharacterDevice:
+      return FileType::kCharacterDevice;
+    case ObjectType::kSymlink:
+      return FileType::kSymlink;
+    case ObjectType::kSocket:
+      return FileType::kSocket;
+    case ObjectType::kFifo:
+      return FileType::kFifo;
+    default:
+      return make_error(NfsStatus::kBadType);
+  }
+}
+
+Result<EntryName> make_writable_entry(const Compound& compound, std::string_view name) {
+  ASSIGN_OR_RETURN(const FileHandle directory, compound.get_current_directory());
+  ASSIGN_OR_RETURN(EntryName entry, make_entry_name(directory, name));
+  RETURN_IF_ERROR(compound.check_export_is_writable());
+  return entry;
+}
+
+// Returns the saved handle, which must be in the export of the current one.
+Result<FileHandle> get_source_handle(const Compound& compound) {
+  if (!compound.saved_file || !compound.current_file) return make_error(NfsStatus::kNoFileHandle);
+  const FileHandle& source = compound.saved_file->handle;
+  if (source.export_root != compound.current_file->handle.export_root) {
+    return make_error(NfsStatus::kCrossDevice);
+  }
+  return source;
+}
+
+// Sends `request`, which changes one entry, and appends its change_info4.
+template <typename Request>
+Task<Result<typename Request::Response>> change_entry(Compound& compound, Request request) {
+  const InodeId directory = request.entry.directory;
+  request.id = compound.make_request_id(Step::kExecute);
+  request.credentials = compound.get_credentials();
+  const std::optional<uint64_t> before = co_await read_counter_before(compound, directory);
+  CO_ASSIGN_OR_RETURN(auto response, co_await compound.call_gateway(std::move(request)));
+  compound.get_output().write_values(
+      co_await compound.get_services().directory_changes.describe_change(directory, before, 1));
+  co_return response;
+}
+
+}  // namespace
+
+// A counter that is read for a resend may already include the mutation.
+Task<std::optional<uint64_t>> read_counter_before(Compound& compound, InodeId directory) {
+  if (compound.may_be_resend()) co_return std::nullopt;
+  co_return co_await compound.get_services().directory_changes.read_counter_before(directory);
+}
+
+void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& request) {
+  const bool is_directory = request.type == FileType::kDirectory;
+  request.mode = std::exchange(changes.mode, {})
+                     .value_or(is_directory ? kDefaultDirectoryMode : kDefaultFileMode);
+  request.access_time = std::exchange(changes.access_time, {}).value_or(TimeUpdate()).time;
+  request.modification_time =
+      std::exchange(changes.modification_time, {}).value_or(TimeUpdate()).time;
+  if (changes.size == 0) changes.size.reset();
+}
+
+Task<Status> execute_operation(Compound& compound, const CreateOperation& operation) {
+  CreateRequest request{
+      .device_number = makedev(operation.device.major_number, operation.device.minor_number),
+      .symlink_target = std::string(operation.symlink_target)};
+  CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.name));
+  CO_ASSIGN_OR_RETURN(request.type, convert_created_type(operation.type));
+  CO_ASSIGN_OR_RETURN(SetAttributesRequest changes, decode_attribute_changes(operation.attributes));
+  move_initial_attributes(changes, request);
+  if (changes.size || (request.type == FileType::kSymlink && request.symlink_target.empty())) {
+    co_return make_error(NfsStatus::kInvalidArgument);
+  }
+  CO_ASSIGN_OR_RETURN(CreateResponse created, co_await change_entry(compound, std::move(request)));
+  Attributes& attributes = created.attributes;
+  if (has_attribute_changes(changes)) {
+    changes.id = compound.make_request_id(Step::kFinish);
+    changes.credentials = compound.get_credentials();
+    changes.inode = attributes.inode;
+    CO_ASSIGN_OR_RETURN(attributes, co_await compound.call_gateway(std::move(changes)));
+  }
+  // The link count, size and change counter of a directory come from its partition.
+  attributes.has_partial_times = attributes.type == FileType::kDirectory;
+  compound.current_file = {
+      .handle = {compound.current_file->handle.export_root, attributes.inode, attributes.type},
+      .attributes = attributes};
+  compound.get_output().write_values(operation.attributes.attributes);
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const LinkOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle source, get_source_handle(compound));
+  LinkRequest request{.inode = source.inode};
+  CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.name));
+  if (source.type == FileType::kDirectory) co_return make_error(NfsStatus::kIsDirectory);
+  CO_RETURN_IF_ERROR(co_await change_entry(compound, std::move(request)));
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const RemoveOperation& operation) {
+  RemoveRequest request{.kind = RemoveKind::kAny};
+  CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.name));
+  CO_RETURN_IF_ERROR(co_await change_entry(compound, std::move(request)));
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const RenameOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle source_directory, get_source_handle(compound));
+  CO_RETURN_IF_ERROR(check_is_directory(source_directory.type));
+  RenameRequest request{compound.make_request_id(Step::kExecute), compound.get_credentials()};
+  CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.destination_name));
+  CO_ASSIGN_OR_RETURN(request.source, make_entry_name(source_directory, operation.source_name));
+
+  std::vector<InodeId> directories{request.source.directory};
+  if (request.entry.directory != directories.front())
+    directories.push_back(request.entry.directory);
+  std::vector<std::optional<uint64_t>> counters;
+  for (const InodeId directory : directories) {
+    counters.push_back(co_await read_counter_before(compound, directory));
+  }
+  CO_RETURN_IF_ERROR(co_await compound.call_gateway(std::move(request)));
+  // A rename changes two entries.
+  const uint64_t change_count = 2 / directories.size();
+  std::vector<Task<ChangeInfo>> reads;
+  for (size_t index = 0; index < directories.size(); ++index) {
+    reads.push_back(compound.get_services().directory_changes.describe_change(
+        directories[index], counters[index], change_count));
+  }
+  const std::vector<ChangeInfo> changes = co_await wait_for_all(std::move(reads));
+  compound.get_output().write_values(RenameOperation::Response{changes.front(), changes.back()});
+  co_return Status();
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,94 @@
+// READDIR. Cookies stay valid for ever, so the cookie verifier is always 0.
+#include "nfs/attribute_codec.h"
+#include "nfs/operations/operations.h"
+
+namespace reelfs::nfs {
+namespace {
+
+constexpr uint64_t kFirstEntryCookie = 3;
+// The end of the list and the end-of-directory flag.
+constexpr size_t kListingTrailerSize = 2 * kXdrUnitSize;
+// Estimates that keep the shard from listing many more entries than fit.
+constexpr uint32_t kTypicalEntrySize = 64;
+constexpr uint32_t kTypicalEntrySizeWithInode = 200;
+
+ReadDirectoryResponse list_pseudo_directory(const ExportView& exports, InodeId id,
+                                            uint64_t start_cookie) {
+  ReadDirectoryResponse page{.is_last_page = true};
+  const PseudoDirectory* const directory = exports.find_pseudo_directory(id);
+  if (directory == nullptr) return page;
+  DirectoryCookie cookie(kFirstEntryCookie);
+  for (const auto& [name, handle] : directory->entries) {
+    if (cookie.value > start_cookie) {
+      page.entries.push_back(
+          {.name = name, .inode = handle.inode, .type = handle.type, .cookie = cookie});
+    }
+    cookie = cookie.get_next();
+  }
+  return page;
+}
+
+Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
+                                              const ReadDirectoryOperation& operation) {
+  if (directory.is_pseudo_directory()) {
+    co_return list_pseudo_directory(compound.get_exports(), directory.inode, operation.cookie);
+  }
+  const bool needs_inodes = operation.attributes.has_any_of(~kEntryAttributes);
+  const uint32_t entry_size = needs_inodes ? kTypicalEntrySizeWithInode : kTypicalEntrySize;
+  co_return co_await compound.call_gateway(ReadDirectoryRequest{
+      compound.get_credentials(), directory.inode, DirectoryCookie(operation.cookie),
+      (operation.maximum_size / entry_size) + 1, needs_inodes});
+}
+
+// An entry without complete attributes has only kEntryAttributes, and the client looks it up.
+void encode_entry(Compound& compound, const FileHandle& directory, const DirectoryEntry& entry,
+                  Bitmap requested, const FileSystemUsage& usage) {
+  const bool is_complete = entry.attributes && !entry.attributes->has_partial_times;
+  const Attributes attributes =
+      is_complete ? *entry.attributes : Attributes{.inode = entry.inode, .type = entry.type};
+  const FileHandle handle =
+      compound.get_exports().make_child_handle(directory, entry.inode, entry.type);
+  compound.get_output().write_values(true, entry.cookie, entry.name);
+  encode_attributes(compound.get_output(), is_complete ? requested : requested & kEntryAttributes,
+                    {compound.get_map(), handle, attributes, usage});
+}
+
+}  // namespace
+
+Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle directory, compound.get_current_handle());
+  if (directory.type != FileType::kDirectory) co_return make_error(NfsStatus::kNotDirectory);
+  if (operation.attributes.has_any_of(kWriteOnlyAttributes)) {
+    co_return make_error(NfsStatus::kInvalidArgument);
+  }
+  if ((operation.cookie != 0 && operation.cookie < kFirstEntryCookie) ||
+      operation.cookie > INT64_MAX) {
+    co_return make_error(NfsStatus::kBadCookie);
+  }
+  CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,
+                      co_await read_page(compound, directory, operation));
+  CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
+                      co_await read_usage_for(compound, operation.attributes));
+
+  XdrEncoder& output = compound.get_output();
+  const size_t size_limit =
+      output.get_size() +
+      std::min<size_t>(operation.maximum_size, compound.get_remaining_reply_size());
+  output.write_values(uint64_t{0});
+  size_t entry_count = 0;
+  for (; entry_count < page.entries.size(); ++entry_count) {
+    const size_t entry_offset = output.get_size();
+    encode_entry(compound, directory, page.entries[entry_count], operation.attributes, usage);
+    if (output.get_size() + kListingTrailerSize <= size_limit) continue;
+    output.truncate_output(entry_offset);
+    page.is_last_page = false;
+    break;
+  }
+  output.write_values(false, page.is_last_page);
+  if (output.get_size() > size_limit || (entry_count == 0 && !page.is_last_page)) {
+    co_return make_error(NfsStatus::kTooSmall);
+  }
+  co_return Status();
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,95 @@
+// Byte-range locks. The inode's shard holds them, together with those of native clients, and the
+// client's home shard holds their state ids.
+#include "nfs/operations/operations.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// Without callbacks a blocked client polls at intervals of seconds, so a short wait saves one.
+constexpr Duration kBlockingLockWait = 1s;
+
+Result<FileLock> make_file_lock(const Compound& compound, RangeLockType type, uint64_t offset,
+                                uint64_t length) {
+  RETURN_IF_ERROR(compound.get_current_regular_file());
+  const bool is_unlimited = length == kUnlimitedLockLength;
+  if (type < RangeLockType::kRead || type > RangeLockType::kBlockingWrite || length == 0 ||
+      (!is_unlimited && length > kUnlimitedLockLength - offset)) {
+    return make_error(NfsStatus::kInvalidArgument);
+  }
+  const bool is_shared = type == RangeLockType::kRead || type == RangeLockType::kBlockingRead;
+  return FileLock{.session = compound.get_client(),
+                  .type = is_shared ? LockType::kShared : LockType::kExclusive,
+                  .first_byte = offset,
+                  .last_byte = is_unlimited ? kUnlimitedLockLength : offset + length - 1};
+}
+
+Status report_conflict(Compound& compound, const FileLock& held) {
+  const std::string owner_name = encode_xdr(held.owner);
+  compound.get_output().write_values(
+      LockConflict{held.first_byte,
+                   held.last_byte >= kMaximumFileSize ? kUnlimitedLockLength
+                                                      : held.last_byte - held.first_byte + 1,
+                   held.type == LockType::kShared ? RangeLockType::kRead : RangeLockType::kWrite,
+                   {held.session, owner_name}});
+  return make_error(NfsStatus::kDenied);
+}
+
+// Each of the three steps is recorded, so a resend continues where the last execution stopped.
+Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
+                         bool should_wait) {
+  CO_ASSIGN_OR_RETURN(preparation.state, compound.resolve_file_state(preparation.state));
+  const InodeId inode = preparation.state.inode;
+  preparation.id = compound.make_request_id(Step::kPrepare);
+  preparation.type = lock.type;
+  CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
+  lock.owner = target.owner;
+  if (should_wait) {
+    static_cast<void>(
+        co_await compound.call_gateway(TestLockRequest{inode, lock, kBlockingLockWait}));
+  }
+  CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
+                      co_await compound.call_gateway(
+                          SetLockRequest{compound.make_request_id(Step::kExecute), inode, lock}));
+  if (conflict) co_return report_conflict(compound, *conflict);
+  reach_crash_point("nfs.lock_changed");
+  CO_ASSIGN_OR_RETURN(const NfsStateId state, co_await compound.call_home(home::RecordLockRequest{
+                                                  compound.make_request_id(Step::kSettle), inode,
+                                                  target.open_number, lock}));
+  compound.current_file->state = state;
+  compound.get_output().write_values(state);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> execute_operation(Compound& compound, const LockOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileLock lock,
+                      make_file_lock(compound, operation.type, operation.offset, operation.length));
+  if (operation.is_reclaim) co_return make_error(NfsStatus::kNoGrace);
+  home::PrepareLockRequest preparation{.state = operation.state};
+  if (operation.is_new_owner) {
+    preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);
+  }
+  co_return co_await change_lock(compound, preparation, lock,
+                                 operation.type >= RangeLockType::kBlockingRead);
+}
+
+Task<Status> execute_operation(Compound& compound, const UnlockOperation& operation) {
+  CO_ASSIGN_OR_RETURN(FileLock lock,
+                      make_file_lock(compound, operation.type, operation.offset, operation.length));
+  lock.type = LockType::kUnlock;
+  co_return co_await change_lock(compound, {.state = operation.state}, lock, false);
+}
+
+Task<Status> execute_operation(Compound& compound, const TestLockOperation& operation) {
+  CO_ASSIGN_OR_RETURN(FileLock lock,
+                      make_file_lock(compound, operation.type, operation.offset, operation.length));
+  lock.owner = hash_state_owner(compound.get_map(), operation.owner);
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<FileLock> conflict,
+      co_await compound.call_gateway(TestLockRequest{compound.current_file->handle.inode, lock}));
+  co_return conflict ? report_conflict(compound, *conflict) : Status();
+}
+
+}  // namespace reelfs::nfs

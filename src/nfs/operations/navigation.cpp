@@ -1,0 +1,125 @@
+// The operations that select the current file. PUTFH asks no shard: a resent mutation must find its
+// record even if the inode is gone.
+#include "nfs/operations/operations.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// Bounds a walk that concurrent moves keep extending.
+constexpr int kMaximumAncestorCount = 4096;
+
+// Fails unless `directory` is inside the export, out of which it may have been moved.
+Task<Status> check_is_inside_export(Compound& compound, InodeId directory, InodeId export_root) {
+  if (export_root == kRootInode) co_return Status();
+  for (int count = 0; count < kMaximumAncestorCount && directory != kRootInode; ++count) {
+    if (directory == export_root) co_return Status();
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await compound.call_gateway(GetAttributesRequest{directory}));
+    directory = attributes.parent;
+  }
+  co_return make_error(NfsStatus::kStale);
+}
+
+void answer_security_query(Compound& compound) {
+  compound.get_output().write_values(SecurityInfoOperation::Response{AuthFlavor::kSystem});
+  compound.current_file.reset();
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const PutHandleOperation& operation) {
+  ASSIGN_OR_RETURN(const FileHandle handle,
+                   decode_file_handle(compound.get_map().token_key, operation.handle));
+  const ExportView& exports = compound.get_exports();
+  const bool is_exported = handle.is_pseudo_directory()
+                               ? exports.find_pseudo_directory(handle.inode) != nullptr
+                               : exports.find_rules(handle.export_root) != nullptr;
+  if (!is_exported) return make_error(NfsStatus::kStale);
+  compound.current_file = {handle};
+  return {};
+}
+
+Status execute_operation(Compound& compound, const PutRootHandleOperation& /*operation*/) {
+  compound.current_file = {compound.get_exports().get_root()};
+  return {};
+}
+
+Status execute_operation(Compound& compound, const PutPublicHandleOperation& /*operation*/) {
+  return execute_operation(compound, PutRootHandleOperation());
+}
+
+Status execute_operation(Compound& compound, const GetHandleOperation& /*operation*/) {
+  ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
+  compound.get_output().write_values(encode_file_handle(compound.get_map().token_key, handle));
+  return {};
+}
+
+Status execute_operation(Compound& compound, const SaveHandleOperation& /*operation*/) {
+  RETURN_IF_ERROR(compound.get_current_handle());
+  compound.saved_file = compound.current_file;
+  return {};
+}
+
+Status execute_operation(Compound& compound, const RestoreHandleOperation& /*operation*/) {
+  if (!compound.saved_file) return make_error(NfsStatus::kNoFileHandle);
+  compound.current_file = compound.saved_file;
+  return {};
+}
+
+Task<Status> execute_operation(Compound& compound, const LookupOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle directory, compound.get_current_directory());
+  CO_ASSIGN_OR_RETURN(EntryName entry, make_entry_name(directory, operation.name));
+  const ExportView& exports = compound.get_exports();
+  if (directory.is_pseudo_directory()) {
+    const PseudoDirectory* const pseudo = exports.find_pseudo_directory(directory.inode);
+    if (pseudo == nullptr || !pseudo->entries.contains(entry.name)) {
+      co_return make_error(NfsStatus::kNotFound);
+    }
+    compound.current_file = {pseudo->entries.at(entry.name)};
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await compound.call_gateway(LookupRequest{compound.get_credentials(), std::move(entry)}));
+  compound.current_file = {
+      .handle = exports.make_child_handle(directory, attributes.inode, attributes.type),
+      .attributes = attributes};
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const LookupParentOperation& /*operation*/) {
+  CO_ASSIGN_OR_RETURN(const FileHandle directory, compound.get_current_directory());
+  if (directory.is_pseudo_directory()) {
+    const auto* const pseudo = compound.get_exports().find_pseudo_directory(directory.inode);
+    if (pseudo == nullptr || pseudo->parent == InodeId())
+      co_return make_error(NfsStatus::kNotFound);
+    compound.current_file = {FileHandle{.inode = pseudo->parent}};
+    co_return Status();
+  }
+  if (directory.inode == directory.export_root) co_return make_error(NfsStatus::kNotFound);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
+  CO_RETURN_IF_ERROR(check_access(compound.get_credentials(), get_permissions(attributes),
+                                  FileType::kDirectory, kAccessExecute));
+  CO_RETURN_IF_ERROR(
+      co_await check_is_inside_export(compound, attributes.parent, directory.export_root));
+  compound.current_file = {FileHandle{directory.export_root, attributes.parent}};
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const SecurityInfoOperation& operation) {
+  CO_RETURN_IF_ERROR(co_await execute_operation(compound, LookupOperation{operation.name}));
+  answer_security_query(compound);
+  co_return Status();
+}
+
+Status execute_operation(Compound& compound, const SecurityInfoNoNameOperation& operation) {
+  ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
+  if (operation.is_for_parent) {
+    RETURN_IF_ERROR(check_is_directory(handle.type));
+    if (handle == compound.get_exports().get_root()) return make_error(NfsStatus::kNotFound);
+  }
+  answer_security_query(compound);
+  return {};
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,252 @@
+// OPEN finds or creates the file, logs the open at the client's home shard, and then truncates. The
+// home shard's record names the inode, so a resend never truncates a file that has taken the name
+// since.
+#include "metadata/session/messages.h"
+#include "nfs/attribute_codec.h"
+#include "nfs/operations/operations.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::nfs {
+namespace {
+
+using Claim = OpenOperation::Claim;
+using CreateMode = OpenOperation::CreateMode;
+
+// The margin allows for clock rates that differ.
+constexpr Duration kHoldDeadline = metadata::session::kLoggedHoldDelay * 4 / 5;
+constexpr int kVerifierHalfBits = 32;
+
+DelegationRefusal refuse_delegation(uint32_t share_access) {
+  using Reason = DelegationRefusal::Reason;
+  const uint32_t wish = share_access & OpenOperation::kDelegationWishMask;
+  if (wish == 0) return {};
+  Reason reason = Reason::kNotSupportedForType;
+  if (wish == OpenOperation::kWishNoDelegation) reason = Reason::kNotWanted;
+  if (wish == OpenOperation::kWishCancel) reason = Reason::kCancelled;
+  return {DelegationRefusal::Kind::kWithReason, reason};
+}
+
+Status check_open_arguments(const OpenOperation& operation) {
+  constexpr uint32_t kAccessFlags =
+      kNfsShareBoth | OpenOperation::kDelegationWishMask | OpenOperation::kDelegationSignalMask;
+  if ((operation.share_access & kNfsShareBoth) == 0 ||
+      (operation.share_access & ~kAccessFlags) != 0 || operation.share_deny > kNfsShareBoth ||
+      (operation.should_create && operation.claim == Claim::kHandle)) {
+    return make_error(NfsStatus::kInvalidArgument);
+  }
+  switch (operation.claim) {
+    case Claim::kName:
+    case Claim::kHandle:
+      return {};
+    // State survives the failure of a node, so there is never anything to reclaim.
+    case Claim::kReclaim:
+      return make_error(NfsStatus::kNoGrace);
+    case Claim::kDelegationByName:
+    case Claim::kDelegationByHandle:
+      return make_error(NfsStatus::kBadStateId);
+    default:
+      return make_error(NfsStatus::kNotSupported);
+  }
+}
+
+class OpenExecution {
+ public:
+  OpenExecution(Compound& compound, const OpenOperation& operation)
+      : compound_(compound),
+        operation_(operation),
+        mode_{operation.share_access & kNfsShareBoth, operation.share_deny} {}
+
+  Task<Status> open_file() {
+    CO_RETURN_IF_ERROR(check_open_arguments(operation_));
+    CO_ASSIGN_OR_RETURN(const FileHandle start, compound_.get_current_handle());
+    if (!compound_.get_session().has_completed_reclaim()) {
+      CO_RETURN_IF_ERROR(co_await check_reclaim_is_complete());
+    }
+    const TimePoint start_time = get_loop().get_time();
+    Result<Attributes> found = co_await find_file();
+    reach_crash_point("nfs.open_found_file");
+    Future<ChangeInfo> change;
+    TaskScope concurrent_tasks;
+    concurrent_tasks.spawn_task(describe_change(start.inode, change));
+    CO_ASSIGN_OR_RETURN(const home::AddOpenResponse added, co_await log_open(found));
+    if (added.needs_share_check) CO_RETURN_IF_ERROR(co_await check_share_reservations(added));
+    reach_crash_point("nfs.open_logged");
+
+    const NfsStateId& state = added.open.id;
+    SelectedFile file{{start.export_root, state.inode, FileType::kRegular}, state};
+    // Otherwise the inode may have been reclaimed before the open was logged, and is read again.
+    if (found && found->inode == state.inode &&
+        get_loop().get_time() < start_time + kHoldDeadline) {
+      file.attributes = *found;
+    }
+    if (has_attribute_changes(changes_)) {
+      CO_ASSIGN_OR_RETURN(file.attributes, co_await apply_changes(state.inode));
+    }
+    compound_.current_file = file;
+    compound_.get_session().record_share_access(state, added.open.mode.access);
+    compound_.get_output().write_values(
+        OpenOperation::Response{state, co_await change.take_value(), OpenOperation::kHasPosixLocks,
+                                set_attributes_, refuse_delegation(operation_.share_access)});
+    co_return Status();
+  }
+
+ private:
+  // RFC 8881, section 18.51.3. The client may have told another lane.
+  Task<Status> check_reclaim_is_complete() {
+    CO_ASSIGN_OR_RETURN(const auto session, co_await compound_.get_services().sessions.load_session(
+                                                compound_.get_session().get_record().id));
+    co_return session->has_completed_reclaim() ? Status() : make_error(NfsStatus::kGrace);
+  }
+
+  // Returns a regular file that the caller may open.
+  Task<Result<Attributes>> find_file() {
+    Attributes attributes;
+    if (operation_.claim == Claim::kHandle) {
+      CO_RETURN_IF_ERROR(compound_.get_current_regular_file());
+      CO_ASSIGN_OR_RETURN(attributes, co_await compound_.read_current_attributes());
+    } else {
+      CO_ASSIGN_OR_RETURN(attributes, co_await find_by_name());
+    }
+    if (is_own_creation_) co_return attributes;
+    CO_RETURN_IF_ERROR(check_is_regular_file(attributes.type));
+    // The client looks the name up again.
+    if (attributes.link_count == 0) co_return make_error(NfsStatus::kStale);
+    CO_RETURN_IF_ERROR(check_permissions(attributes));
+    co_return attributes;
+  }
+
+  Task<Result<Attributes>> find_by_name() {
+    CO_ASSIGN_OR_RETURN(const FileHandle directory, compound_.get_current_directory());
+    CO_ASSIGN_OR_RETURN(EntryName entry, make_entry_name(directory, operation_.name));
+    const Status writability = compound_.check_export_is_writable();
+    if (operation_.should_create && writability) co_return co_await create_file(std::move(entry));
+    // A pseudo-directory contains only directories.
+    Status status = co_await execute_operation(compound_, LookupOperation{operation_.name});
+    if (!status && operation_.should_create &&
+        convert_to_nfs_status(status.error()) == NfsStatus::kNotFound) {
+      status = writability;
+    }
+    CO_RETURN_IF_ERROR(std::move(status));
+    if (operation_.should_create && operation_.create_mode != CreateMode::kUnchecked) {
+      co_return make_error(NfsStatus::kAlreadyExists);
+    }
+    CO_RETURN_IF_ERROR(compound_.get_current_regular_file());
+    co_return compound_.current_file->attributes.value();
+  }
+
+  Task<Result<Attributes>> create_file(EntryName entry) {
+    const bool has_verifier = operation_.create_mode >= CreateMode::kExclusive;
+    CO_ASSIGN_OR_RETURN(changes_, decode_attribute_changes(operation_.attributes));
+    if (has_verifier && (changes_.access_time || changes_.modification_time)) {
+      co_return make_error(NfsStatus::kInvalidArgument);
+    }
+    const bool truncates = changes_.size == 0 && !has_verifier;
+    CreateRequest request{.id = compound_.make_request_id(Step::kPrepare),
+                          .credentials = compound_.get_credentials(),
+                          .entry = std::move(entry),
+                          .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
+    move_initial_attributes(changes_, request);
+    set_attributes_ = operation_.attributes.attributes;
+    if (has_verifier) store_verifier(request);
+    counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
+    CO_ASSIGN_OR_RETURN(const CreateResponse response, co_await compound_.call_gateway(request));
+    const Attributes& attributes = response.attributes;
+    is_own_creation_ =
+        response.was_created || (has_verifier && attributes.type == FileType::kRegular &&
+                                 attributes.user == request.credentials.user &&
+                                 attributes.access_time == request.access_time &&
+                                 attributes.modification_time == request.modification_time);
+    if (is_own_creation_) co_return attributes;
+    if (has_verifier) co_return make_error(NfsStatus::kAlreadyExists);
+
+    changes_ = {};
+    set_attributes_ = {};
+    if (truncates) {
+      changes_.size = 0;
+      set_attributes_ = {Attribute::kSize};
+    }
+    if (attributes.link_count > 0) co_return attributes;
+    // The gateway could not read the existing inode.
+    co_return co_await compound_.call_gateway(GetAttributesRequest{attributes.inode});
+  }
+
+  // The client sets both times when it has the reply (RFC 8881, section 18.16.4).
+  void store_verifier(CreateRequest& request) {
+    const uint64_t verifier = operation_.verifier;
+    request.access_time = WallTime(std::chrono::seconds(verifier >> kVerifierHalfBits));
+    request.modification_time = WallTime(std::chrono::seconds(static_cast<uint32_t>(verifier)));
+    set_attributes_.add_attribute(Attribute::kAccessTime);
+    set_attributes_.add_attribute(Attribute::kModificationTime);
+  }
+
+  // To execute a file, a client opens it for reading.
+  [[nodiscard]] Status check_permissions(const Attributes& attributes) const {
+    const Credentials credentials = compound_.get_credentials();
+    const auto check_mask = [&](uint8_t access_mask) {
+      return check_access(credentials, get_permissions(attributes), attributes.type, access_mask);
+    };
+    if ((mode_.access & kNfsShareWrite) != 0 || changes_.size) {
+      RETURN_IF_ERROR(compound_.check_export_is_writable());
+      RETURN_IF_ERROR(check_mask(kAccessWrite));
+    }
+    if ((mode_.access & kNfsShareRead) == 0 || check_mask(kAccessExecute)) return {};
+    return check_mask(kAccessRead);
+  }
+
+  Task<> describe_change(InodeId directory, Future<ChangeInfo> change) {
+    change.set_value(co_await compound_.get_services().directory_changes.describe_change(
+        directory, counter_before_, is_own_creation_ ? 1 : 0));
+  }
+
+  // A failure is logged too if another copy of the request may succeed, before or after this one.
+  Task<Result<home::AddOpenResponse>> log_open(const Result<Attributes>& found) {
+    const RequestId id = compound_.make_request_id(Step::kExecute);
+    if (found) {
+      co_return co_await compound_.call_home(home::AddOpenRequest{
+          id, found->inode, hash_state_owner(compound_.get_map(), operation_.owner), mode_});
+    }
+    if (is_transient(found.error().code) || !compound_.may_be_resend()) {
+      co_return make_error(found.error());
+    }
+    co_return metadata::decode_reply<home::AddOpenResponse>(
+        co_await compound_.call_home(home::PinResultRequest{id, make_error(found.error())}));
+  }
+
+  Task<Status> check_share_reservations(const home::AddOpenResponse& added) {
+    home::SettleOpenRequest request{compound_.make_request_id(Step::kSettle), added};
+    for (const Result<bool>& has_conflict : co_await call_home_shards(
+             compound_, home::CheckShareRequest{compound_.get_client(), added.open})) {
+      CO_RETURN_IF_ERROR(has_conflict);
+      request.has_conflict |= *has_conflict;
+    }
+    CO_RETURN_IF_ERROR(co_await compound_.call_home(request));
+    co_return Status();
+  }
+
+  Task<Result<Attributes>> apply_changes(InodeId inode) {
+    changes_.id = compound_.make_request_id(Step::kFinish);
+    changes_.credentials = compound_.get_credentials();
+    changes_.inode = inode;
+    changes_.token =
+        gateway::issue_open_token(compound_.get_map(), compound_.get_client(), inode, kAccessWrite);
+    return compound_.call_gateway(changes_);
+  }
+
+  Compound& compound_;
+  const OpenOperation& operation_;
+  const home::ShareMode mode_;
+  // What remains to be set after the open is logged.
+  SetAttributesRequest changes_;
+  Bitmap set_attributes_;
+  std::optional<uint64_t> counter_before_;
+  bool is_own_creation_ = false;
+};
+
+}  // namespace
+
+Task<Status> execute_operation(Compound& compound, const OpenOperation& operation) {
+  OpenExecution execution(compound, operation);
+  co_return co_await execution.open_file();
+}
+
+}  // namespace reelfs::nfs

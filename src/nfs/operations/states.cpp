@@ -1,0 +1,75 @@
+// The operations on existing opens and state ids.
+#include "nfs/operations/operations.h"
+
+namespace reelfs::nfs {
+namespace {
+
+Task<Status> release_locks(Compound& compound, InodeId inode,
+                           const std::vector<LockOwnerId>& owners) {
+  for (uint32_t index = 0; index < owners.size(); ++index) {
+    const SetLockRequest request{compound.make_request_id(Step::kFinish, index), inode,
+                                 FileLock{compound.get_client(), owners[index]}};
+    const auto reply = co_await compound.call_gateway(request);
+    // kSupersededRequest means that an earlier execution came further.
+    if (!has_error(reply, ErrorCode::kSupersededRequest) &&
+        !has_error(reply, ErrorCode::kStaleInode)) {
+      CO_RETURN_IF_ERROR(reply);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+LockOwnerId hash_state_owner(const ClusterMap& map, const StateOwner& owner) {
+  return LockOwnerId(compute_keyed_hash(map.name_hash_key, owner.name));
+}
+
+Task<Status> execute_operation(Compound& compound, const CloseOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const NfsStateId state, compound.resolve_file_state(operation.state));
+  CO_ASSIGN_OR_RETURN(const home::CloseOpenResponse response,
+                      co_await compound.call_home(
+                          home::CloseOpenRequest{compound.make_request_id(Step::kExecute), state}));
+  compound.get_session().forget_states(state.inode);
+  CO_RETURN_IF_ERROR(co_await release_locks(compound, state.inode, response.lock_owners));
+  // A mark that remains only makes opens slower, until the client ends.
+  if (response.had_reservation) {
+    co_await call_home_shards(compound, home::ReleaseShareRequest{state});
+  }
+  compound.current_file->state.reset();
+  compound.get_output().write_values(kInvalidStateId);
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const DowngradeOpenOperation& operation) {
+  home::DowngradeOpenRequest request{
+      .id = compound.make_request_id(Step::kExecute),
+      .mode = {operation.share_access & ~OpenOperation::kDelegationWishMask, operation.share_deny}};
+  CO_ASSIGN_OR_RETURN(request.state, compound.resolve_file_state(operation.state));
+  CO_ASSIGN_OR_RETURN(const NfsStateId state, co_await compound.call_home(request));
+  compound.get_session().forget_states(state.inode);
+  compound.current_file->state = state;
+  compound.get_output().write_values(state);
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const FreeStateIdOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const NfsStateId state, compound.resolve_state(operation.state));
+  CO_RETURN_IF_ERROR(co_await compound.call_home(
+      home::FreeStateRequest{compound.make_request_id(Step::kExecute), state}));
+  compound.get_session().forget_states(state.inode);
+  co_return Status();
+}
+
+Task<Status> execute_operation(Compound& compound, const TestStateIdsOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const auto accesses, co_await compound.call_home(home::CheckStatesRequest{
+                                               compound.get_client(), operation.states}));
+  TestStateIdsOperation::Response statuses;
+  for (const Result<uint32_t>& access : accesses) {
+    statuses.push_back(access ? NfsStatus::kOk : convert_to_nfs_status(access.error()));
+  }
+  compound.get_output().write_values(statuses);
+  co_return Status();
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,126 @@
+#include "nfs/server.h"
+
+#include "nfs/compound.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// A connection stops reading while its requests and unsent replies may occupy this much memory.
+constexpr size_t kConnectionMemoryLimit = size_t{32} << 20;
+constexpr size_t kCompoundBaseMemory = size_t{8} << 10;
+constexpr size_t kUnsentByteLimit = size_t{4} << 20;
+constexpr Duration kDrainPollInterval = 2ms;
+
+size_t estimate_reply_size(const CompoundCall& call) {
+  size_t size = 0;
+  for (const Operation& operation : call.operations) {
+    if (const auto* const read = std::get_if<ReadOperation>(&operation)) size += read->length;
+    if (const auto* const listing = std::get_if<ReadDirectoryOperation>(&operation)) {
+      size += listing->maximum_size;
+    }
+  }
+  return std::min(size, kMaximumRecordSize);
+}
+
+}  // namespace
+
+class Server::ClientConnection {
+ public:
+  ClientConnection(Server& server, uint64_t id, std::unique_ptr<Connection> connection,
+                   std::string local_address)
+      : server_(server),
+        id_(id),
+        addresses_{std::move(local_address), connection->get_peer_address()},
+        connection_(std::move(connection)) {
+    connection_->start_receiving(
+        {.on_frame = [this](Bytes record) { tasks_.spawn_task(serve_record(std::move(record))); },
+         .on_close = [this](const Error& /*cause*/) { close_connection(); }});
+  }
+
+  [[nodiscard]] const ConnectionAddresses& get_addresses() const { return addresses_; }
+
+ private:
+  Task<> serve_record(Bytes record) {
+    ++server_.call_count_;
+    auto call = decode_call(record.get_view());
+    const size_t memory_size =
+        kCompoundBaseMemory + record.size() + (call ? estimate_reply_size(*call) : 0);
+    set_used_memory(used_memory_ + memory_size);
+    std::string reply;
+    if (!call) {
+      reply = std::move(call.error());
+    } else if (refresh_exports().is_empty()) {
+      reply = encode_xdr(DeniedReplyHeader{call->transaction_id}, AuthStatus::kTooWeak);
+    } else {
+      Compound compound(*server_.services_, exports_, ConnectionId(id_), std::move(record),
+                        std::move(*call));
+      reply = (co_await compound.execute_operations()).value_or(std::string());
+    }
+    if (reply.empty()) {
+      record_coverage("nfs.connection_dropped");
+      close_connection();
+    }
+    if (connection_) connection_->send_frame(std::move(reply));
+    while (connection_ && connection_->get_unsent_byte_count() > kUnsentByteLimit) {
+      co_await sleep_for(kDrainPollInterval);
+    }
+    set_used_memory(used_memory_ - memory_size);
+  }
+
+  const ExportView& refresh_exports() {
+    const ClusterMap& map = server_.services_->router.get_map();
+    if (!exports_ || exports_->get_map_version() != map.version) {
+      exports_ = std::make_shared<const ExportView>(map, addresses_.peer_address);
+    }
+    return *exports_;
+  }
+
+  void set_used_memory(size_t size) {
+    const bool was_full = std::exchange(used_memory_, size) >= kConnectionMemoryLimit;
+    const bool is_full = size >= kConnectionMemoryLimit;
+    if (connection_ && is_full != was_full) connection_->set_receiving_paused(is_full);
+  }
+
+  // A task must not destroy its own scope, so this object is destroyed later.
+  void close_connection() {
+    connection_.reset();
+    get_loop().post([&server = server_, id = id_] { server.connections_.erase(id); });
+  }
+
+  Server& server_;
+  const uint64_t id_;
+  const ConnectionAddresses addresses_;
+  // Null after the connection was closed.
+  std::unique_ptr<Connection> connection_;
+  std::shared_ptr<const ExportView> exports_;
+  size_t used_memory_ = 0;
+  TaskScope tasks_;
+};
+
+Server::Server(RecordNetwork& network, gateway::Gateway& gateway, ShardRouter& router,
+               std::function<Task<Result<FileSystemUsage>>()> read_usage)
+    : services_(new LaneServices{gateway, router, std::move(read_usage)}) {
+  network.accept_connections([this](std::unique_ptr<Connection> connection, std::string address) {
+    const uint64_t id = ++accepted_count_;
+    connections_[id] =
+        std::make_unique<ClientConnection>(*this, id, std::move(connection), std::move(address));
+  });
+}
+
+Server::~Server() = default;
+
+std::vector<ConnectionAddresses> Server::list_connections() const {
+  std::vector<ConnectionAddresses> addresses;
+  addresses.reserve(connections_.size());
+  for (const auto& [id, connection] : connections_)
+    addresses.push_back(connection->get_addresses());
+  return addresses;
+}
+
+void Server::close_connections(const std::function<bool(const ConnectionAddresses&)>& is_selected) {
+  std::erase_if(connections_,
+                [&](const auto& entry) { return is_selected(entry.second->get_addresses()); });
+}
+
+}  // namespace reelfs::nfs

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "metadata/nfs/messages.h"
+#include "nfs/wire/session_operations.h"
+#include "runtime/read_coalescer.h"
+#include "runtime/semaphore.h"
+#include "topology/shard_router.h"
+
+namespace reelfs::nfs {
+
+namespace home = metadata::nfs;
+
+using ConnectionId = StrongId<struct ConnectionIdTag, uint64_t>;
+
+inline constexpr uint32_t kMaximumSessionSlotCount = 64;
+
+// What one lane has seen of a slot. It only saves work: the request records at the shards are what
+// keeps a mutation from running twice.
+struct Slot {
+  Semaphore mutex{1};
+  // With wraps counted. 0 before the first request.
+  uint64_t sequence = 0;
+  ConnectionId connection;
+  // The encoded results, if the client asked to cache them.
+  std::string cached_reply;
+};
+
+class CachedSession {
+ public:
+  [[nodiscard]] const home::SessionRecord& get_record() const { return loaded_.session; }
+  [[nodiscard]] bool has_completed_reclaim() const { return loaded_.has_completed_reclaim; }
+  void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
+
+  // A short-lived cache of the share access of state ids, so that reads and writes do not ask the
+  // home shard. Another lane may have closed the state meanwhile.
+  [[nodiscard]] std::optional<uint32_t> find_share_access(const NfsStateId& state) const;
+  void record_share_access(const NfsStateId& state, uint32_t access);
+  void forget_states(InodeId inode);
+
+ private:
+  friend class SessionCache;
+
+  struct CachedState {
+    uint32_t sequence = 0;
+    uint32_t access = 0;
+    TimePoint expiry_time;
+  };
+
+  home::LoadSessionResponse loaded_;
+  // Both precede the requests that the home shard answered.
+  TimePoint load_time_;
+  TimePoint renewal_time_;
+  bool needs_renewal_ = false;
+  std::map<uint32_t, Slot> slots_;
+  absl::btree_map<std::pair<InodeId, uint32_t>, CachedState> states_;
+};
+
+struct RequestSize {
+  size_t byte_count = 0;
+  uint32_t operation_count = 0;
+};
+
+// The exclusive use of a slot by one execution of a compound.
+struct SlotClaim {
+  std::shared_ptr<CachedSession> session;
+  Slot* slot = nullptr;
+  uint32_t slot_index = 0;
+  // False if this lane can tell that no copy of the request was sent earlier.
+  bool may_be_resend = true;
+  Semaphore::Permit permit;
+};
+
+// The NFS sessions that one lane serves. It loads a session from its home shard at the first
+// request, so a client that reconnects to any node needs no handshake, and it renews leases in
+// batches.
+class SessionCache {
+ public:
+  explicit SessionCache(ShardRouter& router);
+
+  // Waits until no earlier copy of the request runs on this lane. Fails with the status of
+  // SEQUENCE.
+  Task<Result<SlotClaim>> claim_slot(SequenceOperation operation, RequestSize size,
+                                     ConnectionId connection);
+  // Asks the home shard, whatever is cached.
+  Task<Result<std::shared_ptr<CachedSession>>> load_session(NfsSessionId id);
+  void forget_session(const NfsSessionId& id) { sessions_.erase(id); }
+  void forget_client(SessionId client);
+
+ private:
+  [[nodiscard]] std::shared_ptr<CachedSession> find_fresh_session(const NfsSessionId& id) const;
+  Task<Result<std::shared_ptr<CachedSession>>> fetch_session(NfsSessionId id);
+  Task<Status> admit_sequence(CachedSession& session, const SequenceOperation& operation,
+                              uint64_t sequence);
+  Task<> run_renewals();
+  Task<> renew_sessions(ShardId shard, std::vector<NfsSessionId> ids);
+
+  ShardRouter& router_;
+  home::FrontEndId front_end_id_;
+  absl::btree_map<NfsSessionId, std::shared_ptr<CachedSession>> sessions_;
+  WaitList first_session_waiter_;
+  ReadCoalescer<NfsSessionId, Result<std::shared_ptr<CachedSession>>> loads_;
+  TaskScope tasks_;
+};
+
+// Returns the value nearest to `checkpoint` whose low 32 bits are `sequence`, or 0 if that is
+// negative.
+[[nodiscard]] uint64_t extend_sequence(uint64_t checkpoint, uint32_t sequence);
+
+}  // namespace reelfs::nfs
