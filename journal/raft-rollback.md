@@ -20,6 +20,8 @@ one. The price is that a new group needs all of its voters to start. The whole-c
 too high for the shards that a running cluster adds: in 4 of 1,400 seeds one disk was lost before the first election, and
 the shard waited for ever. A node therefore reads the controller's shard count once after it starts. A shard beyond that
 count is newer than the process, so no rollback can have erased its replica, which starts verified (`Host::start_group`).
+Two more seeds of 4,000 lost the first candidate's disk after the others had voted. Their logs were empty, so they never
+campaigned; a replica that has only voted now bootstraps too.
 
 ## What failed
 

@@ -105,6 +105,8 @@ Status FaultInjector::change_membership() {
   record_coverage("fault.add_node");
   RETURN_IF_ERROR(cluster.add_node());
   context_.nodes.emplace_back();
+  // A backup must include the identity that the node gives its disk.
+  simulator_.run_for(100ms);
   return {};
 }
 

@@ -31,6 +31,13 @@ LogWrite make_log_reset(ShardId shard, LogPosition base, HardState hard_state) {
           .hard_state = hard_state};
 }
 
+// A vote alone does not count: the candidate may fail before it sends the first entry, and voters
+// without a configuration never campaign.
+bool has_never_joined_group(const Core& core) {
+  return core.get_log().get_last_index() == LogIndex() && !core.get_leader_member() &&
+         core.get_hard_state().vote_floor == LogPosition();
+}
+
 }  // namespace
 
 bool LaneHost::owns_shard(ShardId shard) const {
@@ -108,8 +115,7 @@ Status LaneHost::start_group(ShardId shard, std::vector<Member> voters, bool is_
   if (tombstones_.contains(shard)) return {};
   Replica* replica = find_replica(shard);
   if (replica == nullptr) replica = open_replica({.shard = shard});
-  // A replica that has heard from a leader or a candidate belongs to a running group.
-  if (replica != nullptr && replica->get_core().get_term() == Term()) {
+  if (replica != nullptr && has_never_joined_group(replica->get_core())) {
     replica->get_core().bootstrap_group(std::move(voters), is_verified);
     replica->schedule_flush();
   }
