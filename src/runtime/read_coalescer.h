@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/result.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 
@@ -13,7 +14,8 @@ namespace reelfs {
 
 // Lets concurrent reads of one key share a fetch. A read only shares a fetch that starts after the
 // read has arrived, so linearizable fetches give linearizable reads. At most one fetch per key runs
-// at a time, however many readers there are.
+// at a time, however many readers there are. A fetch that fails with kUnavailable also fails the
+// reads that wait for the next one, so that no read waits for two timeouts (P5).
 template <typename Key, typename Value>
 class ReadCoalescer {
  public:
@@ -33,10 +35,22 @@ class ReadCoalescer {
   }
 
  private:
+  static bool is_refusal(const Value& value) {
+    if constexpr (requires { value.error(); }) {
+      return has_error(value, ErrorCode::kUnavailable);
+    } else {
+      return false;
+    }
+  }
+
   Task<> run_fetches(Key key, Future<Value> result) {
     while (true) {
-      result.set_value(co_await fetch_(key));
+      Value value = co_await fetch_(key);
       const auto iterator = next_fetches_.find(key);
+      if (iterator->second && is_refusal(value)) {
+        std::exchange(iterator->second, std::nullopt)->set_value(value);
+      }
+      result.set_value(std::move(value));
       if (!iterator->second) {
         next_fetches_.erase(iterator);
         co_return;

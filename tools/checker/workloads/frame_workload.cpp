@@ -34,10 +34,8 @@ class FrameWorkload final : public Workload {
     TaskScope scope;
     while (co_await worker.wait_for_next_step()) {
       const std::string name = get_name(random.generate_below(name_count_));
-      const uint64_t percentile = random.generate_below(100);
-      if (should_only_read(random)) {
-        co_await record_fetch(worker, name, {});
-      } else if (percentile < 45) {
+      const uint64_t percentile = should_only_read(random) ? 100 : random.generate_below(100);
+      if (percentile < 45) {
         const Bytes content =
             worker.generate_data(random.generate_below(1 + random.generate_below(maximum_size_)));
         co_await worker.record_operation(

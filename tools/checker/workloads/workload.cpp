@@ -60,9 +60,14 @@ Task<> probe_node(Worker& worker, ScopeId scope, InodeId directory, NodeId node,
   const EntryName entry{directory, fmt::format("probe-{}", worker.get_random().generate_bits())};
   const OperationIndex index = worker.begin_operation(scope, ProbeCall{node});
   Outcome outcome;
-  if (worker.get_random().generate_bool()) {
+  // Concurrent reads of one key may be coalesced, so probes repeat their keys.
+  const uint64_t choice = worker.get_random().generate_below(3);
+  if (choice == 0) {
+    outcome = convert_to_outcome(co_await session.call_node(
+        address, LookupRequest{.entry = {directory, "probe"}}, kProbeTimeout));
+  } else if (choice == 1) {
     outcome = convert_to_outcome(
-        co_await session.call_node(address, LookupRequest{.entry = entry}, kProbeTimeout));
+        co_await session.call_node(address, GetAttributesRequest{directory}, kProbeTimeout));
   } else {
     outcome = convert_to_outcome(
         co_await session.call_node(address, CreateRequest{.entry = entry}, kProbeTimeout));

@@ -70,7 +70,7 @@ struct WorkloadFactory {
 };
 std::span<const WorkloadFactory> get_workload_factories();
 
-// Records a lookup or a create that is sent only to `node`, at `address`.
+// Records a lookup, an attribute read or a create that is sent only to `node`, at `address`.
 Task<> probe_node(Worker& worker, ScopeId scope, InodeId directory, NodeId node,
                   std::string address);
 
