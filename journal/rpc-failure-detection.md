@@ -1,0 +1,26 @@
+# How a caller learns that its peer has failed
+
+**Problem.** A paused or cut-off node must stall a request for well under a second, but a handler may rightly take
+seconds (a blocked lock, a long poll, an election). One timeout cannot serve both.
+
+**Options.** These were compared by reasoning; none was benchmarked.
+
+| Option | Why not |
+|---|---|
+| A short timeout per call | Overload turns into retries, which add load. |
+| Heartbeats on every connection | 9,500 idle clients would cost packets, which are the scarce resource. |
+| Probes only while an answer is due (chosen) | |
+
+A channel that waits checks its received byte count six times per silence timeout, and sends a probe after each silent
+tick. A busy channel never probes, and an idle one has no timer. Call timeouts share one timer per channel, set for the
+earliest deadline, so a call that completes in time touches no timer.
+
+**Details that the design needs.**
+
+- Silence is counted in ticks, and a late tick does not count. A caller that was itself paused would otherwise blame
+  its peer before it had read the answer from its socket (`PausedCallerDoesNotBlameThePeer`).
+- A server at its request limit stops reading, so it cannot see probes. It sends replies unasked
+  (`RequestLimitPausesReceptionWithoutFailingCalls`).
+- Silence fails the calls but keeps the connection for four timeouts. A paused node then resumes without a storm of
+  handshakes, and a connection in TCP's long retransmission backoff is still replaced.
+- One-way messages have no answers, so they cause a probe once per second.

@@ -1,0 +1,27 @@
+# The design of the simulation and the checker
+
+**Problem.** 100,000 seeds need about a second each, yet a seed must contain races, and faults in the middle of them.
+
+| Decision | Reason |
+|---|---|
+| Sessions act in bursts every 250 ms, and faults start within 5 ms of a burst. | Timeouts need tens of virtual seconds. Continuous load for that long would be hundreds of thousands of calls, and evenly spaced calls would never overlap. |
+| A partition holds frames and delivers them when it ends. | That is what TCP does, and it produces the late copies that I7 is about. Loss is a separate fault. |
+| A trigger fires at a coverage site with probability 0.2 divided by the site's visit count. | Arming one of the sites reached so far never hit the rare ones: `raft.snapshot_committed` had no crash in 700 seeds. |
+| A work item runs at one instant, and a crash can be armed for its next sync. | No threads or fibers are needed to stop between a write and its sync. |
+| One linearizability search, with three models. | Lost writes, repeated requests and conflicting locks are all histories that no order explains. |
+| A legal read is linearized without branching. | It cannot make another call illegal, so the search branches only over mutations. |
+| Each seed runs in a child process. | A failed check is then one failing seed, with its message. |
+
+**Cost.** 4,000 seeds made 9.4 million checked calls in 111,000 virtual seconds and 885 million events. In runs of 100 to
+700 seeds on a busy machine, a seed took 0.6 to 0.7 s of CPU. The profile is flat: no function has more than 5%.
+
+**Bugs found.**
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A shard added to a running cluster never got a leader if one founder lost its disk first. | 4 of 1,400 | See `raft-rollback.md`. |
+| The same, if the first candidate failed after the others had voted. | 2 of 4,000 | See `raft-rollback.md`. |
+| An isolated node refused after 6 s, not 5: a coalesced read waited for the running fetch and then for its own. | 8 of 1,000 | `ReadCoalescer` shares a refusal with the waiting reads. |
+
+**A wrong guess.** One failure was the injector's own. It restored a backup taken before a node had given its disk an
+identity, which is a lost disk and not a rollback, and then cut all power. The cluster waits by design in that case.
