@@ -46,6 +46,10 @@ Task<Status> ClusterConnection::refresh_map(std::string address) {
                        cause);
 }
 
+void ClusterConnection::offer_map(std::shared_ptr<const ClusterMap> map) {
+  if (map->version > get_map().version) map_holder_.set_map(std::move(map));
+}
+
 rpc::Channel& ClusterConnection::get_channel(NodeId node, LaneIndex lane) {
   return endpoint_.get_channel(get_map().nodes.at(node.value).address, lane,
                                rpc::TrafficClass::kMetadata);
@@ -65,9 +69,7 @@ Task<Status> ClusterConnection::fetch_map(std::string address) {
   CO_ASSIGN_OR_RETURN(
       std::optional<ClusterMap> map,
       co_await channel.call(controller::GetClusterMapRequest{get_map().version}, kNodeCallTimeout));
-  if (map && map->version > get_map().version) {
-    map_holder_.set_map(std::make_shared<const ClusterMap>(std::move(*map)));
-  }
+  if (map) offer_map(std::make_shared<const ClusterMap>(std::move(*map)));
   co_return Status();
 }
 

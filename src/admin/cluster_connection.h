@@ -25,6 +25,9 @@ class ClusterConnection {
   // Fetches the map again, from `address` or else from any node. Keeps it if it is newer.
   Task<Status> refresh_map(std::string address = "");
 
+  // Keeps `map` if it is newer.
+  void offer_map(std::shared_ptr<const ClusterMap> map);
+
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
   [[nodiscard]] std::shared_ptr<const ClusterMap> share_map() const {
     return map_holder_.share_map();

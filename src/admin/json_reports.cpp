@@ -3,6 +3,7 @@
 
 #include "admin/display_text.h"
 #include "admin/fsck.h"
+#include "admin/inspection.h"
 #include "admin/status.h"
 
 namespace reelfs::admin {
@@ -51,6 +52,35 @@ ReportJson convert_shard(const ShardHealth& shard) {
           {"byte_count", shard.byte_count}};
 }
 
+double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+ReportJson convert_rates(const std::vector<NamedRate>& rates) {
+  ReportJson json = ReportJson::array();
+  for (const auto& [name, rate] : rates) {
+    json.push_back({{"name", name}, {"requests_per_second", rate}});
+  }
+  return json;
+}
+
+ReportJson convert_activity(NodeId node, const server::NodeActivity& activity) {
+  ReportJson call_counts = ReportJson::object();
+  gateway::OperationCounters total;
+  for (const auto& [method, counters] : activity.requests.operations) {
+    call_counts[get_operation_name(method)] = counters.count_calls();
+    // The latency of that request is the time for which another client holds a lock.
+    if (method != TestLockRequest::kMethod) total.merge_counters(counters);
+  }
+  return {{"id", node.value},
+          {"uptime_seconds", convert_to_seconds(activity.uptime)},
+          {"operations", call_counts},
+          {"latency_buckets", total.latency_buckets},
+          {"failure_count", total.failure_count},
+          {"restored_bytes", activity.maintenance.restored_bytes},
+          {"collected_bytes", activity.maintenance.collected_bytes}};
+}
+
 // File names need not be valid UTF-8.
 std::string format_json_line(const ReportJson& json) {
   return json.dump(-1, ' ', false, ReportJson::error_handler_t::replace) + "\n";
@@ -80,6 +110,47 @@ std::string format_status_json(const ClusterStatus& status) {
         {{"id", group.id.value},
          {"members", convert_ids(group.members)},
          {"complete_copies", convert_ids(status.chunk_groups[group.id.value].complete_copies)}});
+  }
+  return format_json_line(json);
+}
+
+std::string format_sessions_json(const std::vector<SessionSummary>& sessions) {
+  ReportJson json = ReportJson::array();
+  for (const SessionSummary& session : sessions) {
+    json.push_back({{"session", session.session.value},
+                    {"client_name", session.client_name},
+                    {"start_unix_seconds", session.creation_time.time_since_epoch() / 1s},
+                    {"idle_seconds", convert_to_seconds(session.idle_time)},
+                    {"open_file_count", session.held_inode_count}});
+  }
+  return format_json_line(json);
+}
+
+std::string format_locks_json(const std::vector<LockSummary>& locks) {
+  ReportJson json = ReportJson::array();
+  for (const auto& [inode, path, lock, client_name] : locks) {
+    json.push_back({{"inode", inode.value},
+                    {"path", path},
+                    {"session", lock.session.value},
+                    {"client_name", client_name},
+                    {"process_id", lock.process_id},
+                    {"is_flock", lock.family == LockFamily::kFlock},
+                    {"is_exclusive", lock.type == LockType::kExclusive},
+                    {"first_byte", lock.first_byte},
+                    {"last_byte", lock.last_byte}});
+  }
+  return format_json_line(json);
+}
+
+std::string format_activity_json(const ClusterActivity& activity) {
+  ReportJson json = {{"directories", convert_rates(activity.directories)},
+                     {"clients", convert_rates(activity.clients)},
+                     {"time_seconds", convert_to_seconds(activity.time.time_since_epoch())},
+                     {"silent_node_count", activity.silent_node_count},
+                     {"nodes", ReportJson::array()}};
+  for (const auto& [id, node] : activity.nodes) json["nodes"].push_back(convert_activity(id, node));
+  for (size_t index = 0; index + 1 < gateway::kLatencyBucketCount; ++index) {
+    json["latency_bounds_seconds"].push_back(gateway::get_latency_bound(index).count());
   }
   return format_json_line(json);
 }

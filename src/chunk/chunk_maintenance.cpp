@@ -65,4 +65,6 @@ ChunkMaintenance::ChunkMaintenance(ShardRouter& router, const ClusterMapHolder& 
 
 ChunkMaintenance::~ChunkMaintenance() = default;
 
+MaintenanceCounters ChunkMaintenance::get_counters() const { return components_->context.counters; }
+
 }  // namespace reelfs::chunk

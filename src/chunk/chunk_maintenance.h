@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "chunk/chunk_store.h"
+#include "chunk/maintenance_counters.h"
 #include "chunk/options.h"
 #include "topology/shard_router.h"
 
@@ -16,6 +17,8 @@ class ChunkMaintenance {
   ChunkMaintenance(ShardRouter& router, const ClusterMapHolder& map_holder, NodeId own_node,
                    ChunkStore& store, const MaintenanceOptions& options = {});
   ~ChunkMaintenance();
+
+  [[nodiscard]] MaintenanceCounters get_counters() const;
 
  private:
   struct Components;

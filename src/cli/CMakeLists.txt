@@ -3,6 +3,12 @@ add_reelfs_module(cli DEPENDS
   reelfs_admin reelfs_bench reelfs_fuse reelfs_server civetweb prometheus-cpp-core PkgConfig::tomlplusplus)
 target_compile_definitions(reelfs_cli PRIVATE REELFS_VERSION="${PROJECT_VERSION}")
 
+# The status page is compiled in as a string literal.
+file(READ monitoring/status_page.html status_page)
+file(CONFIGURE OUTPUT status_page.html.inc CONTENT "R\"page(@status_page@)page\"\n" @ONLY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitoring/status_page.html)
+target_include_directories(reelfs_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
 add_executable(reelfs main.cpp)
 target_link_libraries(reelfs PRIVATE reelfs_cli absl::failure_signal_handler absl::stacktrace
   absl::symbolize)

@@ -38,6 +38,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_cluster_command(app);
   add_mount_command(app);
   add_status_command(app);
+  add_inspection_commands(app);
   add_fsck_command(app);
   add_bench_command(app);
   add_node_command(app);

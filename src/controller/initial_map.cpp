@@ -65,7 +65,7 @@ HashKey derive_key(const HashKey& secret, std::string_view purpose) {
 
 // Orders the nodes so that those of each failure domain are evenly spaced.
 std::vector<NodeId> arrange_ring(const std::vector<NodeInfo>& nodes) {
-  const std::vector<uint32_t> domains = number_failure_domains(nodes);
+  const std::vector<uint32_t> domains = number_failure_domains(nodes, DomainLevel::kOuter);
   std::map<uint32_t, std::vector<NodeId>> nodes_by_domain;
   for (const NodeInfo& node : nodes) nodes_by_domain[domains[node.id.value]].push_back(node.id);
   std::multimap<double, NodeId> positions;

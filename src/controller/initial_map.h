@@ -14,7 +14,7 @@ inline constexpr uint32_t kMaximumSessionShardCount = 16;
 struct NodeSpecification {
   // "host:port", as the other nodes and the clients reach it.
   std::string address;
-  // Nodes that can fail together, such as those of a rack. Empty: the node is its own domain.
+  // Nodes that can fail together, as "rack" or "rack/host". Empty: the node is its own domain.
   std::string failure_domain;
 };
 

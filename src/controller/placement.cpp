@@ -7,6 +7,9 @@
 namespace reelfs::controller {
 namespace {
 
+// More than the other members of the largest set, so that no rack conflict outweighs a shared host.
+constexpr size_t kInnerConflictWeight = 5;
+
 // Multiplicative hashing with the golden ratio, applied twice.
 uint64_t mix_bits(uint64_t value) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -16,20 +19,26 @@ uint64_t mix_bits(uint64_t value) {
 
 }  // namespace
 
-std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes) {
+std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
+                                             DomainLevel level) {
   std::map<std::string_view, uint32_t> first_nodes;
   std::vector<uint32_t> domains;
   domains.reserve(nodes.size());
   for (const NodeInfo& node : nodes) {
-    domains.push_back(node.failure_domain.empty()
-                          ? node.id.value
-                          : first_nodes.emplace(node.failure_domain, node.id.value).first->second);
+    std::string_view name = node.failure_domain;
+    if (level == DomainLevel::kOuter) name = name.substr(0, name.find(kDomainSeparator));
+    domains.push_back(name.empty() ? node.id.value
+                                   : first_nodes.emplace(name, node.id.value).first->second);
   }
   return domains;
 }
 
 Placement::Placement(const std::vector<NodeInfo>& nodes, Layout layout) : layout_(layout) {
-  for (const uint32_t domain : number_failure_domains(nodes)) nodes_.push_back({.domain = domain});
+  const std::vector<uint32_t> outer_domains = number_failure_domains(nodes, DomainLevel::kOuter);
+  const std::vector<uint32_t> inner_domains = number_failure_domains(nodes, DomainLevel::kInner);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes_.push_back({.outer_domain = outer_domains[index], .inner_domain = inner_domains[index]});
+  }
 }
 
 void Placement::add_set(std::span<const NodeId> members, uint64_t weight) {
@@ -85,9 +94,14 @@ std::optional<std::vector<NodeId>> Placement::place_new_set(size_t member_count,
 }
 
 size_t Placement::count_domain_conflicts(NodeId node, std::span<const NodeId> members) const {
-  return std::ranges::count_if(members, [&](NodeId member) {
-    return member != node && nodes_[member.value].domain == nodes_[node.value].domain;
-  });
+  const NodeLoad& own = nodes_[node.value];
+  size_t conflict_count = 0;
+  for (const NodeId member : members) {
+    const NodeLoad& other = nodes_[member.value];
+    if (member == node || other.outer_domain != own.outer_domain) continue;
+    conflict_count += other.inner_domain == own.inner_domain ? kInnerConflictWeight : 1;
+  }
+  return conflict_count;
 }
 
 uint64_t Placement::get_mean_load() const {

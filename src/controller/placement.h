@@ -39,14 +39,16 @@ class Placement {
   // Chooses and adds a set. Returns nullopt if there are too few candidates.
   std::optional<std::vector<NodeId>> place_new_set(size_t member_count, uint64_t weight);
 
-  // Returns how many `members`, other than `node` itself, are in the failure domain of `node`.
+  // Returns how many `members`, other than `node` itself, share an outer failure domain with
+  // `node`. One that shares the inner domain too counts several times.
   [[nodiscard]] size_t count_domain_conflicts(NodeId node, std::span<const NodeId> members) const;
   [[nodiscard]] uint64_t get_load(NodeId node) const { return nodes_[node.value].load; }
   [[nodiscard]] uint64_t get_mean_load() const;
 
  private:
   struct NodeLoad {
-    uint32_t domain = 0;
+    uint32_t outer_domain = 0;
+    uint32_t inner_domain = 0;
     bool is_candidate = true;
     uint64_t load = 0;
     // With Layout::kCopysets: the other members of the node's sets, once per set.
@@ -59,7 +61,12 @@ class Placement {
   uint64_t choice_count_ = 0;
 };
 
+// A failure domain is "outer" or "outer/inner", such as a rack and one of its hosts.
+inline constexpr char kDomainSeparator = '/';
+enum class DomainLevel : uint8_t { kOuter, kInner };
+
 // Returns a number for each node, equal for the nodes of one failure domain.
-[[nodiscard]] std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes);
+[[nodiscard]] std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
+                                                           DomainLevel level);
 
 }  // namespace reelfs::controller

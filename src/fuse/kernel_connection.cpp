@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 
+#include "fuse/mount_state.h"
 #include "runtime/future.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/real_event_loop.h"
@@ -44,6 +45,7 @@ Status KernelConnection::mount_device(const std::string& mount_point,
   std::string program_name = "reelfs";
   std::string mount_options = "-ofsname=reelfs,subtype=reelfs";
   if (geteuid() == 0) mount_options += ",allow_other";
+  for (const std::string& flag : state_.options.kernel_flags) mount_options += "," + flag;
   std::array argument_values = {program_name.data(), mount_options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "client/client.h"
@@ -13,6 +14,8 @@ namespace reelfs::fuse {
 struct MountOptions {
   std::string mount_point;
   client::ClientOptions client;
+  // Flags such as "ro", which the kernel enforces. The defaults are rw, exec, nosuid and nodev.
+  std::vector<std::string> kernel_flags;
   bool runs_in_foreground = false;
   // How long to try to reach the cluster before the mount fails.
   Duration connect_timeout = 30s;

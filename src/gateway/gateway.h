@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chunk/chunk_client.h"
+#include "gateway/activity_meter.h"
 #include "gateway/data_path.h"
 #include "gateway/lease_broker.h"
 #include "gateway/namespace_reader.h"
@@ -45,6 +46,9 @@ class Gateway {
     return forward_request(std::move(request));
   }
 
+  // Front ends measure the requests of their clients here.
+  ActivityMeter& get_meter() { return meter_; }
+
  private:
   template <typename Request>
   Task<Result<typename Request::Response>> forward_request(Request request) {
@@ -81,6 +85,7 @@ class Gateway {
   NamespaceReader reader_;
   DataPath data_path_;
   LeaseBroker lease_broker_;
+  ActivityMeter meter_;
 };
 
 }  // namespace reelfs::gateway

@@ -5,10 +5,13 @@ namespace {
 
 template <typename... Requests>
 void register_requests(rpc::Endpoint& endpoint, Gateway& gateway) {
-  (endpoint.register_handler<Requests>(PeerRole::kClient,
-                                       [&gateway](Requests request, rpc::CallContext) {
-                                         return gateway.execute_request(std::move(request));
-                                       }),
+  (endpoint.register_handler<Requests>(
+       PeerRole::kClient,
+       [&gateway](Requests request, rpc::CallContext call) {
+         ActivityMeter& meter = gateway.get_meter();
+         meter.count_request(request, call.identity->name, *call.peer_address);
+         return meter.measure_call(Requests::kMethod, gateway.execute_request(std::move(request)));
+       }),
    ...);
 }
 

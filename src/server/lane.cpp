@@ -63,6 +63,13 @@ controller::NodeStatus Lane::get_status() const {
   return status;
 }
 
+NodeActivity Lane::get_activity() {
+  NodeActivity activity{.requests = gateway_.get_meter().get_activity(),
+                        .won_election_count = won_election_count_};
+  if (chunk_maintenance_) activity.maintenance = chunk_maintenance_->get_counters();
+  return activity;
+}
+
 size_t Lane::transfer_leaderships() {
   return replica_supervisor_ ? replica_supervisor_->transfer_leaderships() : 0;
 }
@@ -81,6 +88,7 @@ void Lane::start_metadata_services() {
                                           .resolve_address = resolve_address,
                                           .own_address = options.address,
                                           .tick_interval = options.tick_interval});
+  replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {
     controller_.emplace(replicas, router_, options.controller);

@@ -13,6 +13,7 @@
 #include "metadata/service.h"
 #include "nfs/server.h"
 #include "protocol/session_operations.h"
+#include "server/node_activity.h"
 #include "server/node_context.h"
 #include "server/replica_service.h"
 #include "server/replica_supervisor.h"
@@ -31,6 +32,8 @@ class Lane {
   void install_map(std::shared_ptr<const ClusterMap> map);
   // Returns the lane's part of the node's status: its replicas and counters.
   [[nodiscard]] controller::NodeStatus get_status() const;
+  // Returns the lane's part of the node's activity.
+  [[nodiscard]] NodeActivity get_activity();
   // See ReplicaSupervisor::transfer_leaderships.
   size_t transfer_leaderships();
 
@@ -42,6 +45,7 @@ class Lane {
 
   NodeContext& context_;
   LaneIndex index_;
+  uint64_t won_election_count_ = 0;
   rpc::Endpoint endpoint_;
   ClusterMapHolder map_holder_;
   ShardRouter router_;

@@ -64,6 +64,11 @@ class AssembledNode final : public Node {
   [[nodiscard]] std::shared_ptr<const ClusterMap> get_map() const override {
     return context_.map.get_value();
   }
+  void collect_activity(std::function<void(NodeActivity)> on_result) override {
+    first_loop_.post_from_any_thread([this, on_result = std::move(on_result)]() mutable {
+      tasks_.spawn_task(collect_and_notify(std::move(on_result)));
+    });
+  }
   void hand_over_leaderships(Callback on_finished) override {
     first_loop_.post_from_any_thread([this, on_finished = std::move(on_finished)]() mutable {
       tasks_.spawn_task(hand_over_and_notify(std::move(on_finished)));
@@ -130,6 +135,10 @@ class AssembledNode final : public Node {
         return true;
       });
     }
+  }
+
+  Task<> collect_and_notify(std::function<void(NodeActivity)> on_result) {
+    if (agent_) on_result((co_await agent_->collect_activity()).value());
   }
 
   Task<> hand_over_and_notify(Callback on_finished) {

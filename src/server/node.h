@@ -6,6 +6,7 @@
 #include "controller/node_status.h"
 #include "rpc/endpoint.h"
 #include "runtime/process.h"
+#include "server/node_activity.h"
 #include "server/node_options.h"
 
 namespace reelfs::server {
@@ -29,6 +30,9 @@ class Node {
   [[nodiscard]] virtual controller::NodeStatus get_statistics() const = 0;
   // Returns nullptr until a node with an empty data directory has fetched the map.
   [[nodiscard]] virtual std::shared_ptr<const ClusterMap> get_map() const = 0;
+  // Reads the counters of every lane, and calls `on_result` from one of the node's loops. Requires
+  // is_listening.
+  virtual void collect_activity(std::function<void(NodeActivity)> on_result) = 0;
   // Passes the node's leaderships to other replicas, so that stopping it stalls no request. Calls
   // `on_finished` from one of the node's loops when none is left, or after two seconds.
   virtual void hand_over_leaderships(Callback on_finished) = 0;

@@ -46,6 +46,9 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
       [this](controller::GetClusterMapRequest request, rpc::CallContext call) {
         return get_map(request.known_version, call.identity->role);
       });
+  router_.get_endpoint().register_handler<GetNodeActivityRequest>(
+      PeerRole::kAdministrator,
+      [this](GetNodeActivityRequest, rpc::CallContext) { return collect_activity(); });
   tasks_.spawn_task(refresh_statistics());
   tasks_.spawn_task(run_reports());
 }
@@ -58,6 +61,18 @@ Task<> NodeAgent::hand_over_leaderships() {
     if (std::ranges::max(counts) == 0) break;
     co_await sleep_for(kHandOverPollInterval);
   }
+}
+
+Task<Result<NodeActivity>> NodeAgent::collect_activity() {
+  const std::vector<NodeActivity> parts =
+      co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.get_activity(); });
+  NodeActivity activity{.uptime = get_loop().get_time() - start_time_,
+                        .maintenance = parts.at(router_.get_map().metadata_lane_count).maintenance};
+  for (const NodeActivity& part : parts) {
+    activity.requests.merge_activity(part.requests);
+    activity.won_election_count += part.won_election_count;
+  }
+  co_return activity;
 }
 
 Task<NodeStatus> NodeAgent::collect_status() {

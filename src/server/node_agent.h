@@ -18,6 +18,7 @@ class NodeAgent {
 
   // See Node::hand_over_leaderships.
   Task<> hand_over_leaderships();
+  Task<Result<NodeActivity>> collect_activity();
 
  private:
   Task<controller::NodeStatus> collect_status();

@@ -7,6 +7,7 @@
 
 #include "chunk/chunk_store.h"
 #include "chunk/garbage_query.h"
+#include "chunk/maintenance_counters.h"
 #include "chunk/peers.h"
 #include "topology/shard_router.h"
 
@@ -33,6 +34,7 @@ struct MaintenanceContext {
   Peers peers;
   ChunkStore& store;
   MaintenanceOptions options;
+  mutable MaintenanceCounters counters;
 };
 
 }  // namespace reelfs::chunk

@@ -28,7 +28,10 @@ Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks
 Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
   CO_ASSIGN_OR_RETURN(Bytes data, co_await reader_.read_range(chunk, 0, chunk.size));
   record_coverage("chunk.copy_restored");
-  co_return co_await context_.store.write_chunk(chunk, std::move(data));
+  CO_RETURN_IF_ERROR(co_await context_.store.write_chunk(chunk, std::move(data)));
+  ++context_.counters.restored_chunk_count;
+  context_.counters.restored_bytes += chunk.size;
+  co_return Status();
 }
 
 Task<Status> CopyRepairer::restore_if_available(ChunkReference chunk) {
@@ -78,6 +81,7 @@ Task<bool> CopyRepairer::repair_suspect(ChunkReference chunk) {
     }
     co_return true;
   }
+  ++context_.counters.damaged_chunk_count;
   const Status status = co_await restore_chunk(chunk);
   spdlog::warn("the copy of chunk {:x} of inode {} in group {} is damaged: {}", chunk.id.nonce,
                chunk.id.inode, chunk.group,

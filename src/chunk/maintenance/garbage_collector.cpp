@@ -74,8 +74,12 @@ Task<> GarbageCollector::collect_chunks(std::span<const ChunkReference> chunks, 
   add_candidates(std::move(undecided_chunks), retry_delay);
   if (garbage.empty()) co_return;
   record_coverage("chunk.garbage_deleted");
-  const Status status = co_await context_.store.delete_chunks(garbage);
-  if (!status) add_candidates(std::move(garbage), retry_delay);
+  if (!co_await context_.store.delete_chunks(garbage)) {
+    add_candidates(std::move(garbage), retry_delay);
+    co_return;
+  }
+  context_.counters.collected_chunk_count += garbage.size();
+  for (const ChunkReference& chunk : garbage) context_.counters.collected_bytes += chunk.size;
 }
 
 }  // namespace reelfs::chunk

@@ -16,6 +16,7 @@ void add_export_command(CLI::App& app);
 void add_format_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_init_command(CLI::App& app);
+void add_inspection_commands(CLI::App& app);
 void add_issue_credentials_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_node_command(CLI::App& app);

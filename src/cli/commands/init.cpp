@@ -7,32 +7,61 @@ namespace {
 
 struct InitArguments {
   std::string directory;
-  // Each is ADDRESS or ADDRESS@FAILURE_DOMAIN.
-  std::vector<std::string> nodes;
-  std::string data_directory = "/var/lib/reelfs";
+  // Each is ADDRESS or ADDRESS@RACK.
+  std::vector<std::string> machines;
+  std::vector<std::string> data_directories = {"/var/lib/reelfs"};
   controller::ClusterSpecification specification;
 };
 
+// Adds the node that serves data directory `disk_index` on `machine`.
+Status add_founding_node(const std::string& machine, size_t disk_index, InitArguments& arguments,
+                         std::vector<NodeSettings>& settings) {
+  const size_t separator = machine.find('@');
+  const std::string address = machine.substr(0, separator);
+  const std::string rack = separator == std::string::npos ? "" : machine.substr(separator + 1);
+  ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(address));
+  const size_t port = parts.port + (disk_index * kPortsPerNode);
+  if (port + kHttpPortOffset > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "--node {} leaves no room for {} ports", machine,
+                      arguments.data_directories.size() * kPortsPerNode);
+  }
+  arguments.specification.nodes.push_back(
+      {fmt::format("{}:{}", address.substr(0, address.rfind(':')), port),
+       make_failure_domain(rack, parts.host)});
+  // Nodes at different loopback addresses of one machine must not share their HTTP address.
+  const std::string http_host = parts.host.starts_with("127.") ? parts.host : "127.0.0.1";
+  settings.push_back({.data_directory = arguments.data_directories[disk_index],
+                      .http_address = fmt::format("{}:{}", http_host, port + kHttpPortOffset)});
+  return {};
+}
+
 Status initialize_cluster(InitArguments arguments) {
+  if (arguments.machines.size() < arguments.specification.replica_count) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--replicas is {}, but there are only {} --node options; each copy needs its own machine",
+        arguments.specification.replica_count, arguments.machines.size());
+  }
+  // Neighbors in this order replicate each other's shards, so it alternates between machines.
   std::vector<NodeSettings> settings;
-  for (const std::string& node : arguments.nodes) {
-    const size_t separator = node.find('@');
-    const std::string address = node.substr(0, separator);
-    ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(address));
-    arguments.specification.nodes.push_back(
-        {address, separator == std::string::npos ? "" : node.substr(separator + 1)});
-    settings.push_back({.data_directory = arguments.data_directory,
-                        .nfs_address = choose_nfs_address(parts),
-                        .http_address = fmt::format("127.0.0.1:{}", parts.port + kHttpPortOffset)});
+  for (size_t disk_index = 0; disk_index < arguments.data_directories.size(); ++disk_index) {
+    for (const std::string& machine : arguments.machines) {
+      RETURN_IF_ERROR(add_founding_node(machine, disk_index, arguments, settings));
+    }
   }
   const ClusterDirectory directory(arguments.directory);
-  RETURN_IF_ERROR(directory.create_cluster(arguments.specification, settings));
+  ASSIGN_OR_RETURN(const ClusterMap map,
+                   directory.create_cluster(arguments.specification, settings));
+  for (const NodeInfo& node : map.nodes) {
+    fmt::print("{:<9} {:<21} {}\n", directory.get_node_directory(node.id).filename().native(),
+               node.address, settings[node.id.value].data_directory);
+  }
   fmt::print(
-      "Wrote the files of {} nodes to {}. Keep authority.key secret.\n"
-      "Move each node-INDEX directory to its machine, and run in it:\n"
+      "Wrote these directories to {}. Keep authority.key secret.\n"
+      "Move each one to its machine, and run in it:\n"
       "  reelfs format --config server.toml\n"
       "  reelfs server --config server.toml\n",
-      settings.size(), arguments.directory);
+      arguments.directory);
   return {};
 }
 
@@ -43,10 +72,12 @@ void add_init_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "init", "Write the credentials and config files of a new cluster of separate machines.");
   command.add_option("--directory", arguments->directory, "Where to write the files")->required();
-  command.add_option("--node", arguments->nodes, "A founding node; repeat it for each")
-      ->type_name("HOST:PORT[@FAILURE_DOMAIN]")
+  command.add_option("--node", arguments->machines, "A machine; repeat it for each")
+      ->type_name("HOST:PORT[@RACK]")
       ->required();
-  command.add_option("--data-directory", arguments->data_directory, "The path on each machine")
+  command
+      .add_option("--data-directory", arguments->data_directories,
+                  "The path on each machine; repeat it to run one node per disk, 3 ports apart")
       ->capture_default_str();
   add_specification_options(command, arguments->specification);
   set_command_action(command, [arguments] { return initialize_cluster(*arguments); });

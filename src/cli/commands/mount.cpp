@@ -1,5 +1,9 @@
 #include "fuse/mount.h"
 
+#include <unistd.h>
+
+#include <climits>
+
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
 
@@ -12,10 +16,19 @@ struct MountArguments {
   fuse::MountOptions options;
 };
 
+std::string make_default_client_name(const std::string& mount_point) {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), HOST_NAME_MAX);
+  return fmt::format("{}:{}", host.data(), std::filesystem::absolute(mount_point).native());
+}
+
 Status mount_file_system(MountArguments arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(arguments.config_path));
   arguments.options.client = config.client;
   arguments.options.client.preferred_address = arguments.server_address;
+  if (config.client.name.empty()) {
+    arguments.options.client.name = make_default_client_name(arguments.options.mount_point);
+  }
   return fuse::run_mount(arguments.options, [&] { return create_client_process(config); });
 }
 
@@ -29,6 +42,9 @@ void add_mount_command(CLI::App& app) {
       .add_option("--server", arguments->server_address,
                   "The node to use first; failover to the others still works")
       ->check(create_address_validator());
+  command.add_option("--flag", arguments->options.kernel_flags, "A mount flag; repeat it for each")
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "suid", "nosuid", "dev", "nodev"}));
   command.add_flag("--foreground", arguments->options.runs_in_foreground,
                    "Return after the unmount, and log to standard error");
   command.add_flag("--readdirplus", arguments->options.uses_readdirplus,

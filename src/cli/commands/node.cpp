@@ -29,9 +29,10 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client,
                    AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
   admin::ClusterConnection& connection = client->get_connection();
-  ASSIGN_OR_RETURN(
-      const NodeId node,
-      client->run_task(admin::add_node(connection, arguments.address, arguments.failure_domain)));
+  ASSIGN_OR_RETURN(const NodeId node,
+                   client->run_task(admin::add_node(
+                       connection, arguments.address,
+                       make_failure_domain(arguments.failure_domain, address.host))));
   const NodeSettings settings{
       .data_directory = arguments.data_directory,
       .nfs_address = choose_nfs_address(address),
@@ -107,7 +108,7 @@ void add_node_addition(CLI::App& parent) {
   command.add_option("--address", arguments->address, "Where the new node will listen")
       ->check(create_address_validator())
       ->required();
-  command.add_option("--failure-domain", arguments->failure_domain, "Its rack, for example");
+  command.add_option("--failure-domain", arguments->failure_domain, "Its rack");
   command.add_option("--data-directory", arguments->data_directory, "The path on its machine")
       ->capture_default_str();
   set_command_action(command, [arguments] { return add_cluster_node(*arguments); });

@@ -27,10 +27,12 @@ sigset_t block_termination_signals() {
   return signals;
 }
 
-Status serve_until_signal(server::Node& node, const ServerConfig& config, const sigset_t& signals) {
+Status serve_until_signal(Process& process, server::Node& node, const ServerConfig& config,
+                          const sigset_t& signals) {
   std::unique_ptr<MonitoringServer> monitoring_server;
   if (!config.http_address.empty()) {
-    ASSIGN_OR_RETURN(monitoring_server, MonitoringServer::start_server(config.http_address, node));
+    ASSIGN_OR_RETURN(monitoring_server,
+                     MonitoringServer::start_server(config.http_address, process, node));
   }
   int signal_number = 0;
   sigwait(&signals, &signal_number);
@@ -56,7 +58,7 @@ Status run_server(const std::string& config_path) {
   spdlog::info("starting reelfs {} as node {} of cluster {:016x} at {}", REELFS_VERSION,
                config.node.node, config.node.cluster_id, config.node.address);
   ASSIGN_OR_RETURN(const auto node, server::Node::start_node(*process, config.node));
-  Status status = serve_until_signal(*node, config, signals);
+  Status status = serve_until_signal(*process, *node, config, signals);
   process->stop_threads();
   return status;
 }

@@ -6,6 +6,7 @@
 #include "cli/config/common_keys.h"
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
+#include "controller/placement.h"
 #include "runtime/real/posix_disk.h"
 #include "server/data_directory.h"
 
@@ -148,6 +149,11 @@ Result<std::string> ClusterDirectory::write_credentials(
   return fmt::format(
       "\n[tls]\nauthority_certificate = \"{}\"\ncertificate = \"{}\"\nprivate_key = \"{}\"\n",
       kAuthorityCertificateName, certificate_name, key_name);
+}
+
+std::string make_failure_domain(const std::string& rack, const std::string& host) {
+  if (host == "127.0.0.1") return rack;
+  return rack.empty() ? host : rack + controller::kDomainSeparator + host;
 }
 
 Status format_founding_node(const std::filesystem::path& config_path) {

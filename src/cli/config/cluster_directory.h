@@ -17,6 +17,7 @@ inline constexpr const char* kServerConfigName = "server.toml";
 // The ports that generated config files use, relative to the port of the node's address.
 inline constexpr int kNfsPortOffset = 1;
 inline constexpr int kHttpPortOffset = 2;
+inline constexpr size_t kPortsPerNode = 3;
 
 // The keys of server.toml that the cluster map does not determine.
 struct NodeSettings {
@@ -60,6 +61,10 @@ class ClusterDirectory {
 
   std::filesystem::path path_;
 };
+
+// Returns the failure domain of a node on `host`, in `rack` if that is not empty. The nodes of a
+// local cluster, all at 127.0.0.1, stand for separate machines.
+[[nodiscard]] std::string make_failure_domain(const std::string& rack, const std::string& host);
 
 // Formats the data directory of a founding node from the initial map beside its config file. The
 // map is then removed: a disk that was formatted twice could vote twice in one election.

@@ -13,7 +13,6 @@ namespace reelfs::cli {
 namespace {
 
 constexpr size_t kDefaultLocalNodeCount = 3;
-constexpr size_t kPortsPerNode = 3;
 constexpr const char* kLocalDataDirectoryName = "data";
 
 std::string format_loopback_address(size_t port) { return fmt::format("127.0.0.1:{}", port); }

@@ -2,11 +2,13 @@
 
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
 #include "admin/display_text.h"
+#include "admin/inspection.h"
 
 namespace reelfs::cli {
 namespace {
@@ -23,13 +25,29 @@ class MetricSamples {
         .Add(labels)
         .Set(value);
   }
-  void add_counter(const std::string& name, const char* help, double value) {
+  void add_counter(const std::string& name, const char* help, double value,
+                   const prometheus::Labels& labels = {}) {
     prometheus::BuildCounter()
         .Name("reelfs_" + name)
         .Help(help)
         .Register(registry_)
-        .Add({})
+        .Add(labels)
         .Increment(value);
+  }
+  void add_latency_histogram(const std::string& name, const char* help,
+                             const gateway::OperationCounters& counters,
+                             const prometheus::Labels& labels) {
+    prometheus::Histogram::BucketBoundaries bounds;
+    while (bounds.size() + 1 < gateway::kLatencyBucketCount) {
+      bounds.push_back(gateway::get_latency_bound(bounds.size()).count());
+    }
+    prometheus::BuildHistogram()
+        .Name("reelfs_" + name)
+        .Help(help)
+        .Register(registry_)
+        .Add(labels, bounds)
+        .ObserveMultiple({counters.latency_buckets.begin(), counters.latency_buckets.end()},
+                         std::chrono::duration<double>(counters.total_latency).count());
   }
   [[nodiscard]] std::string format_text() const {
     return prometheus::TextSerializer().Serialize(registry_.Collect());
@@ -66,12 +84,54 @@ void add_replica_metrics(const controller::ReplicaStatus& replica, MetricSamples
   samples.add_gauge("shard_applied_index", "Last applied entry.", group.applied_index.value,
                     labels);
   samples.add_gauge("shard_bytes", "Estimated size of the rows.", replica.byte_count, labels);
+  if (!replica.is_serving) return;
+  uint64_t lag = 0;
+  for (const raft::FollowerStatus& follower : group.followers) {
+    lag = std::max(
+        lag, group.commit_index.value - std::min(group.commit_index, follower.match_index).value);
+  }
+  samples.add_gauge("shard_replication_lag_entries",
+                    "At the leader: committed entries that the slowest follower lacks.", lag,
+                    labels);
+  samples.add_gauge("shard_unreachable_followers", "At the leader: followers that do not answer.",
+                    std::ranges::count(group.followers, false, &raft::FollowerStatus::is_reachable),
+                    labels);
+}
+
+void add_activity_metrics(const server::NodeActivity& activity, MetricSamples& samples) {
+  for (const auto& [method, counters] : activity.requests.operations) {
+    const prometheus::Labels labels = {{"operation", admin::get_operation_name(method)}};
+    samples.add_latency_histogram("operation_duration_seconds",
+                                  "Time from the arrival of a client's request to its reply.",
+                                  counters, labels);
+    samples.add_counter("operation_failures_total", "Requests that the cluster could not serve.",
+                        counters.failure_count, labels);
+  }
+  samples.add_counter("elections_won_total", "Raft elections won, including leadership transfers.",
+                      activity.won_election_count);
+  const chunk::MaintenanceCounters& maintenance = activity.maintenance;
+  samples.add_counter("restored_chunks_total", "Chunks copied here for repair or rebalancing.",
+                      maintenance.restored_chunk_count);
+  samples.add_counter("restored_bytes_total", "Size of the restored chunks.",
+                      maintenance.restored_bytes);
+  samples.add_counter("damaged_chunks_total", "Attempts to replace a corrupt or unreadable chunk.",
+                      maintenance.damaged_chunk_count);
+  samples.add_counter("collected_chunks_total", "Chunks deleted as garbage.",
+                      maintenance.collected_chunk_count);
+  samples.add_counter("collected_bytes_total", "Size of the collected chunks.",
+                      maintenance.collected_bytes);
+  samples.add_counter("scrubbed_bytes_total", "Size of the chunks that the scrubber has read.",
+                      maintenance.scrubbed_bytes);
 }
 
 }  // namespace
 
-std::string format_metrics(const controller::NodeStatus& status) {
+std::string format_metrics(const controller::NodeStatus& status,
+                           const std::optional<server::NodeActivity>& activity) {
   MetricSamples samples;
+  samples.add_gauge("responsive", "1 if the node has started and every event loop answers.",
+                    activity.has_value());
+  if (activity) add_activity_metrics(*activity, samples);
   samples.add_gauge("uptime_seconds", "Time since the node started.",
                     std::chrono::duration<double>(status.uptime).count());
   samples.add_gauge("map_version", "Version of the node's cluster map.", status.map_version.value);

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "controller/node_status.h"
+#include "server/node_activity.h"
 
 namespace reelfs::cli {
 
 // Returns the Prometheus text format.
-[[nodiscard]] std::string format_metrics(const controller::NodeStatus& status);
+[[nodiscard]] std::string format_metrics(const controller::NodeStatus& status,
+                                         const std::optional<server::NodeActivity>& activity);
 
 }  // namespace reelfs::cli

@@ -3,27 +3,37 @@
 #include <memory>
 #include <string>
 
+#include "cli/monitoring/cluster_view.h"
 #include "server/node.h"
 
+struct mg_connection;
 struct mg_context;
 
 namespace reelfs::cli {
 
-// Serves a node's status page at / and its Prometheus metrics at /metrics, over plain HTTP, from
+// Serves the status page at / and a node's Prometheus metrics at /metrics, over plain HTTP, from
 // threads of its own.
 class MonitoringServer {
  public:
-  // `node` must outlive the server.
+  // `node` and the threads of `process` must outlive the server.
   static Result<std::unique_ptr<MonitoringServer>> start_server(const std::string& address,
-                                                                const server::Node& node);
+                                                                Process& process,
+                                                                server::Node& node);
 
-  explicit MonitoringServer(mg_context* context) : context_(context) {}
+  // Use start_server.
+  MonitoringServer(Process& process, server::Node& node) : node_(node), view_(process, node) {}
   MonitoringServer(const MonitoringServer&) = delete;
   MonitoringServer& operator=(const MonitoringServer&) = delete;
   ~MonitoringServer();
 
  private:
-  mg_context* context_;
+  static int handle_request(mg_connection* connection);
+  [[nodiscard]] std::string collect_metrics() const;
+
+  server::Node& node_;
+  ClusterView view_;
+  bool listens_on_loopback_ = false;
+  mg_context* context_ = nullptr;
 };
 
 }  // namespace reelfs::cli

@@ -1,0 +1,102 @@
+#include <absl/strings/escaping.h>
+#include <fmt/chrono.h>
+
+#include "admin/inspection.h"
+#include "protocol/data_operations.h"
+#include "protocol/inode_operations.h"
+#include "protocol/namespace_operations.h"
+
+namespace reelfs::admin {
+namespace {
+
+// Clients choose names and paths, which must not control the administrator's terminal.
+std::string escape_control_characters(const std::string& text) {
+  // UTF-8 encodes the C1 controls as 0xc2 0x80 to 0xc2 0x9f.
+  const bool has_c1_control = std::ranges::adjacent_find(text, [](uint8_t first, uint8_t second) {
+                                return first == 0xc2 && second <= 0x9f;
+                              }) != text.end();
+  return has_c1_control ? absl::CHexEscape(text) : absl::Utf8SafeCHexEscape(text);
+}
+
+std::string format_lock_range(const FileLock& lock) {
+  if (lock.family == LockFamily::kFlock) return "flock";
+  if (lock.last_byte >= kMaximumFileSize) return fmt::format("{}-end", lock.first_byte);
+  return fmt::format("{}-{}", lock.first_byte, lock.last_byte);
+}
+
+std::string format_rate_table(std::string_view title, const std::vector<NamedRate>& rates) {
+  std::string text = fmt::format("requests/s  {}\n", title);
+  for (const NamedRate& rate : rates) {
+    text += fmt::format("{:>10.1f}  {}\n", rate.requests_per_second,
+                        escape_control_characters(rate.name));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string get_operation_name(MethodId method) {
+  static constexpr auto kNames = std::to_array<std::pair<MethodId, std::string_view>>({
+      {LookupRequest::kMethod, "lookup"},
+      {CreateRequest::kMethod, "create"},
+      {LinkRequest::kMethod, "link"},
+      {RemoveRequest::kMethod, "remove"},
+      {RenameRequest::kMethod, "rename"},
+      {ReadDirectoryRequest::kMethod, "readdir"},
+      {GetAttributesRequest::kMethod, "getattr"},
+      {SetAttributesRequest::kMethod, "setattr"},
+      {CheckAccessRequest::kMethod, "access"},
+      {ReadSymlinkRequest::kMethod, "readlink"},
+      {GetExtendedAttributeRequest::kMethod, "getxattr"},
+      {ListExtendedAttributesRequest::kMethod, "listxattr"},
+      {SetExtendedAttributeRequest::kMethod, "setxattr"},
+      {OpenRequest::kMethod, "open"},
+      {ReadRequest::kMethod, "read"},
+      {WriteRequest::kMethod, "write"},
+      {AllocateRequest::kMethod, "allocate"},
+      {SeekRequest::kMethod, "seek"},
+      {SetLockRequest::kMethod, "set_lock"},
+      {TestLockRequest::kMethod, "test_lock"},
+      {CreateSessionRequest::kMethod, "create_session"},
+      {KeepAliveRequest::kMethod, "keep_alive"},
+      {CloseSessionRequest::kMethod, "close_session"},
+  });
+  for (const auto& [known_method, name] : kNames) {
+    if (known_method == method) return std::string(name);
+  }
+  return fmt::format("method_{}", method);
+}
+
+std::string format_sessions_text(const std::vector<SessionSummary>& sessions) {
+  constexpr std::string_view kRowFormat = "{:>15}  {:<20}  {:>6}  {:>10}  {}\n";
+  std::string text =
+      fmt::format(kRowFormat, "session", "started", "idle s", "open files", "client");
+  for (const SessionSummary& session : sessions) {
+    const std::time_t start_time = session.creation_time.time_since_epoch() / 1s;
+    text += fmt::format(kRowFormat, session.session,
+                        fmt::format("{:%FT%TZ}", fmt::gmtime(start_time)), session.idle_time / 1s,
+                        session.held_inode_count, escape_control_characters(session.client_name));
+  }
+  return text;
+}
+
+std::string format_locks_text(const std::vector<LockSummary>& locks) {
+  constexpr std::string_view kRowFormat = "{:>15}  {:<28}  {:>7}  {:<9}  {:<13}  {}\n";
+  std::string text =
+      fmt::format(kRowFormat, "session", "client", "process", "type", "bytes", "path");
+  for (const auto& [inode, path, lock, client_name] : locks) {
+    text += fmt::format(kRowFormat, lock.session, escape_control_characters(client_name),
+                        lock.process_id, lock.type == LockType::kShared ? "shared" : "exclusive",
+                        format_lock_range(lock), escape_control_characters(path));
+  }
+  return text;
+}
+
+std::string format_activity_text(const ClusterActivity& activity) {
+  std::string text = fmt::format("{}\n{}", format_rate_table("directory", activity.directories),
+                                 format_rate_table("client", activity.clients));
+  if (activity.silent_node_count == 0) return text;
+  return fmt::format("{}\nNodes that did not answer: {}\n", text, activity.silent_node_count);
+}
+
+}  // namespace reelfs::admin
