@@ -1,5 +1,5 @@
 # Entry points. Each installs the Debian packages that it needs.
-.PHONY: build test lint format run stop clean build-packages test-packages release-tree
+.PHONY: build package test lint format run stop clean build-packages test-packages release-tree
 .NOTPARALLEL:
 
 # Each module is one translation unit, which parses its headers once instead of once per file.
@@ -8,6 +8,9 @@ CTEST_OPTIONS := --output-on-failure --no-tests=error --timeout 1200 --parallel 
 
 build: release-tree
 	cmake --build build/release --target reelfs
+
+package: build
+	scripts/package build/release/reelfs build
 
 test: lint
 	cmake --build build/release

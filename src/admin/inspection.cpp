@@ -45,14 +45,6 @@ Task<> add_node_activity(ClusterConnection& connection, NodeId node, ClusterActi
   }
 }
 
-template <typename Key>
-std::vector<std::pair<Key, double>> rank_rates(const std::map<Key, double>& rates, size_t limit) {
-  std::vector<std::pair<Key, double>> ranking(rates.begin(), rates.end());
-  std::ranges::stable_sort(ranking, std::greater(), &std::pair<Key, double>::second);
-  ranking.resize(std::min(ranking.size(), limit));
-  return ranking;
-}
-
 }  // namespace
 
 Task<Result<std::vector<SessionSummary>>> list_sessions(ClusterConnection& connection) {
@@ -113,10 +105,10 @@ Task<ClusterActivity> collect_activity(ClusterConnection& connection, PathResolv
   co_await wait_for_all(std::move(calls));
   gateway::Activity total;
   for (const auto& [id, node] : activity.nodes) total.merge_activity(node.requests);
-  for (const auto& [directory, rate] : rank_rates(total.directory_rates, row_limit)) {
+  for (const auto& [directory, rate] : gateway::rank_rates(total.directory_rates, row_limit)) {
     activity.directories.push_back({co_await paths.find_path(directory), rate});
   }
-  for (const auto& [client, rate] : rank_rates(total.client_rates, row_limit)) {
+  for (const auto& [client, rate] : gateway::rank_rates(total.client_rates, row_limit)) {
     activity.clients.push_back({client, rate});
   }
   co_return activity;

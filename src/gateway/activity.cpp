@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <vector>
 
 namespace reelfs::gateway {
 namespace {
@@ -13,9 +12,8 @@ template <typename Key>
 void merge_rates(std::map<Key, double>& rates, const std::map<Key, double>& other_rates) {
   for (const auto& [key, rate] : other_rates) rates[key] += rate;
   if (rates.size() <= kMaximumRateCount) return;
-  std::vector<std::pair<Key, double>> ranking(rates.begin(), rates.end());
-  std::ranges::stable_sort(ranking, std::greater(), &std::pair<Key, double>::second);
-  rates = {ranking.begin(), ranking.begin() + kMaximumRateCount};
+  const auto ranking = rank_rates(rates, kMaximumRateCount);
+  rates = {ranking.begin(), ranking.end()};
 }
 
 }  // namespace

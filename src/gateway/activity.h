@@ -1,10 +1,12 @@
 // What gateways have measured. The codec supports these types.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "rpc/method.h"
@@ -40,5 +42,15 @@ struct Activity {
   std::map<InodeId, double> directory_rates;
   std::map<std::string, double> client_rates;
 };
+
+// Returns the `limit` highest of `rates`, the highest first.
+template <typename Key>
+std::vector<std::pair<Key, double>> rank_rates(const std::map<Key, double>& rates, size_t limit) {
+  std::vector<std::pair<Key, double>> ranking(std::min(rates.size(), limit));
+  std::partial_sort_copy(
+      rates.begin(), rates.end(), ranking.begin(), ranking.end(),
+      [](const auto& left, const auto& right) { return left.second > right.second; });
+  return ranking;
+}
 
 }  // namespace reelfs::gateway

@@ -52,13 +52,6 @@ TEST_F(LifecycleTest, ServerErrorReachesTheCallerOfStartNode) {
                              "unknown key \"cache\""));
 }
 
-TEST_F(LifecycleTest, HttpAddressServesMetricsAndTheStatusPage) {
-  const std::string request = "curl -sS --fail --noproxy '*' http://" + get_node(1).http_address;
-  EXPECT_TRUE(run_script(request + "/metrics", "reelfs_uptime_seconds"));
-  EXPECT_TRUE(run_script(request + "/", "<h1>Node 1: "));
-  EXPECT_TRUE(expect_failure(request + "/other", 22, "404"));
-}
-
 TEST_F(LifecycleTest, SecondClusterRunsBesideTheFirstAndRefusesItsCredentials) {
   EXPECT_TRUE(expect_failure(R"(
     reelfs cluster start --directory second --nodes 1

@@ -1,0 +1,90 @@
+#include "cluster/cluster_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MonitoringTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(start_cluster(3));
+    ASSERT_TRUE(mount_through_node(0, "a"));
+  }
+
+  // Runs `script` while the mount creates files in a directory whose name has markup and an escape
+  // character. $url is the HTTP address of node 0.
+  Outcome run_under_load(const std::string& script, std::string_view text = "") {
+    return run_script("url=http://" + get_node(0).http_address + R"sh(
+      directory=a/show/$'<img src=x>\e[2J'
+      mkdir -p "$directory"
+      touch "$directory/first"
+      while :; do : >"$directory/$((++count))"; sleep 0.02; done &
+      trap 'kill $!' EXIT
+      curl() { command curl -sS --fail --noproxy '*' "$@"; }
+    )sh" + script,
+                      text);
+  }
+};
+
+TEST_F(MonitoringTest, LockHolderIsListedAndEvictionReleasesItsLock) {
+  ASSERT_TRUE(mount_through_node(1, "b"));
+  EXPECT_TRUE(run_script(R"sh(
+    config=(--config cluster/client.toml)
+    mkdir a/shot
+    exec 3>a/shot/scene
+    flock 3
+    flock --nonblock b/shot/scene true && exit 1
+    reelfs locks "${config[@]}" | grep -E ":$PWD/a .* exclusive +flock +/shot/scene$"
+    session=$(reelfs locks "${config[@]}" --json | jq -e '.[0].session')
+    reelfs sessions "${config[@]}" | grep -E "^ *$session .*:$PWD/a$"
+
+    reelfs evict "${config[@]}" --session "$session"
+    flock --timeout 60 b/shot/scene true
+    reelfs sessions "${config[@]}" --json | jq -e "length > 0 and all(.session != $session)"
+    ! reelfs evict "${config[@]}" --session "$session"
+  )sh",
+                         "does not exist or has ended"));
+}
+
+TEST_F(MonitoringTest, TopNamesTheHotDirectoryAndEscapesIt) {
+  EXPECT_TRUE(run_under_load(R"sh(
+    until reelfs top --config cluster/client.toml --rows 1 | tee top.txt | grep -q img; do :; done
+    grep administrator@127.0.0.1 top.txt
+    cat top.txt
+  )sh",
+                             R"(/show/<img src=x>\x1b[2J)"));
+}
+
+TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
+  EXPECT_TRUE(run_under_load(R"sh(
+    ln -s target a/link
+    ln a/link a/second-link
+    curl $url/metrics >metrics
+    grep -Fx 'reelfs_operation_duration_seconds_bucket{operation="link",le="+Inf"} 1' metrics
+    for name in $(grep -o 'reelfs_[a-z_]*' "$SOURCE_DIRECTORY/packaging/alerts.yml"); do
+      until curl $url/metrics | grep "^$name[ {]" >/dev/null; do echo "no $name"; sleep 1; done
+    done
+    (curl $url/other 2>&1 || true) | grep 404
+    ! curl --header 'Host: example.test' $url/activity.json
+  )sh",
+                             "403"));
+}
+
+TEST_F(MonitoringTest, BrowserPlotsTheClusterAndShowsNamesAsText) {
+  ASSERT_TRUE(kill_nodes({2}));
+  EXPECT_TRUE(run_under_load(R"sh(
+    "$SOURCE_DIRECTORY/scripts/render-status-page" $url/ 3 --dump-dom | sed '/<script>/,$d' >page
+    cat page
+    grep -q 'id="health"[^>]*>degraded<' page
+    grep -q '<td class="down">down</td>' page
+    grep -q 'Remedy: ' page
+    grep -q '<td>/show/&lt;img src=x&gt;' page
+    grep -q '<img' page && exit 1
+    grep -qE '>updates [1-9]' page
+    grep -qE '>p99 [1-9]' page
+    grep -q '>not answering 1<' page
+    [[ $(grep -cE '<path d="M[0-9.,]+h0L' page) == 5 ]]
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
