@@ -17,7 +17,7 @@ class MonitoringTest : public ClusterFixture {
       directory=a/show/$'<img src=x>\e[2J'
       mkdir -p "$directory"
       touch "$directory/first"
-      while :; do : >"$directory/$((++count))"; sleep 0.02; done &
+      for ((count = 0; ; ++count)); do : >"$directory/$count"; sleep 0.02; done &
       trap 'kill $!' EXIT
       curl() { command curl -sS --fail --noproxy '*' "$@"; }
     )sh" + script,

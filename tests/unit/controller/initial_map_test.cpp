@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "controller/map_update.h"
 #include "unit/controller/map_fixtures.h"
 
@@ -11,6 +13,30 @@ using testing::Each;
 using testing::Ge;
 using testing::HasSubstr;
 using testing::Le;
+
+TEST(InitialMapTest, CopiesShareNoHostWhenRacksAreTooFew) {
+  for (const size_t rack_count : {1, 2, 3}) {
+    constexpr size_t kHostCount = 5;
+    ClusterSpecification specification = make_specification(3 * kHostCount);
+    for (size_t index = 0; index < specification.nodes.size(); ++index) {
+      const size_t host = index % kHostCount;
+      specification.nodes[index].failure_domain = fmt::format("{}/{}", host % rack_count, host);
+    }
+    const ClusterMap map = create_initial_map(specification).value();
+    const auto check_copies = [&](const std::vector<NodeId>& nodes) {
+      std::set<char> racks;
+      std::set<char> hosts;
+      for (const NodeId node : nodes) {
+        racks.insert(map.nodes[node.value].failure_domain.front());
+        hosts.insert(map.nodes[node.value].failure_domain.back());
+      }
+      EXPECT_EQ(racks.size(), rack_count);
+      EXPECT_EQ(hosts.size(), nodes.size());
+    };
+    for (const ShardInfo& shard : map.shards) check_copies(shard.replicas);
+    for (const ChunkGroupInfo& group : map.chunk_groups) check_copies(group.members);
+  }
+}
 
 TEST(InitialMapTest, EveryNodeLeadsEquallyManyShardsOnEachLane) {
   for (const size_t node_count : {1, 3, 4, 5, 6, 8, 48, 1000}) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "storage/rocksdb_store.h"
+#include "storage/shard_layout.h"
 #include "storage/simulated_store.h"
 #include "support/simulated_test.h"
 #include "support/temporary_directory.h"
@@ -46,6 +47,15 @@ class KeyValueStoreTest : public testing::TestWithParam<StoreKind> {
   TemporaryDirectory directory_;
   std::unique_ptr<KeyValueStore> store_;
 };
+
+TEST_P(KeyValueStoreTest, ShardOfANewerFormatIsRefused) {
+  const auto batch = store_->create_batch();
+  put_shard_state(*batch, ShardId(3), {.format_version = ShardState::kFormatVersion + 1});
+  ASSERT_TRUE(is_ok(batch->commit_writes()));
+  const Result<ShardStates> states = read_shard_states(*store_);
+  ASSERT_TRUE(has_error(states, ErrorCode::kNotSupported));
+  EXPECT_TRUE(states.error().message.starts_with("the rows of shard 3 have a format other than"));
+}
 
 TEST_P(KeyValueStoreTest, BatchAppliesOperationsInOrder) {
   put_rows({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}, {"\xf0", "5"}});

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "support/simulated_test.h"
 
 namespace reelfs::raft {
@@ -220,6 +221,23 @@ TEST_F(SegmentedLogTest, MissingFileIsLostDisk) {
     EXPECT_TRUE(has_error(start_log(), ErrorCode::kCorruptData)) << path;
     host_.kill_process();
   }
+}
+
+TEST_F(SegmentedLogTest, RefusesANewerFormat) {
+  struct IdentityEnvelope {
+    uint32_t checksum;
+    uint32_t format_version;
+    std::string identity;
+  };
+  host_.kill_process();
+  const std::string content =
+      encode_value(IdentityEnvelope{compute_crc32c("new", 999), 999, "new"});
+  const auto file = disk_.open_file("raft/identity", OpenMode::kExisting).value();
+  ASSERT_TRUE(is_ok(file->set_size(0)));
+  ASSERT_TRUE(is_ok(file->write_at(0, std::array{std::string_view(content)})));
+  const Status status = start_log();
+  ASSERT_TRUE(has_error(status, ErrorCode::kNotSupported));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("format version 999"));
 }
 
 TEST_F(SegmentedLogTest, ReadingDamagedEntryEndsProcess) {
