@@ -8,6 +8,9 @@
 namespace reelfs::admin {
 namespace {
 
+constexpr uint64_t kFullDiskBytes = uint64_t{4} << 20;
+constexpr uint64_t kNearlyFullDiskDivisor = 20;
+
 class Diagnosis {
  public:
   explicit Diagnosis(const ClusterStatus& status) : status_(status), map_(*status.map) {}
@@ -49,8 +52,12 @@ class Diagnosis {
                   fmt::format("the disk of {} is stalled", describe_node(node.id)),
                   "check the disk; to replace it, start the node on an empty data directory");
     }
-    if (answer->is_low_on_space) {
-      get_problem(Health::kDegraded,
+    // File data is refused long before the metadata runs low on space.
+    const chunk::ChunkUsage& usage = answer->disk_usage;
+    const bool is_full = answer->is_low_on_space ||
+                         (usage.total_bytes > 0 && usage.available_bytes < kFullDiskBytes);
+    if (is_full || usage.available_bytes < usage.total_bytes / kNearlyFullDiskDivisor) {
+      get_problem(is_full ? Health::kDegraded : Health::kHealthy,
                   fmt::format("the disk of {} is nearly full", describe_node(node.id)),
                   "delete files, or add nodes with 'reelfs node add'");
     }

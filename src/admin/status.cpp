@@ -42,6 +42,23 @@ bool is_voter_current(const ClusterStatus& status, const raft::GroupStatus& lead
   });
 }
 
+// True if every answering replica of `shard` has a majority of voters that answer and are verified.
+bool has_verified_majority(const ClusterStatus& status, const ShardInfo& shard) {
+  const auto is_verified = [&](const raft::Member& voter) {
+    const ReplicaStatus* replica = find_replica(status, voter.node, shard.id);
+    return replica != nullptr && replica->group.self == voter && replica->group.is_verified;
+  };
+  bool has_majority = false;
+  for (const NodeId node : shard.replicas) {
+    const ReplicaStatus* replica = find_replica(status, node, shard.id);
+    if (replica == nullptr) continue;
+    const std::vector<raft::Member>& voters = replica->group.configuration.voters;
+    has_majority = 2 * std::ranges::count_if(voters, is_verified) > std::ssize(voters);
+    if (!has_majority) break;
+  }
+  return has_majority && shard.leaving_replicas.empty();
+}
+
 // A replica's list of awaited voters is as old as its last election round. Voters that do answer
 // the administrator therefore count only if nothing else explains the wait, as in a partition.
 std::vector<NodeId> list_awaited_nodes(const ClusterStatus& status, const ShardInfo& shard) {
@@ -59,6 +76,8 @@ std::vector<NodeId> list_awaited_nodes(const ClusterStatus& status, const ShardI
       }
     }
   }
+  // The absent nodes are not needed, so a forced recovery would be the wrong remedy.
+  if (!absent_nodes.empty() && has_verified_majority(status, shard)) return {};
   const std::set<NodeId>& nodes = absent_nodes.empty() ? silent_nodes : absent_nodes;
   return {nodes.begin(), nodes.end()};
 }

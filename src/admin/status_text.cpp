@@ -71,7 +71,7 @@ std::string format_summary(const ClusterStatus& status) {
 
 std::string format_node_table(const ClusterStatus& status) {
   constexpr std::string_view kRowFormat =
-      "{:>4}  {:<21}  {:<8}  {:<8}  {:>7}  {:>8}  {:>10}  {:>10}  {:>12}\n";
+      "{:>4}  {:<21}  {:<16}  {:<8}  {:>7}  {:>8}  {:>10}  {:>10}  {:>12}\n";
   std::string text = fmt::format(kRowFormat, "node", "address", "domain", "state", "leaders",
                                  "replicas", "file data", "available", "requests");
   for (const NodeInfo& node : status.map->nodes) {

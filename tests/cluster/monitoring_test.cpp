@@ -39,6 +39,8 @@ TEST_F(MonitoringTest, LockHolderIsListedAndEvictionReleasesItsLock) {
 
     reelfs evict "${config[@]}" --session "$session"
     flock --timeout 60 b/shot/scene true
+    echo stale >&3 && exec 3>&- && [[ -s b/shot/scene ]] && exit 1
+    until touch a/new-session; do sleep 0.1; done
     reelfs sessions "${config[@]}" --json | jq -e "length > 0 and all(.session != $session)"
     ! reelfs evict "${config[@]}" --session "$session"
   )sh",
@@ -72,6 +74,7 @@ TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
 TEST_F(MonitoringTest, BrowserPlotsTheClusterAndShowsNamesAsText) {
   ASSERT_TRUE(kill_nodes({2}));
   EXPECT_TRUE(run_under_load(R"sh(
+    until curl $url/status.json | jq -e '.health == "degraded"'; do :; done
     "$SOURCE_DIRECTORY/scripts/render-status-page" $url/ 3 --dump-dom | sed '/<script>/,$d' >page
     cat page
     grep -q 'id="health"[^>]*>degraded<' page

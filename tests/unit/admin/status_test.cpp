@@ -60,6 +60,22 @@ TEST_F(StatusTest, NamesAStalledDisk) {
               HasSubstr("the disk of node 2 (node2:7000) is stalled"));
 }
 
+TEST_F(StatusTest, DoesNotSuggestRecoveryDuringAnElection) {
+  ClusterStatus status = collect_status();
+  status.nodes[1] = make_error(ErrorCode::kUnavailable);
+  status = evaluate_status(status.map, status.nodes, {});
+  EXPECT_THAT(format_status_text(status), HasSubstr("shards have no leader yet"));
+  EXPECT_FALSE(plan_recovery(status, {NodeId(1)}).has_value());
+}
+
+TEST_F(StatusTest, NamesADiskWithoutSpaceForFileData) {
+  ClusterStatus status = collect_status();
+  status.nodes[2]->disk_usage.available_bytes = 0;
+  status = evaluate_status(status.map, status.nodes, {});
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_THAT(format_status_text(status), HasSubstr("node 2 (node2:7000) is nearly full"));
+}
+
 TEST_F(StatusTest, SaysForWhomARebootedMajorityWaits) {
   lose_majority();
   cluster_->start_node(NodeId(1));
