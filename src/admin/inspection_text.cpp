@@ -43,6 +43,7 @@ std::string get_operation_name(MethodId method) {
       {RemoveRequest::kMethod, "remove"},
       {RenameRequest::kMethod, "rename"},
       {ReadDirectoryRequest::kMethod, "readdir"},
+      {GetDirectoryLayoutRequest::kMethod, "get_layout"},
       {GetAttributesRequest::kMethod, "getattr"},
       {SetAttributesRequest::kMethod, "setattr"},
       {CheckAccessRequest::kMethod, "access"},

@@ -9,7 +9,7 @@ using InstallationTest = ClusterFixture;
 TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
   ASSERT_TRUE(run_script(R"sh(
     dpkg-deb --extract "$("$SOURCE_DIRECTORY/scripts/package" "$(command -v reelfs)" .)" root
-    dpkg-deb --field reelfs_*.deb Depends | grep librocksdb
+    dpkg-deb --field reelfs_*.deb Depends | grep libfuse3
     zgrep '^.SS reelfs node drain' root/usr/share/man/man1/reelfs.1.gz
     root/usr/bin/reelfs cluster start --directory cluster --nodes 3
     root/usr/bin/reelfs bench render --config cluster/client.toml --sessions 2 --duration 1
