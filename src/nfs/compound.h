@@ -81,8 +81,9 @@ class Compound {
 
   template <typename Request>
   Task<Result<typename Request::Response>> call_gateway(Request request) {
+    services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
     return retry_transient_errors([&gateway = services_.gateway, request = std::move(request)] {
-      return gateway.execute_request(request);
+      return gateway.get_meter().measure_call(Request::kMethod, gateway.execute_request(request));
     });
   }
 

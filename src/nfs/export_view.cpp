@@ -41,7 +41,7 @@ std::vector<ExportMatch> match_exports(const ClusterMap& map, std::string_view p
 }  // namespace
 
 ExportView::ExportView(const ClusterMap& map, std::string_view peer_address)
-    : map_version_(map.version), root_{.inode = kPseudoRoot} {
+    : map_version_(map.version), peer_address_(peer_address), root_{.inode = kPseudoRoot} {
   pseudo_directories_[kPseudoRoot];
   std::map<std::string_view, const Export*> exports_by_path;
   for (const ExportMatch& match : match_exports(map, peer_address)) {

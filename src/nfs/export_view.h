@@ -29,6 +29,7 @@ class ExportView {
   [[nodiscard]] MapVersion get_map_version() const { return map_version_; }
   [[nodiscard]] bool is_empty() const { return rules_.empty(); }
   [[nodiscard]] const FileHandle& get_root() const { return root_; }
+  [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   // Both return nullptr for what the peer may not use.
   [[nodiscard]] const ExportRules* find_rules(InodeId export_root) const;
   [[nodiscard]] const PseudoDirectory* find_pseudo_directory(InodeId id) const;
@@ -40,6 +41,7 @@ class ExportView {
   void add_path(const Export& added);
 
   MapVersion map_version_;
+  std::string peer_address_;
   FileHandle root_;
   std::map<InodeId, ExportRules> rules_;
   std::map<InodeId, PseudoDirectory> pseudo_directories_;

@@ -28,10 +28,8 @@ Status add_founding_node(const std::string& machine, size_t disk_index, InitArgu
   arguments.specification.nodes.push_back(
       {fmt::format("{}:{}", address.substr(0, address.rfind(':')), port),
        make_failure_domain(rack, parts.host)});
-  // Nodes at different loopback addresses of one machine must not share their HTTP address.
-  const std::string http_host = parts.host.starts_with("127.") ? parts.host : "127.0.0.1";
-  settings.push_back({.data_directory = arguments.data_directories[disk_index],
-                      .http_address = fmt::format("{}:{}", http_host, port + kHttpPortOffset)});
+  settings.push_back(choose_node_settings({parts.host, static_cast<uint16_t>(port)},
+                                          arguments.data_directories[disk_index], disk_index == 0));
   return {};
 }
 

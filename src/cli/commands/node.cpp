@@ -33,10 +33,13 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
                    client->run_task(admin::add_node(
                        connection, arguments.address,
                        make_failure_domain(arguments.failure_domain, address.host))));
-  const NodeSettings settings{
-      .data_directory = arguments.data_directory,
-      .nfs_address = choose_nfs_address(address),
-      .http_address = fmt::format("127.0.0.1:{}", address.port + kHttpPortOffset)};
+  const auto shares_host = [&](const NodeInfo& other) {
+    return other.id != node && other.state != NodeState::kRemoved &&
+           parse_address(other.address).value_or(HostAndPort()).host == address.host;
+  };
+  const NodeSettings settings =
+      choose_node_settings(address, arguments.data_directory,
+                           std::ranges::none_of(connection.get_map().nodes, shares_host));
   const std::filesystem::path output_directory = directory.get_node_directory(node);
   RETURN_IF_ERROR(
       directory.write_node_files(connection.get_map(), node, settings, output_directory));

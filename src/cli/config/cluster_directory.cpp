@@ -56,12 +56,20 @@ Status check_path_is_unused(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::string choose_nfs_address(const HostAndPort& node_address) {
-  const std::string& host = node_address.host;
-  if (!host.starts_with("127.") && host != "localhost" && host != "::1") {
-    return host.find(':') == std::string::npos ? "0.0.0.0:2049" : "[::]:2049";
+NodeSettings choose_node_settings(const HostAndPort& address, const std::string& data_directory,
+                                  bool is_first_on_host) {
+  const std::string& host = address.host;
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  NodeSettings settings{.data_directory = data_directory};
+  if (host.starts_with("127.") || host == "localhost" || host == "::1") {
+    settings.nfs_address =
+        fmt::format("{}:{}", is_ipv6 ? "[::1]" : host, address.port + kNfsPortOffset);
+  } else if (is_first_on_host) {
+    settings.nfs_address = is_ipv6 ? "[::]:2049" : "0.0.0.0:2049";
   }
-  return fmt::format("{}:{}", host == "::1" ? "[::1]" : host, node_address.port + kNfsPortOffset);
+  settings.http_address = fmt::format("{}:{}", host.starts_with("127.") ? host : "127.0.0.1",
+                                      address.port + kHttpPortOffset);
+  return settings;
 }
 
 Result<ClusterMap> ClusterDirectory::create_cluster(

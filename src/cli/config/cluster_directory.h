@@ -30,9 +30,11 @@ struct NodeSettings {
   size_t log_reserve_mib = 0;
 };
 
-// Returns the standard NFS port on all interfaces, or for a node on loopback, whose machine may
-// have several, the port kNfsPortOffset above its own.
-[[nodiscard]] std::string choose_nfs_address(const HostAndPort& node_address);
+// The first node of a machine serves NFS on the standard port of all interfaces. A node on loopback
+// uses the port kNfsPortOffset above its own instead. HTTP is always on loopback.
+[[nodiscard]] NodeSettings choose_node_settings(const HostAndPort& address,
+                                                const std::string& data_directory,
+                                                bool is_first_on_host);
 
 class ClusterDirectory {
  public:
