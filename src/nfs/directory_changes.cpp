@@ -5,7 +5,9 @@ namespace {
 
 constexpr size_t kMaximumObservationCount = 1 << 16;
 constexpr uint32_t kContentionThreshold = 3;
-constexpr Duration kContentionInterval = 1s;
+constexpr Duration kSuspensionInterval = 1s;
+// A mutation does not wait for the election of a shard that only its change_info4 needs.
+constexpr Duration kCounterTimeout = 200ms;
 
 // No change attribute has the top bit, so the client revalidates whatever it has cached.
 ChangeInfo make_unmeasured_change(bool has_changed) {
@@ -15,24 +17,42 @@ ChangeInfo make_unmeasured_change(bool has_changed) {
 
 }  // namespace
 
-void DirectoryChanges::record_attributes(const Attributes& directory) {
+DirectoryChanges::Observation& DirectoryChanges::get_observation(InodeId directory) {
   if (observations_.size() >= kMaximumObservationCount) observations_.clear();
-  uint64_t& counter = observations_[directory.inode].change_counter;
+  return observations_[directory];
+}
+
+void DirectoryChanges::record_attributes(const Attributes& directory) {
+  uint64_t& counter = get_observation(directory.inode).change_counter;
   counter = std::max(counter, directory.change_counter);
 }
 
+Task<> DirectoryChanges::fetch_attributes(InodeId directory, Future<Result<Attributes>> result) {
+  result.set_value(co_await gateway_.execute_request(GetAttributesRequest{directory}));
+}
+
 Task<std::optional<uint64_t>> DirectoryChanges::read_counter(InodeId directory) {
-  const Result<Attributes> attributes =
-      co_await gateway_.execute_request(GetAttributesRequest{directory});
+  const Future<Result<Attributes>> result;
+  TaskScope fetch;
+  fetch.spawn_task(fetch_attributes(directory, result));
+  if (!co_await result.wait_for(kCounterTimeout)) {
+    suspend_measurement(directory);
+    co_return std::nullopt;
+  }
+  const Result<Attributes> attributes = result.take_ready_value();
   if (!attributes || attributes->link_count == 0) co_return std::nullopt;
   record_attributes(*attributes);
   co_return attributes->change_counter;
 }
 
+void DirectoryChanges::suspend_measurement(InodeId directory) {
+  get_observation(directory).suspension_end_time = get_loop().get_time() + kSuspensionInterval;
+}
+
 Task<std::optional<uint64_t>> DirectoryChanges::read_counter_before(InodeId directory) {
   const auto position = observations_.find(directory);
   if (position == observations_.end()) co_return co_await read_counter(directory);
-  if (get_loop().get_time() < position->second.contention_end_time) co_return std::nullopt;
+  if (get_loop().get_time() < position->second.suspension_end_time) co_return std::nullopt;
   co_return position->second.change_counter;
 }
 
@@ -44,12 +64,10 @@ Task<ChangeInfo> DirectoryChanges::describe_change(InodeId directory,
   const std::optional<uint64_t> after = co_await read_counter(directory);
   if (!after) co_return make_unmeasured_change(true);
   const bool is_atomic = *after - *before == own_change_count;
-  Observation& observation = observations_[directory];
+  Observation& observation = get_observation(directory);
   observation.contention_count =
       *after - *before > own_change_count ? observation.contention_count + 1 : 0;
-  if (observation.contention_count >= kContentionThreshold) {
-    observation.contention_end_time = get_loop().get_time() + kContentionInterval;
-  }
+  if (observation.contention_count >= kContentionThreshold) suspend_measurement(directory);
   co_return ChangeInfo{is_atomic, *before, *after};
 }
 

@@ -30,10 +30,13 @@ class DirectoryChanges {
     uint64_t change_counter = 0;
     // Consecutive mutations that were not the only change.
     uint32_t contention_count = 0;
-    TimePoint contention_end_time;
+    TimePoint suspension_end_time;
   };
 
+  Observation& get_observation(InodeId directory);
+  Task<> fetch_attributes(InodeId directory, Future<Result<Attributes>> result);
   Task<std::optional<uint64_t>> read_counter(InodeId directory);
+  void suspend_measurement(InodeId directory);
 
   gateway::Gateway& gateway_;
   absl::flat_hash_map<InodeId, Observation> observations_;

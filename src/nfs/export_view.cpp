@@ -57,7 +57,8 @@ void ExportView::add_path(const Export& added) {
   FileHandle* handle = &root_;
   InodeId parent;
   std::string path;
-  for (const std::string& name : split_export_path(added.path).value()) {
+  const std::vector<std::string> names = split_export_path(added.path).value();
+  for (const std::string& name : names) {
     if (!handle->is_pseudo_directory()) return;
     PseudoDirectory& directory = pseudo_directories_[handle->inode];
     directory.parent = std::exchange(parent, handle->inode);

@@ -9,7 +9,7 @@
 namespace reelfs::nfs {
 
 // With one more kDefaultShardTimeout, a node without quorum gives up within 5 s.
-inline constexpr Duration kRetryTimeout = 2s;
+inline constexpr Duration kRetryTimeout = 1500ms;
 
 // Repeats `attempt`, a function Task<Result<T>>(), while it fails with a transient error, for up to
 // kRetryTimeout. A transient error is never answered (I8); it closes the connection, and the client

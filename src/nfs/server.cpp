@@ -11,6 +11,8 @@ constexpr size_t kConnectionMemoryLimit = size_t{32} << 20;
 constexpr size_t kCompoundBaseMemory = size_t{8} << 10;
 constexpr size_t kUnsentByteLimit = size_t{4} << 20;
 constexpr Duration kDrainPollInterval = 2ms;
+// Peers without an export stay connected to learn why they are refused, but cannot exhaust a lane.
+constexpr size_t kMaximumRefusedConnectionCount = 32;
 
 size_t estimate_reply_size(const CompoundCall& call) {
   size_t size = 0;
@@ -40,6 +42,14 @@ class Server::ClientConnection {
 
   [[nodiscard]] const ConnectionAddresses& get_addresses() const { return addresses_; }
 
+  const ExportView& refresh_exports() {
+    const ClusterMap& map = server_.services_->router.get_map();
+    if (!exports_ || exports_->get_map_version() != map.version) {
+      exports_ = std::make_shared<const ExportView>(map, addresses_.peer_address);
+    }
+    return *exports_;
+  }
+
  private:
   Task<> serve_record(Bytes record) {
     ++server_.call_count_;
@@ -68,14 +78,6 @@ class Server::ClientConnection {
     set_used_memory(used_memory_ - memory_size);
   }
 
-  const ExportView& refresh_exports() {
-    const ClusterMap& map = server_.services_->router.get_map();
-    if (!exports_ || exports_->get_map_version() != map.version) {
-      exports_ = std::make_shared<const ExportView>(map, addresses_.peer_address);
-    }
-    return *exports_;
-  }
-
   void set_used_memory(size_t size) {
     const bool was_full = std::exchange(used_memory_, size) >= kConnectionMemoryLimit;
     const bool is_full = size >= kConnectionMemoryLimit;
@@ -102,13 +104,22 @@ Server::Server(RecordNetwork& network, gateway::Gateway& gateway, ShardRouter& r
                std::function<Task<Result<FileSystemUsage>>()> read_usage)
     : services_(new LaneServices{gateway, router, std::move(read_usage)}) {
   network.accept_connections([this](std::unique_ptr<Connection> connection, std::string address) {
-    const uint64_t id = ++accepted_count_;
-    connections_[id] =
-        std::make_unique<ClientConnection>(*this, id, std::move(connection), std::move(address));
+    add_connection(std::move(connection), std::move(address));
   });
 }
 
 Server::~Server() = default;
+
+void Server::add_connection(std::unique_ptr<Connection> connection, std::string local_address) {
+  const uint64_t id = ++accepted_count_;
+  const auto& added = connections_[id] = std::make_unique<ClientConnection>(
+      *this, id, std::move(connection), std::move(local_address));
+  if (!added->refresh_exports().is_empty()) return;
+  refused_ids_.push_back(id);
+  if (refused_ids_.size() <= kMaximumRefusedConnectionCount) return;
+  connections_.erase(refused_ids_.front());
+  refused_ids_.pop_front();
+}
 
 std::vector<ConnectionAddresses> Server::list_connections() const {
   std::vector<ConnectionAddresses> addresses;

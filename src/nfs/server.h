@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -38,10 +39,14 @@ class Server {
  private:
   class ClientConnection;
 
+  void add_connection(std::unique_ptr<Connection> connection, std::string local_address);
+
   std::unique_ptr<LaneServices> services_;
   uint64_t accepted_count_ = 0;
   uint64_t call_count_ = 0;
   std::map<uint64_t, std::unique_ptr<ClientConnection>> connections_;
+  // The newest connections whose peers had no export when they connected.
+  std::deque<uint64_t> refused_ids_;
 };
 
 }  // namespace reelfs::nfs

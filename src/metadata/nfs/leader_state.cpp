@@ -48,10 +48,10 @@ void register_handlers(MetadataService& service) {
                           LoadSessionRequest, RenewSessionsRequest, CheckpointSlotRequest,
                           DestroyNfsSessionRequest, DestroyClientRequest, CompleteReclaimRequest>(
       service);
-  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, CheckShareRequest,
-                          SettleOpenRequest, ReleaseShareRequest, DowngradeOpenRequest,
-                          CloseOpenRequest, CheckStatesRequest, PrepareLockRequest,
-                          RecordLockRequest, FreeStateRequest>(service);
+  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
+                          CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
+                          DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
+                          PrepareLockRequest, RecordLockRequest, FreeStateRequest>(service);
   service.register_handler(&pin_result);
 }
 

@@ -162,6 +162,15 @@ struct AddOpenRequest {
   ShareMode mode;
 };
 
+// Records `error` as the outcome of an open, unless an AddOpenRequest with this id came first.
+struct FailOpenRequest {
+  static constexpr MethodId kMethod{509};
+  using Response = AddOpenResponse;
+
+  RequestId id;
+  Error error;
+};
+
 // Returns whether an open other than `open`, of a client with a current lease, conflicts with it.
 // If `open` denies access, later opens of the inode at this shard get needs_share_check.
 struct CheckShareRequest {

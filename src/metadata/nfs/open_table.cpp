@@ -130,6 +130,13 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(AddOpenRequest request) 
       });
 }
 
+Task<Result<AddOpenResponse>> OpenTable::handle_request(FailOpenRequest request) {
+  co_return co_await mutate_client_state(leader_, request.id,
+                                         [&](storage::View& /*view*/) -> Result<AddOpenResponse> {
+                                           return make_error(request.error);
+                                         });
+}
+
 Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
   const NfsStateId& state = request.open.id;
   const ClientTable& clients = leader_.get_nfs().get_clients();

@@ -34,6 +34,7 @@ class OpenTable {
   void list_held_inodes(ShardId inode_shard, std::vector<InodeId>& inodes) const;
 
   Task<Result<AddOpenResponse>> handle_request(AddOpenRequest request);
+  Task<Result<AddOpenResponse>> handle_request(FailOpenRequest request);
   Task<Result<bool>> handle_request(CheckShareRequest request);
   Task<Result<rpc::Empty>> handle_request(SettleOpenRequest request);
   Task<Result<rpc::Empty>> handle_request(ReleaseShareRequest request);

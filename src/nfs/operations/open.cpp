@@ -208,8 +208,7 @@ class OpenExecution {
     if (is_transient(found.error().code) || !compound_.may_be_resend()) {
       co_return make_error(found.error());
     }
-    co_return metadata::decode_reply<home::AddOpenResponse>(
-        co_await compound_.call_home(home::PinResultRequest{id, make_error(found.error())}));
+    co_return co_await compound_.call_home(home::FailOpenRequest{id, found.error()});
   }
 
   Task<Status> check_share_reservations(const home::AddOpenResponse& added) {
