@@ -30,7 +30,7 @@ include(cmake/modules.cmake)
 foreach(directory
     src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
     src/metadata src/controller src/gateway src/nfs src/server src/client src/admin src/fuse
-    tools/checker tools/bench tools/posix_bench src/cli tests/simulation tests/cluster)
+    tools/checker tools/bench tools/posix_bench src/cli tests/simulation tests/fuzz tests/cluster)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -1,0 +1,12 @@
+# The decoders are compiled again here, with libFuzzer's coverage instrumentation.
+if(REELFS_SANITIZERS MATCHES "address")
+  set(source_directory ${CMAKE_SOURCE_DIR}/src)
+  add_executable(nfs_call_fuzzer nfs_call_fuzzer.cpp ${source_directory}/nfs/wire/call.cpp
+    ${source_directory}/nfs/attribute_codec.cpp ${source_directory}/nfs/file_handle.cpp
+    ${source_directory}/runtime/real/record_assembler.cpp)
+  target_compile_options(nfs_call_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_options(nfs_call_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(nfs_call_fuzzer PRIVATE reelfs_base)
+  set_target_properties(nfs_call_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  add_test(NAME nfs_call_fuzzer COMMAND nfs_call_fuzzer -seed=1 -runs=300000 -max_len=1024)
+endif()

@@ -1,0 +1,163 @@
+#include "admin/exports.h"
+#include "nfs/export_view.h"
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+Export make_export(std::string path, std::string_view network, InodeId root = {}) {
+  return {.path = std::move(path), .root = root, .networks = {parse_ip_network(network).value()}};
+}
+
+TEST(IpNetwork, ParsesAndFormatsBothFamilies) {
+  for (const char* text : {"10.1.0.0/16", "0.0.0.0/0", "192.0.2.7/32", "2001:db8::/32", "::/0"}) {
+    EXPECT_EQ(format_ip_network(parse_ip_network(text).value()), text);
+  }
+  for (const char* text : {"", "farm", "10.0.0.0/33", "10.0.0.0/", "10.0.0.1/8", "::/129"}) {
+    EXPECT_TRUE(has_error(parse_ip_network(text), ErrorCode::kInvalidArgument)) << text;
+  }
+}
+
+TEST(ExportList, RefusesAmbiguousPathsAndReplacesEqualOnes) {
+  std::vector<Export> exports;
+  for (const char* path : {"", "shots", "/shots/", "//shots", "/shots/../etc", "/."}) {
+    EXPECT_FALSE(add_export(exports, make_export(path, "10.0.0.0/8"))) << path;
+  }
+  for (const char* network : {"10.0.0.0/8", "10.1.0.0/16", "10.0.0.0/8"}) {
+    EXPECT_TRUE(is_ok(add_export(exports, make_export("/shots", network))));
+  }
+  EXPECT_EQ(exports.size(), 2);
+}
+
+TEST(ExportView, AppliesTheMostSpecificNetworkAndRequiresAPrivilegedPort) {
+  const InodeId root(7);
+  ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
+                             make_export("/shots", "10.1.0.0/16", root)}};
+  map.exports.back().is_read_only = false;
+  EXPECT_TRUE(ExportView(map, "10.2.0.1:700").find_rules(root)->is_read_only);
+  EXPECT_FALSE(ExportView(map, "10.1.0.1:700").find_rules(root)->is_read_only);
+  EXPECT_FALSE(ExportView(map, "[::ffff:10.1.0.1]:700").is_empty());
+  for (const char* peer : {"10.1.0.1:1024", "11.0.0.1:700", "[2001:db8::1]:700", "host:700"}) {
+    EXPECT_TRUE(ExportView(map, peer).is_empty()) << peer;
+  }
+}
+
+class NfsExport : public NfsTest {
+ protected:
+  void SetUp() override {
+    NfsTest::SetUp();
+    shots_ = native_.create_directory(native_.create_directory(kRootInode, "show"), "shots");
+    native_.create_directory(kRootInode, "secret");
+  }
+
+  void export_shots(bool is_read_only) {
+    Export added = make_export("/show/shots", "10.0.0.0/8");
+    added.is_read_only = is_read_only;
+    ASSERT_TRUE(is_ok(
+        simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), std::move(added)))));
+    farm_.connect_to(NodeId(1));
+    if (farm_.client == SessionId()) farm_.start_session();
+    const auto reply = farm_.run_compound(PutRootHandleOperation(), LookupOperation{"show"},
+                                          LookupOperation{"shots"}, GetHandleOperation());
+    ASSERT_EQ(reply.status, NfsStatus::kOk);
+    shots_handle_ = reply.get_result();
+  }
+
+  InodeId shots_;
+  std::string shots_handle_;
+  NfsClient farm_{cluster_, "10.0.0.1"};
+};
+
+TEST_F(NfsExport, PeerWithoutAnExportIsRefused) {
+  farm_.connect_to(NodeId(0));
+  farm_.send_record(farm_.make_raw_call(ExchangeIdOperation{.owner = "farm"}).record);
+  EXPECT_EQ(farm_.receive_record().value().get_view(),
+            encode_xdr(DeniedReplyHeader{1}, AuthStatus::kTooWeak));
+}
+
+TEST_F(NfsExport, PseudoDirectoriesShowOnlyThePathsToExports) {
+  export_shots(true);
+  const auto listing =
+      farm_.run_compound(PutRootHandleOperation(), ReadDirectoryOperation{.maximum_size = 4096});
+  ASSERT_EQ(listing.get_result().entries.size(), 1);
+  EXPECT_EQ(listing.get_result().entries.front().name, "show");
+  EXPECT_EQ(farm_.run_compound(PutRootHandleOperation(), LookupOperation{"secret"}).status,
+            NfsStatus::kNotFound);
+  EXPECT_EQ(farm_.run_compound(PutRootHandleOperation(), NfsClient::make_open("file")).status,
+            NfsStatus::kReadOnly);
+}
+
+TEST_F(NfsExport, ReadOnlyExportRefusesEveryChange) {
+  export_shots(true);
+  native_.create_file(shots_, "file");
+  const PutHandleOperation put_shots{shots_handle_};
+  const LookupOperation look_up_file{"file"};
+  for (const NfsStatus status : {
+           farm_.run_compound(put_shots, NfsClient::make_open("new", kNfsShareRead)).status,
+           farm_.run_compound(put_shots, NfsClient::make_open("file")).status,
+           farm_.run_compound(put_shots, CreateOperation{.name = "new"}).status,
+           farm_.run_compound(put_shots, RemoveOperation{"file"}).status,
+           farm_.run_compound(put_shots, SaveHandleOperation(), RenameOperation{"file", "b"})
+               .status,
+           farm_.run_compound(put_shots, look_up_file, WriteOperation()).status,
+           farm_.run_compound(put_shots, look_up_file, SetAttributesOperation()).status,
+       }) {
+    EXPECT_EQ(status, NfsStatus::kReadOnly);
+  }
+  EXPECT_EQ(farm_.run_compound(put_shots, OpenOperation{.name = "file"}).status, NfsStatus::kOk);
+}
+
+TEST_F(NfsExport, RootIsSquashed) {
+  export_shots(false);
+  const auto create_file = [&] {
+    return farm_.run_compound(PutHandleOperation{shots_handle_}, NfsClient::make_open("file"));
+  };
+  EXPECT_EQ(create_file().status, NfsStatus::kAccessDenied);
+  ASSERT_TRUE(is_ok(native_.send_copy(
+      SetAttributesRequest{.id = native_.make_request_id(1), .inode = shots_, .mode = 0777})));
+  const Attributes attributes = native_.get_attributes(create_file().get_result().state.inode);
+  EXPECT_EQ(std::tie(attributes.user.value, attributes.group.value),
+            std::tuple(kAnonymousId, kAnonymousId));
+}
+
+TEST_F(NfsExport, HandlesDoNotLeadOutOfTheExport) {
+  export_shots(false);
+  const auto use_handle = [&](std::string_view handle) {
+    return farm_.run_compound(PutHandleOperation{handle}).status;
+  };
+  for (size_t index = 0; index < shots_handle_.size(); ++index) {
+    std::string altered = shots_handle_;
+    altered[index] ^= 1;
+    EXPECT_NE(use_handle(altered), NfsStatus::kOk);
+  }
+  EXPECT_EQ(use_handle(nfs_.open_file("of-another-export").handle), NfsStatus::kStale);
+  EXPECT_EQ(farm_.run_compound(PutHandleOperation{shots_handle_}, LookupParentOperation()).status,
+            NfsStatus::kNotFound);
+
+  native_.create_directory(shots_, "shot");
+  const auto shot = farm_.run_compound(PutHandleOperation{shots_handle_}, LookupOperation{"shot"},
+                                       GetHandleOperation());
+  const auto look_up_parent = [&] {
+    return farm_.run_compound(PutHandleOperation{shot.get_result()}, LookupParentOperation())
+        .status;
+  };
+  EXPECT_EQ(look_up_parent(), NfsStatus::kOk);
+  rename_natively({shots_, "shot"}, {kRootInode, "shot"});
+  EXPECT_EQ(look_up_parent(), NfsStatus::kStale);
+}
+
+TEST_F(NfsExport, RemovalTakesEffectOnOpenConnections) {
+  export_shots(true);
+  admin::ClusterConnection& connection = cluster_.get_admin_connection();
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(admin::add_export(connection, make_export("/secret", "10.0.0.1")))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::remove_export(connection, "/show/shots"))));
+  simulator_.run_for(10ms);
+  EXPECT_EQ(farm_.run_compound(PutHandleOperation{shots_handle_}).status, NfsStatus::kStale);
+  EXPECT_TRUE(has_error(
+      simulator_.run_task(admin::add_export(connection, make_export("/absent", "10.0.0.1"))),
+      ErrorCode::kNotFound));
+}
+
+}  // namespace
+}  // namespace reelfs::nfs

@@ -1,0 +1,72 @@
+// A simulated cluster with one NFS client and one native client.
+#pragma once
+
+#include "client/open_file.h"
+#include "client/path.h"
+#include "simulation/scenarios/file_system_test.h"
+#include "unit/nfs/nfs_client.h"
+
+namespace reelfs::nfs {
+
+class NfsTest : public SimulatedTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
+    nfs_.connect_to(NodeId(0));
+    nfs_.start_session();
+  }
+
+  void TearDown() override {
+    restart_dead_nodes();
+    const admin::FsckReport report = cluster_.run_fsck();
+    EXPECT_TRUE(report.is_clean()) << admin::format_fsck_text(report);
+  }
+
+  void restart_dead_nodes() {
+    for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+      if (cluster_.get_host(node).get_process() == nullptr) cluster_.start_node(node);
+    }
+    ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
+  }
+
+  // Sends `call`, and returns when the node that serves it has died at `crash_point`.
+  template <typename... Operations>
+  void crash_during_call(const Call<Operations...>& call, std::string_view crash_point) {
+    const uint64_t crash_count = get_coverage(crash_point);
+    simulator_.get_hooks().arm_crash_point(crash_point);
+    nfs_.send_record(call.record);
+    EXPECT_FALSE(nfs_.receive_record());
+    EXPECT_EQ(get_coverage(crash_point), crash_count + 1);
+  }
+
+  std::unique_ptr<client::OpenFile>& open_natively(const std::string& path) {
+    const client::OpenOptions options{.access_mask = kAccessRead | kAccessWrite};
+    return native_.get_process().create_object<std::unique_ptr<client::OpenFile>>(
+        native_.run_task(client::open_path(session_, {}, path, options)).value());
+  }
+  void write_natively(const std::string& name, const std::string& content) {
+    native_.create_file(kRootInode, name);
+    const auto& file = open_natively("/" + name);
+    EXPECT_TRUE(is_ok(native_.run_task(file->write_at(0, Bytes(content)))));
+    EXPECT_TRUE(is_ok(native_.run_task(file->close_file())));
+  }
+  void rename_natively(const EntryName& source, const EntryName& destination) {
+    EXPECT_TRUE(is_ok(native_.run_task(session_.rename_entry({}, source, destination))));
+  }
+  uint64_t get_coverage(std::string_view name) {
+    return simulator_.get_hooks().get_coverage_count(name);
+  }
+
+  static simulation::ClusterOptions make_cluster_options() {
+    simulation::ClusterOptions options;
+    options.specification.exports = {make_loopback_export()};
+    return options;
+  }
+
+  simulation::SimulatedCluster cluster_{simulator_, make_cluster_options()};
+  simulation::TestClient native_{cluster_, {.metadata_cache_bytes = 0}};
+  client::Session& session_ = native_.get_session();
+  NfsClient nfs_{cluster_, "127.0.0.9"};
+};
+
+}  // namespace reelfs::nfs
