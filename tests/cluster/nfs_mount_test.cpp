@@ -1,0 +1,112 @@
+// The Linux kernel's NFS client on one node, and a native mount on another.
+#include <fcntl.h>
+
+#include <future>
+
+#include "cluster/cluster_fixture.h"
+#include "runtime/real/file_descriptor.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class NfsMountTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(start_cluster(3));
+    ASSERT_TRUE(mount_through_node(1, "native"));
+  }
+
+  // Runs `script` in a guest that has mounted `path` at /mnt, in the fixture's directory.
+  Outcome run_in_guest(const std::string& path, const std::string& script) const {
+    const std::string address = get_node(0).nfs_address;
+    return run_script(fmt::format(R"sh(
+cat >guest-script <<'END'
+mount -t nfs4 -o vers=4.1,nconnect=2,addr=10.0.2.2,port={0} 10.0.2.2:{1} /mnt
+{2}
+umount /mnt
+END
+"$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --forward {0} bash -euxo pipefail guest-script
+)sh",
+                                  address.substr(address.rfind(':') + 1), path, script));
+  }
+  Outcome wait_for_file(const std::string& name) const {
+    return run_script("until test -e " + name + "; do sleep 0.05; done");
+  }
+};
+
+// Locks or unlocks the whole file without waiting.
+bool set_posix_lock(const FileDescriptor& file, int16_t type) {
+  const struct flock lock{.l_type = type};
+  return fcntl(file.get_value(), F_SETLK, &lock) == 0;
+}
+
+TEST_F(NfsMountTest, TreesAreCopiedInBothDirections) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -p tree/many
+    cp -r "$SOURCE_DIRECTORY"/src/base tree
+    head -c 5000001 /dev/urandom >tree/plate
+    ln tree/plate tree/hard_link
+    ln -s ../missing tree/symbolic_link
+    mkfifo tree/fifo
+    touch tree/many/frame.{1..300}.exr
+    chmod 400 tree/many/frame.1.exr
+    chown 1234:5678 tree/plate
+    find tree -exec touch -h -d '2020-02-03 04:05:06' {} +
+    cp -a tree native/from-native
+  )sh"));
+  ASSERT_TRUE(run_in_guest("/", R"sh(
+    cp -a /mnt/from-native /mnt/temporary
+    mv /mnt/temporary /mnt/from-nfs
+    rm -r /mnt/from-native
+  )sh"));
+  EXPECT_TRUE(run_script(R"sh(
+    test -z "$(rsync --archive --hard-links --checksum --delete --dry-run --itemize-changes \
+      tree/ native/from-nfs/)"
+    test "$(ls native)" = from-nfs
+  )sh"));
+  EXPECT_TRUE(run_fsck());
+}
+
+TEST_F(NfsMountTest, LocksExcludeTheOtherProtocol) {
+  ASSERT_TRUE(run_script("touch native/first native/second"));
+  const FileDescriptor first(open(get_path("native/first").c_str(), O_RDWR | O_CLOEXEC));
+  const FileDescriptor second(open(get_path("native/second").c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_TRUE(set_posix_lock(first, F_WRLCK));
+  // The kernel sends flock as a lock on all bytes.
+  auto guest = std::async(std::launch::async, [this] {
+    return run_in_guest("/", R"sh(
+      if flock --nonblock /mnt/first true; then exit 1; fi
+      flock /mnt/second sh -c 'touch is-locked; flock /mnt/first true'
+    )sh");
+  });
+  EXPECT_TRUE(wait_for_file("is-locked"));
+  EXPECT_FALSE(set_posix_lock(second, F_RDLCK));
+  EXPECT_TRUE(set_posix_lock(first, F_UNLCK));
+  EXPECT_TRUE(guest.get());
+  EXPECT_TRUE(set_posix_lock(second, F_WRLCK));
+}
+
+TEST_F(NfsMountTest, ExportsAreReadOnlyAndSquashRootByDefault) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -p native/show/textures
+    echo public >native/show/textures/public
+    (umask 077 && echo private >native/show/textures/private)
+    reelfs export remove --config cluster/client.toml --path /
+    reelfs export add --config cluster/client.toml --path /show/textures --network 127.0.0.1 \
+      --any-port
+  )sh",
+                         "/show/textures  127.0.0.1/32  read-only, root squashed, any port"));
+  EXPECT_TRUE(expect_failure(
+      "reelfs export add --config cluster/client.toml --path /absent --network 127.0.0.1", 1,
+      "cannot export /absent"));
+  EXPECT_TRUE(run_in_guest("/", R"sh(
+    test "$(ls /mnt)" = show
+    test "$(cat /mnt/show/textures/public)" = public
+    (cat /mnt/show/textures/private || true) 2>&1 | grep 'Permission denied'
+    (mkdir /mnt/show/textures/new || true) 2>&1 | grep -E 'Read-only|Permission denied'
+    umount /mnt/show/textures
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
