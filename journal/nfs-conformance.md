@@ -1,0 +1,17 @@
+# pynfs, Connectathon and fsx
+
+Three local nodes. pynfs 4.1 with `--minorversion 1 --maketree --rundeps all` passes 172 of 183.
+
+| Failing tests | Cause |
+|---|---|
+| DELEG1, 2, 3, 5, 6, 7, 8, 23 | They require a delegation. Delegations are optional, and OPEN refuses them with a reason. |
+| DELEG24, 25 | They require the attribute `open_arguments` and a write delegation. |
+| COUR2 | It expects that a second client gets a lock 40 s (the lease and 10 s) after the holder fell silent. A holder has 60 s to reconnect, so its locks are kept for 120 s. |
+
+COUR2 could pass with a longer advertised lease. Linux renews at two thirds of the lease L, so state must be kept for
+2L/3 + 60 s, and that is below L + 10 s only if L exceeds 150 s. A dead client would then block others for longer than it
+does now. COUR3, COUR5 and COUR6 pass because a share reservation, unlike a lock, binds only while its lease is current.
+
+Connectathon's basic, general, special and lock tests pass with Linux 6.1; the lock test prints one warning.
+fsx ran with `nconnect=4`: 10,000 operations with the defaults, 1,500 on a file of 8 MB with operations of up to 2 MB,
+and 5,000 with direct I/O.
