@@ -62,6 +62,13 @@ Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeStat
   co_return Status();
 }
 
+Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation) {
+  CO_RETURN_IF_ERROR(co_await connection.get_router().call_leader(
+      kControllerShard, controller::RevokeCredentialRequest{std::move(revocation)},
+      kControllerTimeout));
+  co_return Status();
+}
+
 Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
   if (status.map->find_node(node) == nullptr)
     return make_error(ErrorCode::kNotFound, "node {} does not exist", node);

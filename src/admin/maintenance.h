@@ -15,6 +15,9 @@ Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address
 // See controller::SetNodeStateRequest.
 Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state);
 
+// Returns once the revocation is committed. Each node applies it when it receives the new map.
+Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation);
+
 // Fails, naming the reason, if without `node` some shard would lack a majority of current replicas
 // or some chunk group a majority of complete copies.
 Status check_safe_to_stop(const ClusterStatus& status, NodeId node);

@@ -11,6 +11,7 @@
 #include "client/leader_locator.h"
 #include "client/memory_budget.h"
 #include "client/node_selector.h"
+#include "client/proof_table.h"
 #include "protocol/data_operations.h"
 #include "protocol/lock_operations.h"
 #include "rpc/endpoint.h"
@@ -85,6 +86,7 @@ class Client {
   Task<Result<typename Request::Response>> call_node(const std::string& address, Request request,
                                                      Duration timeout) {
     const CallTraits traits = get_call_traits(request);
+    proofs_.attach_proofs(request);
     return get_channel(address, own_route_, traits).call(std::move(request), timeout);
   }
 
@@ -106,6 +108,7 @@ class Client {
   Route create_route();
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
+  [[nodiscard]] ProofTable& get_proofs() { return proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] MemoryBudget& get_read_ahead_budget() { return read_ahead_budget_; }
 
@@ -143,6 +146,7 @@ class Client {
   rpc::Endpoint endpoint_;
   NodeSelector selector_;
   LeaderLocator locator_;
+  ProofTable proofs_;
   Route own_route_;
   size_t route_count_ = 0;
   // The metadata lanes of all nodes, or nothing if requests must not choose among them.
@@ -159,9 +163,6 @@ class Client {
 };
 
 template <typename Request>
-concept Mutation = std::is_same_v<decltype(Request::id), RequestId>;
-
-template <typename Request>
 Task<Result<typename Request::Response>> Client::call(Route& route, Request request,
                                                       std::optional<Duration> timeout) {
   std::optional<Result<typename Request::Response>> final_reply;
@@ -171,10 +172,12 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     }
     return attempt_call(channel, request, final_reply);
   };
+  proofs_.attach_proofs(request);
   CallTraits traits = get_call_traits(request);
   if constexpr (Mutation<Request>) traits.shard = request.id.prior_owner;
   if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
+  if (*final_reply) proofs_.record_proofs(**final_reply);
   co_return std::move(*final_reply);
 }
 

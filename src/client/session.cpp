@@ -30,6 +30,7 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
           route, CreateSessionRequest{client.get_options().name, get_loop().generate_random()},
           timeout));
   std::unique_ptr<Session> session(new Session(client, route, response.session));
+  session->squashes_root_ = response.squashes_root;
   session->scope_.spawn_task(
       session->send_keep_alives(std::max(response.keep_alive_interval, kMinimumKeepAliveInterval)));
   co_return session;
@@ -48,12 +49,14 @@ Task<Status> Session::close_session(std::optional<Duration> timeout) {
 Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryName entry,
                                                LookupDetail detail) {
   CO_RETURN_IF_ERROR(check_not_ended());
+  if (squashes_root_) squash_root(credentials);
   co_return merge_local_state(
       co_await cache_.lookup_entry({std::move(credentials), std::move(entry)}, detail));
 }
 
 Task<Status> Session::check_access(Credentials credentials, InodeId inode, uint8_t access_mask) {
   CO_RETURN_IF_ERROR(check_not_ended());
+  if (squashes_root_) squash_root(credentials);
   co_return discard_response(
       co_await cache_.check_access({std::move(credentials), inode, access_mask}));
 }
@@ -123,6 +126,7 @@ Task<Result<std::string>> Session::read_symlink(InodeId inode) {
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentials, InodeId inode,
                                                            OpenOptions options) {
   CO_RETURN_IF_ERROR(check_not_ended());
+  if (squashes_root_) squash_root(credentials);
   std::shared_ptr<OpenInode> held = hold_inode(inode);
   if (options.round_count_before_lookup &&
       reports_.is_still_protected(*options.round_count_before_lookup)) {
@@ -227,7 +231,10 @@ std::shared_ptr<OpenInode> Session::find_open_inode(InodeId inode) const {
 }
 
 Result<Attributes> Session::merge_local_state(Result<Attributes> attributes) const {
-  if (!attributes || attributes->type != FileType::kRegular) return attributes;
+  if (!attributes) return attributes;
+  // The cache may have kept the attributes for longer than the table has kept their proof.
+  client_.get_proofs().record_proofs(*attributes);
+  if (attributes->type != FileType::kRegular) return attributes;
   const std::shared_ptr<OpenInode> held = find_open_inode(attributes->inode);
   if (!held) return attributes;
   held->observe_attributes(*attributes);

@@ -27,6 +27,8 @@ class Session {
   static Task<Result<std::unique_ptr<Session>>> create_session(
       Client& client, std::optional<Duration> timeout = std::nullopt);
 
+  ~Session() { client_.get_proofs().forget_session(id_); }
+
   // Flushes buffered writes, then ends the session, which releases its locks. `timeout` limits the
   // second step. A session that is destroyed without this expires like that of a crashed client.
   Task<Status> close_session(std::optional<Duration> timeout = std::nullopt);
@@ -101,6 +103,8 @@ class Session {
   Route route_;
   SessionId id_;
   bool has_ended_ = false;
+  // The cache checks permissions, so it needs the ids that the server would use.
+  bool squashes_root_ = false;
   SlotTable slots_;
   ReportTracker reports_;
   MetadataCache cache_{client_, route_};
@@ -133,7 +137,9 @@ Task<Result<typename Request::Response>> Session::call_node(std::string address,
     slot.emplace(slots_, co_await slots_.wait_for_slot());
     request.id = slot->get_request_id(id_);
   }
-  co_return co_await client_.call_node(address, std::move(request), timeout);
+  auto reply = co_await client_.call_node(address, std::move(request), timeout);
+  if (reply) client_.get_proofs().record_proofs(*reply);
+  co_return reply;
 }
 
 }  // namespace reelfs::client

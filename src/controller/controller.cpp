@@ -24,6 +24,7 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
     : replicas_(replicas), router_(router), options_(options) {
   register_handler<ReportNodeRequest>(PeerRole::kNode);
   register_handler<GetShardCountRequest>(PeerRole::kAdministrator);
+  register_handler<RevokeCredentialRequest>(PeerRole::kAdministrator);
   register_handler<AddNodeRequest>(PeerRole::kAdministrator);
   register_handler<SetNodeStateRequest>(PeerRole::kAdministrator);
   register_handler<ChangeExportsRequest>(PeerRole::kAdministrator);

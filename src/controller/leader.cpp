@@ -98,6 +98,13 @@ Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
   co_return get_map().version;
 }
 
+Task<Result<rpc::Empty>> Leader::handle_request(RevokeCredentialRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change_map(
+      [&](ClusterMap& map) { return add_revocation(map.revocations, request.revocation); }));
+  co_return rpc::Empty{};
+}
+
 Task<Result<uint32_t>> Leader::handle_request(GetShardCountRequest /*request*/) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
   CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));

@@ -31,6 +31,7 @@ class Leader {
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
+  Task<Result<rpc::Empty>> handle_request(RevokeCredentialRequest request);
   Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
 
  private:

@@ -49,6 +49,14 @@ struct SetNodeStateRequest {
   NodeState state = NodeState::kActive;
 };
 
+// From an administrator to the controller shard.
+struct RevokeCredentialRequest {
+  static constexpr MethodId kMethod{130};
+  using Response = rpc::Empty;
+
+  Revocation revocation;
+};
+
 // From the controller to the leader of a shard, which then moves its replicas to `nodes`.
 struct SetShardNodesRequest {
   static constexpr MethodId kMethod{113};

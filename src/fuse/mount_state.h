@@ -62,7 +62,10 @@ struct MountState {
       : options(std::move(mount_options)),
         client(network, options.client),
         sessions(client),
-        kernel(*this, invalidation_pool) {}
+        kernel(*this, invalidation_pool) {
+    client.get_proofs().enable_eviction(
+        [this](InodeId inode) { return nodes.contains_file(inode); });
+  }
 
   const MountOptions options;
   client::Client client;

@@ -54,6 +54,10 @@ class NodeTable {
 
   // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
   [[nodiscard]] KernelNode& get_node(KernelNodeId id);
+  // True while the kernel knows `inode`, which is not a directory.
+  [[nodiscard]] bool contains_file(InodeId inode) const {
+    return ids_by_identity_.contains(IdentityKey(KernelNodeId(), inode));
+  }
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:

@@ -13,7 +13,7 @@ Gateway::Gateway(ShardRouter& router, metadata::DirectoryRouter& directory_route
       directory_router_(directory_router),
       reader_(router, directory_router),
       data_path_(router, chunk_client, options.files),
-      lease_broker_(router) {}
+      lease_broker_(router, options) {}
 
 template <typename Request>
 Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request request) {

@@ -39,6 +39,12 @@ class Gateway {
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
+  Task<Result<std::optional<LeaseGrant>>> execute_request(AcquireLeaseRequest request) {
+    return lease_broker_.acquire_lease(request);
+  }
+  Task<Result<std::vector<LeaseRecall>>> execute_request(PollRecallsRequest request) {
+    return lease_broker_.poll_recalls(std::move(request));
+  }
 
   // The other requests go unchanged to the shard of their inode, or else of their session.
   template <typename Request>

@@ -14,21 +14,15 @@ constexpr Duration kGrantTimeout = kLeaseDuration / 4;
 
 }  // namespace
 
-LeaseBroker::LeaseBroker(ShardRouter& router)
+LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
     : router_(router),
+      holder_limit_(options.lease_holder_limit),
+      lease_limit_(options.lease_limit),
       address_{router.get_own_node(), router.get_endpoint().get_lane().value(),
                get_loop().generate_random()},
       grants_([this](InodeId directory) { return fetch_grant(directory); }),
       recalls_([this](InodeId directory) { return recall_from_holders(directory); }) {
-  rpc::Endpoint& endpoint = router.get_endpoint();
-  endpoint.register_handler<AcquireLeaseRequest>(
-      PeerRole::kClient,
-      [this](AcquireLeaseRequest request, rpc::CallContext) { return acquire_lease(request); });
-  endpoint.register_handler<PollRecallsRequest>(
-      PeerRole::kClient, [this](PollRecallsRequest request, rpc::CallContext) {
-        return poll_recalls(std::move(request));
-      });
-  endpoint.register_handler<metadata::RecallLeaseRequest>(
+  router.get_endpoint().register_handler<metadata::RecallLeaseRequest>(
       PeerRole::kNode, [this](metadata::RecallLeaseRequest request, rpc::CallContext) {
         return recall_lease(request);
       });
@@ -36,11 +30,16 @@ LeaseBroker::LeaseBroker(ShardRouter& router)
 }
 
 Task<Result<std::optional<LeaseGrant>>> LeaseBroker::acquire_lease(AcquireLeaseRequest request) {
+  CO_RETURN_IF_ERROR(check_holder_limit(request.holder));
+  if (lease_count_ >= lease_limit_) {
+    co_return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} leases",
+                         lease_limit_);
+  }
   // The client is noted first, because a recall can overtake the shard's reply.
   const TimePoint expiry = get_loop().get_time() + kLeaseExpiryWait;
   find_or_add_holder(request.holder)->expiry = expiry;
-  expiries_[request.directory][request.holder] = expiry;
-  return grants_.read_value(request.directory);
+  if (expiries_[request.directory].insert_or_assign(request.holder, expiry).second) ++lease_count_;
+  co_return co_await grants_.read_value(request.directory);
 }
 
 Task<Result<std::optional<LeaseGrant>>> LeaseBroker::fetch_grant(InodeId directory) {
@@ -62,6 +61,7 @@ Task<Result<std::optional<LeaseGrant>>> LeaseBroker::fetch_grant(InodeId directo
 }
 
 Task<Result<std::vector<LeaseRecall>>> LeaseBroker::poll_recalls(PollRecallsRequest request) {
+  CO_RETURN_IF_ERROR(check_holder_limit(request.holder));
   const std::shared_ptr<Holder> holder = find_or_add_holder(request.holder);
   holder->has_left |= request.is_final;
   std::ranges::sort(request.acknowledged_recalls);
@@ -77,8 +77,9 @@ Task<Result<std::vector<LeaseRecall>>> LeaseBroker::poll_recalls(PollRecallsRequ
     co_await holder->polls.wait_for(PollRecallsRequest::kMaximumWait);
   }
   std::vector<LeaseRecall> recalls;
-  recalls.reserve(holder->recalls.size());
-  for (const PendingRecall& pending : holder->recalls) recalls.push_back(pending.recall);
+  recalls.resize(std::min(holder->recalls.size(), PollRecallsRequest::kMaximumRecallCount));
+  for (size_t index = 0; index < recalls.size(); ++index)
+    recalls[index] = holder->recalls[index].recall;
   co_return recalls;
 }
 
@@ -92,6 +93,7 @@ Task<Result<rpc::Empty>> LeaseBroker::recall_lease(metadata::RecallLeaseRequest 
 Task<rpc::Empty> LeaseBroker::recall_from_holders(InodeId directory) {
   const auto node = expiries_.extract(directory);
   if (!node) co_return rpc::Empty();
+  lease_count_ -= node.mapped().size();
   const TimePoint now = get_loop().get_time();
   const LeaseRecall recall{RecallId(get_loop().generate_random()), directory};
   const auto progress = std::make_shared<RecallProgress>();
@@ -100,7 +102,7 @@ Task<rpc::Empty> LeaseBroker::recall_from_holders(InodeId directory) {
     if (expiry <= now) continue;
     const std::shared_ptr<Holder> holder = find_or_add_holder(id);
     if (holder->has_left) continue;
-    holder->recalls.push_back({recall, progress});
+    holder->recalls.push_back({recall, progress, expiry});
     holder->polls.notify_all();
     ++progress->remaining_count;
     last_expiry = std::max(last_expiry, expiry);
@@ -110,6 +112,12 @@ Task<rpc::Empty> LeaseBroker::recall_from_holders(InodeId directory) {
     record_coverage("lease.holder_expiry_awaited");
   }
   co_return rpc::Empty();
+}
+
+Status LeaseBroker::check_holder_limit(LeaseHolderId id) const {
+  if (holders_.size() < holder_limit_ || holders_.contains(id)) return {};
+  return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} lease holders",
+                    holder_limit_);
 }
 
 std::shared_ptr<LeaseBroker::Holder> LeaseBroker::find_or_add_holder(LeaseHolderId id) {
@@ -129,8 +137,15 @@ Task<> LeaseBroker::remove_expired_state() {
     absl::erase_if(holders_, [now](const auto& holder) {
       return holder.second->expiry < now && holder.second.use_count() == 1;
     });
+    for (const auto& [id, holder] : holders_) {
+      // A holder that renews its leases and never acknowledges would otherwise collect recalls.
+      std::erase_if(holder->recalls, [now](const PendingRecall& pending) {
+        return pending.expiry + kBrokerCleanupInterval < now;
+      });
+    }
     for (auto& [directory, expiries] : expiries_) {
-      absl::erase_if(expiries, [now](const auto& expiry) { return expiry.second < now; });
+      lease_count_ -=
+          absl::erase_if(expiries, [now](const auto& expiry) { return expiry.second < now; });
     }
     absl::erase_if(expiries_, [](const auto& directory) { return directory.second.empty(); });
   }

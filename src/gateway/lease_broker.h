@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/lease/messages.h"
+#include "metadata/options.h"
 #include "runtime/read_coalescer.h"
 #include "topology/shard_router.h"
 
@@ -16,8 +17,12 @@ namespace reelfs::gateway {
 // there are: concurrent acquisitions share a request, and recalls fan out here.
 class LeaseBroker {
  public:
-  // Registers its handlers with the router's endpoint.
-  explicit LeaseBroker(ShardRouter& router);
+  // Registers its handler for recalls with the router's endpoint.
+  LeaseBroker(ShardRouter& router, const metadata::Options& options);
+
+  // At a limit, both fail with kUnavailable, and the client reads without its cache.
+  Task<Result<std::optional<LeaseGrant>>> acquire_lease(AcquireLeaseRequest request);
+  Task<Result<std::vector<LeaseRecall>>> poll_recalls(PollRecallsRequest request);
 
  private:
   // Counts the clients that have not acknowledged one recall.
@@ -29,6 +34,8 @@ class LeaseBroker {
   struct PendingRecall {
     LeaseRecall recall;
     std::shared_ptr<RecallProgress> progress;
+    // When the recalled lease ends by itself.
+    TimePoint expiry;
   };
 
   struct Holder {
@@ -39,15 +46,18 @@ class LeaseBroker {
     WaitList polls;
   };
 
-  Task<Result<std::optional<LeaseGrant>>> acquire_lease(AcquireLeaseRequest request);
   Task<Result<std::optional<LeaseGrant>>> fetch_grant(InodeId directory);
-  Task<Result<std::vector<LeaseRecall>>> poll_recalls(PollRecallsRequest request);
   Task<Result<rpc::Empty>> recall_lease(metadata::RecallLeaseRequest request);
   Task<rpc::Empty> recall_from_holders(InodeId directory);
+  [[nodiscard]] Status check_holder_limit(LeaseHolderId id) const;
   std::shared_ptr<Holder> find_or_add_holder(LeaseHolderId id);
   Task<> remove_expired_state();
 
   ShardRouter& router_;
+  size_t holder_limit_;
+  size_t lease_limit_;
+  // The number of entries in the inner maps of expiries_.
+  size_t lease_count_ = 0;
   metadata::LeaseBrokerAddress address_;
   absl::flat_hash_map<LeaseHolderId, std::shared_ptr<Holder>> holders_;
   // The end of each client's lease on a directory, whether or not the shards have granted it yet.

@@ -1,30 +1,80 @@
 #include "gateway/native_front_end.h"
 
+#include "gateway/client_access.h"
+
 namespace reelfs::gateway {
 namespace {
 
+struct CachedAccess {
+  MapVersion map_version;
+  Result<ClientAccess> access;
+};
+
+const Result<ClientAccess>& get_client_access(const ClusterMap& map, rpc::CallContext call) {
+  const auto* cached = std::any_cast<CachedAccess>(call.connection_state);
+  if (cached == nullptr || cached->map_version != map.version) {
+    cached = &call.connection_state->emplace<CachedAccess>(
+        map.version, ClientAccess::create_access(map, *call.identity, *call.peer_address));
+  }
+  return cached->access;
+}
+
+template <typename Response>
+Task<Result<Response>> return_error(Error error) {
+  co_return make_error(std::move(error));
+}
+
+template <typename Response>
+Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Response>> task) {
+  Result<Response> response = co_await task;
+  if (response) access.convert_response(*response);
+  co_return response;
+}
+
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Request&& request,
+                                     rpc::CallContext call) {
+  constexpr bool kCreatesSession = std::is_same_v<Request, CreateSessionRequest>;
+  // These are not operations of applications, and a poll waits on purpose.
+  constexpr bool kManagesLeases = requires { request.holder; };
+  if constexpr (kCreatesSession) request.credential = *call.identity;
+  const ClientAccess* access = nullptr;
+  if (call.identity->role == PeerRole::kClient) {
+    const Result<ClientAccess>& cached = get_client_access(map, call);
+    if (!cached) return return_error<Response>(cached.error());
+    access = &*cached;
+    if (Status status = access->admit_request(request); !status) {
+      return return_error<Response>(std::move(status.error()));
+    }
+  }
+  ActivityMeter& meter = gateway.get_meter();
+  if constexpr (!kManagesLeases) meter.count_request(request, call.identity->name, *call.peer_address);
+  Task<Result<Response>> task = gateway.execute_request(std::forward<Request>(request));
+  if constexpr (!kManagesLeases) task = meter.measure_call(Request::kMethod, std::move(task));
+  if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
+  return convert_response(*access, std::move(task));
+}
+
 template <typename... Requests>
-void register_requests(rpc::Endpoint& endpoint, Gateway& gateway) {
-  (endpoint.register_handler<Requests>(
+void register_requests(ShardRouter& router, Gateway& gateway) {
+  (router.get_endpoint().register_handler<Requests>(
        PeerRole::kClient,
-       [&gateway](Requests request, rpc::CallContext call) {
-         ActivityMeter& meter = gateway.get_meter();
-         meter.count_request(request, call.identity->name, *call.peer_address);
-         return meter.measure_call(Requests::kMethod, gateway.execute_request(std::move(request)));
+       [&router, &gateway](Requests request, rpc::CallContext call) {
+         return serve_request(router.get_map(), gateway, std::move(request), call);
        }),
    ...);
 }
 
 }  // namespace
 
-void register_native_front_end(rpc::Endpoint& endpoint, Gateway& gateway) {
-  register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-                    ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
-                    SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
-                    GetExtendedAttributeRequest, ListExtendedAttributesRequest,
-                    SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
-                    AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
-                    CreateSessionRequest, KeepAliveRequest, CloseSessionRequest>(endpoint, gateway);
+void register_native_front_end(ShardRouter& router, Gateway& gateway) {
+  register_requests<
+      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest, ReadDirectoryRequest,
+      GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
+      ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+      SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, AllocateRequest,
+      SeekRequest, SetLockRequest, TestLockRequest, CreateSessionRequest, KeepAliveRequest,
+      CloseSessionRequest, AcquireLeaseRequest, PollRecallsRequest>(router, gateway);
 }
 
 }  // namespace reelfs::gateway

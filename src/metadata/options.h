@@ -25,6 +25,9 @@ struct Options {
   SplitOptions splits;
   file::Options files;
   session::Options sessions;
+  // What the clients of one gateway may have together.
+  size_t lease_holder_limit = 65536;
+  size_t lease_limit = size_t{1} << 20;
 };
 
 }  // namespace reelfs::metadata

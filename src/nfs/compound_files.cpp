@@ -6,11 +6,6 @@ namespace {
 
 constexpr uint16_t kPseudoDirectoryMode = 0555;
 
-template <typename Id>
-void squash_root_id(Id& id) {
-  if (id.value == 0) id.value = kAnonymousId;
-}
-
 }  // namespace
 
 Result<FileHandle> Compound::get_current_handle() const {
@@ -67,10 +62,7 @@ ExportRules Compound::get_export_rules() const {
 
 Credentials Compound::get_credentials() const {
   Credentials credentials = call_.credentials;
-  if (!get_export_rules().squashes_root) return credentials;
-  squash_root_id(credentials.user);
-  squash_root_id(credentials.group);
-  for (GroupId& group : credentials.supplementary_groups) squash_root_id(group);
+  if (get_export_rules().squashes_root) squash_root(credentials);
   return credentials;
 }
 

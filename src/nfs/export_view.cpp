@@ -17,9 +17,7 @@ struct ExportMatch {
 // Returns the exports that the peer may use, those with the most specific network first.
 std::vector<ExportMatch> match_exports(const ClusterMap& map, std::string_view peer_address) {
   const size_t separator = std::min(peer_address.rfind(':'), peer_address.size());
-  std::string_view host = peer_address.substr(0, separator);
-  if (host.starts_with('[')) host = host.substr(1, host.find_first_of("%]") - 1);
-  const Result<IpNetwork> peer = parse_ip_network(host);
+  const Result<IpNetwork> peer = parse_peer_host(peer_address);
   if (!peer || separator == peer_address.size()) return {};
   uint16_t port = kFirstUnprivilegedPort;
   std::from_chars(peer_address.begin() + separator + 1, peer_address.end(), port);

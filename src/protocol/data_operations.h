@@ -2,6 +2,7 @@
 // always allowed, as NFS requires. Send reads and writes of more than a few KiB to a data lane.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/bytes.h"
@@ -29,6 +30,9 @@ struct OpenRequest {
   InodeId inode;
   uint8_t access_mask = 0;
   bool is_already_held = false;
+  RequestProofs proofs;
+
+  [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
 
 struct ReadResponse {
@@ -48,6 +52,11 @@ struct ReadRequest {
   uint64_t offset = 0;
   // At most kMaximumTransferSize.
   uint32_t length = 0;
+  RequestProofs proofs;
+
+  [[nodiscard]] size_t estimate_response_size() const {
+    return std::min(length, kMaximumTransferSize);
+  }
 };
 
 struct WriteResponse {
@@ -68,6 +77,7 @@ struct WriteRequest {
   std::optional<uint64_t> offset;
   // At most kMaximumTransferSize bytes.
   Bytes data;
+  RequestProofs proofs;
 };
 
 // fallocate. No space is reserved, because every write goes to a new chunk.
@@ -84,6 +94,7 @@ struct AllocateRequest {
   bool keeps_size = false;
   // Makes the range a hole.
   bool zeroes_range = false;
+  RequestProofs proofs;
 };
 
 // SEEK_DATA and SEEK_HOLE. Returns the offset, or kBeyondEndOfFile.
@@ -94,6 +105,7 @@ struct SeekRequest {
   InodeId inode;
   uint64_t offset = 0;
   bool seeks_hole = false;
+  RequestProofs proofs;
 };
 
 }  // namespace reelfs

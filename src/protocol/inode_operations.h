@@ -15,6 +15,7 @@ struct GetAttributesRequest {
   using Response = Attributes;
 
   InodeId inode;
+  RequestProofs proofs;
 };
 
 struct TimeUpdate {
@@ -37,6 +38,7 @@ struct SetAttributesRequest {
   std::optional<uint64_t> size;
   std::optional<TimeUpdate> access_time;
   std::optional<TimeUpdate> modification_time;
+  RequestProofs proofs;
 };
 
 struct CheckAccessRequest {
@@ -46,6 +48,7 @@ struct CheckAccessRequest {
   Credentials credentials;
   InodeId inode;
   uint8_t access_mask = 0;
+  RequestProofs proofs;
 };
 
 struct ReadSymlinkRequest {
@@ -53,6 +56,7 @@ struct ReadSymlinkRequest {
   using Response = std::string;
 
   InodeId inode;
+  RequestProofs proofs;
 };
 
 struct GetExtendedAttributeRequest {
@@ -62,6 +66,9 @@ struct GetExtendedAttributeRequest {
   Credentials credentials;
   InodeId inode;
   std::string name;
+  RequestProofs proofs;
+
+  [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
 
 struct ListExtendedAttributesRequest {
@@ -70,6 +77,9 @@ struct ListExtendedAttributesRequest {
 
   Credentials credentials;
   InodeId inode;
+  RequestProofs proofs;
+
+  [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
 
 enum class ExtendedAttributeMode : uint8_t { kSet, kCreate, kReplace, kRemove };
@@ -84,6 +94,7 @@ struct SetExtendedAttributeRequest {
   std::string name;
   std::string value;
   ExtendedAttributeMode mode = ExtendedAttributeMode::kSet;
+  RequestProofs proofs;
 };
 
 struct FileSystemUsage {

@@ -47,6 +47,7 @@ struct AcquireLeaseRequest {
 
   LeaseHolderId holder;
   InodeId directory;
+  RequestProofs proofs;
 };
 
 struct LeaseRecall {
@@ -58,6 +59,7 @@ struct LeaseRecall {
 struct PollRecallsRequest {
   static constexpr MethodId kMethod{351};
   static constexpr Duration kMaximumWait = 2s;
+  static constexpr size_t kMaximumRecallCount = 65536;
   using Response = std::vector<LeaseRecall>;
 
   LeaseHolderId holder;

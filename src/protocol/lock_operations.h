@@ -36,6 +36,7 @@ struct SetLockRequest {
   RequestId id;
   InodeId inode;
   FileLock lock;
+  RequestProofs proofs;
 };
 
 // Returns a lock that conflicts with `lock`. While there is one, the reply is delayed for up to
@@ -47,6 +48,7 @@ struct TestLockRequest {
   InodeId inode;
   FileLock lock;
   Duration wait_timeout{};
+  RequestProofs proofs;
 };
 
 }  // namespace reelfs

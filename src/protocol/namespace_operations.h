@@ -2,6 +2,7 @@
 // a mutation and is applied exactly once. An operation on a removed directory gets kStaleInode.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,6 +24,7 @@ struct LookupRequest {
 
   Credentials credentials;
   EntryName entry;
+  RequestProofs proofs;
 };
 
 struct CreateResponse {
@@ -52,6 +54,7 @@ struct CreateRequest {
   // Default: the current time.
   std::optional<WallTime> access_time;
   std::optional<WallTime> modification_time;
+  RequestProofs proofs;
 };
 
 struct LinkRequest {
@@ -62,6 +65,7 @@ struct LinkRequest {
   Credentials credentials;
   EntryName entry;
   InodeId inode;
+  RequestProofs proofs;
 };
 
 enum class RemoveKind : uint8_t { kFile, kDirectory, kAny };
@@ -74,6 +78,7 @@ struct RemoveRequest {
   Credentials credentials;
   EntryName entry;
   RemoveKind kind = RemoveKind::kFile;
+  RequestProofs proofs;
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -88,6 +93,7 @@ struct RenameRequest {
   EntryName entry;
   EntryName source;
   RenameMode mode = RenameMode::kReplace;
+  RequestProofs proofs;
 };
 
 struct DirectoryEntry {
@@ -118,6 +124,12 @@ struct ReadDirectoryRequest {
   DirectoryCookie cookie;
   uint32_t entry_limit = kMaximumEntryCount;
   bool with_attributes = false;
+  RequestProofs proofs;
+
+  [[nodiscard]] size_t estimate_response_size() const {
+    return std::min(entry_limit, kMaximumEntryCount) *
+           (sizeof(DirectoryEntry) + kMaximumNameLength);
+  }
 };
 
 // Returns a committed layout, or an empty one for a missing directory.
@@ -126,6 +138,7 @@ struct GetDirectoryLayoutRequest {
   using Response = DirectoryLayout;
 
   InodeId inode;
+  RequestProofs proofs;
 };
 
 }  // namespace reelfs

@@ -29,6 +29,12 @@ Status check_access(const Credentials& credentials, const Permissions& permissio
   return {};
 }
 
+void squash_root(Credentials& credentials) {
+  if (credentials.user == kRootUser) credentials.user = UserId(kAnonymousId);
+  if (credentials.group == GroupId()) credentials.group = GroupId(kAnonymousId);
+  std::ranges::replace(credentials.supplementary_groups, GroupId(), GroupId(kAnonymousId));
+}
+
 Status check_name(std::string_view name) {
   if (name.size() > kMaximumNameLength) return make_error(ErrorCode::kNameTooLong);
   if (name.empty() || name == "." || name == ".." ||

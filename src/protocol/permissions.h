@@ -12,6 +12,8 @@
 namespace reelfs {
 
 inline constexpr uint16_t kModeMask = 07777;
+// The user and the group of a squashed root, and of an NFS caller without credentials.
+inline constexpr uint32_t kAnonymousId = 65534;
 
 struct Permissions {
   uint16_t mode = 0;
@@ -31,6 +33,8 @@ inline Permissions get_permissions(const Attributes& attributes) {
 // Returns kAccessDenied unless `credentials` have every right in `access_mask`.
 Status check_access(const Credentials& credentials, const Permissions& permissions, FileType type,
                     uint8_t access_mask);
+// Replaces user and group 0 by kAnonymousId.
+void squash_root(Credentials& credentials);
 // Accepts any 1 to 255 bytes without '/' and NUL, other than "." and "..".
 Status check_name(std::string_view name);
 

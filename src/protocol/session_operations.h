@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
+#include "runtime/network.h"
 
 namespace reelfs {
 
@@ -15,6 +16,9 @@ using ReportRound = StrongId<struct ReportRoundTag, uint64_t>;
 struct CreateSessionResponse {
   SessionId session;
   Duration keep_alive_interval{};
+  Proof proof;
+  // The server replaces the ids of root, so a client that checks permissions must do the same.
+  bool squashes_root = false;
 };
 
 struct CreateSessionRequest {
@@ -26,6 +30,8 @@ struct CreateSessionRequest {
   // Random, and the same in every copy of one request, so that a resend finds the session of an
   // earlier copy. An unused session would delay all reclamation until it expired. 0 for none.
   uint64_t creation_id = 0;
+  // Set by the gateway.
+  PeerIdentity credential;
 };
 
 // Renews the session and reports the inodes that it holds open. The response is the home shard's
@@ -40,6 +46,7 @@ struct KeepAliveRequest {
   // ReportRound() asserts nothing.
   ReportRound round;
   std::vector<InodeId> held_inodes;
+  RequestProofs proofs;
 };
 
 // Ends the session and releases its locks. Succeeds if it has already ended.
@@ -48,6 +55,7 @@ struct CloseSessionRequest {
   using Response = rpc::Empty;
 
   SessionId session;
+  RequestProofs proofs;
 };
 
 struct NodeDirectory {

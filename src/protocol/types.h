@@ -1,6 +1,7 @@
 // The values that file system operations exchange.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -19,6 +20,9 @@ inline constexpr uint32_t kMaximumLinkCount = 65000;
 inline constexpr uint32_t kMaximumTransferSize = 1U << 20;
 inline constexpr uint64_t kMaximumFileSize = (uint64_t{1} << 63) - 1;
 inline constexpr uint32_t kMaximumSlotCount = 256;
+inline constexpr size_t kMaximumHeldInodeCount = size_t{1} << 20;
+// The most content that the response to an open or to an extended attribute request carries.
+inline constexpr size_t kMaximumInlineResponseSize = size_t{64} << 10;
 
 using UserId = StrongId<struct UserIdTag, uint32_t>;
 using GroupId = StrongId<struct GroupIdTag, uint32_t>;
@@ -30,7 +34,16 @@ using DirectoryCookie = StrongId<struct DirectoryCookieTag, uint64_t>;
 // Distinguishes the links to one inode. A rename preserves it.
 using LinkId = StrongId<struct LinkIdTag, uint64_t>;
 
+// A MAC that a gateway gave to a client, and that the client hands back; see protocol/proofs.h.
+using Proof = StrongId<struct ProofTag, uint64_t>;
+
 inline constexpr UserId kRootUser{0};
+
+// The client library fills these in. Only requests with the role kClient need them.
+struct RequestProofs {
+  Proof session;
+  std::array<Proof, 2> inodes;
+};
 
 // The identity of a mutation. A slot has one request outstanding, which is resent with the same
 // identity until it gets a reply that is not transient. The next request of the slot has a higher
@@ -88,6 +101,8 @@ struct Attributes {
   // Set for a directory whose times, link count and change_counter may lack recent entry changes.
   // GetAttributesRequest always returns complete attributes.
   bool has_partial_times = false;
+  // Set for a client that is limited to a subdirectory.
+  Proof proof;
 };
 
 // Proof that a session passed the permission check of an open. It stays valid after a chmod.

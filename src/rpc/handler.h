@@ -1,6 +1,7 @@
 // The typed adapters between frames and registered handlers.
 #pragma once
 
+#include <any>
 #include <functional>
 #include <memory>
 #include <string>
@@ -16,6 +17,8 @@ namespace reelfs::rpc {
 struct CallContext {
   const PeerIdentity* identity = nullptr;
   const std::string* peer_address = nullptr;
+  // Where a handler caches what it derives from the two fields above. Null in a local call.
+  std::any* connection_state = nullptr;
 };
 
 class ServerConnection;
@@ -27,10 +30,13 @@ struct IncomingCall {
   void send_response(std::string frame) const;
   void send_error(Error error) const;
   void reject_malformed_payload() const;
+  // Counts a response against the connection's limits while it is being produced.
+  void reserve_response_bytes(size_t byte_count);
 
   std::shared_ptr<ServerConnection> connection;
   FrameHeader header;
-  size_t frame_size = 0;
+  // The frame and the reserved response.
+  size_t charged_bytes = 0;
 };
 
 class Handler {
@@ -65,6 +71,9 @@ class RequestHandler final : public Handler {
     if (!request.has_value()) {
       call.reject_malformed_payload();
       return;
+    }
+    if constexpr (requires { request->estimate_response_size(); }) {
+      call.reserve_response_bytes(request->estimate_response_size());
     }
     auto task = function_(std::move(*request), call.get_context());
     scope.spawn_task(send_result(std::move(task), std::move(call)));

@@ -1,6 +1,7 @@
 // A request type is an aggregate that the codec supports, with these members:
 //   static constexpr MethodId kMethod{...};
 //   using Response = ...;  // Omitted for one-way messages. Use rpc::Empty for no content.
+// A request with a large response also has `size_t estimate_response_size() const`.
 //
 // Method ranges: 1-99 raft, 100-199 controller and administration, 200-299 chunk,
 // 300-399 file system operations, 400-499 between gateways and metadata shards, 500-599 NFS state.

@@ -19,6 +19,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   void start_receiving(Position position) {
     position_ = position;
+    if (identity_.role == PeerRole::kClient) count_client_connection();
+    check_admission();
     connection_->start_receiving({.on_frame = [this](const Bytes& frame) { receive_frame(frame); },
                                   .on_close = [this](const Error&) { close_connection(); }});
   }
@@ -26,15 +28,35 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // May destroy this object.
   void close_connection() {
     server_.loop_.cancel_timer(pause_timer_);
+    server_.loop_.cancel_timer(refusal_timer_);
+    if (usage_ != nullptr) {
+      --server_.client_connection_count_;
+      usage_->byte_count -= reported_bytes_;
+      if (--usage_->connection_count == 0) server_.client_usages_.erase(identity_.name);
+      usage_ = nullptr;
+    }
     connection_.reset();
     server_.connections_.erase(position_);
   }
 
-  [[nodiscard]] CallContext get_context() const { return {&identity_, &peer_address_}; }
+  void check_admission() {
+    if (!server_.admission_check_) return;
+    Status status = server_.admission_check_(identity_);
+    if (!status) refuse_connection(std::move(status.error()));
+  }
+
+  [[nodiscard]] CallContext get_context() { return {&identity_, &peer_address_, &handler_state_}; }
+
+  // Nodes send their clients' requests over few connections, which must not wait for each other.
+  size_t reserve_response_bytes(size_t byte_count) {
+    if (identity_.role != PeerRole::kClient) return 0;
+    request_bytes_ += byte_count;
+    return byte_count;
+  }
 
   void finish_request(const IncomingCall& call, std::string response) {
     --request_count_;
-    request_bytes_ -= call.frame_size;
+    request_bytes_ -= call.charged_bytes;
     if (!connection_) return;
     send_frame({FrameKind::kResponse, call.header.method, call.header.call}, std::move(response));
     update_flow_control();
@@ -43,6 +65,42 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  private:
   // The transport does not report that its send buffer has drained, so a paused connection polls.
   static constexpr Duration kPausePollInterval = 2ms;
+  // A refused connection stays open for this long, so that its peer learns the cause.
+  static constexpr Duration kRefusalDuration = 1s;
+  static constexpr size_t kThrottledByteLimit = size_t{1} << 20;
+
+  void refuse_connection(Error cause) {
+    if (refusal_) return;
+    refusal_ = std::move(cause);
+    refusal_timer_ = server_.loop_.start_timer(kRefusalDuration, [this] {
+      refusal_timer_ = TimerId();
+      close_connection();
+    });
+  }
+
+  void count_client_connection() {
+    const ConnectionLimits& limits = server_.limits_;
+    usage_ = &server_.client_usages_[identity_.name];
+    ++server_.client_connection_count_;
+    if (++usage_->connection_count > limits.maximum_connection_count_per_name) {
+      refuse_connection(
+          {ErrorCode::kUnavailable,
+           fmt::format("credential '{}' has the maximum of {} connections to one lane",
+                       identity_.name, limits.maximum_connection_count_per_name)});
+    } else if (server_.client_connection_count_ > limits.maximum_client_connection_count) {
+      refuse_connection(
+          {ErrorCode::kUnavailable, fmt::format("the lane has the maximum of {} client connections",
+                                                limits.maximum_client_connection_count)});
+    }
+  }
+
+  // Returns true if this connection must pause because all those of its name use too much memory.
+  bool update_client_usage(size_t byte_count) {
+    if (usage_ == nullptr) return false;
+    usage_->byte_count += byte_count - std::exchange(reported_bytes_, byte_count);
+    return byte_count >= kThrottledByteLimit &&
+           usage_->byte_count >= server_.limits_.maximum_bytes_per_name;
+  }
 
   void receive_frame(const Bytes& frame) {
     const Result<FrameHeader> header = read_frame_header(frame.get_view());
@@ -78,7 +136,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   void dispatch_call(IncomingCall call, const Bytes& payload) {
     Handler* handler = server_.find_handler(call.header.method, call.header.kind);
-    if (handler == nullptr) {
+    if (refusal_) {
+      call.send_error(*refusal_);
+    } else if (handler == nullptr) {
       call.send_error(make_unknown_method_error(call.header.method));
     } else if (identity_.role < handler->get_minimum_role()) {
       call.send_error({ErrorCode::kUnauthenticated,
@@ -110,9 +170,11 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   void update_flow_control() {
     const ConnectionLimits& limits = server_.limits_;
-    const bool is_at_limit = request_count_ >= limits.maximum_request_count ||
+    const size_t unsent_bytes = connection_->get_unsent_byte_count();
+    const bool is_at_limit = update_client_usage(request_bytes_ + unsent_bytes) ||
+                             request_count_ >= limits.maximum_request_count ||
                              request_bytes_ >= limits.maximum_request_bytes ||
-                             connection_->get_unsent_byte_count() >= limits.maximum_unsent_bytes;
+                             unsent_bytes >= limits.maximum_unsent_bytes;
     if (is_at_limit != is_paused_) {
       is_paused_ = is_at_limit;
       connection_->set_receiving_paused(is_paused_);
@@ -139,9 +201,19 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   std::optional<TimePoint> silence_start_time_;
   bool is_paused_ = false;
   TimerId pause_timer_;
+  std::optional<Error> refusal_;
+  TimerId refusal_timer_;
+  // Set for a client while the connection is open.
+  Server::ClientUsage* usage_ = nullptr;
+  size_t reported_bytes_ = 0;
+  std::any handler_state_;
 };
 
 CallContext IncomingCall::get_context() const { return connection->get_context(); }
+
+void IncomingCall::reserve_response_bytes(size_t byte_count) {
+  charged_bytes += connection->reserve_response_bytes(byte_count);
+}
 
 void IncomingCall::send_response(std::string frame) const {
   if (header.kind != FrameKind::kRequest) return;
@@ -194,6 +266,11 @@ uint64_t Server::count_calls(MethodId begin, MethodId end) const {
 void Server::add_connection(std::unique_ptr<Connection> connection) {
   connections_.push_front(std::make_shared<ServerConnection>(*this, std::move(connection)));
   connections_.front()->start_receiving(connections_.begin());
+}
+
+void Server::set_admission_check(AdmissionCheck check) {
+  admission_check_ = std::move(check);
+  for (const auto& connection : connections_) connection->check_admission();
 }
 
 Error make_unknown_method_error(MethodId method) {

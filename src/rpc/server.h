@@ -1,7 +1,9 @@
 // The serving half of an endpoint.
 #pragma once
 
+#include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -16,7 +18,15 @@ struct ConnectionLimits {
   size_t maximum_request_count = 16384;
   size_t maximum_request_bytes = size_t{64} << 20;
   size_t maximum_unsent_bytes = size_t{64} << 20;
+  // The other limits apply to the role kClient, on one endpoint. Further connections are refused.
+  size_t maximum_client_connection_count = 32768;
+  size_t maximum_connection_count_per_name = 8192;
+  // Of requests and responses. Above it, each connection of that name is limited to 1 MiB.
+  size_t maximum_bytes_per_name = size_t{1} << 30;
 };
+
+// Returns the error with which the requests of a peer are refused, if any.
+using AdmissionCheck = std::function<Status(const PeerIdentity&)>;
 
 class Server {
  public:
@@ -31,12 +41,20 @@ class Server {
   // Returns nullptr if `method` has no handler of that kind.
   [[nodiscard]] Handler* find_handler(MethodId method, FrameKind kind) const;
   void add_connection(std::unique_ptr<Connection> connection);
+  // Applies `check` to the present and the future connections.
+  void set_admission_check(AdmissionCheck check);
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const;
   TaskScope& get_handler_scope() { return handler_scope_; }
 
  private:
   friend class ServerConnection;
+
+  // What the client connections with one credential name use.
+  struct ClientUsage {
+    size_t connection_count = 0;
+    size_t byte_count = 0;
+  };
 
   EventLoop& loop_;
   HybridClock& clock_;
@@ -45,6 +63,9 @@ class Server {
   // Indexed by MethodId.
   std::vector<std::unique_ptr<Handler>> handlers_;
   std::list<std::shared_ptr<ServerConnection>> connections_;
+  AdmissionCheck admission_check_;
+  std::map<std::string, ClientUsage> client_usages_;
+  size_t client_connection_count_ = 0;
   TaskScope handler_scope_;
 };
 

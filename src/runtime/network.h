@@ -22,6 +22,10 @@ enum class PeerRole : uint8_t { kClient, kAdministrator, kNode };
 struct PeerIdentity {
   PeerRole role = PeerRole::kClient;
   std::string name;
+  // The export to which a client is limited. Empty for the whole file system, with root squashed.
+  std::string export_path;
+  // Distinguishes the certificates of one holder.
+  uint64_t serial_number = 0;
 };
 
 // Real connections deliver frames once and in order. Simulated ones can also lose, duplicate and

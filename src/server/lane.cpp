@@ -11,6 +11,15 @@ constexpr MethodId kFirstShardMethod{400};
 constexpr MethodId kFirstRoutedMethod{1300};
 constexpr MethodId kRoutedMethodEnd{2000};
 
+Status check_not_revoked(const ClusterMap& map, const PeerIdentity& identity) {
+  if (!is_revoked(map.revocations, identity)) return {};
+  // A node passes the error on to its clients, which must try another node.
+  return make_error(
+      identity.role == PeerRole::kNode ? ErrorCode::kUnavailable : ErrorCode::kUnauthenticated,
+      "credential '{}' with serial number {:016x} is revoked", identity.name,
+      identity.serial_number);
+}
+
 }  // namespace
 
 Lane::Lane(NodeContext& context, LaneIndex index)
@@ -31,7 +40,8 @@ Lane::Lane(NodeContext& context, LaneIndex index)
   } else {
     start_data_services();
   }
-  gateway::register_native_front_end(endpoint_, gateway_);
+  refuse_revoked_peers();
+  gateway::register_native_front_end(router_, gateway_);
   if (context.record_network) {
     nfs_server_.emplace(*context.record_network, gateway_, router_, [this] { return get_usage(); });
   }
@@ -42,7 +52,9 @@ Lane::Lane(NodeContext& context, LaneIndex index)
 }
 
 void Lane::install_map(std::shared_ptr<const ClusterMap> map) {
+  const bool has_new_revocations = map->revocations != map_holder_.get_map().revocations;
   map_holder_.set_map(std::move(map));
+  if (has_new_revocations) refuse_revoked_peers();
   if (replica_supervisor_) replica_supervisor_->bootstrap_shards();
 }
 
@@ -72,6 +84,12 @@ NodeActivity Lane::get_activity() {
 
 size_t Lane::transfer_leaderships() {
   return replica_supervisor_ ? replica_supervisor_->transfer_leaderships() : 0;
+}
+
+void Lane::refuse_revoked_peers() {
+  endpoint_.set_admission_check([this](const PeerIdentity& identity) {
+    return check_not_revoked(map_holder_.get_map(), identity);
+  });
 }
 
 void Lane::start_metadata_services() {

@@ -38,6 +38,7 @@ class Lane {
   size_t transfer_leaderships();
 
  private:
+  void refuse_revoked_peers();
   void start_metadata_services();
   void start_data_services();
   Task<Result<FileSystemUsage>> get_usage();

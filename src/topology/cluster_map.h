@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/ids.h"
 #include "topology/export.h"
+#include "topology/revocation.h"
 
 namespace reelfs {
 
@@ -78,6 +79,8 @@ struct ClusterMap {
   uint32_t shards_per_node = 1;
   uint32_t chunk_groups_per_node = 1;
   std::vector<Export> exports;
+  // Sorted.
+  std::vector<Revocation> revocations;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

@@ -50,6 +50,12 @@ Result<IpNetwork> parse_ip_network(std::string_view text) {
   return network;
 }
 
+Result<IpNetwork> parse_peer_host(std::string_view peer_address) {
+  std::string_view host = peer_address.substr(0, peer_address.rfind(':'));
+  if (host.starts_with('[')) host = host.substr(1, host.find_first_of("%]") - 1);
+  return parse_ip_network(host);
+}
+
 std::string format_ip_network(const IpNetwork& network) {
   std::array<char, INET6_ADDRSTRLEN> host{};
   const bool is_ipv4 = contains_network(kMappedIpv4Network, network);

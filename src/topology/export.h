@@ -1,4 +1,4 @@
-// The directories that NFS clients may mount.
+// The directories that clients may mount.
 #pragma once
 
 #include <array>
@@ -37,6 +37,8 @@ struct Export {
 
 // Parses "ADDRESS/PREFIX_LENGTH", or an address that stands for itself.
 Result<IpNetwork> parse_ip_network(std::string_view text);
+// Returns the host of "HOST:PORT" or "[HOST]:PORT".
+Result<IpNetwork> parse_peer_host(std::string_view peer_address);
 [[nodiscard]] std::string format_ip_network(const IpNetwork& network);
 [[nodiscard]] bool contains_network(const IpNetwork& outer, const IpNetwork& inner);
 

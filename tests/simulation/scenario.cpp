@@ -6,8 +6,10 @@
 
 #include "checker/check_history.h"
 #include "checker/workloads/workload.h"
+#include "client/path.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
+#include "support/add_export.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -21,10 +23,21 @@ constexpr Duration kSlowBurstPeriod = 3s;
 constexpr size_t kWorkloadClientCount = 3;
 // Long enough for the sessions of a dead client to expire.
 constexpr Duration kProgressTimeout = 5min;
+// With a seed that is a multiple of this, the clients are limited to an export.
+constexpr uint64_t kConfinedSeedPeriod = 4;
+constexpr const char* kExportPath = "/export";
 
 Task<Status> read_final_state(checker::Workload& workload, Worker& worker) {
   co_await workload.read_final_state(worker);
   co_return Status();
+}
+
+Task<Result<InodeId>> create_export_root(client::Client& client) {
+  CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::create_session(client));
+  CO_ASSIGN_OR_RETURN(const InodeId root,
+                      co_await client::create_directories(*session, {}, kExportPath));
+  CO_RETURN_IF_ERROR(co_await session->close_session());
+  co_return root;
 }
 
 class Scenario {
@@ -90,12 +103,28 @@ class Scenario {
 
   // The last client is the auditor's. No fault is aimed at it.
   void start_clients() {
+    const bool is_confined = options_.seed % kConfinedSeedPeriod == 0;
+    if (is_confined) export_subdirectory();
     for (size_t index = 0; index <= kWorkloadClientCount; ++index) {
-      clients_.push_back(cluster_.start_client(
-          {.minimum_hedge_delay = random_.choose_value<Duration>({2ms, 250ms, 250ms}),
-           .metadata_cache_bytes = random_.choose_value<size_t>({0, 2000, 1 << 20, 1 << 20})}));
+      const client::ClientOptions options{
+          .minimum_hedge_delay = random_.choose_value<Duration>({2ms, 250ms, 250ms}),
+          .metadata_cache_bytes = random_.choose_value<size_t>({0, 2000, 1 << 20, 1 << 20})};
+      clients_.push_back(is_confined
+                             ? cluster_.start_client(options, {PeerRole::kClient, "", kExportPath},
+                                                     fmt::format("192.0.2.{}", index))
+                             : cluster_.start_client(options));
     }
     auditor_ = &create_worker(ClientId(kWorkloadClientCount));
+  }
+
+  void export_subdirectory() {
+    record_coverage("scenario.confined_clients");
+    const auto& [process, client] = cluster_.start_client();
+    const InodeId root =
+        simulator_.run_task(process.get_main_loop(), create_export_root(client)).value();
+    add_test_export(
+        cluster_,
+        {.path = kExportPath, .root = root, .is_read_only = false, .squashes_root = false});
   }
 
   Worker& create_worker(ClientId id) {

@@ -63,8 +63,13 @@ Result<NodeId> SimulatedCluster::add_node() {
 }
 
 SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerRole role) {
-  SimulatedHost& host = simulator_.create_host(fmt::format("client{}", client_count_++));
-  SimulatedProcess& process = host.start_process(role);
+  return start_client(std::move(options), {role}, fmt::format("client{}", client_count_++));
+}
+
+SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerIdentity identity,
+                                               std::string host_name) {
+  SimulatedHost& host = simulator_.create_host(std::move(host_name));
+  SimulatedProcess& process = host.start_process(std::move(identity));
   options.addresses = addresses_;
   options.name = host.get_name();
   return {process, process.create_object<client::Client>(process.get_network(), options)};

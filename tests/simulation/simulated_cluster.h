@@ -51,6 +51,9 @@ class SimulatedCluster {
   // Starts a client on a new host. Assigns options.addresses.
   SimulatedClient start_client(client::ClientOptions options = {},
                                PeerRole role = PeerRole::kAdministrator);
+  // The same with any credential. `host_name` may be an IP address, to match an export.
+  SimulatedClient start_client(client::ClientOptions options, PeerIdentity identity,
+                               std::string host_name);
 
   // Fails if no node has answered since the cluster was created.
   Result<admin::ClusterStatus> collect_status();

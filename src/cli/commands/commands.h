@@ -21,6 +21,8 @@ void add_issue_credentials_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
+void add_renew_credentials_command(CLI::App& app);
+void add_revoke_credentials_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 

@@ -66,7 +66,7 @@ CLI::App& add_export_action(CLI::App& parent, const std::string& name,
 
 void add_export_command(CLI::App& app) {
   auto arguments = std::make_shared<ExportArguments>();
-  CLI::App& command = *app.add_subcommand("export", "Choose what NFS clients may mount.");
+  CLI::App& command = *app.add_subcommand("export", "Choose what clients may mount.");
   command.require_subcommand(1);
   CLI::App& addition = add_export_action(
       command, "add", "Export a directory, or change the export with the same path and networks.",

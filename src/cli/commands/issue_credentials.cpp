@@ -10,15 +10,22 @@ struct IssueCredentialsArguments {
   std::string output_directory;
   std::string role = "client";
   std::string name;
+  std::string export_path;
 };
 
 Status issue_client_credentials(const IssueCredentialsArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
   ASSIGN_OR_RETURN(const PeerRole role, parse_role_name(arguments.role));
+  if (!arguments.export_path.empty()) {
+    RETURN_IF_ERROR(split_export_path(arguments.export_path));
+    if (role != PeerRole::kClient) {
+      return make_error(ErrorCode::kInvalidArgument, "--export needs the role client");
+    }
+  }
   ASSIGN_OR_RETURN(const ClientConfig config,
                    load_client_config(directory.get_path() / kClientConfigName));
-  return directory.write_client_files({role, arguments.name}, config.client.addresses,
-                                      arguments.output_directory);
+  return directory.write_client_files({role, arguments.name, arguments.export_path},
+                                      config.client.addresses, arguments.output_directory);
 }
 
 }  // namespace
@@ -33,6 +40,11 @@ void add_issue_credentials_command(CLI::App& app) {
   command.add_option("--role", arguments->role, "What the holder may do")
       ->check(CLI::IsMember({"client", "administrator"}))
       ->capture_default_str();
+  command
+      .add_option(
+          "--export", arguments->export_path,
+          "The export to which a client is limited. Default: everything, with root squashed")
+      ->type_name("PATH");
   command.add_option("--output-directory", arguments->output_directory, "Where to write the files")
       ->required();
   set_command_action(command, [arguments] { return issue_client_credentials(*arguments); });

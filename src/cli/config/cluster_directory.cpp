@@ -122,6 +122,17 @@ Status ClusterDirectory::write_client_files(const PeerIdentity& identity,
                           kPublicFileMode);
 }
 
+Result<PeerIdentity> ClusterDirectory::renew_credentials(
+    const std::filesystem::path& certificate_path,
+    const std::filesystem::path& output_directory) const {
+  ASSIGN_OR_RETURN(const std::string authority, read_whole_file(path_ / kAuthorityCertificateName));
+  ASSIGN_OR_RETURN(const std::string certificate, read_whole_file(certificate_path));
+  ASSIGN_OR_RETURN(PeerIdentity identity, verify_certificate(authority, certificate));
+  RETURN_IF_ERROR(check_path_is_unused(output_directory / kAuthorityCertificateName));
+  RETURN_IF_ERROR(write_credentials(identity, output_directory));
+  return identity;
+}
+
 Status ClusterDirectory::remove_files(size_t node_count) const {
   std::vector<std::filesystem::path> paths;
   for (const char* name : {kAuthorityCertificateName, kAuthorityKeyName, kClientConfigName,

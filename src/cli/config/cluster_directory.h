@@ -50,6 +50,10 @@ class ClusterDirectory {
   // Writes `output_directory`/client.toml and its credentials.
   Status write_client_files(const PeerIdentity& identity, const std::vector<std::string>& addresses,
                             const std::filesystem::path& output_directory) const;
+  // Writes a new key and certificate with the identity in `certificate_path`, and returns it.
+  [[nodiscard]] Result<PeerIdentity> renew_credentials(
+      const std::filesystem::path& certificate_path,
+      const std::filesystem::path& output_directory) const;
   // Removes what create_cluster wrote and everything in the nodes' subdirectories.
   Status remove_files(size_t node_count) const;
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "base/time.h"
+#include "protocol/types.h"
 
 namespace reelfs::metadata::session {
 
@@ -18,7 +19,10 @@ struct Options {
   // The resolution of expiry, and the shortest time between two broadcasts of expired sessions.
   Duration tick_interval = 1s;
   size_t session_limit_per_shard = 1'000'000;
-  size_t held_inode_limit = 1 << 20;
+  size_t held_inode_limit = kMaximumHeldInodeCount;
+  // What the sessions of one credential name with the role kClient may have on one home shard.
+  size_t session_limit_per_name = 16384;
+  size_t held_inode_limit_per_name = size_t{1} << 24;
   // The number of orphans that share one report round.
   size_t orphan_batch_size = 1 << 20;
 };

@@ -32,6 +32,7 @@ Task<Status> SessionRegistry::load_sessions() {
   }
   for (const auto& [id, session] : sessions_) {
     if (session.row.creation_id != 0) sessions_by_creation_id_[session.row.creation_id] = id;
+    if (ClientUsage* usage = get_client_usage(session.row.credential)) ++usage->session_count;
   }
   if (sessions_.size() < issued_count_) ++expiry_version_;
   co_return Status();
@@ -51,9 +52,9 @@ Result<SessionId> SessionRegistry::find_or_add_session(storage::View& view,
     record_coverage("session.creation_repeated");
     return existing->second;
   }
-  ASSIGN_OR_RETURN(
-      const SessionId session,
-      add_session(view, {.client_name = request.client_name, .creation_id = request.creation_id}));
+  ASSIGN_OR_RETURN(const SessionId session, add_session(view, {.client_name = request.client_name,
+                                                               .creation_id = request.creation_id,
+                                                               .credential = request.credential}));
   if (request.creation_id != 0) sessions_by_creation_id_[request.creation_id] = session;
   return session;
 }
@@ -63,6 +64,14 @@ Result<SessionId> SessionRegistry::add_session(storage::View& view, SessionRow r
   if (sessions_.size() >= session_limit) {
     return make_error(ErrorCode::kNoSpace, "shard {} has the maximum of {} sessions",
                       leader_.get_shard_id(), session_limit);
+  }
+  if (ClientUsage* usage = get_client_usage(row.credential)) {
+    if (usage->session_count >= leader_.get_options().sessions.session_limit_per_name) {
+      return make_error(ErrorCode::kNoSpace,
+                        "credential '{}' has the maximum of {} sessions on shard {}",
+                        row.credential->name, usage->session_count, leader_.get_shard_id());
+    }
+    ++usage->session_count;
   }
   const auto session = make_shard_scoped_id<SessionId>(leader_.get_shard_id(), ++issued_count_);
   row.client_name.resize(std::min(row.client_name.size(), kMaximumClientNameLength));
@@ -82,7 +91,22 @@ void SessionRegistry::erase_session(storage::View& view, SessionId session) {
 }
 
 void SessionRegistry::forget_sessions(std::span<const SessionId> sessions) {
-  for (const SessionId session : sessions) expiry_version_ += sessions_.erase(session);
+  for (const SessionId id : sessions) {
+    const auto node = sessions_.extract(id);
+    if (!node) continue;
+    ++expiry_version_;
+    const LiveSession& session = node.mapped();
+    if (ClientUsage* usage = get_client_usage(session.row.credential)) {
+      usage->held_inode_count -= session.held_inodes.size();
+      if (--usage->session_count == 0) client_usages_.erase(session.row.credential->name);
+    }
+  }
+}
+
+SessionRegistry::ClientUsage* SessionRegistry::get_client_usage(
+    const std::optional<PeerIdentity>& credential) {
+  return credential && credential->role == PeerRole::kClient ? &client_usages_[credential->name]
+                                                             : nullptr;
 }
 
 bool SessionRegistry::is_session_live(storage::View& view, SessionId session) const {
@@ -118,11 +142,28 @@ Task<Result<ReportRound>> SessionRegistry::renew_session(KeepAliveRequest reques
         LiveSession& session = sessions_.at(request.session);
         session.last_contact_tick = tick_;
         if (request.round >= session.reported_round && request.round <= round_) {
-          session.reported_round = request.round;
-          session.held_inodes = std::move(request.held_inodes);
+          RETURN_IF_ERROR(store_report(session, request));
         }
         return round_;
       });
+}
+
+// A refused report delays reclamation, and the session's files stay intact.
+Status SessionRegistry::store_report(LiveSession& session, KeepAliveRequest& request) {
+  if (ClientUsage* usage = get_client_usage(session.row.credential)) {
+    const size_t limit = leader_.get_options().sessions.held_inode_limit_per_name;
+    const size_t count =
+        usage->held_inode_count - session.held_inodes.size() + request.held_inodes.size();
+    if (count > limit) {
+      return make_error(ErrorCode::kNoSpace,
+                        "the sessions of credential '{}' on shard {} may hold at most {} inodes",
+                        session.row.credential->name, leader_.get_shard_id(), limit);
+    }
+    usage->held_inode_count = count;
+  }
+  session.reported_round = request.round;
+  session.held_inodes = std::move(request.held_inodes);
+  return {};
 }
 
 Task<Result<rpc::Empty>> SessionRegistry::close_session(SessionId session) {
@@ -156,6 +197,9 @@ Duration SessionRegistry::get_idle_time(const LiveSession& session) const {
 }
 
 bool SessionRegistry::has_timed_out(const LiveSession& session) const {
+  const std::optional<PeerIdentity>& credential = session.row.credential;
+  if (credential && is_revoked(leader_.get_router().get_map().revocations, *credential))
+    return true;
   const Options& options = leader_.get_options().sessions;
   return get_idle_time(session) >=
          (session.row.is_nfs_client ? options.nfs_expiry_timeout : options.expiry_timeout);

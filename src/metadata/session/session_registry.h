@@ -24,6 +24,8 @@ struct SessionRow {
   bool is_nfs_client = false;
   // See CreateSessionRequest.
   uint64_t creation_id = 0;
+  // Absent for an NFS client.
+  std::optional<PeerIdentity> credential;
 };
 
 // The sessions whose home is this shard (I9). Only their creation and their end are logged. Timers
@@ -74,8 +76,17 @@ class SessionRegistry {
     bool is_ending = false;
   };
 
+  struct ClientUsage {
+    size_t session_count = 0;
+    size_t held_inode_count = 0;
+  };
+
+  // Returns nullptr unless `credential` has the role kClient.
+  ClientUsage* get_client_usage(const std::optional<PeerIdentity>& credential);
+  Status store_report(LiveSession& session, KeepAliveRequest& request);
   Result<SessionId> find_or_add_session(storage::View& view, const CreateSessionRequest& request);
   [[nodiscard]] Duration get_idle_time(const LiveSession& session) const;
+  // A session with a revoked credential has no time left.
   [[nodiscard]] bool has_timed_out(const LiveSession& session) const;
   void advance_settled_round();
   Task<Status> end_sessions(std::span<const SessionId> sessions, bool requires_timeout);
@@ -85,6 +96,8 @@ class SessionRegistry {
   absl::btree_map<SessionId, LiveSession> sessions_;
   // The sessions that have a creation id, until their end is proposed.
   absl::btree_map<uint64_t, SessionId> sessions_by_creation_id_;
+  // By credential name, over sessions_.
+  absl::btree_map<std::string, ClientUsage> client_usages_;
   uint64_t issued_count_ = 0;
   uint64_t expiry_version_ = 0;
   // Advances once per tick interval, and only after a quorum has confirmed the leadership. A pause

@@ -9,13 +9,11 @@
 
 #include "nfs/wire/session_operations.h"
 #include "nfs/wire/state_operations.h"
-#include "protocol/types.h"
+#include "protocol/permissions.h"
 
 namespace reelfs::nfs {
 
 inline constexpr uint32_t kMaximumOperationCount = 32;
-// The identity of AUTH_NONE callers and of a squashed root.
-inline constexpr uint32_t kAnonymousId = 65534;
 
 // An operation that is illegal, unsupported or malformed. Decoding stops at it.
 struct RefusedOperation {

@@ -118,6 +118,8 @@ Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
                                                kCredentialValidityDays));
   X509& certificate = *subject.certificate;
   if (!add_certificate_extension(certificate, NID_basic_constraints, "critical,CA:FALSE") ||
+      (!identity.export_path.empty() &&
+       !add_subject_field(certificate, NID_description, identity.export_path)) ||
       !sign_certificate(certificate, issuer)) {
     return make_issuing_error();
   }
@@ -125,18 +127,24 @@ Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
                         format_private_key(*subject.key)};
 }
 
-Result<PeerIdentity> verify_credentials(const TlsCredentials& credentials) {
-  ASSIGN_OR_RETURN(
-      const OpenSslPointer<X509> authority,
-      parse_certificate(credentials.authority_certificate, "the authority certificate"));
-  ASSIGN_OR_RETURN(const KeyAndCertificate subject,
-                   parse_key_and_certificate(credentials.private_key, credentials.certificate));
-  if (X509_verify(subject.certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
+Result<PeerIdentity> verify_certificate(const std::string& authority_pem,
+                                        const std::string& certificate_pem) {
+  ASSIGN_OR_RETURN(const auto authority,
+                   parse_certificate(authority_pem, "the authority certificate"));
+  ASSIGN_OR_RETURN(const auto certificate, parse_certificate(certificate_pem, "the certificate"));
+  if (X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the certificate is not signed by the authority certificate: {}",
                       take_openssl_error());
   }
-  return read_certificate_identity(*subject.certificate);
+  return read_certificate_identity(*certificate);
+}
+
+Result<PeerIdentity> verify_credentials(const TlsCredentials& credentials) {
+  ASSIGN_OR_RETURN(PeerIdentity identity,
+                   verify_certificate(credentials.authority_certificate, credentials.certificate));
+  RETURN_IF_ERROR(parse_key_and_certificate(credentials.private_key, credentials.certificate));
+  return identity;
 }
 
 std::string_view get_role_name(PeerRole role) { return kRoleNames.at(static_cast<size_t>(role)); }

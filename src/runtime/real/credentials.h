@@ -22,11 +22,13 @@ struct TlsCredentials {
 };
 
 Result<CertificateAuthority> create_certificate_authority();
-// `identity.name` has 1 to 64 characters.
+// `identity.name` has 1 to 64 characters. The serial number is chosen here.
 Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
                                          const PeerIdentity& identity);
-// Returns the identity in `credentials`, after checking that the key matches the certificate and
-// that the authority signed it.
+// Returns the identity in a certificate, after checking that the authority signed it.
+Result<PeerIdentity> verify_certificate(const std::string& authority_pem,
+                                        const std::string& certificate_pem);
+// Also checks that the key matches the certificate.
 Result<PeerIdentity> verify_credentials(const TlsCredentials& credentials);
 
 // The names are "client", "administrator" and "node".

@@ -59,7 +59,13 @@ Result<OpenSslPointer<EVP_PKEY>> parse_private_key(const std::string& pem, OSSL_
 Result<PeerIdentity> read_certificate_identity(const X509& certificate) {
   ASSIGN_OR_RETURN(const PeerRole role,
                    parse_role_name(read_subject_field(certificate, NID_organizationalUnitName)));
-  return PeerIdentity{role, read_subject_field(certificate, NID_commonName)};
+  PeerIdentity identity{role, read_subject_field(certificate, NID_commonName),
+                        read_subject_field(certificate, NID_description)};
+  if (ASN1_INTEGER_get_uint64(&identity.serial_number, X509_get0_serialNumber(&certificate)) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "the serial number does not fit 64 bits: {}",
+                      take_openssl_error());
+  }
+  return identity;
 }
 
 }  // namespace reelfs

@@ -17,11 +17,15 @@ SimulatedHost::SimulatedHost(SimulatedNetwork& network, std::string name)
 Duration SimulatedHost::get_true_time() const { return network_.get_scheduler().get_time(); }
 
 SimulatedProcess& SimulatedHost::start_process(PeerRole role, const std::string& certificate_name) {
+  return start_process(PeerIdentity{role, certificate_name});
+}
+
+SimulatedProcess& SimulatedHost::start_process(PeerIdentity identity) {
   REELFS_CHECK(get_process() == nullptr, "host {} already has a live process", name_);
   finish_ending_process();
   is_powered_ = true;
-  return processes_.emplace_back(
-      network_, *this, PeerIdentity{role, certificate_name.empty() ? name_ : certificate_name});
+  if (identity.name.empty()) identity.name = name_;
+  return processes_.emplace_back(network_, *this, std::move(identity));
 }
 
 SimulatedProcess* SimulatedHost::get_process() {

@@ -27,6 +27,7 @@ class SimulatedHost {
   // certificate has `role`, and `certificate_name` or else the name of the host.
   SimulatedProcess& start_process(PeerRole role = PeerRole::kNode,
                                   const std::string& certificate_name = "");
+  SimulatedProcess& start_process(PeerIdentity identity);
   // Returns nullptr if no process is alive.
   SimulatedProcess* get_process();
   // Returns the newest process, alive or not. Requires that one was started.

@@ -13,6 +13,9 @@ struct EchoRequest {
   using Response = std::string;
   std::string text;
   Duration delay{};
+  size_t reserved_bytes = 0;
+
+  [[nodiscard]] size_t estimate_response_size() const { return reserved_bytes; }
 };
 struct NodeOnlyRequest {
   static constexpr MethodId kMethod{901};
@@ -97,6 +100,46 @@ CO_TEST_F(EndpointTest, ReturnsResponsesAndHandlerErrors) {
   const auto failed = co_await channel_.call(NodeOnlyRequest{}, 1s);
   CO_ASSERT_TRUE(has_error(failed, ErrorCode::kNotFound));
   EXPECT_EQ(failed.error().message, "handler error");
+}
+
+TEST_F(EndpointTest, RefusesClientConnectionsAboveTheLimitsUntilOneCloses) {
+  start_server({.maximum_client_connection_count = 3, .maximum_connection_count_per_name = 2});
+  std::vector<SimulatedHost*> hosts;
+  const auto get_refusal = [&](const std::string& name) {
+    hosts.push_back(&simulator_.create_host(fmt::format("host{}", hosts.size())));
+    SimulatedProcess& process = hosts.back()->start_process(PeerRole::kClient, name);
+    auto& endpoint = process.create_object<Endpoint>(process.get_network(), Endpoint::Options());
+    const auto response = simulator_.run_task(process.get_main_loop(),
+                                              get_server_channel(endpoint).call(EchoRequest(), 1s));
+    simulator_.run_for(2s);
+    return response ? "" : response.error().message;
+  };
+  EXPECT_EQ(get_refusal("a") + get_refusal("a"), "");
+  EXPECT_THAT(get_refusal("a"), testing::HasSubstr("'a' has the maximum of 2 connections"));
+  EXPECT_EQ(get_refusal("b"), "");
+  EXPECT_THAT(get_refusal("c"), testing::HasSubstr("maximum of 3 client connections"));
+  EXPECT_TRUE(is_ok(simulator_.run_task(call_echo())));
+  hosts.front()->kill_process();
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_refusal("a"), "");
+}
+
+TEST_F(EndpointTest, CountsExpectedResponsesAgainstTheMemoryOfAClient) {
+  constexpr size_t kResponseSize = size_t{1} << 20;
+  auto [process, endpoint] = start_client();
+  for (const ConnectionLimits limits :
+       {ConnectionLimits{.maximum_request_bytes = 4 * kResponseSize},
+        ConnectionLimits{.maximum_bytes_per_name = 4 * kResponseSize}}) {
+    start_server(limits);
+    simulator_.run_for(1s);
+    std::vector<Task<Result<std::string>>> calls;
+    while (calls.size() < 20)
+      calls.push_back(get_server_channel(endpoint).call(EchoRequest{"", 10ms, kResponseSize}, 10s));
+    for (const auto& response :
+         simulator_.run_task(process.get_main_loop(), wait_for_all(std::move(calls))))
+      EXPECT_TRUE(is_ok(response));
+    EXPECT_EQ(server_->maximum_running_count, 4);
+  }
 }
 
 CO_TEST_F(EndpointTest, RejectsUnknownMethodsAndMalformedOrOversizedRequests) {

@@ -1,0 +1,57 @@
+#include "admin/maintenance.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+#include "cli/config/client_config.h"
+#include "cli/local_files.h"
+
+namespace reelfs::cli {
+namespace {
+
+struct RevokeCredentialsArguments {
+  std::string config_path;
+  std::string name;
+  std::string certificate_path;
+};
+
+Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClientConfig config,
+                   load_client_config(arguments.config_path, PeerRole::kAdministrator));
+  Revocation revocation{arguments.name};
+  if (!arguments.certificate_path.empty()) {
+    ASSIGN_OR_RETURN(const std::string certificate, read_whole_file(arguments.certificate_path));
+    ASSIGN_OR_RETURN(const PeerIdentity identity,
+                     verify_certificate(config.credentials.authority_certificate, certificate));
+    revocation = {identity.name, identity.serial_number};
+  }
+  ASSIGN_OR_RETURN(const PeerIdentity own_identity, verify_credentials(config.credentials));
+  if (is_revoked({revocation}, own_identity)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this would revoke the credential of {}; use another administrator's",
+                      arguments.config_path);
+  }
+  ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
+  RETURN_IF_ERROR(client->run_task(admin::revoke_credential(client->get_connection(), revocation)));
+  fmt::print("Revoked {} of '{}'.\n",
+             revocation.serial_number == 0
+                 ? "every certificate"
+                 : fmt::format("the certificate {:016x}", revocation.serial_number),
+             revocation.name);
+  return {};
+}
+
+}  // namespace
+
+void add_revoke_credentials_command(CLI::App& app) {
+  auto arguments = std::make_shared<RevokeCredentialsArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "revoke-credentials", "Refuse a credential for ever, and end its connections and sessions.");
+  add_config_option(command, arguments->config_path, "An administrator's client.toml");
+  CLI::App& selection = *command.add_option_group("What to revoke");
+  selection.add_option("--name", arguments->name, "Every past and future certificate of a holder");
+  selection.add_option("--certificate", arguments->certificate_path, "One certificate")
+      ->type_name("FILE");
+  selection.require_option(1);
+  set_command_action(command, [arguments] { return revoke_holder_credentials(*arguments); });
+}
+
+}  // namespace reelfs::cli

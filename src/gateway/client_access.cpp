@@ -1,0 +1,124 @@
+#include "gateway/client_access.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace reelfs::gateway {
+namespace {
+
+// Returns the export with the peer's path and the most specific network that contains the peer.
+const Export* find_client_export(const ClusterMap& map, const std::string& path,
+                                 const std::string& peer_address) {
+  const Result<IpNetwork> peer = parse_peer_host(peer_address);
+  const Export* best_export = nullptr;
+  int best_prefix_length = -1;
+  for (const Export& entry : map.exports) {
+    if (!peer || entry.path != path) continue;
+    for (const IpNetwork& network : entry.networks) {
+      if (network.prefix_length <= best_prefix_length || !contains_network(network, *peer))
+        continue;
+      best_export = &entry;
+      best_prefix_length = network.prefix_length;
+    }
+  }
+  return best_export;
+}
+
+// The messages are longer than those of open tokens and file handles, so they never equal one.
+HashKey derive_key(const ClusterMap& map, std::string_view purpose, std::string_view subject) {
+  HashKey key{};
+  for (size_t offset = 0; offset < key.size(); offset += sizeof(uint64_t)) {
+    const std::string message =
+        fmt::format("reelfs client access key derivation/{}/{}/{}", offset, purpose, subject);
+    boost::endian::store_little_u64(&key[offset], compute_keyed_hash(map.token_key, message));
+  }
+  return key;
+}
+
+Proof compute_proof(const HashKey& key, uint64_t value) {
+  boost::endian::native_to_little_inplace(value);
+  return Proof(compute_keyed_hash(key, {reinterpret_cast<const char*>(&value), sizeof(value)}));
+}
+
+}  // namespace
+
+Result<ClientAccess> ClientAccess::create_access(const ClusterMap& map,
+                                                 const PeerIdentity& identity,
+                                                 const std::string& peer_address) {
+  ClientAccess access;
+  if (!identity.export_path.empty()) {
+    const Export* entry = find_client_export(map, identity.export_path, peer_address);
+    if (entry == nullptr) {
+      return make_error(ErrorCode::kAccessDenied,
+                        "credential '{}' is for {}, which is not exported to {}", identity.name,
+                        identity.export_path, peer_address);
+    }
+    access.root_ = entry->root;
+    access.is_read_only_ = entry->is_read_only;
+    access.squashes_root_ = entry->squashes_root;
+  }
+  access.inode_key_ = derive_key(map, "inode", std::to_string(access.root_.value));
+  access.session_key_ = derive_key(map, "session", identity.name);
+  access.private_id_key_ = derive_key(map, "id", identity.name);
+  return access;
+}
+
+void ClientAccess::convert_response(CreateSessionResponse& response) const {
+  response.proof = compute_proof(session_key_, response.session.value);
+  response.squashes_root = squashes_root_;
+}
+
+void ClientAccess::convert_response(std::vector<LeaseRecall>& recalls) const {
+  for (LeaseRecall& recall : recalls) recall.directory = convert_inode(recall.directory);
+}
+
+InodeId ClientAccess::convert_inode(InodeId inode) const {
+  if (inode == root_) return kRootInode;
+  return inode == kRootInode ? root_ : inode;
+}
+
+// The parent gets no proof. It is outside the export if the inode was created or moved there.
+void ClientAccess::convert_attributes(Attributes& attributes) const {
+  attributes.proof = compute_proof(inode_key_, attributes.inode.value);
+  attributes.parent = attributes.inode == root_ ? kRootInode : convert_inode(attributes.parent);
+  attributes.inode = convert_inode(attributes.inode);
+}
+
+Status ClientAccess::admit_inode(InodeId& inode, Proof proof) const {
+  inode = convert_inode(inode);
+  if (inode == root_ || proof == compute_proof(inode_key_, inode.value)) return {};
+  return make_error(ErrorCode::kStaleInode, "inode {} was not reached through the export",
+                    convert_inode(inode));
+}
+
+Status ClientAccess::check_session(std::optional<SessionId> session, Proof proof) const {
+  if (!session || proof == compute_proof(session_key_, session->value)) return {};
+  return make_error(ErrorCode::kUnauthenticated, "session {} was not issued to this client",
+                    *session);
+}
+
+// A shard replays a recorded reply as the response type of the request that it receives. With the
+// method in the sequence, a client cannot have a lock that it chose decoded as an inode's
+// attributes.
+Status ClientAccess::admit_request_id(RequestId& id, MethodId method) {
+  constexpr int kMethodBits = 9;
+  constexpr uint64_t kSequenceEnd = uint64_t{1} << (64 - kMethodBits);
+  if (id.slot.value >= kMaximumSlotCount || id.sequence.value >= kSequenceEnd) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "slot={} must be below {} and sequence={} below {}", id.slot,
+                      kMaximumSlotCount, id.sequence, kSequenceEnd);
+  }
+  id.sequence = SequenceNumber((id.sequence.value << kMethodBits) | method.value);
+  return {};
+}
+
+uint64_t ClientAccess::make_private_id(uint64_t id) const {
+  return compute_proof(private_id_key_, id).value;
+}
+
+Status check_count(std::string_view description, size_t count, size_t limit) {
+  if (count <= limit) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} {} exceed the limit of {}", count, description,
+                    limit);
+}
+
+}  // namespace reelfs::gateway

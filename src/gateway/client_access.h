@@ -1,0 +1,123 @@
+// What one connection with the role kClient may do. See journal/access-control.md.
+#pragma once
+
+#include <string>
+
+#include "protocol/lease_operations.h"
+#include "protocol/lock_operations.h"
+#include "protocol/proofs.h"
+#include "protocol/session_operations.h"
+#include "topology/cluster_map.h"
+
+namespace reelfs::gateway {
+
+class ClientAccess {
+ public:
+  // Fails with kAccessDenied if no export admits the peer.
+  static Result<ClientAccess> create_access(const ClusterMap& map, const PeerIdentity& identity,
+                                            const std::string& peer_address);
+
+  // Checks `request`, and converts it from the client's view to that of the cluster.
+  template <typename Request>
+  Status admit_request(Request& request) const;
+  // Adds proofs to `response`, and converts it to the client's view.
+  template <typename Response>
+  void convert_response(Response& response) const;
+  void convert_response(CreateSessionResponse& response) const;
+  void convert_response(std::vector<LeaseRecall>& recalls) const;
+
+  [[nodiscard]] bool is_confined() const { return root_ != kRootInode; }
+
+ private:
+  ClientAccess() = default;
+
+  // Exchanges the export's root with kRootInode, so it converts in both directions.
+  [[nodiscard]] InodeId convert_inode(InodeId inode) const;
+  void convert_attributes(Attributes& attributes) const;
+  Status admit_inode(InodeId& inode, Proof proof) const;
+  [[nodiscard]] Status check_session(std::optional<SessionId> session, Proof proof) const;
+  static Status admit_request_id(RequestId& id, MethodId method);
+  // Maps an id that the client chose to one that no other credential can choose.
+  [[nodiscard]] uint64_t make_private_id(uint64_t id) const;
+
+  template <typename Request>
+  static bool needs_write_access(const Request& request);
+  template <typename Request>
+  static Status check_limits(const Request& request);
+
+  InodeId root_ = kRootInode;
+  bool is_read_only_ = false;
+  bool squashes_root_ = true;
+  HashKey inode_key_{};
+  HashKey session_key_{};
+  HashKey private_id_key_{};
+};
+
+// Fails with kInvalidArgument if `count` exceeds `limit`.
+Status check_count(std::string_view description, size_t count, size_t limit);
+
+template <typename Request>
+Status ClientAccess::admit_request(Request& request) const {
+  RETURN_IF_ERROR(check_limits(request));
+  if constexpr (SessionRequest<Request>) {
+    RETURN_IF_ERROR(check_session(find_request_session(request), request.proofs.session));
+  }
+  if constexpr (Mutation<Request> && requires { request.token; }) {
+    if (request.token && request.token->session != request.id.session) {
+      return make_error(ErrorCode::kBadHandle, "the open token belongs to another session");
+    }
+  }
+  if constexpr (Mutation<Request>) RETURN_IF_ERROR(admit_request_id(request.id, Request::kMethod));
+  if (is_read_only_ && needs_write_access(request)) return make_error(ErrorCode::kReadOnly);
+  if constexpr (requires { request.credentials; }) {
+    if (squashes_root_) squash_root(request.credentials);
+  }
+  if constexpr (requires { request.holder; }) {
+    request.holder = LeaseHolderId(make_private_id(request.holder.value));
+  }
+  if constexpr (requires { request.creation_id; }) {
+    if (request.creation_id != 0) request.creation_id = make_private_id(request.creation_id);
+  }
+  Status status;
+  if (!is_confined()) return status;
+  if constexpr (Mutation<Request> && requires { request.entry; }) {
+    // The client derives the owner from the inode number, which is not the true one here.
+    if (request.entry.directory == kRootInode) request.id.prior_owner.reset();
+  }
+  visit_request_inodes(request, [&](InodeId& inode, Proof proof) {
+    if (status) status = admit_inode(inode, proof);
+  });
+  return status;
+}
+
+template <typename Response>
+void ClientAccess::convert_response(Response& response) const {
+  visit_response_attributes(response,
+                            [this](Attributes& attributes) { convert_attributes(attributes); });
+}
+
+template <typename Request>
+bool ClientAccess::needs_write_access([[maybe_unused]] const Request& request) {
+  if constexpr (std::is_same_v<Request, SetLockRequest>) {
+    // As on a local read-only file system, where only flock needs no writable descriptor.
+    return request.lock.type == LockType::kExclusive && request.lock.family != LockFamily::kFlock;
+  } else if constexpr (requires { request.access_mask; }) {
+    return (request.access_mask & kAccessWrite) != 0;
+  } else {
+    return Mutation<Request>;
+  }
+}
+
+template <typename Request>
+Status ClientAccess::check_limits([[maybe_unused]] const Request& request) {
+  if constexpr (requires { request.held_inodes; }) {
+    return check_count("held inodes", request.held_inodes.size(), kMaximumHeldInodeCount);
+  } else if constexpr (requires { request.acknowledged_recalls; }) {
+    return check_count("acknowledged recalls", request.acknowledged_recalls.size(),
+                       Request::kMaximumRecallCount);
+  } else {
+    return {};
+  }
+}
+
+}  // namespace reelfs::gateway

@@ -1,0 +1,27 @@
+// The credentials that the cluster no longer accepts.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/network.h"
+
+namespace reelfs {
+
+struct Revocation {
+  std::string name;
+  // 0 for every certificate with that name, future ones included.
+  uint64_t serial_number = 0;
+
+  friend auto operator<=>(const Revocation&, const Revocation&) = default;
+};
+
+// Both require that `revocations` is sorted.
+[[nodiscard]] bool is_revoked(const std::vector<Revocation>& revocations,
+                              const PeerIdentity& identity);
+// Fails with kInvalidArgument.
+Status add_revocation(std::vector<Revocation>& revocations, Revocation added);
+
+}  // namespace reelfs

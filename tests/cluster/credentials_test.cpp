@@ -1,0 +1,64 @@
+// The commands that issue, renew and revoke credentials, with real TLS and real mounts.
+#include "cluster/cluster_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using CredentialsTest = ClusterFixture;
+
+TEST_F(CredentialsTest, ClientMountsItsExportUntilItIsRevoked) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "all"));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -p all/show/shot all/private mount
+    chmod 777 all/show
+    echo frame >all/show/shot/frame
+    reelfs issue-credentials --directory cluster --name worker --export /show --output-directory old
+    [ "$(stat -c %a old/client.key cluster/authority.key | uniq)" = 600 ]
+    (reelfs mount --config old/client.toml mount 2>&1 || true) | grep 'not exported'
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    reelfs mount --config old/client.toml mount
+    trap 'fusermount3 -u -z mount' EXIT
+    [ "$(ls mount)" = shot ]
+    [ "$(cat mount/shot/frame)" = frame ]
+    head -c 3000000 /dev/urandom | tee expected >mount/render.tmp
+    flock mount/render.tmp mv mount/render.tmp mount/render
+    cmp expected all/show/render
+    [ "$(stat -c %u all/show/render)" != 0 ]
+
+    reelfs renew-credentials --directory cluster --certificate old/client.crt --output-directory new
+    reelfs revoke-credentials --config cluster/client.toml --certificate old/client.crt
+    while ls mount; do sleep 0.1; done
+    fusermount3 -u -z mount
+    cp old/client.toml new
+    reelfs mount --config new/client.toml mount
+    cmp expected mount/render
+  )sh"));
+  EXPECT_TRUE(expect_failure("reelfs mount --config old/client.toml mount", 1, "is revoked"));
+  EXPECT_TRUE(
+      expect_failure("reelfs revoke-credentials --config cluster/client.toml --name administrator",
+                     1, "use another administrator's"));
+}
+
+TEST_F(CredentialsTest, NodeIsRenewedByARestart) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(run_script(R"sh(
+    cp cluster/node-1/node.crt old.crt
+    reelfs renew-credentials --directory cluster --certificate old.crt --output-directory new
+    cp new/node.crt new/node.key cluster/node-1
+  )sh"));
+  ASSERT_TRUE(kill_nodes({1}));
+  ASSERT_TRUE(start_node(1));
+  ASSERT_TRUE(
+      run_script("reelfs revoke-credentials --config cluster/client.toml --certificate old.crt"));
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_TRUE(run_fsck());
+  EXPECT_TRUE(expect_failure(R"sh(
+    reelfs init --directory other --node 127.0.0.1:1 --replicas 1
+    reelfs renew-credentials --directory cluster --certificate other/node-0/node.crt --output-directory forged
+  )sh",
+                             1, "not signed by the authority"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
