@@ -1,5 +1,5 @@
 # Entry points. Each installs the Debian packages that it needs.
-.PHONY: build package test lint format run stop clean build-packages test-packages release-tree
+.PHONY: build package test fuzz lint format run stop clean build-packages test-packages release-tree
 .NOTPARALLEL:
 
 # Each module is one translation unit, which parses its headers once instead of once per file.
@@ -18,6 +18,12 @@ test: lint
 	cmake --preset address $(CONFIGURE_OPTIONS) >/dev/null
 	cmake --build build/address
 	ctest --test-dir build/address $(CTEST_OPTIONS)
+
+FUZZ_SECONDS ?= 600
+fuzz: test-packages
+	cmake --preset fuzz $(CONFIGURE_OPTIONS) >/dev/null
+	cmake --build build/fuzz --target reelfs_fuzz
+	scripts/fuzz $(FUZZ_SECONDS)
 
 lint: test-packages release-tree
 	scripts/lint build/release

@@ -1,3 +1,14 @@
+set(target_sources decoder_targets.cpp node_targets.cpp)
+if(REELFS_SANITIZERS MATCHES "fuzzer")
+  execute_process(
+    COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libclang_rt.fuzzer_no_main-${CMAKE_SYSTEM_PROCESSOR}.a
+    OUTPUT_VARIABLE libfuzzer_path OUTPUT_STRIP_TRAILING_WHITESPACE)
+  add_executable(reelfs_fuzz libfuzzer_main.cpp ${target_sources})
+  target_link_libraries(reelfs_fuzz PRIVATE reelfs_simulation ${libfuzzer_path})
+else()
+  add_reelfs_test(fuzz_replay_test SOURCES replay_test.cpp ${target_sources} DEPENDS reelfs_simulation)
+endif()
+
 # The decoders are compiled again here, with libFuzzer's coverage instrumentation.
 if(REELFS_SANITIZERS MATCHES "address")
   set(source_directory ${CMAKE_SOURCE_DIR}/src)
