@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ struct ClientOptions {
   size_t read_ahead_bytes = size_t{256} << 20;
   // Names, attributes and small files that are cached under leases. 0 disables the cache.
   size_t metadata_cache_bytes = size_t{256} << 20;
+  // Clients of one thread and one export that pass inode numbers to each other share a table.
+  std::shared_ptr<ProofTable> proofs;
 };
 
 // What failover needs to know about a request.
@@ -86,7 +89,7 @@ class Client {
   Task<Result<typename Request::Response>> call_node(const std::string& address, Request request,
                                                      Duration timeout) {
     const CallTraits traits = get_call_traits(request);
-    proofs_.attach_proofs(request);
+    proofs_->attach_proofs(request);
     return get_channel(address, own_route_, traits).call(std::move(request), timeout);
   }
 
@@ -108,7 +111,7 @@ class Client {
   Route create_route();
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
-  [[nodiscard]] ProofTable& get_proofs() { return proofs_; }
+  [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] MemoryBudget& get_read_ahead_budget() { return read_ahead_budget_; }
 
@@ -146,7 +149,8 @@ class Client {
   rpc::Endpoint endpoint_;
   NodeSelector selector_;
   LeaderLocator locator_;
-  ProofTable proofs_;
+  std::shared_ptr<ProofTable> proofs_ =
+      options_.proofs ? options_.proofs : std::make_shared<ProofTable>();
   Route own_route_;
   size_t route_count_ = 0;
   // The metadata lanes of all nodes, or nothing if requests must not choose among them.
@@ -172,12 +176,12 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     }
     return attempt_call(channel, request, final_reply);
   };
-  proofs_.attach_proofs(request);
+  proofs_->attach_proofs(request);
   CallTraits traits = get_call_traits(request);
   if constexpr (Mutation<Request>) traits.shard = request.id.prior_owner;
   if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
-  if (*final_reply) proofs_.record_proofs(**final_reply);
+  if (*final_reply) proofs_->record_proofs(**final_reply);
   co_return std::move(*final_reply);
 }
 

@@ -48,7 +48,8 @@ Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Re
     }
   }
   ActivityMeter& meter = gateway.get_meter();
-  if constexpr (!kManagesLeases) meter.count_request(request, call.identity->name, *call.peer_address);
+  if constexpr (!kManagesLeases)
+    meter.count_request(request, call.identity->name, *call.peer_address);
   Task<Result<Response>> task = gateway.execute_request(std::forward<Request>(request));
   if constexpr (!kManagesLeases) task = meter.measure_call(Request::kMethod, std::move(task));
   if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
