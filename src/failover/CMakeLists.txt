@@ -1,0 +1,1 @@
+add_reelfs_module(failover DEPENDS reelfs_topology mnl spdlog::spdlog TEST_DEPENDS reelfs_simulation)

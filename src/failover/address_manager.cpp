@@ -1,0 +1,275 @@
+#include "failover/address_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/future.h"
+
+namespace reelfs::failover {
+namespace {
+
+constexpr Duration kUpdateInterval = 50ms;
+constexpr Duration kRenewalInterval = 500ms;
+// The channel detects a dead or silent neighbor while a request waits.
+constexpr Duration kReportWaitTime = 5s;
+constexpr Duration kReportTimeout = 2 * kReportWaitTime;
+constexpr Duration kPollRetryDelay = 100ms;
+constexpr Duration kConfirmationTimeout = 500ms;
+// Announcements repeat at growing intervals until a frozen holder has surely lost the address,
+// because until then its kernel answers ARP requests. Afterwards they are rare, without tickle
+// ACKs.
+constexpr Duration kTakeoverDuration = 3 * AddressManager::kAddressLifetime;
+constexpr Duration kMinimumAnnouncementInterval = 100ms;
+constexpr Duration kMaximumAnnouncementInterval = 600ms;
+constexpr Duration kSteadyAnnouncementInterval = 30s;
+// The time for every node to learn a new ring.
+constexpr Duration kRingChangeDelay = 3s;
+constexpr Duration kHostWarningInterval = 10s;
+
+}  // namespace
+
+AddressManager::AddressManager(Options options, NodeId node, rpc::Endpoint& endpoint,
+                               WorkerPool& pool, CloseConnections close_connections,
+                               const ClusterMap& map)
+    : options_(std::move(options)),
+      node_(node),
+      endpoint_(endpoint),
+      pool_(pool),
+      close_connections_(std::move(close_connections)) {
+  endpoint_.register_handler<GetHolderReportRequest>(
+      PeerRole::kNode,
+      [this](GetHolderReportRequest request, rpc::CallContext) { return get_report(request); });
+  publish_report();
+  set_map(map);
+  tasks_.spawn_task(run_updates());
+}
+
+void AddressManager::set_map(const ClusterMap& map) {
+  Ring ring(map);
+  if (ring == ring_) return;
+  const std::vector<NodeId> nodes = ring.list_neighbors(node_);
+  ring_ = std::move(ring);
+  ring_change_time_ = get_loop().get_time();
+  std::erase_if(neighbors_,
+                [&](const auto& entry) { return std::ranges::count(nodes, entry.first) == 0; });
+  for (const NodeId node : nodes) {
+    Neighbor& neighbor = neighbors_[node];
+    if (neighbor.channel != nullptr) continue;
+    neighbor.channel = &endpoint_.get_channel(map.find_node(node)->address, LaneIndex(),
+                                              rpc::TrafficClass::kConsensus);
+    neighbor.tasks.spawn_task(watch_neighbor(neighbor));
+  }
+}
+
+void AddressManager::set_quorum(bool has_quorum) {
+  if (has_quorum == quorum_start_time_.has_value()) return;
+  quorum_start_time_ = has_quorum ? std::optional(get_loop().get_time()) : std::nullopt;
+}
+
+void AddressManager::set_connections(ConnectionTable connections) {
+  for (AddressReport& report : report_.addresses) {
+    std::vector<ClientConnection>& current = connections[report.address];
+    std::ranges::sort(current);
+    if (!report.is_held || report.connections == current) continue;
+    report.connections = std::move(current);
+    publish_report();
+  }
+}
+
+std::vector<Ipv4Address> AddressManager::list_held_addresses() const {
+  std::vector<Ipv4Address> addresses;
+  addresses.reserve(held_addresses_.size());
+  for (const auto& [address, held] : held_addresses_) addresses.push_back(address);
+  return addresses;
+}
+
+Task<Result<std::optional<HolderReport>>> AddressManager::get_report(
+    GetHolderReportRequest request) {
+  if (request.should_wait && request.known_version == report_.version) {
+    co_await report_changes_.wait_for(kReportWaitTime);
+  }
+  co_return request.known_version == report_.version ? std::nullopt : std::optional(report_);
+}
+
+void AddressManager::publish_report() {
+  report_.version = get_loop().generate_random();
+  report_changes_.notify_all();
+}
+
+AddressReport& AddressManager::get_own_report(Ipv4Address address) {
+  const auto found = std::ranges::find(report_.addresses, address, &AddressReport::address);
+  return found != report_.addresses.end() ? *found : report_.addresses.emplace_back(address);
+}
+
+Task<> AddressManager::watch_neighbor(Neighbor& neighbor) {
+  while (true) {
+    const bool has_answered = co_await poll_neighbor(neighbor, neighbor.is_reachable);
+    if (!has_answered) co_await sleep_for(kPollRetryDelay);
+  }
+}
+
+Task<bool> AddressManager::poll_neighbor(Neighbor& neighbor, bool should_wait) {
+  const uint64_t known_version = neighbor.report ? neighbor.report->version : 0;
+  auto response = co_await neighbor.channel->call(
+      GetHolderReportRequest{known_version, should_wait}, kReportTimeout);
+  neighbor.is_reachable = response.has_value();
+  if (response && *response) accept_report(neighbor, std::move(**response));
+  neighbor_changes_.notify_all();
+  co_return neighbor.is_reachable;
+}
+
+// A takeover is noticed even if it has ended, as after a short pause of this process. The sockets
+// from before it must close: a client reconnects from the same port, and such a socket would
+// neither accept the segments of the client's newer connection nor reset it.
+void AddressManager::accept_report(Neighbor& neighbor, HolderReport report) {
+  for (auto& [address, held] : held_addresses_) {
+    const AddressReport* const current = report.find_address(address);
+    if (current == nullptr) continue;
+    held.connections_to_tickle.insert(current->connections.begin(), current->connections.end());
+    if (!neighbor.report) continue;
+    const AddressReport* const previous = neighbor.report->find_address(address);
+    held.is_superseded |= previous == nullptr || previous->takeover_id != current->takeover_id;
+  }
+  neighbor.report = std::move(report);
+}
+
+// A node that was just cut off sees its neighbors fail before it misses its quorum, and must not
+// take their addresses. Returns true if a majority of the neighborhood answers now.
+Task<bool> AddressManager::confirm_connectivity() {
+  if (neighbors_.empty()) co_return true;
+  const auto missing_count = std::make_shared<size_t>((neighbors_.size() + 1) / 2);
+  const Future<bool> majority;
+  const auto count_answer = [](Task<bool> poll, std::shared_ptr<size_t> count,
+                               Future<bool> future) -> Task<> {
+    if (co_await poll && --*count == 0) future.set_value(true);
+  };
+  for (auto& [node, neighbor] : neighbors_) {
+    neighbor.tasks.spawn_task(
+        count_answer(poll_neighbor(neighbor, /*should_wait=*/false), missing_count, majority));
+  }
+  co_return co_await majority.wait_for(kConfirmationTimeout);
+}
+
+// Only this task adds and removes elements of held_addresses_.
+Task<> AddressManager::run_updates() {
+  while (true) {
+    const bool is_eligible =
+        quorum_start_time_ && get_loop().get_time() >= *quorum_start_time_ + kEligibilityDelay;
+    if (std::exchange(report_.is_eligible, is_eligible) != is_eligible) publish_report();
+    co_await release_addresses();
+    co_await take_addresses();
+    co_await maintain_addresses();
+    co_await neighbor_changes_.wait_for(kUpdateInterval);
+  }
+}
+
+// A holder keeps an address until a better candidate has it, so that no connection is refused.
+bool AddressManager::should_hold(Ipv4Address address) const {
+  if (!report_.is_eligible) return false;
+  const bool is_held = held_addresses_.contains(address);
+  const std::vector<NodeId> candidates = ring_->list_candidates(address);
+  if (std::ranges::count(candidates, node_) == 0) {
+    return is_held && get_loop().get_time() < ring_change_time_ + kRingChangeDelay;
+  }
+  return std::none_of(candidates.begin(), std::ranges::find(candidates, node_), [&](NodeId node) {
+    const Neighbor& better = neighbors_.at(node);
+    if (!better.is_reachable || !better.report) return false;
+    return is_held ? better.report->is_holding(address) : better.report->is_eligible;
+  });
+}
+
+Task<> AddressManager::release_addresses() {
+  for (const Ipv4Address address : list_held_addresses()) {
+    if (!held_addresses_.at(address).is_superseded && should_hold(address)) continue;
+    spdlog::info("releasing the floating address {}", format_ipv4_address(address));
+    held_addresses_.erase(address);
+    get_own_report(address).is_held = false;
+    // Normally the connections close silently, after the removal, and the next holder resets them
+    // when it is ready. After a ring change it may not be a neighbor, and not know them.
+    if (std::ranges::count(ring_->list_candidates(address), node_) == 0) {
+      co_await close_connections_(address);
+    }
+    co_await call_host([address](HostNetwork& host) { return host.remove_address(address); });
+    co_await close_connections_(address);
+    publish_report();
+  }
+}
+
+Task<> AddressManager::take_addresses() {
+  const auto should_take = [this](Ipv4Address address) {
+    return !held_addresses_.contains(address) && should_hold(address);
+  };
+  if (std::ranges::none_of(options_.addresses, should_take)) co_return;
+  if (!co_await confirm_connectivity()) co_return;
+  for (const Ipv4Address address : options_.addresses) {
+    if (should_take(address)) co_await take_address(address);
+  }
+}
+
+Task<> AddressManager::take_address(Ipv4Address address) {
+  if (!co_await call_host(
+          [address](HostNetwork& host) { return host.add_address(address, kAddressLifetime); })) {
+    // The other candidates take over.
+    quorum_start_time_.reset();
+    co_return;
+  }
+  spdlog::info("took the floating address {}", format_ipv4_address(address));
+  const TimePoint now = get_loop().get_time();
+  HeldAddress& held =
+      held_addresses_[address] = {.takeover_time = now, .renewal_time = now + kRenewalInterval};
+  AddressReport& own = get_own_report(address);
+  held.connections_to_tickle.insert(own.connections.begin(), own.connections.end());
+  for (const auto& [node, neighbor] : neighbors_) {
+    const AddressReport* const other =
+        neighbor.report ? neighbor.report->find_address(address) : nullptr;
+    if (other == nullptr) continue;
+    held.connections_to_tickle.insert(other->connections.begin(), other->connections.end());
+  }
+  own.is_held = true;
+  own.takeover_id = get_loop().generate_random();
+  publish_report();
+  co_await announce_address(address, held);
+}
+
+Task<> AddressManager::maintain_addresses() {
+  for (auto& [address, held] : held_addresses_) {
+    if (get_loop().get_time() >= held.renewal_time) {
+      held.renewal_time = get_loop().get_time() + kRenewalInterval;
+      if (!co_await call_host([address](HostNetwork& host) {
+            return host.add_address(address, kAddressLifetime);
+          })) {
+        quorum_start_time_.reset();
+      }
+    }
+    if (get_loop().get_time() >= held.announcement_time) co_await announce_address(address, held);
+  }
+}
+
+Task<> AddressManager::announce_address(Ipv4Address address, HeldAddress& held) {
+  const TimePoint now = get_loop().get_time();
+  const Duration age = now - held.takeover_time;
+  if (age < kTakeoverDuration) {
+    held.announcement_time =
+        now + std::clamp(age, kMinimumAnnouncementInterval, kMaximumAnnouncementInterval);
+  } else {
+    held.announcement_time = now + kSteadyAnnouncementInterval;
+    held.connections_to_tickle.clear();
+  }
+  const std::vector connections(held.connections_to_tickle.begin(),
+                                held.connections_to_tickle.end());
+  co_await call_host([address, connections](HostNetwork& host) {
+    return host.announce_address(address, connections);
+  });
+}
+
+Task<bool> AddressManager::call_host(std::function<Status(HostNetwork&)> function) {
+  const Status status = co_await run_blocking(
+      pool_,
+      [host = options_.host_network, function = std::move(function)] { return function(*host); });
+  if (!status && get_loop().get_time() >= next_warning_time_) {
+    next_warning_time_ = get_loop().get_time() + kHostWarningInterval;
+    spdlog::warn("{}", describe_error(status.error()));
+  }
+  co_return status.has_value();
+}
+
+}  // namespace reelfs::failover

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "failover/host_network.h"
+#include "rpc/method.h"
+
+namespace reelfs::failover {
+
+// An address that a node holds or has held.
+struct AddressReport {
+  Ipv4Address address;
+  bool is_held = false;
+  // Random, and new each time that the node takes the address.
+  uint64_t takeover_id = 0;
+  // Ordered. They remain after a release, for the next holder.
+  std::vector<ClientConnection> connections;
+};
+
+struct HolderReport {
+  // Random, and new after each change.
+  uint64_t version = 0;
+  // True if the node takes the addresses that no better candidate takes.
+  bool is_eligible = false;
+  std::vector<AddressReport> addresses;
+
+  // Returns nullptr if the node has never held `address`.
+  [[nodiscard]] const AddressReport* find_address(Ipv4Address address) const {
+    const auto found = std::ranges::find(addresses, address, &AddressReport::address);
+    return found == addresses.end() ? nullptr : &*found;
+  }
+  [[nodiscard]] bool is_holding(Ipv4Address address) const {
+    const AddressReport* const report = find_address(address);
+    return report != nullptr && report->is_held;
+  }
+};
+
+// To lane 0 of a neighbor. The response is nullopt if the report still has `known_version`.
+struct GetHolderReportRequest {
+  static constexpr MethodId kMethod{190};
+  using Response = std::optional<HolderReport>;
+
+  uint64_t known_version = 0;
+  // Delays the response until the report changes, for a limited time.
+  bool should_wait = false;
+};
+
+}  // namespace reelfs::failover

@@ -1,0 +1,236 @@
+#include "failover/address_manager.h"
+
+#include <gmock/gmock.h>
+
+#include "support/simulated_test.h"
+
+namespace reelfs::failover {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kNodeCount = 3;
+constexpr uint32_t kAddressCount = 6;
+// Its candidates are the nodes 0, 1 and 2, in this order.
+constexpr Ipv4Address kAddress{0};
+constexpr ClientConnection kConnection{Ipv4Address(99), 700, 2049};
+constexpr Duration kSettleTime = AddressManager::kEligibilityDelay + 2s;
+
+ClusterMap make_map(size_t node_count, size_t nodes_per_domain = 1) {
+  ClusterMap map;
+  for (NodeId node; node.value < node_count; node = node.get_next()) {
+    map.nodes.push_back({node, fmt::format("node{}:1", node),
+                         fmt::format("rack{}", node.value / nodes_per_domain)});
+  }
+  return map;
+}
+
+class FakeHostNetwork final : public HostNetwork {
+ public:
+  explicit FakeHostNetwork(Simulator& simulator) : simulator_(simulator) {}
+
+  Status add_address(Ipv4Address address, std::chrono::seconds lifetime) override {
+    if (is_failing) return make_error(ErrorCode::kIoError);
+    expiry_times[address] = simulator_.get_time() + lifetime;
+    return {};
+  }
+  Status remove_address(Ipv4Address address) override {
+    expiry_times.erase(address);
+    return {};
+  }
+  Status announce_address(Ipv4Address address,
+                          std::span<const ClientConnection> connections) override {
+    announced_addresses.insert(address);
+    tickled_connections.insert(connections.begin(), connections.end());
+    return {};
+  }
+  [[nodiscard]] bool has_address(Ipv4Address address) const {
+    const auto found = expiry_times.find(address);
+    return found != expiry_times.end() && found->second > simulator_.get_time();
+  }
+
+  bool is_failing = false;
+  std::map<Ipv4Address, Duration> expiry_times;
+  std::set<Ipv4Address> announced_addresses;
+  std::set<ClientConnection> tickled_connections;
+  std::set<Ipv4Address> closed_addresses;
+
+ private:
+  Simulator& simulator_;
+};
+
+struct ManagedNode {
+  ManagedNode(Process& process, NodeId node, const std::shared_ptr<FakeHostNetwork>& network)
+      : endpoint(process.get_network(), {.lane = LaneIndex()}),
+        manager(
+            {{kAddress, Ipv4Address(1), Ipv4Address(2), Ipv4Address(3), Ipv4Address(4),
+              Ipv4Address(5)},
+             network},
+            node, endpoint, process.create_worker_pool("failover", 1),
+            [network](Ipv4Address address) {
+              network->closed_addresses.insert(address);
+              return []() -> Task<> { co_return; }();
+            },
+            make_map(kNodeCount)) {
+    EXPECT_TRUE(is_ok(process.get_network().listen_on(fmt::format("node{}:1", node))));
+    manager.set_quorum(true);
+  }
+  ~ManagedNode() { endpoint.cancel_handlers(); }
+
+  rpc::Endpoint endpoint;
+  AddressManager manager;
+};
+
+class AddressManagerTest : public SimulatedTest {
+ protected:
+  struct Machine {
+    SimulatedHost* host = nullptr;
+    std::shared_ptr<FakeHostNetwork> network;
+    ManagedNode* node = nullptr;
+  };
+
+  AddressManagerTest() {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      machines_[index].host = &simulator_.create_host(fmt::format("node{}", index));
+      start_node(index);
+    }
+    simulator_.run_for(kSettleTime);
+    set_connection(0);
+    for (const Machine& machine : machines_) {
+      machine.network->announced_addresses.clear();
+      machine.network->closed_addresses.clear();
+    }
+  }
+
+  void start_node(size_t index) {
+    Machine& machine = machines_[index];
+    machine.network = std::make_shared<FakeHostNetwork>(simulator_);
+    SimulatedProcess& process = machine.host->start_process();
+    machine.node = &process.create_object<ManagedNode>(process, NodeId(index), machine.network);
+  }
+  void call_manager(size_t index, std::function<void(AddressManager&)> function) {
+    machines_[index].host->get_process()->get_main_loop().post_from_any_thread(
+        [&manager = machines_[index].node->manager, function] { function(manager); });
+    simulator_.run_for(10ms);
+  }
+  void set_connection(size_t index) {
+    call_manager(index,
+                 [](auto& manager) { manager.set_connections({{kAddress, {kConnection}}}); });
+  }
+  void set_quorum(size_t index, bool has_quorum) {
+    call_manager(index, [has_quorum](auto& manager) { manager.set_quorum(has_quorum); });
+  }
+  FakeHostNetwork& get_network(size_t index) { return *machines_[index].network; }
+  std::vector<size_t> count_addresses() {
+    std::vector<size_t> counts(kNodeCount);
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      if (machines_[index].host->get_process() == nullptr) continue;
+      for (uint32_t value = 0; value < kAddressCount; ++value) {
+        counts[index] += get_network(index).has_address(Ipv4Address(value)) ? 1 : 0;
+      }
+    }
+    return counts;
+  }
+
+  std::array<Machine, kNodeCount> machines_;
+};
+
+TEST_F(AddressManagerTest, AddressesOfKilledNodeScatterAndReturnWithoutGap) {
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+  machines_[0].host->kill_process();
+  simulator_.run_for(100ms);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_THAT(get_network(1).tickled_connections, ElementsAre(kConnection));
+
+  set_connection(1);
+  start_node(0);
+  EXPECT_FALSE(simulator_.run_until(
+      [&] {
+        return !get_network(0).has_address(kAddress) && !get_network(1).has_address(kAddress);
+      },
+      kSettleTime));
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+  EXPECT_THAT(get_network(0).tickled_connections, ElementsAre(kConnection));
+  EXPECT_THAT(get_network(1).closed_addresses, ElementsAre(kAddress));
+}
+
+TEST_F(AddressManagerTest, FrozenNodeLosesAddressesAndClosesObsoleteConnectionsWhenItResumes) {
+  for (const Duration pause : {Duration(800ms), Duration(20s)}) {
+    get_network(0).closed_addresses.clear();
+    get_network(0).announced_addresses.clear();
+    machines_[0].host->get_process()->set_paused(true);
+    simulator_.run_for(pause);
+    EXPECT_THAT(count_addresses(), ElementsAre(pause < 1s ? 2 : 0, 3, 3));
+    machines_[0].host->get_process()->set_paused(false);
+    simulator_.run_for(1s);
+    EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+    EXPECT_THAT(get_network(0).closed_addresses, Contains(kAddress));
+    EXPECT_THAT(get_network(0).announced_addresses, Contains(kAddress));
+  }
+}
+
+TEST_F(AddressManagerTest, IsolatedNodeTakesNoAddressAndReleasesItsOwnWithoutQuorum) {
+  simulator_.get_network().isolate_host(*machines_[0].host);
+  simulator_.run_for(1500ms);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 3, 3));
+  set_quorum(0, false);
+  simulator_.run_for(600ms);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_THAT(get_network(0).closed_addresses, Contains(kAddress));
+
+  simulator_.get_network().heal_partitions();
+  set_quorum(0, true);
+  simulator_.run_for(kSettleTime);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+  EXPECT_THAT(get_network(1).closed_addresses, ElementsAre(kAddress));
+}
+
+TEST_F(AddressManagerTest, ReachableNodeWithoutQuorumPassesItsConnectionsToNextHolder) {
+  set_quorum(0, false);
+  simulator_.run_for(100ms);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_THAT(get_network(1).tickled_connections, ElementsAre(kConnection));
+}
+
+TEST_F(AddressManagerTest, NodeThatCannotRenewAddressesYieldsThem) {
+  get_network(0).is_failing = true;
+  simulator_.run_for(1s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+}
+
+TEST_F(AddressManagerTest, HealthyClusterMovesNoAddress) {
+  simulator_.run_for(2min);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+  for (const Machine& machine : machines_) {
+    EXPECT_THAT(machine.network->closed_addresses, IsEmpty());
+  }
+}
+
+TEST(RingTest, LargeClusterHasFewNeighborsAndSpreadsEachNodesAddressesOverOtherDomains) {
+  constexpr size_t kLargeNodeCount = 48;
+  constexpr size_t kNodesPerDomain = 8;
+  const Ring ring(make_map(kLargeNodeCount, kNodesPerDomain));
+  std::map<NodeId, std::set<NodeId>> first_successors;
+  for (uint32_t value = 0; value < kLargeNodeCount * Ring::kMaximumSuccessorCount; ++value) {
+    const std::vector<NodeId> candidates = ring.list_candidates(Ipv4Address(1000 + value));
+    first_successors[candidates[0]].insert(candidates[1]);
+    std::set<size_t> domains;
+    for (const NodeId candidate : candidates) {
+      domains.insert(candidate.value / kNodesPerDomain);
+      std::vector<NodeId> neighborhood = ring.list_neighbors(candidate);
+      EXPECT_EQ(neighborhood.size(), 2 * Ring::kMaximumSuccessorCount);
+      neighborhood.push_back(candidate);
+      EXPECT_THAT(candidates, testing::IsSubsetOf(neighborhood));
+    }
+    EXPECT_EQ(domains.size(), candidates.size());
+  }
+  EXPECT_EQ(first_successors.size(), kLargeNodeCount);
+  for (const auto& [home, successors] : first_successors) {
+    EXPECT_EQ(successors.size(), Ring::kMaximumSuccessorCount);
+  }
+}
+
+}  // namespace
+}  // namespace reelfs::failover
