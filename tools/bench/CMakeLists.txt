@@ -1,1 +1,1 @@
-add_reelfs_module(bench DEPENDS reelfs_client)
+add_reelfs_module(bench DEPENDS reelfs_client reelfs_nfs_client)

@@ -2,11 +2,15 @@
 
 #include "bench/cpu_meter.h"
 #include "bench/native_protocol.h"
+#include "bench/nfs_protocol.h"
 #include "bench/report.h"
 #include "bench/workload.h"
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
+#include "cli/local_cluster/node_records.h"
 #include "runtime/real/run_on_loop.h"
+#include "runtime/real/tcp_record_network.h"
+#include "runtime/real/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {
@@ -18,6 +22,8 @@ constexpr size_t kSessionsPerBenchLoop = 16;
 struct BenchArguments {
   std::string config_path;
   bench::Options options;
+  std::string protocol = "native";
+  std::vector<std::string> nfs_addresses;
   double duration_seconds = 10;
   // 0 selects the default.
   size_t loop_count = 0;
@@ -30,6 +36,22 @@ size_t choose_loop_count(const BenchArguments& arguments) {
   if (arguments.loop_count > 0) return arguments.loop_count;
   return std::max<size_t>(1, std::min(std::thread::hardware_concurrency() / kCoresPerBenchLoop,
                                       arguments.options.session_count / kSessionsPerBenchLoop));
+}
+
+// The default is the nodes of the local cluster that the config file belongs to.
+Result<std::vector<std::string>> list_nfs_addresses(const BenchArguments& arguments) {
+  std::vector<std::string> addresses = arguments.nfs_addresses;
+  if (addresses.empty()) {
+    const auto nodes =
+        load_node_records(std::filesystem::absolute(arguments.config_path).parent_path());
+    if (!nodes) {
+      return make_error(ErrorCode::kInvalidArgument, "--protocol nfs needs --nfs-address: {}",
+                        describe_error(nodes.error()));
+    }
+    for (const NodeRecord& node : *nodes) addresses.push_back(node.nfs_address);
+  }
+  for (const std::string& address : addresses) RETURN_IF_ERROR(resolve_numeric_address(address));
+  return addresses;
 }
 
 Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t loop_count) {
@@ -46,6 +68,12 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
       .read_server_cpu = bench::make_cluster_cpu_meter(
           std::filesystem::path(arguments.config_path).replace_filename("cluster.json")),
       .read_client_cpu = bench::make_own_cpu_meter()};
+  TcpRecordNetwork record_network;
+  if (arguments.protocol == "nfs") {
+    ASSIGN_OR_RETURN(std::vector<std::string> addresses, list_nfs_addresses(arguments));
+    environment.make_connector =
+        bench::make_nfs_connector_factory(record_network, std::move(addresses));
+  }
   for (size_t index = 0; index < loop_count; ++index) {
     environment.loops.push_back(&process->create_loop(fmt::format("bench-{}", index)));
   }
@@ -61,9 +89,9 @@ Status run_bench(BenchArguments arguments) {
   const size_t loop_count = choose_loop_count(arguments);
   ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, loop_count));
   const size_t sessions_per_loop = (result.total_session_count + loop_count - 1) / loop_count;
-  const size_t requested = arguments.sessions_per_connection;
+  const size_t requested = arguments.protocol == "nfs" ? 1 : arguments.sessions_per_connection;
   const bench::ClientLayout layout{
-      "native", loop_count,
+      arguments.protocol, loop_count,
       requested > 0 ? std::min(requested, sessions_per_loop) : sessions_per_loop};
   if (arguments.prints_json) {
     fmt::print("{}\n", bench::format_json_report(arguments.options, layout, result));
@@ -113,6 +141,13 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--duration", arguments->duration_seconds, "Seconds of measured load")
       ->check(CLI::Range(0.001, 1e6));
   add_load_options(command, arguments->options);
+  command
+      .add_option("--protocol", arguments->protocol, "nfs is NFSv4.1, one connection per session")
+      ->check(CLI::IsMember({"native", "nfs"}));
+  command
+      .add_option("--nfs-address", arguments->nfs_addresses,
+                  "An NFS server; repeat it for each. Default: the nodes of a local cluster")
+      ->type_name("IP:PORT");
   command.add_option("--manifest", arguments->options.manifest_path,
                      "File in which to record the acknowledged frames");
   command

@@ -1,0 +1,1 @@
+add_reelfs_module(nfs_client DEPENDS reelfs_nfs)
