@@ -1,1 +1,1 @@
-add_reelfs_module(checker DEPENDS reelfs_client absl::hash)
+add_reelfs_module(checker DEPENDS reelfs_client reelfs_nfs_client absl::hash)

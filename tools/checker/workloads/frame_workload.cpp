@@ -1,4 +1,5 @@
 #include "base/hash.h"
+#include "checker/workloads/nfs_calls.h"
 #include "checker/workloads/workload.h"
 #include "runtime/future.h"
 
@@ -66,6 +67,12 @@ class FrameWorkload final : public Workload {
 
   Task<Outcome> fetch_frame(Worker& worker, std::string name, Duration hold_time) {
     const bool is_held = hold_time > Duration();
+    // An NFS session has one open of a file, so the slow reader stays with the native session.
+    if (worker.get_nfs_session() != nullptr && !is_held) {
+      const auto content = co_await read_nfs_entry(worker, {get_root(), name}, maximum_size_);
+      if (!content) co_return convert_to_outcome(content);
+      co_return Outcome{.value = compute_frame_digest(content->get_view())};
+    }
     const auto file = co_await worker.get_session().open_entry(
         Worker::get_credentials(), {get_root(), name}, {.is_direct = is_held});
     if (!file.has_value()) co_return convert_to_outcome(file);
@@ -85,6 +92,9 @@ class FrameWorkload final : public Workload {
     const EntryName temporary{get_root(), worker.get_random().generate_bool()
                                               ? fmt::format(".{}.tmp{}", name, number)
                                               : fmt::format("scratch-{}", number)};
+    if (worker.get_nfs_session() != nullptr) {
+      co_return convert_to_outcome(co_await publish_over_nfs(worker, temporary, name, content));
+    }
     Status status = co_await write_file(worker, temporary, std::move(content));
     if (status) {
       status = co_await worker.get_session().rename_entry(Worker::get_credentials(), temporary,

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "checker/workloads/nfs_calls.h"
 #include "client/directory_reader.h"
 
 namespace reelfs::checker {
@@ -72,6 +73,7 @@ class NamespaceCaller {
 }  // namespace
 
 Task<Outcome> record_namespace_call(Worker& worker, ScopeId scope, Call call) {
+  if (adapt_call_to_nfs(worker, call)) co_return co_await record_nfs_call(worker, scope, call);
   NamespaceCaller caller(worker.get_session());
   co_return co_await worker.record_operation(
       scope, call, std::visit([&](const auto& typed) { return caller.perform_call(typed); }, call));

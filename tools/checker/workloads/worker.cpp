@@ -4,9 +4,33 @@
 
 namespace reelfs::checker {
 
+void Worker::enable_nfs(RecordNetwork& network, std::vector<std::string> addresses) {
+  nfs_network_ = &network;
+  // A short timeout makes copies of a request race.
+  nfs_options_ = {std::move(addresses), get_credentials().user, get_credentials().group,
+                  random_.choose_value<Duration>({5ms, 250ms, 2s})};
+}
+
 Task<Status> Worker::open_session() {
   CO_ASSIGN_OR_RETURN(session_, co_await client::Session::create_session(client_));
+  if (nfs_network_ == nullptr) co_return Status();
+  CO_ASSIGN_OR_RETURN(nfs_session_,
+                      co_await nfs_client::Session::create_session(*nfs_network_, nfs_options_));
   co_return Status();
+}
+
+Task<Status> Worker::close_session() {
+  if (nfs_session_) CO_RETURN_IF_ERROR(co_await nfs_session_->close_session());
+  co_return co_await session_->close_session();
+}
+
+bool Worker::has_session_ended() const {
+  return session_->has_ended() || (nfs_session_ && nfs_session_->has_expired());
+}
+
+const nfs_client::Object* Worker::find_nfs_object(InodeId inode) const {
+  const auto found = run_.nfs_objects.find(inode);
+  return nfs_session_ && found != run_.nfs_objects.end() ? &found->second : nullptr;
 }
 
 Task<bool> Worker::wait_for_next_step() {
@@ -21,7 +45,7 @@ Task<bool> Worker::wait_for_next_step() {
     co_await sleep_for(delay);
   }
   --remaining_burst_length_;
-  co_return !run_.is_stopping && !session_->has_ended();
+  co_return !run_.is_stopping && !has_session_ended();
 }
 
 Bytes Worker::generate_data(size_t length) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "checker/recorder.h"
 #include "client/session.h"
+#include "nfs_client/operations.h"
 #include "runtime/simulated/random.h"
 
 namespace reelfs::checker {
@@ -15,6 +17,8 @@ struct WorkloadRun {
   // the history stays small. Zero runs them continuously.
   Duration burst_period{};
   bool is_stopping = false;
+  // What any NFS session has seen.
+  std::map<InodeId, nfs_client::Object> nfs_objects;
 };
 
 // One thread of a client application, with its own session.
@@ -26,8 +30,19 @@ class Worker {
   Worker(WorkloadRun& run, client::Client& client, ClientId client_id, uint64_t seed)
       : run_(run), client_(client), client_id_(client_id), random_(seed) {}
 
-  // Replaces the session.
+  // Gives the worker an NFS session beside its own, for the calls that NFS can express.
+  void enable_nfs(RecordNetwork& network, std::vector<std::string> addresses);
+  // Replaces the sessions.
   Task<Status> open_session();
+  Task<Status> close_session();
+  [[nodiscard]] bool has_session_ended() const;
+  // Returns nullptr unless NFS is enabled.
+  [[nodiscard]] nfs_client::Session* get_nfs_session() const { return nfs_session_.get(); }
+  // Returns nullptr unless NFS is enabled and some worker has seen `inode` over NFS.
+  [[nodiscard]] const nfs_client::Object* find_nfs_object(InodeId inode) const;
+  void add_nfs_object(const nfs_client::Object& object) {
+    run_.nfs_objects.emplace(object.attributes.inode, object);
+  }
   [[nodiscard]] client::Session& get_session() const { return *session_; }
   Random& get_random() { return random_; }
   [[nodiscard]] Recorder& get_recorder() const { return run_.recorder; }
@@ -49,6 +64,9 @@ class Worker {
   Random random_;
   uint64_t remaining_burst_length_ = 0;
   std::unique_ptr<client::Session> session_;
+  RecordNetwork* nfs_network_ = nullptr;
+  nfs_client::Options nfs_options_;
+  std::unique_ptr<nfs_client::Session> nfs_session_;
 };
 
 // Returns an outcome that has only the error of `result`, if any.

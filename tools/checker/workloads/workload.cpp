@@ -3,6 +3,7 @@
 #include <array>
 
 #include "checker/check_history.h"
+#include "checker/workloads/nfs_calls.h"
 
 namespace reelfs::checker {
 
@@ -10,6 +11,7 @@ Task<Status> Workload::create_scope(Worker& worker, EntryName entry) {
   client::Session& session = worker.get_session();
   CO_ASSIGN_OR_RETURN(const Attributes root, co_await session.create_directory({}, entry, 0755));
   root_ = root.inode;
+  directory_name_ = entry.name;
   mutation_probability_ = worker.get_random().choose_value({1.0, 1.0, 1.0, 0.05, 0.02});
   CO_RETURN_IF_ERROR(
       co_await session.set_attributes({.inode = root_, .user = Worker::get_credentials().user}));
@@ -26,15 +28,21 @@ bool Workload::should_only_read(Random& random) {
 Task<Status> Workload::run_worker(Worker& worker) {
   constexpr Duration kFullDiskRetryDelay = 100ms;
   while (!worker.is_run_stopping()) {
-    const Status status = co_await worker.open_session();
+    Status status = co_await worker.open_session();
+    if (status && worker.get_nfs_session() != nullptr) {
+      status = co_await look_up_nfs_scope(worker, directory_name_);
+    }
+    // An absence can outlast a session before its first call.
+    if (has_error(status, ErrorCode::kSessionExpired) && worker.get_nfs_session() != nullptr)
+      continue;
     if (has_error(status, ErrorCode::kNoSpace)) {
       co_await sleep_for(kFullDiskRetryDelay);
       continue;
     }
     CO_RETURN_IF_ERROR(status);
     co_await run_session(worker);
-    if (worker.get_session().has_ended()) continue;
-    co_return co_await worker.get_session().close_session();
+    if (worker.has_session_ended()) continue;
+    co_return co_await worker.close_session();
   }
   co_return Status();
 }

@@ -41,6 +41,7 @@ class Workload {
   ScopeKind kind_;
   ScopeId scope_;
   InodeId root_;
+  std::string directory_name_;
   double mutation_probability_ = 1;
   uint64_t step_count_ = 0;
 };
