@@ -39,7 +39,8 @@ ReportJson convert_node(const NodeInfo& node, const Result<controller::NodeStatu
                {"chunk_count", answer->disk_usage.chunk_count},
                {"request_count", answer->request_count},
                {"shard_request_count", answer->shard_request_count},
-               {"connection_count", answer->connection_count}});
+               {"connection_count", answer->connection_count},
+               {"floating_addresses", answer->floating_addresses}});
   return json;
 }
 

@@ -95,6 +95,15 @@ std::string format_node_table(const ClusterStatus& status) {
   return text;
 }
 
+std::string format_floating_addresses(const ClusterStatus& status) {
+  std::string text;
+  for (const Result<controller::NodeStatus>& node : status.nodes) {
+    if (!node || node->floating_addresses.empty()) continue;
+    text += fmt::format("{:>4}  {}\n", node->node, fmt::join(node->floating_addresses, " "));
+  }
+  return text.empty() ? text : "\nnode  floating addresses\n" + text;
+}
+
 }  // namespace
 
 std::string_view get_health_name(Health health) {
@@ -105,7 +114,8 @@ std::string_view get_health_name(Health health) {
 std::string format_status_text(const ClusterStatus& status) {
   std::string text = fmt::format("health: {}\n", get_health_name(status.health));
   for (const Problem& problem : status.problems) text += format_problem(problem);
-  return fmt::format("{}\n{}\n{}", text, format_summary(status), format_node_table(status));
+  return fmt::format("{}\n{}\n{}", text, format_summary(status),
+                     format_node_table(status) + format_floating_addresses(status));
 }
 
 }  // namespace reelfs::admin

@@ -41,6 +41,8 @@ struct NodeStatus {
   uint64_t request_count = 0;
   uint64_t shard_request_count = 0;
   uint64_t connection_count = 0;
+  // Those that the node holds.
+  std::vector<std::string> floating_addresses;
 };
 
 // True if `status` is that of a leader whose committed voters are exactly on `nodes`.

@@ -102,11 +102,12 @@ AddressReport& AddressManager::get_own_report(Ipv4Address address) {
 
 Task<> AddressManager::watch_neighbor(Neighbor& neighbor) {
   while (true) {
-    const bool has_answered = co_await poll_neighbor(neighbor, neighbor.is_reachable);
-    if (!has_answered) co_await sleep_for(kPollRetryDelay);
+    co_await poll_neighbor(neighbor, neighbor.is_reachable);
+    if (!neighbor.is_reachable) co_await sleep_for(kPollRetryDelay);
   }
 }
 
+// Returns true if the neighbor answered, even if only that it has no floating addresses configured.
 Task<bool> AddressManager::poll_neighbor(Neighbor& neighbor, bool should_wait) {
   const uint64_t known_version = neighbor.report ? neighbor.report->version : 0;
   auto response = co_await neighbor.channel->call(
@@ -114,7 +115,7 @@ Task<bool> AddressManager::poll_neighbor(Neighbor& neighbor, bool should_wait) {
   neighbor.is_reachable = response.has_value();
   if (response && *response) accept_report(neighbor, std::move(**response));
   neighbor_changes_.notify_all();
-  co_return neighbor.is_reachable;
+  co_return response || !is_transient(response.error().code);
 }
 
 // A takeover is noticed even if it has ended, as after a short pause of this process. The sockets
@@ -157,7 +158,8 @@ Task<> AddressManager::run_updates() {
     if (std::exchange(report_.is_eligible, is_eligible) != is_eligible) publish_report();
     co_await release_addresses();
     co_await take_addresses();
-    co_await maintain_addresses();
+    co_await renew_addresses();
+    co_await repeat_announcements();
     co_await neighbor_changes_.wait_for(kUpdateInterval);
   }
 }
@@ -206,12 +208,7 @@ Task<> AddressManager::take_addresses() {
 }
 
 Task<> AddressManager::take_address(Ipv4Address address) {
-  if (!co_await call_host(
-          [address](HostNetwork& host) { return host.add_address(address, kAddressLifetime); })) {
-    // The other candidates take over.
-    quorum_start_time_.reset();
-    co_return;
-  }
+  if (!co_await add_address(address)) co_return;
   spdlog::info("took the floating address {}", format_ipv4_address(address));
   const TimePoint now = get_loop().get_time();
   HeldAddress& held =
@@ -230,18 +227,32 @@ Task<> AddressManager::take_address(Ipv4Address address) {
   co_await announce_address(address, held);
 }
 
-Task<> AddressManager::maintain_addresses() {
+Task<> AddressManager::renew_addresses() {
   for (auto& [address, held] : held_addresses_) {
-    if (get_loop().get_time() >= held.renewal_time) {
-      held.renewal_time = get_loop().get_time() + kRenewalInterval;
-      if (!co_await call_host([address](HostNetwork& host) {
-            return host.add_address(address, kAddressLifetime);
-          })) {
-        quorum_start_time_.reset();
-      }
-    }
-    if (get_loop().get_time() >= held.announcement_time) co_await announce_address(address, held);
+    if (get_loop().get_time() < held.renewal_time) continue;
+    held.renewal_time = get_loop().get_time() + kRenewalInterval;
+    co_await add_address(address);
   }
+}
+
+// A node that was cut off must not call the clients back from the next holder.
+Task<> AddressManager::repeat_announcements() {
+  const auto is_due = [now = get_loop().get_time()](const auto& entry) {
+    return now >= entry.second.announcement_time;
+  };
+  if (std::ranges::none_of(held_addresses_, is_due) || !co_await confirm_connectivity()) co_return;
+  for (auto& entry : held_addresses_) {
+    if (!is_due(entry) || entry.second.is_superseded) continue;
+    co_await announce_address(entry.first, entry.second);
+  }
+}
+
+// After a failure the node is not eligible for a while, so that the other candidates take over.
+Task<bool> AddressManager::add_address(Ipv4Address address) {
+  const bool is_added = co_await call_host(
+      [address](HostNetwork& host) { return host.add_address(address, kAddressLifetime); });
+  if (!is_added) quorum_start_time_.reset();
+  co_return is_added;
 }
 
 Task<> AddressManager::announce_address(Ipv4Address address, HeldAddress& held) {

@@ -71,9 +71,11 @@ class AddressManager {
   Task<> run_updates();
   Task<> release_addresses();
   Task<> take_addresses();
-  Task<> maintain_addresses();
+  Task<> renew_addresses();
+  Task<> repeat_announcements();
   [[nodiscard]] bool should_hold(Ipv4Address address) const;
   Task<> take_address(Ipv4Address address);
+  Task<bool> add_address(Ipv4Address address);
   Task<> announce_address(Ipv4Address address, HeldAddress& held);
   Task<bool> call_host(std::function<Status(HostNetwork&)> function);
 

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace reelfs::failover {
 
 Ring::Ring(const ClusterMap& map) {
+  std::set<std::string> hosts;
   std::map<std::string_view, size_t> domain_sizes;
   std::map<std::pair<size_t, std::string_view>, NodeId> ordered_nodes;
   for (const NodeInfo& node : map.nodes) {
     if (node.state == NodeState::kRemoved) continue;
+    if (!hosts.insert(node.address.substr(0, node.address.rfind(':'))).second) continue;
     ordered_nodes[{domain_sizes[node.failure_domain]++, node.failure_domain}] = node.id;
   }
   for (const auto& [position, node] : ordered_nodes) nodes_.push_back(node);

@@ -9,6 +9,7 @@ namespace reelfs::failover {
 
 // Which nodes may hold which address. It is a function of the map alone, so nodes agree on it
 // without communication. Adjacent nodes are in different failure domains where that is possible.
+// Of several nodes on one host, only the first takes part, because it has the NFS port.
 class Ring {
  public:
   static constexpr size_t kMaximumSuccessorCount = 4;

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "chunk/chunk_client.h"
@@ -13,6 +14,8 @@
 #include "metadata/service.h"
 #include "nfs/server.h"
 #include "protocol/session_operations.h"
+#include "runtime/wait_for_all.h"
+#include "server/call_on_loop.h"
 #include "server/node_activity.h"
 #include "server/node_context.h"
 #include "server/replica_service.h"
@@ -69,5 +72,15 @@ struct LaneSlot {
   EventLoop* loop = nullptr;
   std::unique_ptr<Lane> lane;
 };
+
+// Returns the results of `function(lane)`, called for every lane on its own loop.
+template <typename Function, typename T = std::invoke_result_t<Function&, Lane&>>
+Task<std::vector<T>> call_on_lanes(std::span<LaneSlot> lanes, Function function) {
+  std::vector<Task<T>> calls;
+  for (LaneSlot& slot : lanes) {
+    calls.push_back(call_on_loop(*slot.loop, [&slot, function] { return function(*slot.lane); }));
+  }
+  return wait_for_all(std::move(calls));
+}
 
 }  // namespace reelfs::server

@@ -6,6 +6,7 @@
 
 #include "server/call_on_loop.h"
 #include "server/data_directory.h"
+#include "server/nfs_supervisor.h"
 #include "server/node_agent.h"
 
 namespace reelfs::server {
@@ -58,6 +59,7 @@ class AssembledNode final : public Node {
   }
 
   [[nodiscard]] bool is_listening() const override { return is_listening_; }
+  [[nodiscard]] bool can_serve_nfs() const override { return context_.has_quorum; }
   [[nodiscard]] controller::NodeStatus get_statistics() const override {
     return context_.statistics.get_value();
   }
@@ -100,6 +102,7 @@ class AssembledNode final : public Node {
     for (const std::string& address : options.nfs_addresses) {
       CO_RETURN_IF_ERROR(context_.record_network->listen_on(address));
     }
+    if (context_.record_network) nfs_supervisor_.emplace(context_, lanes_);
     is_listening_ = true;
     co_return Status();
   }
@@ -150,6 +153,7 @@ class AssembledNode final : public Node {
   EventLoop& first_loop_;
   std::vector<LaneSlot> lanes_;
   std::optional<NodeAgent> agent_;
+  std::optional<NfsSupervisor> nfs_supervisor_;
   std::atomic<bool> is_listening_ = false;
   TaskScope tasks_;
 };

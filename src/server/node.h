@@ -26,6 +26,8 @@ class Node {
 
   // True once the node accepts connections. Its shards may still lack leaders.
   [[nodiscard]] virtual bool is_listening() const = 0;
+  // True if the node listens for NFS and has a quorum.
+  [[nodiscard]] virtual bool can_serve_nfs() const = 0;
   // At most one report interval old.
   [[nodiscard]] virtual controller::NodeStatus get_statistics() const = 0;
   // Returns nullptr until a node with an empty data directory has fetched the map.

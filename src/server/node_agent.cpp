@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/test_hooks.h"
-#include "runtime/wait_for_all.h"
 #include "server/call_on_loop.h"
 #include "server/data_directory.h"
 
@@ -19,16 +18,6 @@ constexpr Duration kReportTimeoutMargin = 1s;
 constexpr Duration kPeerMapTimeout = 1s;
 // A removed node serves as a gateway until every client has refreshed its list of nodes.
 constexpr Duration kRemovedNodeLifetime = 2min;
-
-// Returns the results of `function(lane)`, called for every lane on its own loop.
-template <typename Function, typename T = std::invoke_result_t<Function&, Lane&>>
-Task<std::vector<T>> call_on_lanes(std::span<LaneSlot> lanes, Function function) {
-  std::vector<Task<T>> calls;
-  for (LaneSlot& slot : lanes) {
-    calls.push_back(call_on_loop(*slot.loop, [&slot, function] { return function(*slot.lane); }));
-  }
-  return wait_for_all(std::move(calls));
-}
 
 }  // namespace
 
@@ -95,6 +84,7 @@ Task<NodeStatus> NodeAgent::collect_status() {
   for (const ChunkGroupId group : context_.chunk_store->list_groups()) {
     status.chunk_groups.push_back({group, context_.chunk_store->get_group_byte_count(group)});
   }
+  status.floating_addresses = context_.floating_addresses.get_value();
   context_.statistics.set_value(status);
   co_return status;
 }

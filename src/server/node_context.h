@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -45,6 +46,9 @@ struct NodeContext {
   std::unique_ptr<RecordNetwork> record_network;
   SharedValue<std::shared_ptr<const ClusterMap>> map;
   SharedValue<controller::NodeStatus> statistics;
+  // These two are set by NfsSupervisor.
+  std::atomic<bool> has_quorum = false;
+  SharedValue<std::vector<std::string>> floating_addresses;
   // The controller's last summary.
   SharedValue<std::optional<FileSystemUsage>> usage;
 };

@@ -7,6 +7,7 @@
 
 #include "chunk/options.h"
 #include "controller/options.h"
+#include "failover/options.h"
 #include "metadata/options.h"
 #include "rpc/endpoint.h"
 #include "runtime/record_network.h"
@@ -44,6 +45,7 @@ struct NodeOptions {
   // Where the node listens for NFS clients. Unless it is empty, create_record_network is required.
   std::vector<std::string> nfs_addresses;
   std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
+  failover::Options failover;
 };
 
 inline constexpr const char* kStoreDirectory = "store";

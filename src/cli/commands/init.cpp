@@ -1,5 +1,6 @@
 #include "cli/commands/commands.h"
 #include "cli/config/cluster_directory.h"
+#include "failover/host_network.h"
 #include "runtime/real/tcp_socket.h"
 
 namespace reelfs::cli {
@@ -10,6 +11,8 @@ struct InitArguments {
   // Each is ADDRESS or ADDRESS@RACK.
   std::vector<std::string> machines;
   std::vector<std::string> data_directories = {"/var/lib/reelfs"};
+  std::vector<std::string> floating_addresses;
+  std::string floating_interface;
   controller::ClusterSpecification specification;
 };
 
@@ -30,6 +33,10 @@ Status add_founding_node(const std::string& machine, size_t disk_index, InitArgu
        make_failure_domain(rack, parts.host)});
   settings.push_back(choose_node_settings({parts.host, static_cast<uint16_t>(port)},
                                           arguments.data_directories[disk_index], disk_index == 0));
+  if (disk_index == 0) {
+    settings.back().floating_addresses = arguments.floating_addresses;
+    settings.back().floating_interface = arguments.floating_interface;
+  }
   return {};
 }
 
@@ -39,6 +46,9 @@ Status initialize_cluster(InitArguments arguments) {
         ErrorCode::kInvalidArgument,
         "--replicas is {}, but there are only {} --node options; each copy needs its own machine",
         arguments.specification.replica_count, arguments.machines.size());
+  }
+  for (const std::string& address : arguments.floating_addresses) {
+    RETURN_IF_ERROR(failover::parse_ipv4_address(address));
   }
   // Neighbors in this order replicate each other's shards, so it alternates between machines.
   std::vector<NodeSettings> settings;
@@ -77,6 +87,13 @@ void add_init_command(CLI::App& app) {
       .add_option("--data-directory", arguments->data_directories,
                   "The path on each machine; repeat it to run one node per disk, 3 ports apart")
       ->capture_default_str();
+  CLI::Option* const interface = command.add_option(
+      "--floating-interface", arguments->floating_interface, "The NFS clients' network device");
+  command
+      .add_option("--floating-address", arguments->floating_addresses,
+                  "An NFS address that moves between the machines; repeat it for each")
+      ->type_name("IPV4")
+      ->needs(interface);
   add_specification_options(command, arguments->specification);
   set_command_action(command, [arguments] { return initialize_cluster(*arguments); });
 }

@@ -46,13 +46,17 @@ Status serve_until_signal(Process& process, server::Node& node, const ServerConf
 
 Status run_server(const std::string& config_path) {
   spdlog::set_level(spdlog::level::info);
-  ASSIGN_OR_RETURN(const ServerConfig config, load_server_config(config_path));
+  ASSIGN_OR_RETURN(ServerConfig config, load_server_config(config_path));
   ASSIGN_OR_RETURN(const FileDescriptor data_lock,
                    lock_directory(config.process.data_directory, kPredecessorExitTimeout));
   RETURN_IF_ERROR(ensure_private_directory(config.process.volatile_directory));
   ASSIGN_OR_RETURN(const FileDescriptor volatile_lock,
                    lock_directory(config.process.volatile_directory, kPredecessorExitTimeout));
 
+  if (!config.node.failover.addresses.empty()) {
+    ASSIGN_OR_RETURN(config.node.failover.host_network,
+                     failover::open_linux_network(config.floating_interface));
+  }
   const sigset_t signals = block_termination_signals();
   ASSIGN_OR_RETURN(const auto process, RealProcess::create(config.process));
   spdlog::info("starting reelfs {} as node {} of cluster {:016x} at {}", REELFS_VERSION,

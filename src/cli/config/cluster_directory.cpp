@@ -39,6 +39,11 @@ std::string format_server_keys(const ClusterMap& map, NodeId node, const NodeSet
   if (!settings.nfs_address.empty()) {
     text += fmt::format("nfs_address = {}\n", format_toml_string(settings.nfs_address));
   }
+  if (!settings.floating_addresses.empty()) {
+    text += fmt::format("floating_addresses = {}\nfloating_interface = {}\n",
+                        format_toml_list(settings.floating_addresses),
+                        format_toml_string(settings.floating_interface));
+  }
   const auto append_optional_key = [&](std::string_view key, size_t value) {
     if (value > 0) text += fmt::format("{} = {}\n", key, value);
   };

@@ -24,6 +24,8 @@ struct NodeSettings {
   std::string data_directory;
   std::string nfs_address;
   std::string http_address;
+  std::vector<std::string> floating_addresses;
+  std::string floating_interface;
   // 0 leaves the key out.
   size_t cache_size_mib = 0;
   size_t handshake_thread_count = 0;

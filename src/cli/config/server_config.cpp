@@ -60,6 +60,22 @@ void read_nfs_options(ConfigReader& reader, server::NodeOptions& node) {
   node.create_record_network = [] { return std::make_unique<TcpRecordNetwork>(); };
 }
 
+void read_floating_addresses(ConfigReader& reader, ServerConfig& config) {
+  std::vector<failover::Ipv4Address>& addresses = config.node.failover.addresses;
+  const auto add_address = [&](const std::string& text) -> Status {
+    ASSIGN_OR_RETURN(const failover::Ipv4Address address, failover::parse_ipv4_address(text));
+    addresses.push_back(address);
+    return {};
+  };
+  reader.read_string_list("floating_addresses", Presence::kOptional, add_address);
+  const Presence presence = addresses.empty() ? Presence::kOptional : Presence::kRequired;
+  config.floating_interface = reader.read_string("floating_interface", presence).value_or("");
+  const auto is_wildcard = [](const std::string& text) { return text.starts_with("0.0.0.0:"); };
+  if (!addresses.empty() && std::ranges::none_of(config.node.nfs_addresses, is_wildcard)) {
+    reader.reject_value("floating_addresses", "they need nfs_address = \"0.0.0.0:PORT\"");
+  }
+}
+
 void read_process_options(ConfigReader& reader, const server::NodeOptions& node,
                           RealProcessOptions& process) {
   process.network.bind_address =
@@ -83,6 +99,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   ServerConfig config;
   read_node_options(reader, config.node);
   read_nfs_options(reader, config.node);
+  read_floating_addresses(reader, config);
   read_process_options(reader, config.node, config.process);
   config.http_address =
       reader.read_string("http_address", Presence::kOptional, validate_address).value_or("");

@@ -14,6 +14,8 @@ struct ServerConfig {
   RealProcessOptions process;
   // Empty: no status page and no metrics.
   std::string http_address;
+  // For failover::open_linux_network, if node.failover has addresses.
+  std::string floating_interface;
 };
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& path);

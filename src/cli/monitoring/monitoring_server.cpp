@@ -89,6 +89,10 @@ int MonitoringServer::handle_request(mg_connection* connection) {
   }
   const std::string_view path = request.local_uri != nullptr ? request.local_uri : "";
   if (path == "/") return send_http_body(connection, "text/html; charset=utf-8", kStatusPage);
+  if (path == "/health") {
+    if (server.node_.can_serve_nfs()) return send_http_body(connection, "text/plain", "serving\n");
+    return send_http_error(connection, kHttpUnavailable, "No quorum, or no nfs_address.");
+  }
   if (path == "/metrics") {
     return send_http_body(connection, "text/plain; version=0.0.4", server.collect_metrics());
   }
@@ -98,7 +102,7 @@ int MonitoringServer::handle_request(mg_connection* connection) {
     return send_json_document(connection, server.view_.fetch_activity_json());
   }
   return send_http_error(connection, kHttpNotFound,
-                         "The pages are /, /metrics, /status.json and /activity.json.");
+                         "The pages are /, /health, /metrics, /status.json and /activity.json.");
 }
 
 std::string MonitoringServer::collect_metrics() const {

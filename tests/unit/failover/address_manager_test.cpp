@@ -1,6 +1,7 @@
 #include "failover/address_manager.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include "support/simulated_test.h"
 
@@ -92,6 +93,7 @@ class AddressManagerTest : public SimulatedTest {
   };
 
   AddressManagerTest() {
+    spdlog::set_level(spdlog::level::off);
     for (size_t index = 0; index < kNodeCount; ++index) {
       machines_[index].host = &simulator_.create_host(fmt::format("node{}", index));
       start_node(index);
@@ -171,10 +173,11 @@ TEST_F(AddressManagerTest, FrozenNodeLosesAddressesAndClosesObsoleteConnectionsW
   }
 }
 
-TEST_F(AddressManagerTest, IsolatedNodeTakesNoAddressAndReleasesItsOwnWithoutQuorum) {
+TEST_F(AddressManagerTest, IsolatedNodeAnnouncesNothingAndReleasesItsAddressesWithoutQuorum) {
   simulator_.get_network().isolate_host(*machines_[0].host);
   simulator_.run_for(1500ms);
   EXPECT_THAT(count_addresses(), ElementsAre(2, 3, 3));
+  EXPECT_THAT(get_network(0).announced_addresses, IsEmpty());
   set_quorum(0, false);
   simulator_.run_for(600ms);
   EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
@@ -206,6 +209,16 @@ TEST_F(AddressManagerTest, HealthyClusterMovesNoAddress) {
   for (const Machine& machine : machines_) {
     EXPECT_THAT(machine.network->closed_addresses, IsEmpty());
   }
+}
+
+TEST(RingTest, OnlyFirstRemainingNodeOfEachHostTakesPart) {
+  ClusterMap map = make_map(2);
+  map.nodes.push_back({NodeId(2), "node0:4"});
+  map.nodes.push_back({NodeId(3), "node1:4"});
+  map.nodes[1].state = NodeState::kRemoved;
+  EXPECT_THAT(Ring(map).list_candidates(kAddress),
+              testing::UnorderedElementsAre(NodeId(0), NodeId(3)));
+  EXPECT_THAT(Ring(map).list_neighbors(NodeId(2)), IsEmpty());
 }
 
 TEST(RingTest, LargeClusterHasFewNeighborsAndSpreadsEachNodesAddressesOverOtherDomains) {

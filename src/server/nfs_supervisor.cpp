@@ -1,0 +1,122 @@
+#include "server/nfs_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+namespace reelfs::server {
+namespace {
+
+// In Raft ticks. The failed checks together outlast an ordinary election.
+constexpr int kTicksPerQuorumCheck = 4;
+constexpr int kToleratedFailedCheckCount = 4;
+
+struct Ipv4Endpoint {
+  failover::Ipv4Address address;
+  uint16_t port = 0;
+};
+
+std::optional<Ipv4Endpoint> parse_ipv4_endpoint(const std::string& text) {
+  const size_t separator = text.rfind(':');
+  const auto address = failover::parse_ipv4_address(text.substr(0, separator));
+  if (!address) return std::nullopt;
+  Ipv4Endpoint endpoint{*address};
+  std::from_chars(text.data() + separator + 1, text.data() + text.size(), endpoint.port);
+  return endpoint;
+}
+
+failover::ConnectionTable list_ipv4_connections(Lane& lane) {
+  failover::ConnectionTable table;
+  for (const nfs::ConnectionAddresses& addresses : lane.get_nfs_server()->list_connections()) {
+    const auto local = parse_ipv4_endpoint(addresses.local_address);
+    const auto peer = parse_ipv4_endpoint(addresses.peer_address);
+    if (local && peer) table[local->address].push_back({peer->address, peer->port, local->port});
+  }
+  return table;
+}
+
+// Returns the number of the lane's replicas that know a leader, minus the number that do not.
+ptrdiff_t compute_leader_balance(const Lane& lane) {
+  ptrdiff_t balance = 0;
+  for (const auto& replica : lane.get_status().replicas) balance += replica.group.leader ? 1 : -1;
+  return balance;
+}
+
+}  // namespace
+
+NfsSupervisor::NfsSupervisor(NodeContext& context, std::span<LaneSlot> lanes)
+    : context_(context), lanes_(lanes), router_(lanes.front().lane->get_router()) {
+  const NodeOptions& options = context.options;
+  if (!options.failover.addresses.empty()) {
+    address_manager_.emplace(
+        options.failover, options.node, router_.get_endpoint(),
+        context.process.create_worker_pool("failover", 1),
+        [this](failover::Ipv4Address address) { return close_connections(address); },
+        router_.get_map());
+  }
+  tasks_.spawn_task(run_checks());
+}
+
+Task<> NfsSupervisor::run_checks() {
+  while (true) {
+    co_await sleep_for(kTicksPerQuorumCheck * context_.options.tick_interval);
+    const bool had_quorum = context_.has_quorum;
+    co_await check_quorum();
+    if (address_manager_) co_await update_address_manager();
+    if (!had_quorum || context_.has_quorum) continue;
+    spdlog::warn("most shards of this node have no leader; closing its NFS connections");
+    co_await close_connections(std::nullopt);
+  }
+}
+
+// A node has a quorum unless most of its replicas stay without a leader.
+Task<> NfsSupervisor::check_quorum() {
+  ptrdiff_t balance = 0;
+  for (const ptrdiff_t part :
+       co_await call_on_lanes(lanes_.first(router_.get_map().metadata_lane_count),
+                              [](Lane& lane) { return compute_leader_balance(lane); })) {
+    balance += part;
+  }
+  if (balance >= 0) {
+    failed_check_count_ = 0;
+    context_.has_quorum = true;
+  } else if (context_.has_quorum && ++failed_check_count_ > kToleratedFailedCheckCount) {
+    context_.has_quorum = false;
+  }
+}
+
+Task<> NfsSupervisor::update_address_manager() {
+  address_manager_->set_quorum(context_.has_quorum);
+  if (std::exchange(map_version_, router_.get_map().version) != router_.get_map().version) {
+    address_manager_->set_map(router_.get_map());
+  }
+  failover::ConnectionTable table;
+  for (const failover::ConnectionTable& part :
+       co_await call_on_lanes(lanes_, [](Lane& lane) { return list_ipv4_connections(lane); })) {
+    for (const auto& [address, connections] : part) {
+      std::ranges::copy(connections, std::back_inserter(table[address]));
+    }
+  }
+  address_manager_->set_connections(std::move(table));
+  std::vector<std::string> held_addresses;
+  std::ranges::transform(address_manager_->list_held_addresses(),
+                         std::back_inserter(held_addresses), failover::format_ipv4_address);
+  context_.floating_addresses.set_value(std::move(held_addresses));
+}
+
+// The connections to floating addresses close only when the address manager asks for it. An earlier
+// reset would bring the client back to this node.
+Task<> NfsSupervisor::close_connections(std::optional<failover::Ipv4Address> address) {
+  const auto is_selected = [address, &floating = context_.options.failover.addresses](
+                               const nfs::ConnectionAddresses& connection) {
+    const auto local = parse_ipv4_endpoint(connection.local_address);
+    if (address) return local && local->address == *address;
+    return !local || std::ranges::count(floating, local->address) == 0;
+  };
+  co_await call_on_lanes(lanes_, [is_selected](Lane& lane) {
+    lane.get_nfs_server()->close_connections(is_selected);
+    return true;
+  });
+}
+
+}  // namespace reelfs::server
