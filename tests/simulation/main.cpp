@@ -78,6 +78,9 @@ class RunSummary {
     if (!scenario.planted_bug.empty()) command += " --plant-bug " + scenario.planted_bug;
     for (const std::string& name : scenario.fault_names) command += " --fault " + name;
     for (const std::string& name : scenario.workload_names) command += " --workload " + name;
+    if (scenario.nfs_probability != ScenarioOptions().nfs_probability) {
+      command += fmt::format(" --nfs-probability {}", scenario.nfs_probability);
+    }
     if (scenario.absence_probability != ScenarioOptions().absence_probability) {
       command += fmt::format(" --absence-probability {}", scenario.absence_probability);
     }
@@ -124,6 +127,9 @@ void define_options(CLI::App& app, CommandOptions& options) {
       ->check(CLI::IsMember(fault_names));
   app.add_option("--workload", options.scenario.workload_names, "Run only these workloads")
       ->check(CLI::IsMember(workload_names));
+  app.add_option("--nfs-probability", options.scenario.nfs_probability,
+                 "The share of seeds in which most workers use NFS")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--absence-probability", options.scenario.absence_probability,
                  "The share of seeds in which a client is absent for a minute or more")
       ->check(CLI::Range(0.0, 1.0));

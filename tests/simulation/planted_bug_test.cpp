@@ -74,8 +74,12 @@ TEST_P(PlantedBugTest, FailsSeedThatPassesWithoutBug) {
   constexpr uint64_t kMaximumSeedCount = 400;
   spdlog::set_level(spdlog::level::off);
   const PlantedBug& bug = GetParam();
-  ScenarioOptions options{1, bug.name, bug.fault_names, bug.workload_names,
-                          bug.absence_probability};
+  ScenarioOptions options{1,
+                          bug.name,
+                          bug.fault_names,
+                          bug.workload_names,
+                          bug.absence_probability,
+                          /*nfs_probability=*/0};
   const std::optional<uint64_t> seed = find_failing_seed(options, kMaximumSeedCount);
   ASSERT_TRUE(seed.has_value());
   options.seed = seed.value_or(0);

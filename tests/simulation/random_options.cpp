@@ -54,6 +54,7 @@ void shorten_collection_delays(server::NodeOptions& options) {
 
 ClusterOptions generate_cluster_options(Random& random) {
   ClusterOptions options;
+  options.specification.exports = {make_loopback_export()};
   controller::ClusterSpecification& specification = options.specification;
   specification.replica_count = random.choose_value<uint16_t>({3, 3, 5});
   options.node_count = specification.replica_count + random.choose_value({0, 0, 1, 2});

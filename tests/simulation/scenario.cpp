@@ -7,6 +7,7 @@
 #include "checker/check_history.h"
 #include "checker/workloads/workload.h"
 #include "client/path.h"
+#include "runtime/simulated/record_network.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
 #include "support/add_export.h"
@@ -105,6 +106,7 @@ class Scenario {
   void start_clients() {
     const bool is_confined = options_.seed % kConfinedSeedPeriod == 0;
     if (is_confined) export_subdirectory();
+    uses_nfs_ &= !is_confined;
     const auto proofs = std::make_shared<client::ProofTable>();
     for (size_t index = 0; index <= kWorkloadClientCount; ++index) {
       const client::ClientOptions options{
@@ -134,6 +136,16 @@ class Scenario {
     return process.create_object<Worker>(run_, client, id, random_.generate_bits());
   }
 
+  void enable_nfs(Worker& worker, ClientId id) {
+    SimulatedProcess& process = clients_[id.value].process;
+    std::vector<std::string> addresses;
+    for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+      addresses.push_back(cluster_.get_address(node));
+    }
+    worker.enable_nfs(process.create_object<SimulatedRecordNetwork>(process.get_network()),
+                      std::move(addresses));
+  }
+
   Status start_workloads() {
     RETURN_IF_ERROR(run_auditor_task(auditor_->open_session()));
     std::vector<checker::WorkloadFactory> factories;
@@ -153,7 +165,9 @@ class Scenario {
     for (const auto& workload : workloads_) {
       for (size_t count = random_.generate_between(2, 4); count > 0; --count) {
         const ClientId client(count % kWorkloadClientCount);
-        worker_tasks_.push_back(start_task(client, workload->run_worker(create_worker(client))));
+        Worker& worker = create_worker(client);
+        if (uses_nfs_ && random_.generate_bool(0.7)) enable_nfs(worker, client);
+        worker_tasks_.push_back(start_task(client, workload->run_worker(worker)));
       }
     }
     return {};
@@ -269,6 +283,7 @@ class Scenario {
   Random& random_;
   SimulatedCluster cluster_;
   bool has_absent_client_ = random_.generate_bool(options_.absence_probability);
+  bool uses_nfs_ = random_.generate_bool(options_.nfs_probability);
   std::vector<SimulatedClient> clients_;
   Worker* auditor_ = nullptr;
   std::vector<RunningTask> worker_tasks_;

@@ -20,6 +20,8 @@ struct ScenarioOptions {
   std::vector<std::string> workload_names;
   // Ends the run with a client that is absent for about a minute, for longer, or for ever.
   double absence_probability = 0.08;
+  // Makes most workers use NFS for the calls that it can express.
+  double nfs_probability = 0.3;
 };
 
 struct ScenarioReport {

@@ -63,7 +63,8 @@ Result<NodeId> SimulatedCluster::add_node() {
 }
 
 SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerRole role) {
-  return start_client(std::move(options), {role}, fmt::format("client{}", client_count_++));
+  // The host name is an address that the loopback export allows.
+  return start_client(std::move(options), {role}, fmt::format("127.0.1.{}", client_count_++));
 }
 
 SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerIdentity identity,
