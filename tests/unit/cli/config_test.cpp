@@ -29,7 +29,8 @@ class ConfigTest : public testing::Test {
   TemporaryDirectory root_;
   ClusterDirectory directory_{root_.get_path() / "cluster"};
   controller::ClusterSpecification specification_{.nodes = {{"a:7000"}, {"b:7000"}, {"c:7000"}}};
-  std::vector<NodeSettings> settings_{3, {"da\"ta é", "127.0.0.1:7002", 64}};
+  std::vector<NodeSettings> settings_{
+      3, {.data_directory = "da\"ta é", .http_address = "127.0.0.1:7002", .cache_size_mib = 64}};
   ClusterMap map_ = *directory_.create_cluster(specification_, settings_);
   std::filesystem::path server_path_ = directory_.get_node_directory(NodeId(1)) / kServerConfigName;
   std::string server_text_ = *read_whole_file(server_path_);
@@ -65,6 +66,16 @@ TEST_F(ConfigTest, BadValueIsNamedWithItsCause) {
   EXPECT_THAT(get_edit_error("c:7000", "c"), HasSubstr("key \"seed_addresses\": address \"c\""));
   EXPECT_THAT(get_edit_error("cluster_id = \"", "cluster_id = \"z"), HasSubstr("hexadecimal"));
   EXPECT_THAT(get_edit_error("[tls]", "log_level = 'all'\n[tls]"), HasSubstr("key \"log_level\""));
+}
+
+TEST_F(ConfigTest, FloatingAddressesNeedIpv4AnInterfaceAndAWildcardListener) {
+  EXPECT_THAT(get_edit_error("[tls]", "floating_addresses = ['192.0.2.1/24']\n[tls]"),
+              HasSubstr("is not an IPv4 address"));
+  EXPECT_THAT(get_edit_error("[tls]", "floating_addresses = ['192.0.2.1']\n[tls]"),
+              HasSubstr("key \"floating_interface\": missing"));
+  EXPECT_THAT(get_edit_error("[tls]",
+                             "floating_addresses = ['192.0.2.1']\nfloating_interface = 'a'\n[tls]"),
+              HasSubstr("they need nfs_address"));
 }
 
 TEST_F(ConfigTest, MissingCredentialFileIsNamed) {
