@@ -12,6 +12,8 @@ COUR2 could pass with a longer advertised lease. Linux renews at two thirds of t
 2L/3 + 60 s, and that is below L + 10 s only if L exceeds 150 s. A dead client would then block others for longer than it
 does now. COUR3, COUR5 and COUR6 pass because a share reservation, unlike a lock, binds only while its lease is current.
 
-Connectathon's basic, general, special and lock tests pass with Linux 6.1; the lock test prints one warning.
+Connectathon's basic, general, special and lock tests pass with Linux 6.1; the lock test warns that the client lets a
+partly locked file be mapped.
 fsx ran with `nconnect=4`: 10,000 operations with the defaults, 1,500 on a file of 8 MB with operations of up to 2 MB,
-and 5,000 with direct I/O.
+and 5,000 with direct I/O. Another run of 45 s (27,299 operations, one connection) passed while the three nodes were killed
+and restarted in turn, 11 times in all; the client reconnected to its restarted node.
