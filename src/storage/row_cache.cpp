@@ -26,7 +26,7 @@ class RowCache::PendingCursor final : public RowCursor {
 
   std::optional<std::string_view> get_key() override {
     if (position_ == end_) return std::nullopt;
-    return position_->key;
+    return position_->get_key();
   }
   std::optional<Bytes> read_value() override {
     newest_index_ = std::max(newest_index_, position_->pending_index);
@@ -52,7 +52,7 @@ CachedRow* RowCache::find_row(const HashedKey& key) {
 CachedRow& RowCache::add_row(const HashedKey& key) {
   auto owner = std::make_unique<CachedRow>();
   CachedRow& row = *owner;
-  row.key = key.bytes;
+  row.key.assign(key.bytes.begin(), key.bytes.end());
   row.key_hash = key.hash;
   get_table(key.hash).insert({key.hash, std::move(owner)});
   byte_count_ += kCachedRowOverhead + row.key.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <boost/intrusive/list.hpp>
@@ -23,7 +24,10 @@ struct CachedRow : boost::intrusive::list_base_hook<AutoUnlink>,
                    boost::intrusive::set_base_hook<AutoUnlink> {
   static constexpr uint32_t kNotStaged = UINT32_MAX;
 
-  std::string key;
+  [[nodiscard]] std::string_view get_key() const { return {key.data(), key.size()}; }
+
+  // std::string would store the 17-byte keys of metadata shards in a second allocation.
+  absl::InlinedVector<char, 24> key;
   size_t key_hash = 0;
   // std::nullopt if the key has no row. Meaningful only if is_known.
   std::optional<Bytes> value;
@@ -79,7 +83,7 @@ class RowCache {
   class PendingCursor;
   struct KeyOfRow {
     using type = std::string_view;  // NOLINT(readability-identifier-naming)
-    std::string_view operator()(const CachedRow& row) const { return row.key; }
+    std::string_view operator()(const CachedRow& row) const { return row.get_key(); }
   };
   using UnknownSize = boost::intrusive::constant_time_size<false>;
   using RowList = boost::intrusive::list<CachedRow, UnknownSize>;
@@ -102,7 +106,7 @@ class RowCache {
     bool operator()(const Slot& left, const Slot& right) const { return left.row == right.row; }
     bool operator()(const Slot& slot, const CachedRow* row) const { return slot.row.get() == row; }
     bool operator()(const Slot& slot, const HashedKey& key) const {
-      return slot.hash == key.hash && slot.row->key == key.bytes;
+      return slot.hash == key.hash && slot.row->get_key() == key.bytes;
     }
   };
   using SlotTable = absl::flat_hash_set<Slot, SlotHash, SlotEquality>;

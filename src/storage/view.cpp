@@ -39,16 +39,17 @@ class View::StagedCursor final : public RowCursor {
   StagedCursor(const std::vector<StagedWrite>& writes, std::string_view begin,
                std::string_view end) {
     for (const StagedWrite& write : writes) {
-      if (write.row->key >= begin && write.row->key < end) remaining_writes_.push_back(&write);
+      if (write.row->get_key() >= begin && write.row->get_key() < end)
+        remaining_writes_.push_back(&write);
     }
     std::ranges::sort(remaining_writes_, [](const StagedWrite* left, const StagedWrite* right) {
-      return left->row->key > right->row->key;
+      return left->row->get_key() > right->row->get_key();
     });
   }
 
   std::optional<std::string_view> get_key() override {
     if (remaining_writes_.empty()) return std::nullopt;
-    return remaining_writes_.back()->row->key;
+    return remaining_writes_.back()->row->get_key();
   }
   std::optional<Bytes> read_value() override { return remaining_writes_.back()->value; }
   void advance_position() override { remaining_writes_.pop_back(); }
@@ -58,7 +59,7 @@ class View::StagedCursor final : public RowCursor {
   std::vector<const StagedWrite*> remaining_writes_;
 };
 
-std::optional<Bytes> View::get_value(std::string_view key) {
+const std::optional<Bytes>& View::find_value(std::string_view key) {
   const RowCache::HashedKey hashed_key(key);
   if (CachedRow* row = cache_.find_row(hashed_key)) {
     row->is_recently_used = true;
@@ -67,8 +68,9 @@ std::optional<Bytes> View::get_value(std::string_view key) {
     return row->value;
   }
   std::optional<Bytes> value = reader_->get_value(key);
-  cache_.set_applied_value(cache_.add_row(hashed_key), value);
-  return value;
+  CachedRow& row = cache_.add_row(hashed_key);
+  cache_.set_applied_value(row, std::move(value));
+  return row.value;
 }
 
 std::vector<Row> View::scan_rows(std::string_view begin, std::string_view end, size_t limit) {
@@ -110,7 +112,7 @@ void View::begin_step(AppliedRowReader& reader) {
 Bytes View::encode_writes() {
   encoding_buffer_.assign(start_command(CommandKind::kRowWrites));
   for (const StagedWrite& write : writes_) {
-    RowWrite encoded{WriteKind::kErase, write.row->key};
+    RowWrite encoded{WriteKind::kErase, write.row->get_key()};
     if (write.value) {
       encoded.kind = write.was_absent ? WriteKind::kInsert : WriteKind::kPut;
       encoded.value = write.value->get_view();

@@ -32,7 +32,7 @@ class View {
  public:
   explicit View(RowCache& cache) : cache_(cache) {}
 
-  std::optional<Bytes> get_value(std::string_view key);
+  std::optional<Bytes> get_value(std::string_view key) { return find_value(key); }
   // Returns up to `limit` rows with begin <= key < end, in key order.
   std::vector<Row> scan_rows(std::string_view begin, std::string_view end, size_t limit);
   void put_value(std::string_view key, const Bytes& value);
@@ -45,7 +45,7 @@ class View {
 
   template <typename T>
   std::optional<T> get_row(std::string_view key) {
-    const std::optional<Bytes> value = get_value(key);
+    const std::optional<Bytes>& value = find_value(key);
     if (!value) return std::nullopt;
     return decode_row<T>(*value);
   }
@@ -68,6 +68,9 @@ class View {
     // The key had no row before the step.
     bool was_absent = false;
   };
+
+  // The reference is valid until the next write.
+  const std::optional<Bytes>& find_value(std::string_view key);
 
   // A leadership reuses one View, and with it these buffers, for all of its steps.
   void begin_step(AppliedRowReader& reader);
