@@ -63,6 +63,8 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.optimize_filters_for_memory = true;
+  // Debian's portable build computes CRC32C in software.
+  table.checksum = rocksdb::kXXH3;
   return table;
 }
 
