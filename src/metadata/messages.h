@@ -98,4 +98,18 @@ struct ReserveInodesRequest {
   using Response = InodeId;
 };
 
+struct ParentPointer {
+  InodeId parent;
+  uint64_t change_counter = 0;
+  WallTime change_time;
+};
+
+// A linearizable read.
+struct ReadParentRequest {
+  static constexpr MethodId kMethod{413};
+  using Response = ParentPointer;
+
+  InodeId directory;
+};
+
 }  // namespace reelfs::metadata

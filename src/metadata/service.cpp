@@ -17,6 +17,9 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler<PrepareRequest>([](ShardLeader& leader, PrepareRequest request) {
     return leader.get_participant().prepare_intent(std::move(request));
   });
+  service.register_handler<ValidateRequest>([](ShardLeader& leader, ValidateRequest request) {
+    return leader.get_participant().validate_steps(std::move(request));
+  });
   service.register_handler<ResolveRequest>([](ShardLeader& leader, ResolveRequest request) {
     return leader.get_participant().resolve_intent(request);
   });
@@ -30,6 +33,7 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler(peek_entry);
   service.register_handler(peek_inode);
   service.register_handler(read_directory_layout);
+  service.register_handler(read_parent);
   service.register_handler(find_reply);
 }
 

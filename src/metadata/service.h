@@ -17,7 +17,7 @@ namespace reelfs::metadata {
 class MetadataService {
  public:
   // The last known parent of each directory. A hint, which transactions validate.
-  using ParentCache = absl::flat_hash_map<InodeId, InodeId>;
+  using ParentCache = absl::flat_hash_map<InodeId, ParentPointer>;
 
   MetadataService(storage::ReplicaSet& replicas, ShardRouter& router,
                   DirectoryRouter& directory_router, chunk::ChunkClient& chunk_client,

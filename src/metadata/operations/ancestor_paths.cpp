@@ -9,18 +9,26 @@ namespace reelfs::metadata {
 namespace {
 
 constexpr size_t kParentCacheCapacity = 65536;
+// A directory that has changed more recently is not cached, because a stale hint costs an attempt.
+constexpr Duration kStableParentAge = 10s;
 
-Task<Result<InodeId>> find_parent(Planner& planner, InodeId directory) {
-  MetadataService::ParentCache& cache = planner.get_leader().get_service().get_parent_cache();
-  if (const auto cached = cache.find(directory); cached != cache.end() && !planner.is_retry()) {
-    co_return cached->second;
+Task<Result<ParentPointer>> find_parent(Planner& planner, InodeId directory) {
+  ShardLeader& leader = planner.get_leader();
+  MetadataService::ParentCache& cache = leader.get_service().get_parent_cache();
+  if (const auto cached = cache.find(directory); cached != cache.end()) {
+    if (!planner.is_retry()) co_return cached->second;
+    cache.erase(cached);
   }
-  const Result<InodeSnapshot> snapshot = co_await planner.get_leader().get_router().call_leader(
-      get_home_shard(directory), PeekInodeRequest{directory});
-  if (has_error(snapshot, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
-  CO_RETURN_IF_ERROR(snapshot);
-  if (cache.size() >= kParentCacheCapacity) cache.clear();
-  co_return cache[directory] = snapshot->row.parent;
+  const Result<ParentPointer> pointer = co_await leader.get_router().call_leader(
+      get_home_shard(directory), ReadParentRequest{directory});
+  if (has_error(pointer, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
+  CO_RETURN_IF_ERROR(pointer);
+  if (pointer->change_counter == InodeRow().change_counter ||
+      leader.get_time() - pointer->change_time > kStableParentAge) {
+    if (cache.size() >= kParentCacheCapacity) cache.clear();
+    cache[directory] = *pointer;
+  }
+  co_return pointer;
 }
 
 }  // namespace
@@ -28,15 +36,18 @@ Task<Result<InodeId>> find_parent(Planner& planner, InodeId directory) {
 Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
                                                               std::array<InodeId, 2> directories) {
   std::array<AncestorPath, 2> paths{{{directories[0]}, {directories[1]}}};
+  // checks[side][index] covers the pointer of paths[side][index].
+  std::array<std::vector<CheckParent>, 2> checks;
   // The paths grow in turn until one reaches a directory of the other, at the latest the root.
   for (size_t side = 0;; side = 1 - side) {
     AncestorPath& path = paths[side];
     AncestorPath& other_path = paths[1 - side];
     if (path.back() != kRootInode) {
-      CO_ASSIGN_OR_RETURN(const InodeId parent, co_await find_parent(planner, path.back()));
+      CO_ASSIGN_OR_RETURN(const ParentPointer pointer, co_await find_parent(planner, path.back()));
       // Pointers that were read at different times can form a loop.
-      if (std::ranges::count(path, parent) > 0) co_return make_error(ErrorCode::kConflict);
-      path.push_back(parent);
+      if (std::ranges::count(path, pointer.parent) > 0) co_return make_error(ErrorCode::kConflict);
+      checks[side].push_back({path.back(), pointer.parent, pointer.change_counter});
+      path.push_back(pointer.parent);
     }
     if (const auto common = std::ranges::find(other_path, path.back());
         common != other_path.end()) {
@@ -44,13 +55,13 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
       break;
     }
   }
-  for (AncestorPath& path : paths) {
-    for (size_t index = 0; index + 1 < path.size(); ++index) {
-      if (is_bug_planted("metadata.skip_ancestor_intent")) continue;
-      planner.get_plan().add_check(get_home_shard(path[index]),
-                                   CheckParent{path[index], path[index + 1]});
+  for (size_t side = 0; side < paths.size(); ++side) {
+    paths[side].pop_back();
+    if (is_bug_planted("metadata.skip_ancestor_intent")) continue;
+    checks[side].resize(paths[side].size());
+    for (const CheckParent& check : checks[side]) {
+      planner.get_plan().add_check(get_home_shard(check.directory), check);
     }
-    path.pop_back();
   }
   co_return paths;
 }

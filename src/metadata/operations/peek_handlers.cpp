@@ -66,6 +66,14 @@ Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
       });
 }
 
+Task<Result<ParentPointer>> read_parent(ShardLeader& leader, ReadParentRequest request) {
+  return leader.read_inode(request.directory, [request](storage::View& view) {
+    return load_inode(view, request.directory).map([](const InodeRow& row) {
+      return ParentPointer{row.parent, row.change_counter, row.change_time};
+    });
+  });
+}
+
 Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request) {
   return leader.get_leadership().execute_step([&leader, request](storage::View& view) {
     return Result<RequestHistory>(load_request_history(leader, view, request.id));

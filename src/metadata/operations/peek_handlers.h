@@ -10,6 +10,7 @@ Task<Result<EntryState>> peek_entry(ShardLeader& leader, PeekEntryRequest reques
 Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest request);
 Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
                                                     GetDirectoryLayoutRequest request);
+Task<Result<ParentPointer>> read_parent(ShardLeader& leader, ReadParentRequest request);
 Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request);
 
 }  // namespace reelfs::metadata

@@ -13,7 +13,8 @@ struct CheckEvaluator {
   }
   bool operator()(const CheckParent& check) const {
     const Result<InodeRow> row = load_inode(view, check.directory);
-    return row.has_value() && row->link_count > 0 && row->parent == check.expected;
+    return row.has_value() && row->link_count > 0 && row->parent == check.expected &&
+           row->change_counter == check.change_counter;
   }
   bool operator()(const CheckEmptiness& check) const {
     const auto counters = view.get_row<PartitionCounters>(make_counters_key(check.directory));

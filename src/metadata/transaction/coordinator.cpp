@@ -31,6 +31,18 @@ ShardSteps& Plan::get_steps(ShardId shard) {
   return steps != remote_steps_.end() ? *steps : remote_steps_.emplace_back(ShardSteps{shard});
 }
 
+std::vector<ShardSteps> Plan::take_validated_steps() {
+  const auto validated = std::ranges::partition(remote_steps_, [](const ShardSteps& steps) {
+    return !steps.effects.empty() || std::ranges::any_of(steps.checks, [](const Check& check) {
+      return !std::holds_alternative<CheckParent>(check);
+    });
+  });
+  std::vector<ShardSteps> steps(std::move_iterator(validated.begin()),
+                                std::move_iterator(validated.end()));
+  remote_steps_.erase(validated.begin(), validated.end());
+  return steps;
+}
+
 Task<Status> Coordinator::recover_state() {
   CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> rows,
                       co_await leader_.scan_table(Table::kCommitRecord));
@@ -44,9 +56,10 @@ Task<Status> Coordinator::recover_state() {
 
 Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Plan plan, LockHolder& locks,
                                                              CommitFunction on_commit) {
-  const bool is_distributed = !plan.remote_steps_.empty();
   absl::Cleanup release_locks = [&] { locks.release_locks(); };
-  if (is_distributed) CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
+  if (!plan.remote_steps_.empty()) CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
+  std::vector<ShardSteps> validated_steps = plan.take_validated_steps();
+  const bool is_distributed = !plan.remote_steps_.empty();
   // The attempt dies with this term, so the coordinator's own locks need not be logged.
   if (LockClaims claims = list_claims(plan.local_steps_); !locks.holds_claims(claims)) {
     CO_RETURN_IF_ERROR(
@@ -61,6 +74,9 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Plan plan, LockHold
     status = co_await prepare_intents(std::move(plan.remote_steps_), attempt, locks.get_age(),
                                       record.intents);
     reach_crash_point("metadata.before_commit");
+  }
+  if (status.has_value() && !validated_steps.empty()) {
+    status = co_await validate_steps(std::move(validated_steps), locks.get_age());
   }
 
   storage::StepReceipt receipt;
@@ -130,6 +146,21 @@ Task<Status> Coordinator::prepare_intents(std::vector<ShardSteps> remote_steps, 
     }
   }
   co_return status;
+}
+
+Task<Status> Coordinator::validate_steps(std::vector<ShardSteps> remote_steps, Age age) {
+  record_coverage("metadata.ancestors_validated");
+  std::vector<Task<Result<rpc::Empty>>> calls;
+  calls.reserve(remote_steps.size());
+  for (ShardSteps& steps : remote_steps) {
+    const ShardId shard = steps.shard;
+    calls.push_back(leader_.get_router().call_leader(shard, ValidateRequest{age, std::move(steps)},
+                                                     kPrepareTimeout));
+  }
+  for (const Result<rpc::Empty>& result : co_await wait_for_all(std::move(calls))) {
+    if (!result.has_value()) co_return make_error(ErrorCode::kConflict);
+  }
+  co_return {};
 }
 
 Task<> Coordinator::abort_intents(std::vector<IntentId> intents) {

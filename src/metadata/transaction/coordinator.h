@@ -28,13 +28,16 @@ class Plan {
   friend class Coordinator;
 
   ShardSteps& get_steps(ShardId shard);
+  // Removes and returns the steps of the other shards that need no intent; see ValidateRequest.
+  std::vector<ShardSteps> take_validated_steps();
 
   ShardSteps local_steps_;
   std::vector<ShardSteps> remote_steps_;
 };
 
 // Commits plans. A plan on this shard alone is one log entry. Otherwise the other shards log
-// intents in parallel, and this shard then logs the commit with its own effects.
+// intents in parallel, those with only ancestor checks then validate them, and this shard then logs
+// the commit with its own effects.
 class Coordinator {
  public:
   using CommitFunction = absl::FunctionRef<Status(storage::View&)>;
@@ -58,6 +61,7 @@ class Coordinator {
   // Appends the intents that were logged to `intents`, also if another participant fails.
   Task<Status> prepare_intents(std::vector<ShardSteps> remote_steps, AttemptId attempt, Age age,
                                std::vector<IntentId>& intents);
+  Task<Status> validate_steps(std::vector<ShardSteps> remote_steps, Age age);
   Task<> abort_intents(std::vector<IntentId> intents);
   Task<> finish_commit(AttemptId attempt, CommitRecord record, storage::StepReceipt receipt);
   Task<> commit_intent(ResolveRequest request);

@@ -55,6 +55,19 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
       });
 }
 
+Task<Result<rpc::Empty>> Participant::validate_steps(ValidateRequest request) {
+  // The locks exclude a transaction that has validated its own checks and may still commit.
+  LockHolder locks(leader_.get_locks(), request.age);
+  CO_RETURN_IF_ERROR(co_await locks.acquire_locks(
+      list_claims(request.steps), WaitPolicy::kWaitForYounger, kPrepareLockTimeout));
+  storage::StepReceipt receipt;
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(
+      [&](storage::View& view) { return validate_checks(view, request.steps); }, &receipt));
+  locks.release_locks();
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
+  co_return rpc::Empty();
+}
+
 Task<Result<rpc::Empty>> Participant::resolve_intent(ResolveRequest request) {
   storage::StepReceipt receipt;
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(

@@ -20,6 +20,7 @@ class Participant {
   void release_intents() { intents_.clear(); }
 
   Task<Result<IntentId>> prepare_intent(PrepareRequest request);
+  Task<Result<rpc::Empty>> validate_steps(ValidateRequest request);
   Task<Result<rpc::Empty>> resolve_intent(ResolveRequest request);
 
  private:

@@ -60,6 +60,17 @@ struct PrepareRequest {
   IntentRow intent;
 };
 
+// Like PrepareRequest for steps that are all CheckParent, but keeps no locks and logs nothing. It
+// is sent while the transaction holds its other locks, and proves that the checks held at that
+// time.
+struct ValidateRequest {
+  static constexpr MethodId kMethod{403};
+  using Response = rpc::Empty;
+
+  Age age;
+  ShardSteps steps;
+};
+
 // Applies or drops an intent. The reply to a commit means that the resolution is durable.
 struct ResolveRequest {
   static constexpr MethodId kMethod{401};

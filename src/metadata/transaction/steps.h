@@ -52,6 +52,9 @@ struct CheckInode {
 struct CheckParent {
   InodeId directory;
   InodeId expected;
+  // The inode's, from a linearizable read. If it is unchanged, so was the parent at all times
+  // since.
+  uint64_t change_counter = 0;
 };
 struct CheckEmptiness {
   InodeId directory;
