@@ -100,11 +100,10 @@ struct ReserveInodesRequest {
 
 struct ParentPointer {
   InodeId parent;
-  uint64_t change_counter = 0;
-  WallTime change_time;
+  // Set if the directory is unlikely to move soon; the read was then linearizable.
+  std::optional<uint64_t> change_counter;
 };
 
-// A linearizable read.
 struct ReadParentRequest {
   static constexpr MethodId kMethod{413};
   using Response = ParentPointer;

@@ -9,22 +9,13 @@ namespace reelfs::metadata {
 namespace {
 
 constexpr size_t kParentCacheCapacity = 65536;
-// A directory that has changed more recently is not cached, because a stale hint costs an attempt.
-constexpr Duration kStableParentAge = 10s;
 
-Task<Result<ParentPointer>> find_parent(Planner& planner, InodeId directory) {
-  ShardLeader& leader = planner.get_leader();
+Task<Result<ParentPointer>> find_parent(ShardLeader& leader, InodeId directory) {
   MetadataService::ParentCache& cache = leader.get_service().get_parent_cache();
-  if (const auto cached = cache.find(directory); cached != cache.end()) {
-    if (!planner.is_retry()) co_return cached->second;
-    cache.erase(cached);
-  }
+  if (const auto cached = cache.find(directory); cached != cache.end()) co_return cached->second;
   const Result<ParentPointer> pointer = co_await leader.get_router().call_leader(
       get_home_shard(directory), ReadParentRequest{directory});
-  if (has_error(pointer, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
-  CO_RETURN_IF_ERROR(pointer);
-  if (pointer->change_counter == InodeRow().change_counter ||
-      leader.get_time() - pointer->change_time > kStableParentAge) {
+  if (pointer.has_value() && pointer->change_counter) {
     if (cache.size() >= kParentCacheCapacity) cache.clear();
     cache[directory] = *pointer;
   }
@@ -35,6 +26,7 @@ Task<Result<ParentPointer>> find_parent(Planner& planner, InodeId directory) {
 
 Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
                                                               std::array<InodeId, 2> directories) {
+  ShardLeader& leader = planner.get_leader();
   std::array<AncestorPath, 2> paths{{{directories[0]}, {directories[1]}}};
   // checks[side][index] covers the pointer of paths[side][index].
   std::array<std::vector<CheckParent>, 2> checks;
@@ -43,11 +35,17 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
     AncestorPath& path = paths[side];
     AncestorPath& other_path = paths[1 - side];
     if (path.back() != kRootInode) {
-      CO_ASSIGN_OR_RETURN(const ParentPointer pointer, co_await find_parent(planner, path.back()));
-      // Pointers that were read at different times can form a loop.
-      if (std::ranges::count(path, pointer.parent) > 0) co_return make_error(ErrorCode::kConflict);
-      checks[side].push_back({path.back(), pointer.parent, pointer.change_counter});
-      path.push_back(pointer.parent);
+      const Result<ParentPointer> pointer = co_await find_parent(leader, path.back());
+      // Pointers that were read at different times can lead to a removed directory or form a loop.
+      if (has_error(pointer, ErrorCode::kStaleInode) ||
+          (pointer.has_value() && std::ranges::count(path, pointer->parent) > 0)) {
+        for (const InodeId directory : path)
+          leader.get_service().get_parent_cache().erase(directory);
+        co_return make_error(ErrorCode::kConflict);
+      }
+      CO_RETURN_IF_ERROR(pointer);
+      checks[side].push_back({path.back(), pointer->parent, pointer->change_counter});
+      path.push_back(pointer->parent);
     }
     if (const auto common = std::ranges::find(other_path, path.back());
         common != other_path.end()) {

@@ -2,9 +2,14 @@
 
 #include "metadata/directory/entry_reads.h"
 #include "metadata/shard_leader.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
 namespace {
+
+// The pointer of a directory that has changed more recently is neither cached nor validated late,
+// because it would often be stale by then.
+constexpr Duration kStableParentAge = 10s;
 
 // Runs `body` after the intents on `claims`. Only a final error waits for confirmation.
 template <typename Body>
@@ -67,11 +72,21 @@ Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
 }
 
 Task<Result<ParentPointer>> read_parent(ShardLeader& leader, ReadParentRequest request) {
-  return leader.read_inode(request.directory, [request](storage::View& view) {
-    return load_inode(view, request.directory).map([](const InodeRow& row) {
-      return ParentPointer{row.parent, row.change_counter, row.change_time};
-    });
-  });
+  const InodeId directory = request.directory;
+  CO_RETURN_IF_ERROR(
+      co_await leader.get_locks().wait_for_intents({{{LockScope::kParent, directory}}}));
+  storage::StepReceipt receipt;
+  CO_ASSIGN_OR_RETURN(
+      const InodeRow row,
+      co_await leader.get_leadership().evaluate_step(
+          [&](storage::View& view) { return load_inode(view, directory); }, &receipt));
+  if (row.change_counter != InodeRow().change_counter &&
+      leader.get_time() - row.change_time < kStableParentAge &&
+      !should_force_path("metadata.parent_assumed_stable")) {
+    co_return ParentPointer{row.parent};
+  }
+  CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step(receipt));
+  co_return ParentPointer{row.parent, row.change_counter};
 }
 
 Task<Result<RequestHistory>> find_reply(ShardLeader& leader, FindReplyRequest request) {

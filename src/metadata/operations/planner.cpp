@@ -47,7 +47,7 @@ struct ProposedReply {
 };
 
 Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestId& id, Age age,
-                                             bool is_retry, PlanFunction plan_function) {
+                                             PlanFunction plan_function) {
   storage::StepReceipt receipt;
   CO_ASSIGN_OR_RETURN(RequestHistory history,
                       co_await leader.get_leadership().evaluate_step(
@@ -57,7 +57,7 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
                           &receipt));
   if (history.reply) co_return ProposedReply{std::move(*history.reply), receipt};
 
-  Planner planner(leader, id, history.adoption, is_retry);
+  Planner planner(leader, id, history.adoption);
   EncodedReply reply = co_await plan_function(planner);
   // Recording this reply here would claim that the slot's next request is new to every partition.
   if (planner.get_previous_reply()) co_return ProposedReply{*planner.get_previous_reply()};
@@ -149,13 +149,14 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   LockHolder queue_position(leader.get_locks(), age);
   CO_RETURN_IF_ERROR(co_await queue_position.acquire_locks({{queue_key, LockMode::kExclusive}},
                                                            WaitPolicy::kWaitForAny, kLockTimeout));
-  Result<ProposedReply> proposal = co_await attempt_mutation(leader, id, age, false, plan_function);
+  Result<ProposedReply> proposal = co_await attempt_mutation(leader, id, age, plan_function);
   for (Duration delay = kFirstRetryDelay;
        has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline;
        delay = std::min(delay * 2, kMaximumRetryDelay)) {
     record_coverage("metadata.plan_retried");
+    leader.get_service().get_parent_cache().erase(InodeId(proposal.error().detail));
     co_await sleep_for(Duration(get_loop().generate_random() % delay.count()));
-    proposal = co_await attempt_mutation(leader, id, age, true, plan_function);
+    proposal = co_await attempt_mutation(leader, id, age, plan_function);
   }
   queue_position.release_locks();
   if (!proposal.has_value()) co_return make_error(std::move(proposal.error()));

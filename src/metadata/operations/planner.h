@@ -23,12 +23,8 @@ struct ObservedEntry {
 // The state of one attempt.
 class Planner {
  public:
-  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption, bool is_retry)
-      : leader_(leader),
-        id_(id),
-        adoption_(adoption),
-        is_retry_(is_retry),
-        plan_(leader.get_shard_id()) {}
+  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption)
+      : leader_(leader), id_(id), adoption_(adoption), plan_(leader.get_shard_id()) {}
 
   // Reads the entry by which the request was routed. If the request has already run on a previous
   // owner of the entry, this fails and get_previous_reply has the reply.
@@ -42,8 +38,6 @@ class Planner {
 
   [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
   [[nodiscard]] Plan& get_plan() { return plan_; }
-  // True if an earlier attempt found a hint to be stale.
-  [[nodiscard]] bool is_retry() const { return is_retry_; }
   [[nodiscard]] const std::optional<EncodedReply>& get_previous_reply() const {
     return previous_reply_;
   }
@@ -55,7 +49,6 @@ class Planner {
   ShardLeader& leader_;
   RequestId id_;
   AdoptionNumber adoption_;
-  bool is_retry_;
   Plan plan_;
   std::optional<EncodedReply> previous_reply_;
 };

@@ -14,7 +14,7 @@ struct CheckEvaluator {
   bool operator()(const CheckParent& check) const {
     const Result<InodeRow> row = load_inode(view, check.directory);
     return row.has_value() && row->link_count > 0 && row->parent == check.expected &&
-           row->change_counter == check.change_counter;
+           check.change_counter.value_or(row->change_counter) == row->change_counter;
   }
   bool operator()(const CheckEmptiness& check) const {
     const auto counters = view.get_row<PartitionCounters>(make_counters_key(check.directory));
@@ -59,7 +59,10 @@ Status validate_checks(storage::View& view, const ShardSteps& steps) {
   for (const Check& check : steps.checks) {
     if (!std::visit(CheckEvaluator{view, steps.shard}, check)) {
       record_coverage("metadata.check_failed");
-      return make_error(ErrorCode::kConflict);
+      const auto* parent_check = std::get_if<CheckParent>(&check);
+      return make_error(
+          Error{.code = ErrorCode::kConflict,
+                .detail = parent_check != nullptr ? parent_check->directory.value : 0});
     }
   }
   return {};

@@ -17,6 +17,12 @@ constexpr Duration kPrepareTimeout = 500ms;
 constexpr Duration kAbortTimeout = 100ms;
 constexpr Duration kResolveRetryDelay = 50ms;
 
+// Any failure of a participant is a conflict. One that names a stale pointer has priority.
+void merge_failure(Status& status, const Error& failure) {
+  if (status.has_value()) status = make_error(ErrorCode::kConflict);
+  if (failure.code == ErrorCode::kConflict && failure.detail != 0) status = make_error(failure);
+}
+
 }  // namespace
 
 void Plan::discard_effects() {
@@ -34,7 +40,8 @@ ShardSteps& Plan::get_steps(ShardId shard) {
 std::vector<ShardSteps> Plan::take_validated_steps() {
   const auto validated = std::ranges::partition(remote_steps_, [](const ShardSteps& steps) {
     return !steps.effects.empty() || std::ranges::any_of(steps.checks, [](const Check& check) {
-      return !std::holds_alternative<CheckParent>(check);
+      const auto* parent_check = std::get_if<CheckParent>(&check);
+      return parent_check == nullptr || !parent_check->change_counter;
     });
   });
   std::vector<ShardSteps> steps(std::move_iterator(validated.begin()),
@@ -142,7 +149,7 @@ Task<Status> Coordinator::prepare_intents(std::vector<ShardSteps> remote_steps, 
     if (intent.has_value()) {
       intents.push_back(*intent);
     } else {
-      status = make_error(ErrorCode::kConflict);
+      merge_failure(status, intent.error());
     }
   }
   co_return status;
@@ -157,10 +164,11 @@ Task<Status> Coordinator::validate_steps(std::vector<ShardSteps> remote_steps, A
     calls.push_back(leader_.get_router().call_leader(shard, ValidateRequest{age, std::move(steps)},
                                                      kPrepareTimeout));
   }
+  Status status;
   for (const Result<rpc::Empty>& result : co_await wait_for_all(std::move(calls))) {
-    if (!result.has_value()) co_return make_error(ErrorCode::kConflict);
+    if (!result.has_value()) merge_failure(status, result.error());
   }
-  co_return {};
+  co_return status;
 }
 
 Task<> Coordinator::abort_intents(std::vector<IntentId> intents) {

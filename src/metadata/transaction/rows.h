@@ -60,9 +60,9 @@ struct PrepareRequest {
   IntentRow intent;
 };
 
-// Like PrepareRequest for steps that are all CheckParent, but keeps no locks and logs nothing. It
-// is sent while the transaction holds its other locks, and proves that the checks held at that
-// time.
+// Like PrepareRequest for steps that are all CheckParent with a change_counter, but keeps no locks
+// and logs nothing. It is sent while the transaction holds its other locks, and proves that the
+// checks held at that time.
 struct ValidateRequest {
   static constexpr MethodId kMethod{403};
   using Response = rpc::Empty;

@@ -52,9 +52,9 @@ struct CheckInode {
 struct CheckParent {
   InodeId directory;
   InodeId expected;
-  // The inode's, from a linearizable read. If it is unchanged, so was the parent at all times
-  // since.
-  uint64_t change_counter = 0;
+  // The inode's, from a linearizable read. If it is unchanged, the pointer has been so ever since,
+  // which lets ValidateRequest do without an intent.
+  std::optional<uint64_t> change_counter;
 };
 struct CheckEmptiness {
   InodeId directory;
@@ -141,6 +141,7 @@ Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const Ha
 // Returns the locks that keep the checks of `steps` true and isolate its effects.
 [[nodiscard]] LockClaims list_claims(const ShardSteps& steps);
 // Returns kConflict unless every check holds.
+// Error::detail is the directory of a failed CheckParent, and otherwise 0.
 Status validate_checks(storage::View& view, const ShardSteps& steps);
 void apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
                    WallTime commit_time);
