@@ -140,15 +140,25 @@ ReadRound Leader::request_read_round() {
   return requested_round_;
 }
 
+// A round goes to just a quorum if enough followers have answered all earlier rounds. A silent
+// follower is thus left out from its second round on, and a later round confirms the first.
 void Leader::send_read_requests() {
   const bool can_start_round = requested_round_ > sent_round_ &&
                                sent_round_.value - confirmed_round_.value < kMaximumRoundsInFlight;
-  if (!std::exchange(must_resend_round_, false) && !can_start_round) return;
+  const bool is_resend = std::exchange(must_resend_round_, false);
+  if (!is_resend && !can_start_round) return;
   sent_round_ = requested_round_;
-  for (const Progress& follower : followers_) {
-    if (follower.is_voter) {
-      output_.messages.push_back({follower.member, {term_, ReadRequest{sent_round_}}});
-    }
+  const auto is_responsive = [](const Progress& follower) {
+    return follower.is_voter && follower.is_reachable() && follower.has_answered_reads();
+  };
+  auto needed_count =
+      static_cast<ptrdiff_t>(get_quorum_size(log_.get_configuration().voters.size()) - 1);
+  const bool asks_all =
+      is_resend || std::ranges::count_if(followers_, is_responsive) < needed_count;
+  for (Progress& follower : followers_) {
+    if (asks_all ? !follower.is_voter : !is_responsive(follower) || needed_count-- <= 0) continue;
+    follower.sent_read_round = sent_round_;
+    output_.messages.push_back({follower.member, {term_, ReadRequest{sent_round_}}});
   }
   advance_confirmed_round();
 }

@@ -29,6 +29,7 @@ struct Progress {
       in_flight.pop_front();
     }
   }
+  [[nodiscard]] bool has_answered_reads() const { return read_round >= sent_read_round; }
   [[nodiscard]] bool is_reachable() const { return has_responded && silent_ticks < kElectionTicks; }
 
   Member member;
@@ -55,6 +56,8 @@ struct Progress {
   std::deque<InFlightRequest> in_flight;
   size_t in_flight_byte_count = 0;
 
+  // The latest round that was sent to the follower, and the latest that it confirmed.
+  ReadRound sent_read_round;
   ReadRound read_round;
 
   bool has_responded = false;
