@@ -49,15 +49,14 @@ void Client::plant_new_identity(RequestId& id) {
   }
 }
 
-Route Client::create_route() {
-  ++route_count_;
-  return {.seed = get_loop().generate_random()};
-}
-
-bool Client::is_routing_direct() const {
-  return direct_lane_count_ &&
-         *direct_lane_count_ <= std::max(options_.direct_lane_limit, route_count_) &&
-         !should_force_path("client.forward_request");
+void Client::count_forwarded_request() {
+  if (!direct_routing_threshold_) return;
+  if (const TimePoint now = get_loop().get_time(); now >= window_end_time_) {
+    window_end_time_ = now + 1s;
+    window_request_count_ = 0;
+  }
+  is_routing_direct_ = ++window_request_count_ >= *direct_routing_threshold_ ||
+                       should_force_path("client.route_directly");
 }
 
 ShardId Client::locate_entry(const EntryName& entry) {
@@ -145,7 +144,8 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
   data_lane_count_ = directory.data_lane_count;
   if (options_.discovers_nodes && options_.preferred_address.empty() &&
       !directory.leader_indexes.empty()) {
-    direct_lane_count_ = directory.addresses.size() * metadata_lane_count_;
+    direct_routing_threshold_ =
+        options_.direct_routing_rate * directory.addresses.size() * metadata_lane_count_;
     locator_.set_directory(directory, selector_);
   }
   co_return Status();

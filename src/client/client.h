@@ -17,6 +17,7 @@
 #include "protocol/lock_operations.h"
 #include "rpc/endpoint.h"
 #include "runtime/task_scope.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::client {
 
@@ -27,10 +28,10 @@ struct ClientOptions {
   std::string preferred_address;
   // False to use only the addresses above.
   bool discovers_nodes = true;
-  // Requests go straight to the leader of their shard if the cluster has at most this many metadata
-  // lanes, or at most as many as the client has created sessions. Otherwise, and if one of the two
-  // options above restricts the nodes, each session uses one lane, which forwards.
-  size_t direct_lane_limit = 32;
+  // Each session uses one lane, which forwards, until the client sends this many requests in one
+  // second per metadata lane of the cluster. From then on requests go straight to the leader of
+  // their shard, which takes a connection to each lane, unless an option above restricts the nodes.
+  size_t direct_routing_rate = 32;
   // Shown to administrators.
   std::string name;
   // A connection that is silent for this long, although it is probed, has failed.
@@ -107,9 +108,6 @@ class Client {
   template <typename Request>
   std::optional<ShardId> locate_request(const Request& request);
 
-  // Returns the route of a new session.
-  Route create_route();
-
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
@@ -130,7 +128,7 @@ class Client {
                                    std::optional<Result<typename Request::Response>>& final_reply);
   static void plant_new_identity(RequestId& id);
 
-  [[nodiscard]] bool is_routing_direct() const;
+  void count_forwarded_request();
   ShardId locate_entry(const EntryName& entry);
   Task<> fetch_layout(InodeId directory);
   [[nodiscard]] size_t select_first_node(Route& route, CallTraits traits) const;
@@ -152,9 +150,11 @@ class Client {
   std::shared_ptr<ProofTable> proofs_ =
       options_.proofs ? options_.proofs : std::make_shared<ProofTable>();
   Route own_route_;
-  size_t route_count_ = 0;
-  // The metadata lanes of all nodes, or nothing if requests must not choose among them.
-  std::optional<size_t> direct_lane_count_;
+  bool is_routing_direct_ = false;
+  // The requests per second that start direct routing, or nothing if it is not allowed.
+  std::optional<size_t> direct_routing_threshold_;
+  size_t window_request_count_ = 0;
+  TimePoint window_end_time_;
   bool has_node_directory_ = false;
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
@@ -177,6 +177,7 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     return attempt_call(channel, request, final_reply);
   };
   proofs_->attach_proofs(request);
+  if (!is_routing_direct_) count_forwarded_request();
   CallTraits traits = get_call_traits(request);
   if constexpr (Mutation<Request>) traits.shard = request.id.prior_owner;
   if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
@@ -187,7 +188,7 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
 
 template <typename Request>
 std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& request) {
-  if (!is_routing_direct()) return std::nullopt;
+  if (!is_routing_direct_ || should_force_path("client.forward_request")) return std::nullopt;
   if constexpr (requires { request.entry; }) {
     return locate_entry(request.entry);
   } else if constexpr (requires { request.inode; }) {

@@ -124,6 +124,7 @@ void Planner::set_entry(const ObservedEntry& entry, const std::optional<EntryTar
 }
 
 Task<Status> Planner::consult_previous_owners(std::vector<ShardId> shards) {
+  record_coverage("metadata.previous_owners_consulted");
   std::vector<Task<Result<RequestHistory>>> calls;
   calls.reserve(shards.size());
   for (const ShardId shard : shards) {

@@ -125,6 +125,23 @@ TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
   EXPECT_EQ(get_coverage("metadata.abort_learned_by_query"), 1);
 }
 
+TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
+  const InodeId directory = create_remote_directory(kRootInode);
+  split_directory(directory);
+  const auto count_queries = [&](size_t direct_routing_rate) {
+    TestClient client(cluster_,
+                      {.direct_routing_rate = direct_routing_rate, .metadata_cache_bytes = 0});
+    for (int index = 0; index < 64; ++index) client.find_inode(directory, "absent");
+    const uint64_t query_count = get_coverage("metadata.previous_owners_consulted");
+    for (int index = 0; index < 8; ++index) {
+      client.create_file(directory, fmt::format("frame{}.{}", direct_routing_rate, index));
+    }
+    return get_coverage("metadata.previous_owners_consulted") - query_count;
+  };
+  EXPECT_GT(count_queries(1000), 0);
+  EXPECT_EQ(count_queries(1), 0);
+}
+
 TEST_F(TransactionTest, RacingMovesNeverCloseACycle) {
   for (int round = 0; round < 20; ++round) {
     EXPECT_EQ(race_cycle(2), 1);
