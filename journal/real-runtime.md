@@ -7,9 +7,9 @@ of TLS handshakes at once when another node dies.
 
 ## Choices
 
-- **Boost.Asio only reports readiness**, in one source file. The ready queue and the timer heap are
-  ours, because `defer` needs a defined end of an iteration, and nearly every timer is cancelled. An
-  Asio timer or `post` per call was not measured.
+- **epoll is called directly.** The ready queue and the timer heap are ours, because `defer` needs a
+  defined end of an iteration, and nearly every timer is cancelled. Boost.Asio reported readiness at
+  first, at the price of one `epoll_ctl` per wait on a socket and a second `epoll_wait` per wakeup.
 - **OpenSSL reads and writes memory buffers that belong to the thread.** On a socket it would make one
   `write` per 16 KiB record, and read-ahead would need a large buffer per connection. The cost is one
   more copy in each direction.
