@@ -3,6 +3,7 @@
 # this file in new network, mount and PID namespaces, whose end removes everything.
 
 subnet=192.0.2
+# shellcheck disable=SC2034 # For the scripts that source this file.
 floating_addresses=("$subnet".{100..105})
 server_pids=()
 
