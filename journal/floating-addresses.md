@@ -1,0 +1,62 @@
+# Floating addresses without consensus
+
+## Problem
+
+A Linux NFS client reconnects only to the mounted address, never resends on a live connection, and waits 3 s after a
+refused connection. Failover may not need the controller, and idle work may not grow with the cluster.
+
+## Assignment
+
+1. **A Raft group assigns addresses.** Exact, but that group is a second controller, and its election adds to the stall.
+   Not built: two holders cost only time here.
+2. **Rendezvous hashing over all nodes.** Every node could be any node's substitute, so all watch all, and four addresses
+   per node would spread unevenly. Not built.
+3. **A ring.** Chosen. The home is the address modulo the node count, and the substitutes are the next four nodes. A node
+   long-polls its eight neighbors, so the RPC channel's failure detection is the only one.
+
+## What the kernel does after the process
+
+- A killed process would leave its address behind, and its kernel would refuse the reconnection. The addresses therefore
+  sit on a TUN device that ends with the process. The variant with addresses on the Ethernet device was not measured.
+- A frozen process keeps that device, so each address also has a lifetime of 2 s, renewed every 500 ms.
+- A holder removes an address before it closes its connections. Its resets never leave, and the client reconnects only
+  when the next holder's tickle ACK arrives, so no SYN is lost between two holders.
+
+## What failed
+
+In the first run, one partition stalled the kernel clients for 10.4 s. The node had taken its addresses back 2 s before
+it was cut off from the other nodes, but not from the clients, so it was still repeating its announcements. The likely
+sequence: it called the clients back from the next holder, they made connections that the next holder could not know,
+and it then dropped those silently. Now each announcement, like each takeover, first needs an answer from a majority of
+the neighbors. The stall has not recurred.
+
+## Measurements
+
+One machine with 32 cores, shared with compilers and other tests; the load average was 74 to 111, and the tests ran with
+a raised priority. The longest call of two Linux 6.1 clients, in ms, for each run:
+
+| Fault | Floating addresses | HAProxy 2.6 |
+|---|---|---|
+| Kill | 308, 245, 210, 122 | 223, 215, 217 |
+| Pause | 832, 1,236, 795, 1,215 | 1,243, 1,236, 1,811 |
+| Partition from the other nodes | 346, 406, 840, 407 | 1,343, 1,697, 1,567 |
+| The node's return, worst of all | 230 | 230 |
+
+Without any fault, about one call in 20 iterations takes 210 to 220 ms in a guest, on any operation, and none on the
+native mount beside it. That matches TCP's minimum retransmission timeout; the cause was not found.
+
+3,000 sessions of `reelfs bench hot-create --protocol nfs`, each with its own connection to one address, so that all move
+to one node. Six metadata lanes, 3,000 creates/s, open loop, one run each, load average 80 to 89, no wrong answer:
+
+| Fault | Longest operation | p99.9 of the run |
+|---|---|---|
+| Kill | 282 ms | 244 ms |
+| Pause | 1,294 ms | 1,024 ms |
+| Partition | 886 ms | 860 ms |
+
+An earlier run had 6,000 creates/s, fewer lanes, a median of 240 to 410 ms, and two addresses of the same node: 1.3 s
+for a kill and 3.1 s for a pause. That client changes its address at each reconnection, and probably reached the frozen
+kernel through the address that moved 95 ms later.
+
+fsx passed in a Linux guest with `nconnect=4` through 12 faults (kills, pauses and partitions in turn): 24,339 operations
+with the defaults, beside 8,297 on a file of 8 MB.
