@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/directory_reader.h"
+#include "fuse/calling_thread.h"
 #include "fuse/group_reader.h"
 #include "fuse/kernel_connection.h"
 #include "fuse/mount.h"
@@ -72,6 +73,7 @@ struct MountState {
   SessionProvider sessions;
   KernelConnection kernel;
   NodeTable nodes;
+  RenameRaceDetector rename_races;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;

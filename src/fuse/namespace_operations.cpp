@@ -25,6 +25,11 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   if (attributes) {
     CO_RETURN_IF_ERROR(
         co_await check_special_file_access(request.get_thread_id(), credentials, *attributes));
+    if (co_await request.get_state().rename_races.record_lookup(request.get_thread_id(), name,
+                                                                attributes->inode)) {
+      request.reply_with_alias(name, *attributes);
+      co_return Status();
+    }
   }
   co_return reply_with_found_entry(request, name, std::move(attributes));
 }
@@ -57,6 +62,7 @@ Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
 
 Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
                           unsigned flags) {
+  request.get_state().rename_races.forget_thread(request.get_thread_id());
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
   CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
       request.read_credentials(), request.get_entry(source), request.get_entry(destination),

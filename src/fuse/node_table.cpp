@@ -27,7 +27,17 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, InodeId inode, FileTy
   node.inode = inode;
   ++node.lookup_count;
   if (is_directory && (is_new || find_directory(name) != id)) attach_directory(id, name);
+  // A directory had this name. A rename of the file must not move that directory's node.
+  if (!is_directory) directories_by_name_.erase(NameKey(name.parent, name.name));
   return id;
+}
+
+KernelNodeId NodeTable::add_alias(const KernelName& name, InodeId inode) {
+  directories_by_name_.erase(NameKey(name.parent, name.name));
+  last_id_ = last_id_.get_next();
+  nodes_[last_id_.value] = {
+      .inode = inode, .lookup_count = 1, .parent_inode = get_node(name.parent).inode};
+  return last_id_;
 }
 
 void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {

@@ -47,6 +47,8 @@ class NodeTable {
 
   // Counts one reply that tells the kernel that `name` refers to `inode`.
   KernelNodeId add_lookup(const KernelName& name, InodeId inode, FileType type);
+  // Counts one reply with a new node, which no later lookup returns.
+  KernelNodeId add_alias(const KernelName& name, InodeId inode);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
   // Mirrors a rename that the kernel has made itself, so that the moved directories keep their
   // nodes.

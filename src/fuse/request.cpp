@@ -67,7 +67,15 @@ fuse_entry_param Request::register_observed_entry(const KernelName& name,
 }
 
 void Request::reply_with_entry(const KernelName& name, const Attributes& attributes) {
-  const fuse_entry_param entry = register_observed_entry(name, attributes);
+  send_entry(register_observed_entry(name, attributes));
+}
+
+void Request::reply_with_alias(const KernelName& name, const Attributes& attributes) {
+  send_entry({.ino = state_.nodes.add_alias(name, attributes.inode).value,
+              .attr = convert_to_stat(attributes)});
+}
+
+void Request::send_entry(const fuse_entry_param& entry) {
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
     state_.nodes.forget_lookups(KernelNodeId(entry.ino), 1);
   }

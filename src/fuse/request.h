@@ -48,10 +48,14 @@ class Request {
   // Returns the handle for exactly one call of a fuse_reply function.
   [[nodiscard]] fuse_req_t take_handle() { return std::exchange(handle_, nullptr); }
   void reply_with_entry(const KernelName& name, const Attributes& attributes);
+  // Like reply_with_entry, with a node that the kernel does not know yet.
+  void reply_with_alias(const KernelName& name, const Attributes& attributes);
   void reply_with_attributes(const Attributes& attributes);
   void reply_with_data(std::string_view data);
 
  private:
+  void send_entry(const fuse_entry_param& entry);
+
   MountState& state_;
   fuse_req_t handle_;
   std::shared_ptr<client::Session> session_;

@@ -3,27 +3,13 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include <fstream>
 #include <sstream>
 
+#include "fuse/calling_thread.h"
 #include "fuse/conversions.h"
 #include "protocol/permissions.h"
-#include "runtime/wait_list.h"
 
 namespace reelfs::fuse {
-namespace {
-
-// The caller may not have gone to sleep yet, if it was preempted after it queued the request.
-constexpr int kMaximumInspectionCount = 100;
-constexpr Duration kInspectionInterval = 1ms;
-
-std::string read_system_call(pid_t thread_id) {
-  std::string description;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/syscall", thread_id)), description);
-  return description;
-}
-
-}  // namespace
 
 Task<Status> check_special_file_access(pid_t thread_id, const Credentials& credentials,
                                        const Attributes& attributes) {
@@ -34,15 +20,9 @@ Task<Status> check_special_file_access(pid_t thread_id, const Credentials& crede
       check_rights(kAccessRead | kAccessWrite)) {
     co_return Status();
   }
-  for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
-    const std::string description = read_system_call(thread_id);
-    if (description.empty()) break;
-    if (const auto access_mask = parse_required_access(description, attributes.type)) {
-      co_return check_rights(*access_mask);
-    }
-    co_await sleep_for(kInspectionInterval);
-  }
-  co_return Status();
+  const auto access_mask =
+      parse_required_access(co_await read_system_call(thread_id), attributes.type);
+  co_return access_mask ? check_rights(*access_mask) : Status();
 }
 
 std::optional<uint8_t> parse_required_access(std::string_view description, FileType type) {

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "cluster/cluster_fixture.h"
 #include "runtime/real/file_descriptor.h"
@@ -179,6 +180,28 @@ TEST_F(MountSemanticsTest, RemoteDirectoryMovesCauseNoError) {
     cat outer/file
   )sh",
                          "found"));
+}
+
+TEST_F(MountSemanticsTest, OnlyOneOfTwoMountsWinsTheSameRename) {
+  constexpr int kRaceCount = 400;
+  const FileDescriptor first = open_file("a", O_PATH);
+  const FileDescriptor second = open_file("b", O_PATH);
+  for (int index = 0; index < kRaceCount; ++index) {
+    const std::string source = fmt::format("job{}", index);
+    const std::string destination = source + ".tmp";
+    ASSERT_EQ(index % 2 == 0 ? mknodat(first.get_value(), source.c_str(), S_IFREG, 0)
+                             : mkdirat(first.get_value(), source.c_str(), S_IRWXU),
+              0);
+    const auto claim_job = [&](const FileDescriptor& mount) {
+      return get_error_number(
+          renameat(mount.get_value(), source.c_str(), mount.get_value(), destination.c_str()));
+    };
+    auto first_result = std::async(std::launch::async, [&] { return claim_job(first); });
+    // The delay sweeps the first rename across the two lookups of the second.
+    std::this_thread::sleep_for(index % 100 * 30us);
+    const int second_result = claim_job(second);
+    ASSERT_EQ(first_result.get() + second_result, ENOENT) << source;
+  }
 }
 
 TEST_F(MountSemanticsTest, MappingsHolesExtendedAttributesAndExecutionWork) {

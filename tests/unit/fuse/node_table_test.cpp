@@ -52,6 +52,13 @@ TEST_F(NodeTableTest, ForgettingReplacedDirectoryKeepsItsSuccessor) {
   EXPECT_EQ(look_up_directory(kRootNode, "final", 20), source);
 }
 
+TEST_F(NodeTableTest, RenameOfFileDoesNotMoveDirectoryThatHadItsName) {
+  const KernelNodeId node = look_up_directory(first_parent_, "name", 20);
+  nodes_.add_lookup({first_parent_, "name"}, InodeId(21), FileType::kRegular);
+  nodes_.apply_rename({first_parent_, "name"}, {second_parent_, "file"}, false);
+  EXPECT_NE(look_up_directory(second_parent_, "directory", 20), node);
+}
+
 TEST(PageCacheStateTest, KeepsPagesOnlyAfterConfirmedOpenOfSameVersion) {
   PageCacheState cache;
   const auto superseded_refresh = cache.begin_open(5);
