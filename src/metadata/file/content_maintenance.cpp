@@ -36,6 +36,16 @@ void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
   }
 }
 
+Status ContentMaintenance::check_can_progress(const EditOutcome& outcome) const {
+  if (!outcome.is_blocked || outcome.fragmented_blocks.empty()) return {};
+  const BlockId& block = outcome.fragmented_blocks.back();
+  if (!unreadable_blocks_.contains(block)) return {};
+  return make_error(
+      ErrorCode::kIoError,
+      "block {} of inode {} has lost data and too many extents; truncate it or punch a hole",
+      block.index, block.inode);
+}
+
 Task<Status> ContentMaintenance::run_erasures() {
   const Key table(Table::kPendingErasure);
   const auto list_erasures = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
@@ -75,7 +85,12 @@ Task<> ContentMaintenance::run_compaction(BlockId block) {
   Result<bool> has_compacted = true;
   while (has_compacted && *has_compacted) {
     has_compacted = co_await compact_window(block);
+    if (has_error(has_compacted, ErrorCode::kCorruptData)) {
+      unreadable_blocks_.insert(block);
+      progress_waiters_.notify_all();
+    }
     if (!has_compacted) co_await sleep_for(kCompactionRetryDelay);
+    unreadable_blocks_.erase(block);
     progress_waiters_.notify_all();
   }
   compacting_blocks_.erase(block);
@@ -98,9 +113,17 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
 
   chunk::ChunkClient& chunk_client = leader_.get_service().get_chunk_client();
   const ByteRange range{source.front().offset, source.back().get_end()};
-  CO_ASSIGN_OR_RETURN(Bytes data, co_await read_range(chunk_client, range, plan.source));
+  Result<Bytes> data = co_await read_range(chunk_client, range, plan.source);
+  if (!data) {
+    if (is_transient(data.error().code)) co_return make_error(std::move(data.error()));
+    // A chunk that was replaced meanwhile may have been collected. Otherwise it is lost.
+    CO_ASSIGN_OR_RETURN(const CompactionPlan new_plan,
+                        co_await leadership.evaluate_step(plan_compaction));
+    if (new_plan.source.extents != source) co_return true;
+    co_return make_error(ErrorCode::kCorruptData);
+  }
   CO_ASSIGN_OR_RETURN(const chunk::ChunkReference chunk,
-                      co_await chunk_client.write_chunk(block.inode, plan.epoch, std::move(data)));
+                      co_await chunk_client.write_chunk(block.inode, plan.epoch, std::move(*data)));
 
   EditOutcome outcome;
   const auto commit_compaction = [&](storage::View& view) -> Status {

@@ -22,6 +22,8 @@ class ContentMaintenance {
   Task<Status> run_erasures();
   // Called after the edit is committed, or was blocked.
   void handle_outcome(const EditOutcome& outcome);
+  // Returns kIoError if the edit is blocked by a compaction whose source data is lost.
+  [[nodiscard]] Status check_can_progress(const EditOutcome& outcome) const;
   // Resumes when an erasure or a compaction has advanced.
   Waiter wait_for_progress(Duration timeout) { return progress_waiters_.wait_for(timeout); }
 
@@ -30,7 +32,7 @@ class ContentMaintenance {
 
   Task<Status> continue_erasure(InodeId inode);
   Task<> run_compaction(BlockId block);
-  // Returns false if the block needs no compaction.
+  // Returns false if the block needs no compaction, and kCorruptData if its data is lost.
   Task<Result<bool>> compact_window(BlockId block);
 
   ShardLeader& leader_;
@@ -38,6 +40,8 @@ class ContentMaintenance {
   WaitList erasure_waiter_;
   // The blocks that are queued or being compacted. A dropped one is queued by its next write.
   std::set<BlockId> compacting_blocks_;
+  // Those of them whose last attempt found that no node has the data.
+  std::set<BlockId> unreadable_blocks_;
   Semaphore compaction_slots_{kCompactionConcurrency};
   WaitList progress_waiters_;
 };

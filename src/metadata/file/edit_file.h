@@ -21,6 +21,10 @@ Task<Reply> edit_file(ShardLeader& leader, RequestId id, InodeId inode, Edit edi
       ASSIGN_OR_RETURN(InodeRow row, load_inode(view, inode));
       ContentEditor editor(view, inode, row, leader.get_options().files, outcome);
       Reply edit_reply = edit(view, row, editor);
+      if (const Status status = maintenance.check_can_progress(outcome); !status) {
+        outcome = {};
+        return make_error(status.error());
+      }
       if (edit_reply) view.put_row(make_inode_key(inode), row);
       return edit_reply;
     });

@@ -245,6 +245,31 @@ CO_TEST_F(FileContentTest, CommitAfterCollectorFoundNoReferenceIsRefused) {
   EXPECT_TRUE(co_await read_data(inode, 0, kMaximumTransferSize) == large_data_);
 }
 
+CO_TEST_F(FileContentTest, WriteToFragmentedBlockWithLostDataFailsUntilHoleIsPunched) {
+  const InodeId inode = co_await create_file();
+  const SessionId session = co_await create_silent_session();
+  const auto make_write = [&](uint64_t index) {
+    return WriteRequest{
+        .id = make_request_id(session), .inode = inode, .offset = kBlockSize + index};
+  };
+  // No node stores these chunks.
+  const size_t extent_count = make_cluster_options().node.metadata.files.maximum_extent_count;
+  for (uint64_t index = 0; index < extent_count; ++index) {
+    const chunk::ChunkReference chunk{.id = {inode, WriteEpoch(1), index}, .size = 1};
+    CO_ASSERT_OK(co_await get_router().call_leader(
+        kRootShard, metadata::file::CommitWriteRequest{make_write(index), chunk}));
+  }
+  WriteRequest write = make_write(extent_count);
+  write.data = Bytes(std::string("x"));
+  EXPECT_TRUE(is_error(co_await client_.call(route_, write, 20s), ErrorCode::kIoError));
+
+  CO_ASSERT_OK(co_await session_->call(AllocateRequest{
+      .inode = inode, .offset = kBlockSize, .length = extent_count, .zeroes_range = true}));
+  EXPECT_TRUE(is_error(co_await send_request(write), ErrorCode::kIoError));
+  CO_ASSERT_OK(co_await write_data(inode, kBlockSize, "y"));
+  EXPECT_EQ(co_await read_data(inode, kBlockSize, 2), std::string("y\0", 2));
+}
+
 CO_TEST_F(FileContentTest, GatewayRewritesChunkOfFencedEpoch) {
   simulator_.get_hooks().set_path_probability("file.raise_minimum_epoch_early", 1);
   const InodeId inode = co_await create_file();
