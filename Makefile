@@ -1,5 +1,5 @@
 # Entry points. Each installs the Debian packages that it needs.
-.PHONY: build package test fuzz lint format run stop clean build-packages test-packages release-tree
+.PHONY: build package test test-threads fuzz lint format run stop clean build-packages test-packages release-tree
 .NOTPARALLEL:
 
 # Each module is one translation unit, which parses its headers once instead of once per file.
@@ -24,6 +24,12 @@ fuzz: test-packages
 	cmake --preset fuzz $(CONFIGURE_OPTIONS) >/dev/null
 	cmake --build build/fuzz --target reelfs_fuzz
 	scripts/fuzz $(FUZZ_SECONDS)
+
+# Real processes under ThreadSanitizer, with load and faults.
+test-threads: test-packages release-tree
+	cmake --preset thread $(CONFIGURE_OPTIONS) >/dev/null
+	cmake --build build/thread --target reelfs reelfs-history
+	REELFS_BUILD_DIRECTORY=$(CURDIR)/build/thread scripts/check-promises --nodes 3 --rate 1 build/thread
 
 lint: test-packages release-tree
 	scripts/lint build/release

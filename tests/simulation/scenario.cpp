@@ -259,19 +259,12 @@ class Scenario {
       if (!task.process->is_alive()) continue;
       if (!simulator_.run_until([&] { return task.result.is_ready(); }, kProgressTimeout)) {
         return make_error(ErrorCode::kTimeout, "{} is blocked. Calls without a reply:{}",
-                          task.process->get_host().get_name(), describe_pending_operations());
+                          task.process->get_host().get_name(),
+                          checker::describe_pending_operations(get_history()));
       }
       RETURN_IF_ERROR(task.result.take_ready_value());
     }
     return {};
-  }
-
-  std::string describe_pending_operations() {
-    std::string text;
-    for (const checker::Operation& operation : get_history().operations) {
-      if (!operation.outcome) text += "\n    " + checker::describe_operation(operation);
-    }
-    return text;
   }
 
   const ScenarioOptions& options_;

@@ -82,6 +82,14 @@ std::string describe_operation(const Operation& operation) {
                      operation.outcome ? describe_outcome(*operation.outcome) : "no reply");
 }
 
+std::string describe_pending_operations(const History& history) {
+  std::string text;
+  for (const Operation& operation : history.operations) {
+    if (!operation.outcome) text += "\n    " + describe_operation(operation);
+  }
+  return text;
+}
+
 std::string describe_data(std::string_view data) {
   constexpr size_t kMaximumPrintedLength = 32;
   if (data.size() > kMaximumPrintedLength) {

@@ -119,6 +119,9 @@ using Call =
                  GetAttributesCall, ListCall, ReadCall, GetSizeCall, WriteCall, TruncateCall,
                  PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall, ProbeCall>;
 
+// The parent of a directory that was observed through a mount, where stat does not report it.
+inline constexpr InodeId kUnobservedParent{UINT64_MAX};
+
 struct ObservedInode {
   InodeId inode;
   FileType type = FileType::kRegular;
@@ -206,6 +209,8 @@ struct History {
 Result<History> decode_history(std::string_view content);
 
 [[nodiscard]] std::string describe_operation(const Operation& operation);
+// Returns one indented line for each call without a reply.
+[[nodiscard]] std::string describe_pending_operations(const History& history);
 // Prints short data in full, and otherwise its length and checksum.
 [[nodiscard]] std::string describe_data(std::string_view data);
 

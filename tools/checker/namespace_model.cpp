@@ -145,7 +145,8 @@ bool has_observed_attributes(const NamespaceTree& tree, const ObservedInode& obs
   if (inode->type != observed.type || inode->mode != observed.mode) return false;
   if (!is_directory(inode)) return inode->link_count == observed.link_count;
   return observed.link_count > 0 &&
-         (inode->parent == InodeId() || inode->parent == observed.parent);
+         (inode->parent == InodeId() || observed.parent == kUnobservedParent ||
+          inode->parent == observed.parent);
 }
 
 void apply_rename(NamespaceTree& tree, const RenameCall& call) {

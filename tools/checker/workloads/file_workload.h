@@ -10,7 +10,7 @@ class FileWorkload : public Workload {
   Task<> read_final_state(Worker& worker) override;
 
  protected:
-  using File = std::unique_ptr<client::OpenFile>;
+  using File = std::unique_ptr<WorkloadFile>;
   static constexpr uint8_t kReadAndWrite = kAccessRead | kAccessWrite;
 
   explicit FileWorkload(std::string name) : Workload(std::move(name), ScopeKind::kFile) {}
@@ -19,15 +19,16 @@ class FileWorkload : public Workload {
   // Returns nullptr after a failure, which it records as a failed read.
   Task<File> open_file(Worker& worker, client::OpenOptions options);
   // Performs and records `call`, which must be a call of a file scope. Writes are flushed.
-  Task<Outcome> record_call(Worker& worker, client::OpenFile& file, Call call);
+  Task<Outcome> record_call(Worker& worker, WorkloadFile& file, Call call);
   // Records `call` around an open, the call and a close.
   Task<Outcome> record_call_with_open(Worker& worker, Call call);
 
   [[nodiscard]] InodeId get_inode() const { return inode_; }
-  static FileLock convert_to_lock(const LockCall& call);
-  static Task<Outcome> perform_call(client::OpenFile& file, Call call);
 
  private:
+  static constexpr const char* kFileName = "file";
+
+  Task<Result<File>> try_open_file(Worker& worker, client::OpenOptions options);
   Task<Outcome> perform_call_with_open(Worker& worker, Call call);
 
   InodeId inode_;

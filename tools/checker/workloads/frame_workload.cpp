@@ -1,4 +1,5 @@
 #include "base/hash.h"
+#include "checker/workloads/namespace_calls.h"
 #include "checker/workloads/nfs_calls.h"
 #include "checker/workloads/workload.h"
 #include "runtime/future.h"
@@ -43,8 +44,9 @@ class FrameWorkload final : public Workload {
             get_scope(), PublishCall{name, compute_frame_digest(content.get_view())},
             publish_frame(worker, name, content));
       } else if (percentile < 52) {
-        co_await worker.record_operation(get_scope(), PublishCall{name},
-                                         remove_frame(worker, name));
+        co_await worker.record_operation(
+            get_scope(), PublishCall{name},
+            perform_namespace_call(worker, RemoveCall{{get_root(), name}}));
       } else if (percentile < 60 && (!slow_fetch || slow_fetch->is_ready())) {
         scope.spawn_task(run_slow_fetch(worker, name, slow_fetch.emplace()));
       } else {
@@ -66,25 +68,24 @@ class FrameWorkload final : public Workload {
   }
 
   Task<Outcome> fetch_frame(Worker& worker, std::string name, Duration hold_time) {
-    const bool is_held = hold_time > Duration();
-    // An NFS session has one open of a file, so the slow reader stays with the native session.
-    if (worker.get_nfs_session() != nullptr && !is_held) {
-      const auto content = co_await read_nfs_entry(worker, {get_root(), name}, maximum_size_);
-      if (!content) co_return convert_to_outcome(content);
-      co_return Outcome{.value = compute_frame_digest(content->get_view())};
-    }
-    const auto file = co_await worker.get_session().open_entry(
-        Worker::get_credentials(), {get_root(), name}, {.is_direct = is_held});
-    if (!file.has_value()) co_return convert_to_outcome(file);
-    if (is_held) co_await sleep_for(hold_time);
-    const Result<Bytes> content = co_await (*file)->read_at(0, maximum_size_);
+    const Result<Bytes> content = co_await read_file(worker, std::move(name), hold_time);
     if (!content.has_value()) co_return convert_to_outcome(content);
     co_return Outcome{.value = compute_frame_digest(content->get_view())};
   }
 
-  Task<Outcome> remove_frame(Worker& worker, std::string name) {
-    co_return convert_to_outcome(
-        co_await worker.get_session().remove_entry(Worker::get_credentials(), {get_root(), name}));
+  Task<Result<Bytes>> read_file(Worker& worker, std::string name, Duration hold_time) {
+    if (MountAccess* mount = worker.get_mount())
+      co_return co_await mount->read_file(name, hold_time);
+    const bool is_held = hold_time > Duration();
+    // An NFS session has one open of a file, so the slow reader stays with the native session.
+    if (worker.get_nfs_session() != nullptr && !is_held) {
+      co_return co_await read_nfs_entry(worker, {get_root(), name}, maximum_size_);
+    }
+    CO_ASSIGN_OR_RETURN(const auto file,
+                        co_await worker.get_session().open_entry(
+                            Worker::get_credentials(), {get_root(), name}, {.is_direct = is_held}));
+    if (is_held) co_await sleep_for(hold_time);
+    co_return co_await file->read_at(0, maximum_size_);
   }
 
   Task<Outcome> publish_frame(Worker& worker, std::string name, Bytes content) {
@@ -95,15 +96,14 @@ class FrameWorkload final : public Workload {
     if (worker.get_nfs_session() != nullptr) {
       co_return convert_to_outcome(co_await publish_over_nfs(worker, temporary, name, content));
     }
-    Status status = co_await write_file(worker, temporary, std::move(content));
-    if (status) {
-      status = co_await worker.get_session().rename_entry(Worker::get_credentials(), temporary,
-                                                          {get_root(), name});
-    }
-    co_return convert_to_outcome(status);
+    const Status status = co_await write_file(worker, temporary, std::move(content));
+    if (!status) co_return convert_to_outcome(status);
+    co_return co_await perform_namespace_call(worker, RenameCall{temporary, {get_root(), name}});
   }
 
   static Task<Status> write_file(Worker& worker, EntryName entry, Bytes content) {
+    if (MountAccess* mount = worker.get_mount())
+      co_return co_await mount->write_file(entry.name, content);
     CO_ASSIGN_OR_RETURN(const auto file, co_await worker.get_session().create_file(
                                              Worker::get_credentials(), std::move(entry)));
     // The tail is written first, which leaves a hole for a while.

@@ -16,7 +16,7 @@ class LockWorkload final : public FileWorkload {
     const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
     if (!file) co_return;
     const LockCall lock{LockType::kExclusive, 0, byte_count_ - 1};
-    co_await worker.record_operation(get_scope(), lock, wait_for_lock(*file, lock));
+    co_await worker.record_operation(get_scope(), lock, file->wait_for_lock(lock));
     co_await record_call(worker, *file, ReadCall{0, byte_count_});
     co_await release_all_locks(worker, *file);
   }
@@ -64,7 +64,7 @@ class LockWorkload final : public FileWorkload {
     static_cast<void>(co_await nfs_client::close_file(*worker.get_nfs_session(), *file));
   }
 
-  Task<> run_step(Worker& worker, client::OpenFile& file) {
+  Task<> run_step(Worker& worker, WorkloadFile& file) {
     Random& random = worker.get_random();
     const LockCall lock = generate_lock(random);
     const uint64_t first_byte = lock.first_byte;
@@ -72,7 +72,7 @@ class LockWorkload final : public FileWorkload {
     if (lock.type != LockType::kUnlock && random.generate_bool(0.1)) {
       // A waiter that holds nothing cannot deadlock.
       if ((co_await release_all_locks(worker, file)).error) co_return;
-      outcome = co_await worker.record_operation(get_scope(), lock, wait_for_lock(file, lock));
+      outcome = co_await worker.record_operation(get_scope(), lock, file.wait_for_lock(lock));
     } else {
       outcome = co_await record_call(worker, file, lock);
     }
@@ -89,27 +89,24 @@ class LockWorkload final : public FileWorkload {
   }
 
   // The unlock is what flushes the write. If it fails, either of them may have taken effect.
-  Task<> write_and_unlock(Worker& worker, client::OpenFile& file, WriteCall write) {
+  Task<> write_and_unlock(Worker& worker, WorkloadFile& file, WriteCall write) {
     const OperationIndex write_index = worker.begin_operation(get_scope(), write);
-    const Status status = co_await file.write_at(*write.offset, write.data);
+    const Status status = co_await file.buffer_write(write);
     if (!status) {
       worker.get_recorder().finish_operation(write_index, convert_to_outcome(status));
       co_return;
     }
     const LockCall unlock{LockType::kUnlock, 0, byte_count_ - 1};
     const OperationIndex unlock_index = worker.begin_operation(get_scope(), unlock);
-    const Outcome outcome = co_await perform_call(file, unlock);
+    const Outcome outcome = co_await file.perform_call(unlock);
     worker.get_recorder().finish_operation(write_index, outcome);
-    if (outcome.error && outcome.error->code == ErrorCode::kNoSpace) co_return;
-    worker.get_recorder().finish_operation(unlock_index, outcome);
+    // kNoSpace concerns only the write. The lock is released.
+    const bool is_disk_full = outcome.error && outcome.error->code == ErrorCode::kNoSpace;
+    worker.get_recorder().finish_operation(unlock_index, is_disk_full ? Outcome() : outcome);
   }
 
-  Task<Outcome> release_all_locks(Worker& worker, client::OpenFile& file) {
+  Task<Outcome> release_all_locks(Worker& worker, WorkloadFile& file) {
     return record_call(worker, file, LockCall{LockType::kUnlock, 0, byte_count_ - 1});
-  }
-
-  static Task<Outcome> wait_for_lock(client::OpenFile& file, LockCall lock) {
-    co_return convert_to_outcome(co_await file.wait_for_lock(convert_to_lock(lock)));
   }
 
   uint64_t byte_count_;

@@ -70,13 +70,35 @@ class NamespaceCaller {
   Credentials credentials_ = Worker::get_credentials();
 };
 
+// The kernel refuses some renames by itself, from two lookups that are not atomic and from its own
+// view of the ancestors of a handle (docs/guarantees.md). That has no effect, so the library
+// repeats the call.
+bool may_be_refusal_by_kernel(const Call& call, const Outcome& outcome) {
+  using enum ErrorCode;
+  const auto* rename = std::get_if<RenameCall>(&call);
+  if (rename == nullptr || !outcome.error) return false;
+  const ErrorCode code = outcome.error->code;
+  return code == kIsDirectory || code == kNotDirectory ||
+         (rename->source.directory != rename->destination.directory &&
+          (code == kInvalidArgument || code == kNotEmpty));
+}
+
 }  // namespace
 
-Task<Outcome> record_namespace_call(Worker& worker, ScopeId scope, Call call) {
-  if (adapt_call_to_nfs(worker, call)) co_return co_await record_nfs_call(worker, scope, call);
+Task<Outcome> perform_namespace_call(Worker& worker, Call call) {
+  MountAccess* mount = worker.get_mount();
+  if (mount != nullptr && co_await mount->prepare_call(call)) {
+    Outcome outcome = co_await mount->perform_call(call);
+    if (!may_be_refusal_by_kernel(call, outcome)) co_return outcome;
+  }
   NamespaceCaller caller(worker.get_session());
-  co_return co_await worker.record_operation(
-      scope, call, std::visit([&](const auto& typed) { return caller.perform_call(typed); }, call));
+  co_return co_await std::visit([&](const auto& typed) { return caller.perform_call(typed); },
+                                call);
+}
+
+Task<Outcome> record_namespace_call(Worker& worker, ScopeId scope, Call call) {
+  if (adapt_call_to_nfs(worker, call)) return record_nfs_call(worker, scope, call);
+  return worker.record_operation(scope, call, perform_namespace_call(worker, call));
 }
 
 Task<> record_tree_walk(Worker& worker, ScopeId scope, InodeId root) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "checker/recorder.h"
+#include "checker/workloads/mount_access.h"
 #include "client/session.h"
 #include "nfs_client/operations.h"
 #include "runtime/simulated/random.h"
@@ -27,8 +28,14 @@ class Worker {
   // The user that owns the files of every workload. It is not root, so permissions apply.
   static Credentials get_credentials() { return {UserId(1000), GroupId(1000)}; }
 
-  Worker(WorkloadRun& run, client::Client& client, ClientId client_id, uint64_t seed)
-      : run_(run), client_(client), client_id_(client_id), random_(seed) {}
+  // With `mount`, the worker uses its session only for the calls that the mount cannot make.
+  Worker(WorkloadRun& run, client::Client& client, ClientId client_id, uint64_t seed,
+         std::unique_ptr<MountAccess> mount = nullptr)
+      : run_(run),
+        client_(client),
+        client_id_(client_id),
+        random_(seed),
+        mount_(std::move(mount)) {}
 
   // Gives the worker an NFS session beside its own, for the calls that NFS can express.
   void enable_nfs(RecordNetwork& network, std::vector<std::string> addresses);
@@ -44,6 +51,7 @@ class Worker {
     run_.nfs_objects.emplace(object.attributes.inode, object);
   }
   [[nodiscard]] client::Session& get_session() const { return *session_; }
+  [[nodiscard]] MountAccess* get_mount() const { return mount_.get(); }
   Random& get_random() { return random_; }
   [[nodiscard]] Recorder& get_recorder() const { return run_.recorder; }
   [[nodiscard]] bool is_run_stopping() const { return run_.is_stopping; }
@@ -62,6 +70,7 @@ class Worker {
   client::Client& client_;
   ClientId client_id_;
   Random random_;
+  std::unique_ptr<MountAccess> mount_;
   uint64_t remaining_burst_length_ = 0;
   std::unique_ptr<client::Session> session_;
   RecordNetwork* nfs_network_ = nullptr;

@@ -1,5 +1,5 @@
-// Randomized workloads that record their histories. They use only the client library, so they run
-// in the simulation and against real servers alike.
+// Randomized workloads that record their histories. They run in the simulation and against real
+// servers alike.
 #pragma once
 
 #include <memory>
@@ -68,6 +68,8 @@ std::unique_ptr<Workload> create_frame_workload(Random& random);
 struct WorkloadFactory {
   std::string_view name;
   std::unique_ptr<Workload> (*create_workload)(Random& random);
+  // False if the kernel divides some of its calls, which makes them not atomic on a mount.
+  bool supports_mounts = true;
 };
 std::span<const WorkloadFactory> get_workload_factories();
 

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "checker/history.h"
+#include "client/open_file.h"
+
+namespace reelfs::checker {
+
+// An open file of the client library or of a mount. It is one lock owner.
+class WorkloadFile {
+ public:
+  virtual ~WorkloadFile() = default;
+
+  // `call` must be a call of a file scope, other than GetSizeCall. Writes are flushed.
+  virtual Task<Outcome> perform_call(Call call) = 0;
+  virtual Task<Status> buffer_write(WriteCall call) = 0;
+  virtual Task<Outcome> wait_for_lock(LockCall call) = 0;
+  virtual Task<Status> close_file() = 0;
+};
+
+std::unique_ptr<WorkloadFile> wrap_library_file(std::unique_ptr<client::OpenFile> file);
+
+}  // namespace reelfs::checker
