@@ -28,8 +28,11 @@ fuzz: test-packages
 # Real processes under ThreadSanitizer, with load and faults.
 test-threads: test-packages release-tree
 	cmake --preset thread $(CONFIGURE_OPTIONS) >/dev/null
-	cmake --build build/thread --target reelfs reelfs-history
-	REELFS_BUILD_DIRECTORY=$(CURDIR)/build/thread scripts/check-promises --nodes 3 --rate 1 build/thread
+	cmake --build build/thread --target reelfs
+	cmake --build build/release --target reelfs-history
+	REELFS_BUILD_DIRECTORY=$(CURDIR)/build/thread \
+	  REELFS_HISTORY_TOOL=$(CURDIR)/build/release/reelfs-history \
+	  scripts/check-promises --nodes 3 --rate 1 build/thread
 
 lint: test-packages release-tree
 	scripts/lint build/release

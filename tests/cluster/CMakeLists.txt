@@ -13,11 +13,13 @@ set_target_properties(client_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BI
 add_dependencies(cluster_test client_load)
 
 # Histories of real clients under faults. The second test shows that the check can fail.
-set(check_promises ${CMAKE_SOURCE_DIR}/scripts/check-promises --nodes 3)
-add_test(NAME promises_hold COMMAND ${check_promises} --rate 1 ${CMAKE_CURRENT_BINARY_DIR})
-add_test(NAME promise_check_detects_rollback
-  COMMAND ${check_promises} --rate 0 ${CMAKE_CURRENT_BINARY_DIR}/rollback restore_every_disk)
-set_tests_properties(promises_hold promise_check_detects_rollback PROPERTIES
-  PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
-set_tests_properties(promise_check_detects_rollback PROPERTIES
-  PASS_REGULAR_EXPRESSION "violation in scope 'library-")
+if(NOT REELFS_SANITIZERS)
+  set(check_promises ${CMAKE_SOURCE_DIR}/scripts/check-promises --nodes 3)
+  add_test(NAME promises_hold COMMAND ${check_promises} --rate 1 ${CMAKE_CURRENT_BINARY_DIR})
+  add_test(NAME promise_check_detects_rollback
+    COMMAND ${check_promises} --rate 0 ${CMAKE_CURRENT_BINARY_DIR}/rollback restore_every_disk)
+  set_tests_properties(promises_hold promise_check_detects_rollback PROPERTIES
+    PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
+  set_tests_properties(promise_check_detects_rollback PROPERTIES
+    PASS_REGULAR_EXPRESSION "violation in scope 'library-")
+endif()

@@ -1,0 +1,60 @@
+# The promise check on real processes
+
+## Problem
+
+The checkers had run only in the simulation, which has no FUSE, no RocksDB, no threads and no real `fdatasync`. A model
+that had not written the system listed the promises (`docs/guarantees.md`), read the code behind them, and recorded
+histories of real processes.
+
+## The recorder
+
+The workloads stay the same; a worker gets a `MountAccess` that turns calls into system calls on `O_PATH` handles.
+Separate POSIX workloads would have duplicated the generators. `mkdir` returns no inode, and letting the checker guess it
+multiplies the search by the number of directories, so that call goes through the library. Scopes are replaced every 15 s,
+because checking appends and listings is quadratic.
+
+## Findings
+
+| Finding | Found by | Result |
+|---|---|---|
+| Two mounts both succeeded in the same rename. The kernel looks up the source, the other client renames, the kernel finds the same inode at the destination and returns 0 without a request. | Separate machines (3 ms round trips), once in 168,588 calls; later also locally | Fixed. The second lookup gets a node of its own. `OnlyOneOfTwoMountsWinsTheSameRename` fails on the old binary. |
+| A rename on a mount returned ESTALE. The node table moved a directory's node when a file that had taken its name was renamed. | The same run; the cause was inferred from the code | Fixed; not seen since. |
+| A write to a block with 1,024 extents was resent for ever if a chunk of the block was lost. | Reading | Fixed: a recorded EIO. |
+| The kernel refuses a legal rename with EINVAL, from the old ancestors of a directory handle. | Nearly every run of `move` on mounts | Not fixed, documented. The recorder repeats such a rename through the library, so those errors are not checked on mounts. |
+| A cut link between two nodes blocks the transactions between their leaders: 7.5 s for a cut of 7 s. | Separate machines | Not fixed, documented. It needs a relay through a third node. |
+| A follower with a stopped clock refuses pre-votes. | Reading | Liveness only. It sends no heartbeats either, so it counts as failed. |
+| `start_group(is_verified)` could bypass the rollback rule. | Reading | It does not: the shard count is a ReadIndex read made after the process started, and a replica with a term or a tombstone is left alone. |
+
+Rejected for the double rename: one node per name, which splits the page cache of hard links and renamed files; and ESTALE
+from the second lookup, which the kernel swallows in a revalidation and retries only once. Rejected for the EINVAL:
+checking a directory's ancestors at every lookup, because a lookup does not say that it belongs to a rename.
+
+The first full-disk history could not be checked in 4 minutes. The lock workload left each unlock that returned ENOSPC
+without an outcome, and the search is exponential in such calls. The lock is released, so it now records a success.
+
+## Runs
+
+On one overloaded machine, so the stalls are omitted:
+
+| Run | Calls | Violations |
+|---|---|---|
+| 6 nodes, 5 replicas, every default fault, after the fixes | 179,086 | 0 |
+| 3 nodes, full disks | 41,265 | 0 |
+| `namespace` and `move` without pauses or faults, 6 recorders, after the fixes | 286,172 | 0 |
+| Five workloads on two mounts without faults, 8 recorders, after the fixes | 940,555 | 0 |
+| 3 nodes under ThreadSanitizer, every default fault, before the fixes | 95,522 | A double rename and an ESTALE on mounts; no race report, no suppression |
+| Every disk restored from a backup | | Detected, as it must be |
+
+On 5 servers of 4 cores and 1 client of 8, with 3 replicas, for 7.9 core-hours. A power loss drops unsynced writes.
+Traffic is tunneled, with round trips of about 3 ms, and speeds vary between runs. Every `fsck` was clean, and no
+acknowledged frame was lost. The first three runs preceded the fixes. Their only violations were the three on mounts above,
+but a scope is not checked beyond its first violation.
+
+| Faults | Calls | Frames read back | Longest call |
+|---|---|---|---|
+| Power loss of each node in turn, then 3 times of all, for 2 s. The render load was above capacity. | 168,938 | 1,606 | One node: 0.5 to 1.5 s. All: 3.9 s (library calls). |
+| Wall clocks up to 15 days apart, isolation, a pause, one-way and partial partitions, a silent power loss | 168,588 | 276 | Pause: 1.5 s. Partial partition: 7.5 s. Others: below 0.7 s (library calls). All 78 probes were refused, within 3.06 s. |
+| 600 IOPS, 500 publishing sessions, 4 power losses of all nodes and 1 of two | 100,222 | 176,992 | 8.2 s (namespace calls) |
+| After the fixes: power loss of all and of one, a pause | 91,962 | 147 | One node: 0.5 s. Pause: 1.0 s. All: 5.1 s (library calls). |
+
+Not covered on real processes: session expiry, stalled or corrupt disks, membership changes under the recorder, and NFS.
