@@ -53,6 +53,9 @@ class Encoder {
   }
   void write_string(std::string_view value) {
     write_varint(value.size());
+    // Without spare capacity, the field after a large value would reallocate and copy that value.
+    if (value.size() > output_.capacity())
+      output_.reserve(output_.size() + value.size() + kSpareBytes);
     output_.append(value);
   }
 
@@ -106,6 +109,8 @@ class Encoder {
   }
 
  private:
+  static constexpr size_t kSpareBytes = 128;
+
   std::string& output_;
 };
 
