@@ -15,6 +15,9 @@ namespace {
 constexpr int kHedgeLatencyFactor = 4;
 constexpr int kLatencyAverageWeight = 16;
 constexpr int kBulkHedgeDelayFactor = 2;
+// One gateway lane encrypts each written byte twice, which would limit a stream to a fraction of
+// the disks' rate. This many gateways serve a session's bulk transfers, each on its own connection.
+constexpr uint64_t kStripeCount = 6;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kNodeDirectoryRefreshInterval = 60s;
@@ -79,7 +82,9 @@ size_t Client::select_first_node(Route& route, CallTraits traits) const {
 
 Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                                   AttemptFunction attempt) {
-  FailoverCall call(*this, route, traits, attempt);
+  const uint64_t stripe = traits.is_bulk ? traits.offset / kMaximumTransferSize % kStripeCount : 0;
+  Route stripe_route{.seed = route.seed + stripe};
+  FailoverCall call(*this, stripe == 0 ? route : stripe_route, traits, attempt);
   TimePoint now = get_loop().get_time();
   const TimePoint start_time = now;
   while (true) {

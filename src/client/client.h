@@ -54,6 +54,8 @@ struct CallTraits {
   Duration server_wait{};
   // Set if the request goes to the lane and, first, to the leader of this shard.
   std::optional<ShardId> shard;
+  // The file offset of a read or write. Bulk transfers are striped over gateways by it.
+  uint64_t offset = 0;
 };
 
 // Larger reads and writes go to a data lane.
@@ -64,10 +66,11 @@ CallTraits get_call_traits(const Request& /*request*/) {
   return {};
 }
 inline CallTraits get_call_traits(const ReadRequest& request) {
-  return {.is_bulk = request.length > kMaximumMetadataLaneTransfer};
+  return {.is_bulk = request.length > kMaximumMetadataLaneTransfer, .offset = request.offset};
 }
 inline CallTraits get_call_traits(const WriteRequest& request) {
-  return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer};
+  return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer,
+          .offset = request.offset.value_or(0)};
 }
 inline CallTraits get_call_traits(const TestLockRequest& request) {
   return {.server_wait = request.wait_timeout};
