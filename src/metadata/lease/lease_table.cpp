@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kStabilityWindow = 300ms;
 constexpr Duration kFirstPenalty = 500ms;
 constexpr Duration kMaximumPenalty = 32s;
+// A lease that has lasted this long was worth its recall, so the penalty starts again.
+constexpr Duration kPenaltyResetAge = 5s;
 // A leased directory keeps its epoch, and so its clients' cached entries, for this long unused.
 constexpr Duration kLeaseRetention = 60s;
 constexpr size_t kMaximumLeasedDirectoryCount = 16384;
@@ -140,7 +142,7 @@ LeaseTable::LeasedDirectory& LeaseTable::add_directory(InodeId directory) {
   if (is_new) {
     const auto [shard, term, counter] = leader_.issue_id();
     state->second.epoch = {shard, term, counter};
-    state->second.last_grant_time = get_loop().get_time();
+    state->second.first_grant_time = state->second.last_grant_time = get_loop().get_time();
     cleanup_.notify_all();
   }
   return state->second;
@@ -175,6 +177,7 @@ Task<> LeaseTable::run_recall(InodeId directory) {
   leased_directories_.erase(directory);
   if (was_in_use) {
     Penalty& penalty = penalties_[directory];
+    if (start_time - state.first_grant_time >= kPenaltyResetAge) penalty.duration = {};
     penalty.duration = std::clamp(2 * penalty.duration, kFirstPenalty, kMaximumPenalty);
     penalty.end_time = get_loop().get_time() + penalty.duration;
   }

@@ -55,6 +55,7 @@ class LeaseTable {
     std::map<LeaseBrokerAddress, TimePoint> brokers;
     // The time until which a lease of an earlier leader may last.
     TimePoint inherited_expiry;
+    TimePoint first_grant_time;
     TimePoint last_grant_time;
     bool is_recalling = false;
   };
