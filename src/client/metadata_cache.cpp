@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaximumTrackedDirectoryCount = 65536;
 // Hash tables keep spare slots.
 constexpr size_t kTableOverheadFactor = 2;
+// A prefetch costs a lease and a page, so it does not pay for a smaller page or for one lookup.
+constexpr size_t kMinimumPrefetchEntryCount = 3;
+constexpr uint32_t kMissesPerPrefetch = 2;
+constexpr size_t kMaximumListedPageCount = 128;
 
 InodeId get_covering_directory(const Attributes& attributes) {
   return attributes.type == FileType::kDirectory ? attributes.inode : attributes.parent;
@@ -38,6 +42,9 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
     const InodeId inode = needs_inode(*entry, detail) ? entry->inode : InodeId();
     co_await leases_.acquire_lease(directory);
     co_await revalidate_inode(inode);
+    if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
+  } else if (auto page = take_page_to_prefetch(directory)) {
+    co_await prefetch_page(std::move(*page));
     if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
   } else if (leases_.record_miss(directory, compute_crc32c(request.entry.name))) {
     co_await leases_.acquire_lease(directory);
@@ -112,10 +119,48 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
 }
 
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
-  if (!is_enabled_ || !request.with_attributes)
-    co_return co_await client_.call(route_, std::move(request));
+  if (!is_enabled_) co_return co_await client_.call(route_, std::move(request));
+  if (request.with_attributes) {
+    co_await leases_.acquire_lease(request.directory);
+    co_return co_await read_and_store_page(std::move(request));
+  }
+  Result<ReadDirectoryResponse> page = co_await client_.call(route_, request);
+  if (page.has_value() && page->entries.size() >= kMinimumPrefetchEntryCount) {
+    record_listed_page(std::move(request));
+  }
+  co_return page;
+}
+
+void MetadataCache::record_listed_page(ReadDirectoryRequest request) {
+  std::erase_if(listed_pages_, [&](const ListedPage& page) {
+    return page.request.directory == request.directory && page.request.cookie == request.cookie;
+  });
+  if (listed_pages_.size() == kMaximumListedPageCount) listed_pages_.pop_front();
+  request.with_attributes = true;
+  listed_pages_.push_back({std::move(request)});
+}
+
+std::optional<ReadDirectoryRequest> MetadataCache::take_page_to_prefetch(InodeId directory) {
+  const auto page = std::ranges::find_if(listed_pages_, [&](const ListedPage& listed) {
+    return listed.request.directory == directory;
+  });
+  if (page == listed_pages_.end() || ++page->miss_count < kMissesPerPrefetch) return std::nullopt;
+  ReadDirectoryRequest request = std::move(page->request);
+  listed_pages_.erase(page);
+  return request;
+}
+
+Task<> MetadataCache::prefetch_page(ReadDirectoryRequest request) {
+  co_await leases_.acquire_lease(request.directory);
+  if (leases_.use_lease(request.directory) == nullptr) co_return;
+  record_coverage("lease.listing_prefetched");
+  // After a failure, the lookups go to the cluster.
+  static_cast<void>(co_await read_and_store_page(std::move(request)));
+}
+
+Task<Result<ReadDirectoryResponse>> MetadataCache::read_and_store_page(
+    ReadDirectoryRequest request) {
   const InodeId directory = request.directory;
-  co_await leases_.acquire_lease(directory);
   const LeaseTick tick = begin_read();
   Result<ReadDirectoryResponse> page = co_await client_.call(route_, std::move(request));
   if (!page.has_value() || leases_.find_lease(directory) == nullptr) co_return page;

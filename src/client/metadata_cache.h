@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,7 +29,8 @@ class MetadataCache {
   Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
   Task<Result<std::string>> read_symlink(InodeId inode);
   Task<Result<OpenResponse>> open_file(OpenRequest request);
-  // Always asks the cluster, and caches the entries for the lookups that usually follow.
+  // Always asks the cluster. A page with attributes is cached for the lookups that usually follow;
+  // one without them is read again with attributes if such lookups do follow.
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
   Task<> release_leases() { return leases_.release_leases(); }
 
@@ -53,6 +55,19 @@ class MetadataCache {
     std::optional<Bytes> content;
     std::optional<OpenToken> token;
   };
+
+  // A page that was listed without attributes.
+  struct ListedPage {
+    ReadDirectoryRequest request;
+    // The lookups in its directory that the cache could not answer since.
+    uint32_t miss_count = 0;
+  };
+
+  void record_listed_page(ReadDirectoryRequest request);
+  // Counts a miss in `directory`. Returns a page of it whose attributes are now worth fetching.
+  std::optional<ReadDirectoryRequest> take_page_to_prefetch(InodeId directory);
+  Task<> prefetch_page(ReadDirectoryRequest request);
+  Task<Result<ReadDirectoryResponse>> read_and_store_page(ReadDirectoryRequest request);
 
   // True if a lookup of `entry` also depends on the lease that covers its inode.
   static bool needs_inode(const CachedEntry& entry, LookupDetail detail);
@@ -80,6 +95,8 @@ class MetadataCache {
   bool is_enabled_;
   absl::flat_hash_map<InodeId, CachedDirectory> directories_;
   absl::flat_hash_map<InodeId, CachedInode> inodes_;
+  // The oldest is first.
+  std::deque<ListedPage> listed_pages_;
   size_t byte_count_ = 0;
   MemoryBudget::Reservation reservation_;
   LeaseSet leases_;

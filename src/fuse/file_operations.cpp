@@ -63,8 +63,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   }
   if (!file) co_return make_error(std::move(file.error()));
 
-  const fuse_entry_param entry =
-      request.register_observed_entry(name, (*file)->get_opened_attributes());
+  const fuse_entry_param entry = request.register_entry(name, (*file)->get_opened_attributes());
   const KernelNodeId node(entry.ino);
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {

@@ -70,6 +70,10 @@ Status KernelConnection::mount_device(const std::string& mount_point,
   return {};
 }
 
+void KernelConnection::start_busy_polling() const {
+  RealEventLoop::get_current().start_busy_polling(state_.options.busy_poll_duration);
+}
+
 // The kernel waits for the pages' pending reads and writes, which the event loop must answer.
 Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
   const Future<bool> completion;
@@ -125,6 +129,7 @@ void KernelConnection::read_requests() {
     const fuse_buf request{.size = static_cast<size_t>(size), .mem = buffer_.get()};
     fuse_session_process_buf(session_, &request);
   }
+  start_busy_polling();
   watch_device();
 }
 

@@ -41,6 +41,9 @@ class KernelConnection {
   // Returns `data`, which is part of the request being dispatched, without a copy.
   [[nodiscard]] Bytes share_request_data(std::string_view data) const { return {buffer_, data}; }
 
+  // Call this when a request of the kernel or a reply of the cluster is likely to arrive soon.
+  void start_busy_polling() const;
+
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
   Task<> wait_for_invalidations();

@@ -22,15 +22,12 @@ constexpr size_t kInvalidationThreadCount = 4;
 constexpr unsigned kMaximumBackgroundRequests = 256;
 constexpr Duration kCloseTimeout = 30s;
 
-void negotiate_features(void* user_data, fuse_conn_info* connection) {
+void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   // An inode is never reused and a symbolic link never changes, so its target may be cached.
   // FUSE_CAP_AUTO_INVAL_DATA is left out: it would put a getattr before every read.
-  unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
-                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
-                      FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS;
-  if (KernelConnection::get_state(user_data).options.uses_readdirplus) {
-    features |= FUSE_CAP_READDIRPLUS;
-  }
+  const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
+                            FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
+                            FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS;
   connection->want = features & connection->capable;
   connection->max_write = std::min(connection->max_write, kMaximumTransferSize);
   connection->max_background = kMaximumBackgroundRequests;

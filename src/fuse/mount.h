@@ -19,10 +19,9 @@ struct MountOptions {
   bool runs_in_foreground = false;
   // How long to try to reach the cluster before the mount fails.
   Duration connect_timeout = 30s;
-  // Fetches attributes with every listing, which saves a lookup per entry in the first `ls -l` of a
-  // directory. It is off because every listing then takes a lease and reads each inode, also for
-  // `find`. Turn it on where most listings are followed by stat. See journal/fuse-mount.md.
-  bool uses_readdirplus = false;
+  // After each request and reply, the daemon polls for this long before it sleeps. That saves a
+  // wake-up in most requests, and costs up to one core while the mount is in use.
+  Duration busy_poll_duration = 200us;
 };
 
 using ProcessFactory = std::function<Result<std::unique_ptr<RealProcess>>()>;

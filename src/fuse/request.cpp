@@ -49,15 +49,11 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
-  return {.ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
-          .attr = convert_to_stat(attributes),
-          .attr_timeout = kKernelCacheSeconds,
-          .entry_timeout = kKernelCacheSeconds};
-}
-
-fuse_entry_param Request::register_observed_entry(const KernelName& name,
-                                                  const Attributes& attributes) const {
-  const fuse_entry_param entry = register_entry(name, attributes);
+  const fuse_entry_param entry{
+      .ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
+      .attr = convert_to_stat(attributes),
+      .attr_timeout = kKernelCacheSeconds,
+      .entry_timeout = kKernelCacheSeconds};
   auto& observation = state_.nodes.get_node(KernelNodeId(entry.ino)).link_observation;
   if (!observation || observation->session != start_observation_.session ||
       observation->round_count < start_observation_.round_count) {
@@ -67,7 +63,7 @@ fuse_entry_param Request::register_observed_entry(const KernelName& name,
 }
 
 void Request::reply_with_entry(const KernelName& name, const Attributes& attributes) {
-  send_entry(register_observed_entry(name, attributes));
+  send_entry(register_entry(name, attributes));
 }
 
 void Request::reply_with_alias(const KernelName& name, const Attributes& attributes) {

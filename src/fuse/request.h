@@ -36,12 +36,10 @@ class Request {
   // has lost nothing, and fails otherwise.
   Task<Result<std::shared_ptr<SessionFile>>> obtain_file(HandleId id);
 
-  // Counts a lookup of the entry, which the caller must pass to the kernel or forget.
+  // Counts a lookup of an entry whose existence this request has observed. The caller must pass it
+  // to the kernel or forget it.
   [[nodiscard]] fuse_entry_param register_entry(const KernelName& name,
                                                 const Attributes& attributes) const;
-  // As register_entry, for an entry whose existence this request itself has observed.
-  [[nodiscard]] fuse_entry_param register_observed_entry(const KernelName& name,
-                                                         const Attributes& attributes) const;
 
   [[nodiscard]] bool is_answered() const { return handle_ == nullptr; }
   [[nodiscard]] fuse_req_t get_handle() const { return handle_; }

@@ -47,8 +47,14 @@ void add_mount_command(CLI::App& app) {
       ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "suid", "nosuid", "dev", "nodev"}));
   command.add_flag("--foreground", arguments->options.runs_in_foreground,
                    "Return after the unmount, and log to standard error");
-  command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
-                   "Fetch attributes with every listing");
+  command
+      .add_option_function<uint32_t>(
+          "--busy-poll",
+          [arguments](uint32_t value) {
+            arguments->options.busy_poll_duration = std::chrono::microseconds(value);
+          },
+          "Microseconds to poll for the next request or reply before sleeping; 0 saves power")
+      ->default_str(std::to_string(arguments->options.busy_poll_duration / 1us));
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
       ->required();
   set_command_action(command, [arguments] { return mount_file_system(*arguments); });

@@ -88,8 +88,13 @@ void RealEventLoop::run_iteration() {
 
 void RealEventLoop::collect_events() {
   const std::optional<TimePoint> deadline = timers_.get_next_deadline();
-  bool is_idle = ready_callbacks_.empty() && deferred_callbacks_.empty() &&
-                 (!deadline || *deadline > get_time());
+  bool is_idle = ready_callbacks_.empty() && deferred_callbacks_.empty();
+  if (is_idle) {
+    const TimePoint now = get_time();
+    // Polling must not delay a thread that is ready to run on this core.
+    if (now < busy_poll_end_) std::this_thread::yield();
+    is_idle = now >= busy_poll_end_ && (!deadline || *deadline > now);
+  }
   if (is_idle) {
     const std::scoped_lock lock(remote_mutex_);
     is_idle = remote_callbacks_.empty();
