@@ -63,6 +63,7 @@ void LeaseSet::clear_leases() {
 Task<> LeaseSet::release_leases() {
   is_released_ = true;
   clear_leases();
+  co_await wait_for_outer_cache();
   std::vector<Task<Result<std::vector<LeaseRecall>>>> calls;
   calls.reserve(poll_end_times_.size());
   for (const auto& [address, end_time] : poll_end_times_) {
@@ -70,6 +71,17 @@ Task<> LeaseSet::release_leases() {
         address, PollRecallsRequest{.holder = holder_, .is_final = true}, kReleaseTimeout));
   }
   co_await wait_for_all(std::move(calls));
+}
+
+const LeaseSet::Lease* LeaseSet::find_lasting_lease(InodeId directory) const {
+  const Lease* lease = find_lease(directory);
+  const TimePoint end_time = get_loop().get_time() + client_.get_options().recall_delay;
+  return lease != nullptr && lease->expiry >= end_time ? lease : nullptr;
+}
+
+Task<> LeaseSet::wait_for_outer_cache() const {
+  const Duration delay = client_.get_options().recall_delay;
+  if (delay > Duration()) co_await sleep_for(delay);
 }
 
 std::optional<Future<rpc::Empty>> LeaseSet::start_acquisition(InodeId directory, Directory& state) {
@@ -144,6 +156,7 @@ Task<> LeaseSet::poll_recalls(std::string address) {
       revoke_lease(recall.directory);
       request.acknowledged_recalls.push_back(recall.id);
     }
+    if (!recalls->empty()) co_await wait_for_outer_cache();
   }
   poll_end_times_.erase(address);
 }

@@ -32,6 +32,8 @@ class LeaseSet {
   [[nodiscard]] LeaseTick get_tick() const { return tick_; }
   // Returns the last grant unless it was recalled. It may have expired, and may yet be renewed.
   [[nodiscard]] const Lease* find_lease(InodeId directory) const;
+  // Returns the lease if it is valid for ClientOptions::recall_delay.
+  [[nodiscard]] const Lease* find_lasting_lease(InodeId directory) const;
   // Returns the lease if it is valid now, and renews it in the background if it ends soon.
   const Lease* use_lease(InodeId directory);
   // Notes a read of the name or inode with `key_hash` in a directory that has no lease. If the read
@@ -62,6 +64,7 @@ class LeaseSet {
   Task<> run_acquisition(InodeId directory, LeaseTick tick, Future<rpc::Empty> completion);
   void store_grant(InodeId directory, Directory& state, LeaseGrant grant, TimePoint request_time);
   void revoke_lease(InodeId directory);
+  [[nodiscard]] Task<> wait_for_outer_cache() const;
   Task<> poll_recalls(std::string address);
 
   Client& client_;

@@ -170,6 +170,22 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_and_store_page(
   co_return page;
 }
 
+bool MetadataCache::is_entry_stable(const EntryName& name, InodeId inode) const {
+  constexpr uint16_t kSearchBits = 0111;
+  const CachedEntry* entry = find_cached_entry(name);
+  const LeaseSet::Lease* lease = leases_.find_lasting_lease(name.directory);
+  return entry != nullptr && entry->inode == inode && lease != nullptr &&
+         lease->grant.permissions && (lease->grant.permissions->mode & kSearchBits) == kSearchBits;
+}
+
+const Attributes* MetadataCache::find_stable_attributes(InodeId inode) const {
+  const auto cached = inodes_.find(inode);
+  if (cached == inodes_.end() || cached->second.attributes.has_partial_times) return nullptr;
+  const Attributes& attributes = cached->second.attributes;
+  return leases_.find_lasting_lease(get_covering_directory(attributes)) != nullptr ? &attributes
+                                                                                   : nullptr;
+}
+
 bool MetadataCache::needs_inode(const CachedEntry& entry, LookupDetail detail) {
   return !entry.directory_attributes || detail == LookupDetail::kCurrentAttributes;
 }

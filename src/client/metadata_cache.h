@@ -34,6 +34,11 @@ class MetadataCache {
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
   Task<> release_leases() { return leases_.release_leases(); }
 
+  // These describe what cannot change within ClientOptions::recall_delay.
+  // True if `name` refers to `inode`, and every user may look it up.
+  [[nodiscard]] bool is_entry_stable(const EntryName& name, InodeId inode) const;
+  [[nodiscard]] const Attributes* find_stable_attributes(InodeId inode) const;
+
  private:
   struct CachedEntry {
     // InodeId() for a name that does not exist.

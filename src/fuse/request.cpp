@@ -3,13 +3,6 @@
 #include "fuse/conversions.h"
 
 namespace reelfs::fuse {
-namespace {
-
-// How long the kernel may cache a name or attributes. Zero makes every call linearizable.
-constexpr double kKernelCacheSeconds = 0;
-
-}  // namespace
-
 Request::~Request() {
   if (!is_answered()) fuse_reply_err(handle_, ENOTCONN);
 }
@@ -49,11 +42,17 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
+  const Attributes* stable = find_stable_attributes(attributes.inode);
+  const bool is_stable = get_cache_seconds() > 0 &&
+                         session_->get_cache().is_entry_stable(get_entry(name), attributes.inode);
   const fuse_entry_param entry{
       .ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
-      .attr = convert_to_stat(attributes),
-      .attr_timeout = kKernelCacheSeconds,
-      .entry_timeout = kKernelCacheSeconds};
+      .attr = convert_to_stat(stable != nullptr ? *stable : attributes),
+      .attr_timeout = stable != nullptr ? get_cache_seconds() : 0,
+      .entry_timeout = is_stable && (attributes.type == FileType::kDirectory ||
+                                     attributes.type == FileType::kRegular)
+                           ? get_cache_seconds()
+                           : 0};
   auto& observation = state_.nodes.get_node(KernelNodeId(entry.ino)).link_observation;
   if (!observation || observation->session != start_observation_.session ||
       observation->round_count < start_observation_.round_count) {
@@ -78,8 +77,19 @@ void Request::send_entry(const fuse_entry_param& entry) {
 }
 
 void Request::reply_with_attributes(const Attributes& attributes) {
-  const struct stat converted = convert_to_stat(attributes);
-  fuse_reply_attr(take_handle(), &converted, kKernelCacheSeconds);
+  const Attributes* stable = find_stable_attributes(attributes.inode);
+  const struct stat converted = convert_to_stat(stable != nullptr ? *stable : attributes);
+  fuse_reply_attr(take_handle(), &converted, stable != nullptr ? get_cache_seconds() : 0);
+}
+
+// The other half of the delay allows for a thread that is slow to process the reply.
+double Request::get_cache_seconds() const {
+  return std::chrono::duration<double>(state_.options.client.recall_delay).count() / 2;
+}
+
+const Attributes* Request::find_stable_attributes(InodeId inode) const {
+  if (get_cache_seconds() == 0 || session_->is_inode_open(inode)) return nullptr;
+  return session_->get_cache().find_stable_attributes(inode);
 }
 
 void Request::reply_with_data(std::string_view data) {

@@ -53,6 +53,8 @@ class Request {
 
  private:
   void send_entry(const fuse_entry_param& entry);
+  [[nodiscard]] double get_cache_seconds() const;
+  [[nodiscard]] const Attributes* find_stable_attributes(InodeId inode) const;
 
   MountState& state_;
   fuse_req_t handle_;

@@ -13,6 +13,10 @@ namespace {
 struct MountArguments {
   std::string config_path;
   std::string server_address;
+  // Lets the kernel cache leased names and attributes for 50 ms, which saves most requests of a
+  // stat. It is off because a thread that stalls for 50 ms in the kernel can leave a stale entry,
+  // and each recall takes 100 ms. Use it for a mount that only reads. See journal/mount-speed.md.
+  bool uses_kernel_cache = false;
   fuse::MountOptions options;
 };
 
@@ -29,6 +33,7 @@ Status mount_file_system(MountArguments arguments) {
   if (config.client.name.empty()) {
     arguments.options.client.name = make_default_client_name(arguments.options.mount_point);
   }
+  if (arguments.uses_kernel_cache) arguments.options.client.recall_delay = 100ms;
   return fuse::run_mount(arguments.options, [&] { return create_client_process(config); });
 }
 
@@ -55,6 +60,8 @@ void add_mount_command(CLI::App& app) {
           },
           "Microseconds to poll for the next request or reply before sleeping; 0 saves power")
       ->default_str(std::to_string(arguments->options.busy_poll_duration / 1us));
+  command.add_flag("--kernel-cache", arguments->uses_kernel_cache,
+                   "Let the kernel cache leased names and attributes; not strictly linearizable");
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
       ->required();
   set_command_action(command, [arguments] { return mount_file_system(*arguments); });
