@@ -102,6 +102,32 @@ TEST_F(LeaseTest, ExpiredLeaseIsRenewedWithItsEntries) {
   EXPECT_EQ(get_coverage("lease.lookup_from_cache"), hit_count + 1);
 }
 
+TEST_F(LeaseTest, LookupsAfterListingArePrefetchedAndRecalled) {
+  for (const char* name : {"a", "b", "c"}) client_.create_file(directory_, name);
+  simulator_.run_for(2s);
+  ASSERT_TRUE(
+      is_ok(reader_.run_task(reader_.get_session().read_directory({.directory = directory_}))));
+  reader_.find_inode(directory_, "a");
+  reader_.find_inode(directory_, "b");
+  const Duration start = simulator_.get_time();
+  EXPECT_EQ(reader_.find_inode(directory_, "texture"), texture_);
+  EXPECT_EQ(reader_.get_attributes(texture_).inode, texture_);
+  EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+  ASSERT_TRUE(is_ok(client_.run_task(client_.get_session().remove_entry({}, {directory_, "c"}))));
+  EXPECT_EQ(reader_.find_inode(directory_, "c"), InodeId());
+}
+
+TEST_F(LeaseTest, DirectoryThatChangesRarelyIsSoonLeasedAgain) {
+  for (int change = 0; change < 5; ++change) {
+    warm_cache();
+    for (int read = 0; read < 12; ++read) {
+      simulator_.run_for(kLeaseDuration / 2);
+      reader_.find_inode(directory_, "texture");
+    }
+    client_.create_file(directory_, fmt::format("frame{}", change));
+  }
+}
+
 TEST_F(LeaseTest, ClosedSessionDelaysNoChange) {
   warm_cache();
   ASSERT_TRUE(is_ok(reader_.run_task(reader_.get_session().close_session())));
