@@ -29,7 +29,8 @@ class SimulatedDisk::OpenFile final : public File {
   }
   Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
     for (const std::string_view buffer : buffers) {
-      RETURN_IF_ERROR(disk_.check_growth(*content_, offset + buffer.size()));
+      RETURN_IF_ERROR(
+          disk_.reserve_size(*content_, std::max(content_->get_size(), offset + buffer.size())));
       content_->write_bytes(offset, buffer);
       offset += buffer.size();
     }
@@ -39,6 +40,7 @@ class SimulatedDisk::OpenFile final : public File {
     RETURN_IF_ERROR(disk_.begin_sync());
     if (std::exchange(disk_.is_next_sync_failing_, false)) {
       content_->discard_cache(draw_unsynced_data_fate(disk_.random_), disk_.random_);
+      disk_.used_bytes_.reset();
       return make_error(ErrorCode::kIoError, "simulated fdatasync failure");
     }
     content_->sync_content();
@@ -48,7 +50,7 @@ class SimulatedDisk::OpenFile final : public File {
     return set_size(std::max(size, content_->get_size()));
   }
   Status set_size(uint64_t size) override {
-    RETURN_IF_ERROR(disk_.check_growth(*content_, size));
+    RETURN_IF_ERROR(disk_.reserve_size(*content_, size));
     content_->set_size(size);
     return {};
   }
@@ -118,9 +120,10 @@ Result<DiskUsage> SimulatedDisk::get_usage() {
 }
 
 uint64_t SimulatedDisk::get_used_bytes() const {
+  if (used_bytes_) return *used_bytes_;
   uint64_t used_bytes = 0;
   for (const auto& [path, content] : entries_) used_bytes += content ? content->get_size() : 0;
-  return used_bytes;
+  return used_bytes_.emplace(used_bytes);
 }
 
 bool SimulatedDisk::corrupt_byte(const std::string& path, uint64_t offset) {
@@ -158,6 +161,7 @@ void SimulatedDisk::discard_unsynced_data(std::optional<UnsyncedDataFate> fate) 
     if (content) content->discard_cache(fate ? *fate : draw_unsynced_data_fate(random_), random_);
   }
   durable_entries_ = entries_;
+  used_bytes_.reset();
 }
 
 DiskImage SimulatedDisk::copy_image() const {
@@ -176,6 +180,7 @@ void SimulatedDisk::restore_image(const DiskImage& image) {
   }
   durable_entries_ = entries_;
   unsynced_changes_.clear();
+  used_bytes_.reset();
 }
 
 void SimulatedDisk::EntryChange::apply_to(Entries& entries) const {
@@ -202,11 +207,15 @@ Result<std::shared_ptr<FileContent>> SimulatedDisk::find_file(const std::string&
   return make_error(ErrorCode::kNotFound, "file '{}' does not exist", path);
 }
 
-Status SimulatedDisk::check_growth(const FileContent& content, uint64_t new_size) const {
+Status SimulatedDisk::reserve_size(const FileContent& content, uint64_t new_size) {
   RETURN_IF_ERROR(check_online());
+  if (new_size < content.get_size()) used_bytes_.reset();
   if (new_size <= content.get_size()) return {};
-  if (get_used_bytes() + (new_size - content.get_size()) <= capacity_) return {};
-  return make_error(ErrorCode::kNoSpace, "the simulated disk is full: capacity={}", capacity_);
+  const uint64_t used_bytes = get_used_bytes() + (new_size - content.get_size());
+  if (used_bytes > capacity_)
+    return make_error(ErrorCode::kNoSpace, "the simulated disk is full: capacity={}", capacity_);
+  used_bytes_ = used_bytes;
+  return {};
 }
 
 Status SimulatedDisk::begin_sync() {
@@ -218,6 +227,7 @@ Status SimulatedDisk::begin_sync() {
 
 void SimulatedDisk::change_entries(EntryChange change) {
   change.apply_to(entries_);
+  used_bytes_.reset();
   unsynced_changes_.push_back(std::move(change));
 }
 

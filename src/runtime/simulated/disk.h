@@ -67,7 +67,8 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] Status check_online() const;
   [[nodiscard]] Status check_directory(const std::string& path) const;
   Result<std::shared_ptr<FileContent>> find_file(const std::string& path) const;
-  Status check_growth(const FileContent& content, uint64_t new_size) const;
+  // Accounts for a change of the size of `content`, or fails if it does not fit.
+  Status reserve_size(const FileContent& content, uint64_t new_size);
   Status begin_sync();
   void change_entries(EntryChange change);
 
@@ -76,6 +77,8 @@ class SimulatedDisk final : public Disk {
   Entries durable_entries_;
   std::vector<EntryChange> unsynced_changes_;
   uint64_t capacity_ = kDefaultCapacity;
+  // Caches get_used_bytes, which is called for every write. Any change of the entries resets it.
+  mutable std::optional<uint64_t> used_bytes_;
   uint64_t sync_count_ = 0;
   bool is_next_sync_failing_ = false;
   bool is_offline_ = false;
