@@ -33,3 +33,15 @@ User CPU time for about 59,000 lines, on a machine whose 32 vCPUs were three tim
 - Test code in a unity build is compiled at `-O0`. The product's libraries stay optimized.
 - `.clang-tidy` omits the static analyzer, and the slowest checks in `--enable-check-profile` that
   concern constructs which the project does not use.
+
+## Sanitizer flags
+
+At 74,000 lines the sanitized build was the largest part. User CPU seconds for the gateway module, one run each:
+
+| Flags beside `-fsanitize=address,undefined` | Seconds |
+|---|---|
+| `-O1` | 123 |
+| `-O1` without the UBSan checks of pointer uses | 94 |
+| The same with outlined AddressSanitizer checks (chosen) | 62 |
+| `-O1 -fno-inline` | 75 |
+| `-O0`, rejected because the simulation tests would run unoptimized | 45 |
