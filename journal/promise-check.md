@@ -34,12 +34,13 @@ without an outcome, and the search is exponential in such calls. The lock is rel
 
 ## Runs
 
-On one overloaded machine, so the stalls are omitted:
+On one overloaded machine, so the stalls are omitted. The default round took 125 s when pinned to 2 of its cores.
 
 | Run | Calls | Violations |
 |---|---|---|
 | 6 nodes, 5 replicas, every default fault, after the fixes | 179,086 | 0 |
-| 3 nodes, full disks | 41,265 | 0 |
+| 5 nodes, 3 replicas, two rounds of every default fault, after the fixes | 233,413 | 0 |
+| Full disks, with 3 nodes and with 4 | 87,858 | 0 |
 | `namespace` and `move` without pauses or faults, 6 recorders, after the fixes | 286,172 | 0 |
 | Five workloads on two mounts without faults, 8 recorders, after the fixes | 940,555 | 0 |
 | 3 nodes under ThreadSanitizer, every default fault, before the fixes | 95,522 | A double rename and an ESTALE on mounts; no race report, no suppression |
