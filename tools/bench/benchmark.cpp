@@ -1,5 +1,6 @@
 #include "bench/benchmark.h"
 
+#include "base/codec.h"
 #include "bench/loop_runner.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
@@ -10,25 +11,47 @@ namespace {
 // Lets every loop receive the start time before it is reached.
 constexpr Duration kStartDelay = 20ms;
 
-// Runs phases on all loops. The state of a loop is created, used and destroyed on that loop.
+// Returns the values of all processes. A null `group` stands for a single process.
+template <typename T>
+Task<Result<std::vector<T>>> exchange_values(ProcessGroup* group, T own_value) {
+  std::vector<T> values;
+  if (group == nullptr) {
+    values.push_back(std::move(own_value));
+    co_return values;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> messages,
+                      co_await group->exchange_messages(encode_value(own_value)));
+  for (const std::string& message : messages) {
+    CO_ASSIGN_OR_RETURN(T value, decode_value<T>(message));
+    values.push_back(std::move(value));
+  }
+  co_return values;
+}
+
+// Runs phases on all loops, in step with the other processes. The state of a loop is created, used
+// and destroyed on that loop.
 class Coordinator {
  public:
-  Coordinator(const RunContext& context, const Environment& environment)
-      : context_(context), environment_(environment), slots_(environment.loops.size()) {}
+  Coordinator(const RunContext& context, const Environment& environment, ProcessGroup* group)
+      : context_(context),
+        environment_(environment),
+        group_(group),
+        slots_(environment.loops.size()) {}
 
-  Task<RunResult> run_phases() {
+  Task<Result<RunResult>> run_phases() {
     co_await run_on_all_loops([this](Slot& slot) { return create_runner(slot); });
-    if (co_await run_phase(&LoopRunner::open_sessions)) {
-      if (!context_.workload.recorded_frames) {
-        co_await run_workload();
-      } else if (co_await run_phase(&LoopRunner::create_agents)) {
-        co_await verify_results({});
-      }
-    }
+    const Status status = co_await run_workload();
     co_await run_phase(&LoopRunner::close_sessions);
     for (const Slot& slot : slots_)
       result_.measurements.merge_from(slot.runner->get_measurements());
     co_await run_on_all_loops(destroy_runner);
+    CO_RETURN_IF_ERROR(status);
+    CO_ASSIGN_OR_RETURN(const auto results, co_await exchange_values(group_, result_));
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (index == context_.options.process_index) continue;
+      result_.measurements.merge_from(results[index].measurements);
+      if (result_.client_cpu) *result_.client_cpu += results[index].client_cpu.value_or(0s);
+    }
     co_return std::move(result_);
   }
 
@@ -39,9 +62,45 @@ class Coordinator {
   };
   using Phase = std::function<Task<bool>(Slot&)>;
 
-  Task<> run_workload() {
-    if (!co_await run_phase(&LoopRunner::create_dataset)) co_return;
-    co_await run_phase(&LoopRunner::create_agents);
+  // Returns an error only for a failure of the group. Other failures are in the measurements.
+  Task<Status> run_workload() {
+    CO_ASSIGN_OR_RETURN(bool has_succeeded,
+                        co_await agree_on_success(co_await run_phase(&LoopRunner::open_sessions)));
+    if (!has_succeeded) co_return Status();
+    if (context_.workload.recorded_frames) {
+      co_await run_phase(&LoopRunner::create_agents);
+      co_await verify_results({});
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(has_succeeded,
+                        co_await agree_on_success(co_await run_phase(&LoopRunner::create_dataset)));
+    if (!has_succeeded) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto inodes,
+                        co_await exchange_values(group_, context_.dataset.list_inodes()));
+    if (!is_first_process()) CO_RETURN_IF_ERROR(context_.dataset.adopt_inodes(inodes.front()));
+    // This exchange is also the barrier at which the processes start together.
+    CO_RETURN_IF_ERROR(co_await agree_on_success(co_await run_phase(&LoopRunner::create_agents)));
+    CO_ASSIGN_OR_RETURN(has_succeeded, co_await agree_on_success(co_await run_loads()));
+    if (!has_succeeded) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto parts,
+                        co_await exchange_values(group_, collect_expected_listings()));
+    ExpectedListings listings;
+    for (const ExpectedListings& part : parts) {
+      for (const auto& [directory, digest] : part) listings[directory].merge_from(digest);
+    }
+    co_await verify_results({listings.begin(), listings.end()});
+    co_return Status();
+  }
+
+  Task<Result<bool>> agree_on_success(bool has_succeeded) {
+    CO_ASSIGN_OR_RETURN(const auto failure_counts,
+                        co_await exchange_values(group_, has_succeeded ? 0 : 1));
+    co_return std::ranges::max(failure_counts) == 0;
+  }
+
+  [[nodiscard]] bool is_first_process() const { return context_.options.process_index == 0; }
+
+  Task<bool> run_loads() {
     const TimePoint start = get_loop().get_time() + kStartDelay;
     const TimePoint end = start + context_.options.duration;
     TaskScope meters;
@@ -50,15 +109,22 @@ class Coordinator {
     const bool has_finished =
         co_await run_on_all_loops([=](Slot& slot) { return slot.runner->run_loads(start, end); });
     while (!meters.is_empty()) co_await sleep_for(kStartDelay);
-    if (has_finished) co_await verify_results(collect_expected_listings());
+    co_return has_finished;
   }
 
   Task<> verify_results(std::vector<ExpectedListing> listings) {
     co_await run_on_all_loops([&](Slot& slot) { return slot.runner->verify_results(listings); });
   }
 
-  // Covers every directory that a workload changes, also those that must have remained empty.
-  [[nodiscard]] std::vector<ExpectedListing> collect_expected_listings() const {
+  // Returns this process's share of the entries. The first process also covers the initial entries,
+  // and the directories that must have remained empty.
+  [[nodiscard]] ExpectedListings collect_expected_listings() const {
+    ExpectedListings listings = is_first_process() ? make_initial_listings() : ExpectedListings();
+    for (const Slot& slot : slots_) slot.runner->add_expected_entries(listings);
+    return listings;
+  }
+
+  [[nodiscard]] ExpectedListings make_initial_listings() const {
     const Dataset& dataset = context_.dataset;
     ExpectedListings listings = {{dataset.hot_directory->info.inode, {}}};
     for (const Node* sequence : dataset.sequences.get_nodes()) listings[sequence->info.inode] = {};
@@ -71,8 +137,7 @@ class Coordinator {
         listings[shot->entry.directory].add_entry(shot->entry.name, shot->info.inode);
       }
     }
-    for (const Slot& slot : slots_) slot.runner->add_expected_entries(listings);
-    return {listings.begin(), listings.end()};
+    return listings;
   }
 
   static Task<> measure_cpu(const CpuMeter& read_cpu, TimePoint start, TimePoint end,
@@ -87,7 +152,8 @@ class Coordinator {
   }
 
   Task<bool> create_runner(Slot& slot) {
-    const auto index = static_cast<size_t>(&slot - slots_.data());
+    const size_t index = (context_.options.process_index * slots_.size()) +
+                         static_cast<size_t>(&slot - slots_.data());
     slot.runner = std::make_unique<LoopRunner>(context_, index, environment_.make_connector(index));
     co_return true;
   }
@@ -126,6 +192,7 @@ class Coordinator {
 
   RunContext context_;
   const Environment& environment_;
+  ProcessGroup* group_;
   EventLoop& own_loop_ = get_loop();
   RunResult result_;
   size_t remaining_count_ = 0;
@@ -138,12 +205,30 @@ class Coordinator {
 
 Task<Result<RunResult>> run_benchmark(Options options, Environment environment) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Workload> workload, make_workload(options));
-  const uint64_t run_id = get_loop().generate_random();
+  if (options.process_index >= options.process_count) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "process_index {} is not below process_count {}", options.process_index,
+                         options.process_count);
+  }
+  const std::unique_ptr<ProcessGroup> group =
+      options.process_count > 1 ? environment.make_process_group() : nullptr;
+  const size_t loop_count = environment.loops.size();
+  CO_ASSIGN_OR_RETURN(
+      const auto greetings,
+      co_await exchange_values(group.get(), std::pair(get_loop().generate_random(), loop_count)));
+  for (const auto& [proposed_run_id, other_loop_count] : greetings) {
+    if (other_loop_count == loop_count) continue;
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "processes have {} and {} event loops; pass the same --loops to all",
+                         loop_count, other_loop_count);
+  }
+  const uint64_t run_id = greetings.front().first;
   const ContentPattern pattern;
   Dataset dataset(workload->shape, options.seed, run_id);
-  Coordinator coordinator({options, *workload, pattern, dataset, run_id, environment.loops.size()},
-                          environment);
-  RunResult result = co_await coordinator.run_phases();
+  Coordinator coordinator(
+      {options, *workload, pattern, dataset, run_id, loop_count * options.process_count},
+      environment, group.get());
+  CO_ASSIGN_OR_RETURN(RunResult result, co_await coordinator.run_phases());
   result.frame_size = workload->frame_size;
   for (const Load& load : workload->loads) result.total_session_count += load.session_count;
   if (workload->recorded_frames) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/options.h"
+#include "bench/process_group.h"
 #include "bench/protocol.h"
 #include "bench/recorder.h"
 #include "runtime/event_loop.h"
@@ -21,6 +22,8 @@ struct Environment {
   // May be empty.
   CpuMeter read_server_cpu;
   CpuMeter read_client_cpu;
+  // Required if Options::process_count is above 1. Called on the loop of run_benchmark.
+  std::function<std::unique_ptr<ProcessGroup>()> make_process_group;
 };
 
 struct RunResult {
@@ -36,8 +39,9 @@ struct RunResult {
   std::optional<Duration> client_cpu;
 };
 
-// Sets up, runs and verifies a workload. Returns an error only for invalid options. The caller may
-// be on any loop, and may cancel the task only after all loops have stopped.
+// Sets up, runs and verifies a workload. Returns an error only for invalid options or a failure of
+// the process group. The result covers all processes. The caller may be on any loop, and may cancel
+// the task only after all loops have stopped.
 Task<Result<RunResult>> run_benchmark(Options options, Environment environment);
 
 }  // namespace reelfs::bench

@@ -16,21 +16,29 @@ constexpr uint64_t kToolSize = 128;
 constexpr size_t kSequenceCount = 32;
 constexpr size_t kSetupConcurrency = 128;
 
+InodeId get_parent_inode(const Node& node) {
+  return node.parent == nullptr ? kRootInode : node.parent->info.inode;
+}
+
+void assign_inode(Node& node, InodeId inode) {
+  node.info.inode = inode;
+  if (node.parent != nullptr && !node.is_shot) {
+    node.parent->listing.add_entry(node.entry.name, inode);
+  }
+}
+
 Task<bool> create_remaining_nodes(CheckedSession& session,
                                   std::span<const std::unique_ptr<Node>>& remaining) {
   while (!remaining.empty()) {
     Node& node = *remaining.front();
     remaining = remaining.subspan(1);
-    node.entry.directory = node.parent == nullptr ? kRootInode : node.parent->info.inode;
+    node.entry.directory = get_parent_inode(node);
     const std::optional<InodeId> inode =
         co_await (node.info.type == FileType::kRegular
                       ? session.write_new_file(node.entry, node.get_content())
                       : session.create_entry(node.entry, node.info.type, node.symlink_target));
     if (!inode) co_return false;
-    node.info.inode = *inode;
-    if (node.parent != nullptr && !node.is_shot) {
-      node.parent->listing.add_entry(node.entry.name, *inode);
-    }
+    assign_inode(node, *inode);
   }
   co_return true;
 }
@@ -145,6 +153,30 @@ Task<bool> Dataset::create_nodes(std::span<const std::unique_ptr<CheckedSession>
     if (std::ranges::count(co_await wait_for_all(std::move(tasks)), false) > 0) co_return false;
   }
   co_return true;
+}
+
+std::vector<InodeId> Dataset::list_inodes() const {
+  std::vector<InodeId> inodes;
+  for (const auto& level : levels_) {
+    for (const auto& node : level) inodes.push_back(node->info.inode);
+  }
+  return inodes;
+}
+
+Status Dataset::adopt_inodes(std::span<const InodeId> inodes) {
+  if (inodes.size() != children_.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the options of the processes differ: trees of {} and {} files",
+                      inodes.size(), children_.size());
+  }
+  auto inode = inodes.begin();
+  for (const auto& level : levels_) {
+    for (const auto& node : level) {
+      node->entry.directory = get_parent_inode(*node);
+      assign_inode(*node, *inode++);
+    }
+  }
+  return {};
 }
 
 const Node& Dataset::choose_texture(Random& random) const {

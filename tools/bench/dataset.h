@@ -67,6 +67,9 @@ class Dataset {
 
   // Returns false after a failure, which the session has recorded.
   Task<bool> create_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions);
+  // The inodes of all nodes. Another process passes them to adopt_inodes instead of creating nodes.
+  [[nodiscard]] std::vector<InodeId> list_inodes() const;
+  Status adopt_inodes(std::span<const InodeId> inodes);
 
   const Node& choose_texture(Random& random) const;
   [[nodiscard]] const std::string& get_top_directory_name() const { return top_->entry.name; }

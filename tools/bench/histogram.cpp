@@ -23,29 +23,29 @@ Duration get_bucket_end(size_t index) {
 
 void Histogram::add_sample(Duration latency) {
   const size_t index = get_bucket_index(std::max(latency, Duration()) / 1us);
-  if (index >= buckets_.size()) buckets_.resize(index + 1);
-  ++buckets_[index];
-  ++count_;
-  maximum_ = std::max(maximum_, latency);
+  if (index >= buckets.size()) buckets.resize(index + 1);
+  ++buckets[index];
+  ++count;
+  maximum = std::max(maximum, latency);
 }
 
 void Histogram::merge_from(const Histogram& other) {
-  buckets_.resize(std::max(buckets_.size(), other.buckets_.size()));
-  for (size_t index = 0; index < other.buckets_.size(); ++index) {
-    buckets_[index] += other.buckets_[index];
+  buckets.resize(std::max(buckets.size(), other.buckets.size()));
+  for (size_t index = 0; index < other.buckets.size(); ++index) {
+    buckets[index] += other.buckets[index];
   }
-  count_ += other.count_;
-  maximum_ = std::max(maximum_, other.maximum_);
+  count += other.count;
+  maximum = std::max(maximum, other.maximum);
 }
 
 Duration Histogram::get_quantile(double fraction) const {
-  const auto rank = static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(count_)));
+  const auto rank = static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(count)));
   uint64_t cumulative_count = 0;
-  for (size_t index = 0; index < buckets_.size(); ++index) {
-    cumulative_count += buckets_[index];
-    if (cumulative_count >= rank) return std::min(get_bucket_end(index), maximum_);
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    cumulative_count += buckets[index];
+    if (cumulative_count >= rank) return std::min(get_bucket_end(index), maximum);
   }
-  return maximum_;
+  return maximum;
 }
 
 }  // namespace reelfs::bench

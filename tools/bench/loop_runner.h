@@ -14,6 +14,7 @@ struct RunContext {
   const ContentPattern& pattern;
   Dataset& dataset;
   uint64_t run_id = 0;
+  // Of all processes, as is the index of a loop.
   size_t loop_count = 1;
 };
 

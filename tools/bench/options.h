@@ -25,6 +25,11 @@ struct Options {
   double publish_rate = 1000;
   // Workloads record their acknowledged frames in this file, and `verify` reads it.
   std::string manifest_path;
+  // Processes with the same group name, and otherwise equal options, share the sessions and the
+  // rates of one run. They must have equally many event loops.
+  std::string group_name;
+  size_t process_count = 1;
+  size_t process_index = 0;
   // A phase fails if no call finishes for this long.
   Duration progress_timeout = 2min;
 };

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "bench/cpu_meter.h"
+#include "bench/file_process_group.h"
 #include "bench/native_protocol.h"
 #include "bench/nfs_protocol.h"
 #include "bench/report.h"
@@ -28,6 +29,7 @@ struct BenchArguments {
   // 0 selects the default.
   size_t loop_count = 0;
   size_t sessions_per_connection = 0;
+  std::string server_address;
   bool disables_cache = false;
   bool prints_json = false;
 };
@@ -58,6 +60,7 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
   ASSIGN_OR_RETURN(ClientConfig config, load_client_config(arguments.config_path));
   ASSIGN_OR_RETURN(const auto process, create_client_process(config));
   config.client.name = "bench " + arguments.options.workload;
+  config.client.preferred_address = arguments.server_address;
   if (arguments.disables_cache || arguments.options.workload == "peak")
     config.client.metadata_cache_bytes = 0;
   const size_t sessions_per_client =
@@ -74,6 +77,9 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
     environment.make_connector =
         bench::make_nfs_connector_factory(record_network, std::move(addresses));
   }
+  environment.make_process_group = [&] {
+    return bench::make_file_process_group(process->get_network(), config.client, arguments.options);
+  };
   for (size_t index = 0; index < loop_count; ++index) {
     environment.loops.push_back(&process->create_loop(fmt::format("bench-{}", index)));
   }
@@ -86,8 +92,9 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
 Status run_bench(BenchArguments arguments) {
   arguments.options.duration =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
-  const size_t loop_count = choose_loop_count(arguments);
-  ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, loop_count));
+  const size_t own_loop_count = choose_loop_count(arguments);
+  ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, own_loop_count));
+  const size_t loop_count = own_loop_count * arguments.options.process_count;
   const size_t sessions_per_loop = (result.total_session_count + loop_count - 1) / loop_count;
   const size_t requested = arguments.protocol == "nfs" ? 1 : arguments.sessions_per_connection;
   const bench::ClientLayout layout{
@@ -125,6 +132,16 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->check(CLI::Range(0.0, 1e6));
 }
 
+void add_group_options(CLI::App& command, bench::Options& options) {
+  CLI::Option* group = command.add_option("--group", options.group_name,
+                                          "A new name, shared by the processes that form one run");
+  command.add_option("--process-count", options.process_count, "The size of the group")
+      ->check(CLI::Range(1, 1024))
+      ->needs(group);
+  command.add_option("--process-index", options.process_index, "This process's index in the group")
+      ->needs(group);
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app) {
@@ -157,6 +174,9 @@ void add_bench_command(CLI::App& app) {
       .add_option("--sessions-per-connection", arguments->sessions_per_connection,
                   "The most sessions that share a connection; 0 is all sessions of an event loop")
       ->check(CLI::Range(0, 1'000'000));
+  add_group_options(command, arguments->options);
+  command.add_option("--server", arguments->server_address,
+                     "Send every request through this node whenever it works");
   command.add_flag("--no-cache", arguments->disables_cache,
                    "Send every read to the cluster, as peak always does");
   command.add_flag("--json", arguments->prints_json, "Print one line of JSON");

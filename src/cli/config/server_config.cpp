@@ -48,6 +48,10 @@ void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
                                              std::chrono::weeks(1) / 1s)) {
     node.controller.dead_node_timeout = std::chrono::seconds(*count);
   }
+  uint32_t& partition_limit = node.metadata.splits.partition_limit;
+  partition_limit =
+      reader.read_integer("directory_partition_limit", Presence::kOptional, 1, partition_limit)
+          .value_or(partition_limit);
 }
 
 void read_nfs_options(ConfigReader& reader, server::NodeOptions& node) {

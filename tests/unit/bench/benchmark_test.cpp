@@ -4,20 +4,61 @@
 
 #include "bench/report.h"
 #include "memory_file_system.h"
+#include "runtime/wait_for_all.h"
 #include "support/simulated_test.h"
 #include "support/temporary_directory.h"
 
 namespace reelfs::bench {
 namespace {
 
+// Indexed by round.
+using MessageRounds = std::map<size_t, std::map<size_t, std::string>>;
+
+class MemoryProcessGroup final : public ProcessGroup {
+ public:
+  MemoryProcessGroup(MessageRounds& rounds, Options options)
+      : rounds_(rounds), options_(std::move(options)) {}
+
+  Task<Result<std::vector<std::string>>> exchange_messages(std::string own_message) override {
+    auto& round = rounds_[round_index_++];
+    round[options_.process_index] = std::move(own_message);
+    while (round.size() < options_.process_count) co_await sleep_for(1ms);
+    std::vector<std::string> messages;
+    messages.reserve(round.size());
+    for (const auto& [index, message] : round) messages.push_back(message);
+    co_return messages;
+  }
+
+ private:
+  MessageRounds& rounds_;
+  Options options_;
+  size_t round_index_ = 0;
+};
+
 class BenchmarkTest : public SimulatedTest {
  protected:
   Task<Result<RunResult>> run_workload(std::string workload) {
     options_.workload = std::move(workload);
-    return run_benchmark(options_,
-                         {.loops = {&get_loop(), &get_loop()}, .make_connector = [this](size_t) {
-                            return std::make_unique<MemoryConnector>(state_);
-                          }});
+    return run_benchmark(
+        options_,
+        {.loops = {&get_loop(), &get_loop()},
+         .make_connector = [this](size_t) { return std::make_unique<MemoryConnector>(state_); },
+         .make_process_group =
+             [this, options = options_] {
+               return std::make_unique<MemoryProcessGroup>(rounds_, options);
+             }});
+  }
+
+  // Returns the result of the last process.
+  Task<Measurements> run_in_three_processes(std::string workload) {
+    rounds_.clear();
+    options_.process_count = 3;
+    std::vector<Task<Result<RunResult>>> processes;
+    for (options_.process_index = 0; options_.process_index < 3; ++options_.process_index) {
+      processes.push_back(run_workload(workload));
+    }
+    const auto results = co_await wait_for_all(std::move(processes));
+    co_return results.back().value().measurements;
   }
 
   Task<uint64_t> count_violations(std::string workload, Defect defect = Defect::kNone) {
@@ -27,6 +68,7 @@ class BenchmarkTest : public SimulatedTest {
   }
 
   MemoryFileSystem state_;
+  MessageRounds rounds_;
   Options options_{.session_count = 9, .duration = 500ms};
 };
 
@@ -51,6 +93,18 @@ CO_TEST_F(BenchmarkTest, DetectsEachDefect) {
   EXPECT_GT(co_await count_violations("move", Defect::kLostRename), 0);
   EXPECT_GT(co_await count_violations("move", Defect::kAcceptedLoop), 0);
   EXPECT_GT(co_await count_violations("peak", Defect::kPhantomEntry), 0);
+}
+
+CO_TEST_F(BenchmarkTest, ProcessesShareOneRateTreeAndResult) {
+  options_.session_count = 18;
+  options_.rate = 2000;
+  for (const char* workload : {"peak", "hot-create", "hot-publish"}) {
+    const Measurements measured = co_await run_in_three_processes(workload);
+    EXPECT_EQ(measured.violations.count + measured.errors.count, 0) << workload;
+    EXPECT_NEAR(measured.get_metric(Metric::kOperation).latency.get_count(), 1000, 150) << workload;
+  }
+  state_.defect = Defect::kLostCreate;
+  EXPECT_GT((co_await run_in_three_processes("hot-create")).violations.count, 0);
 }
 
 CO_TEST_F(BenchmarkTest, OpenLoopMeasuresLatencyFromDueTime) {
