@@ -62,6 +62,15 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     update_flow_control();
   }
 
+  // Returns whether further requests wait. Those of a closed connection are dropped.
+  bool start_waiting_request() {
+    if (!connection_) return false;
+    const auto [header, frame] = std::move(waiting_requests_.front());
+    waiting_requests_.pop_front();
+    dispatch_call(header, frame);
+    return !waiting_requests_.empty();
+  }
+
  private:
   // The transport does not report that its send buffer has drained, so a paused connection polls.
   static constexpr Duration kPausePollInterval = 2ms;
@@ -113,8 +122,11 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       send_frame({FrameKind::kProbeReply}, allocate_frame());
     } else {
       if (identity_.role == PeerRole::kNode) server_.clock_.observe_time(header->hybrid_time);
-      if (header->kind == FrameKind::kRequest && !admit_request(header->call, frame.size())) return;
-      dispatch_call({shared_from_this(), *header, frame.size()}, frame.get_slice(kFrameHeaderSize));
+      if (header->kind != FrameKind::kRequest) {
+        dispatch_call(*header, frame);
+      } else if (admit_request(header->call, frame.size())) {
+        start_or_queue_request(*header, frame);
+      }
     }
     update_flow_control();
   }
@@ -134,7 +146,18 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     return true;
   }
 
-  void dispatch_call(IncomingCall call, const Bytes& payload) {
+  void start_or_queue_request(const FrameHeader& header, const Bytes& frame) {
+    if (server_.remaining_batch_size_ > 0) {
+      --server_.remaining_batch_size_;
+      dispatch_call(header, frame);
+      return;
+    }
+    if (waiting_requests_.empty()) server_.schedule_connection(shared_from_this());
+    waiting_requests_.emplace_back(header, frame);
+  }
+
+  void dispatch_call(const FrameHeader& header, const Bytes& frame) {
+    IncomingCall call{shared_from_this(), header, frame.size()};
     Handler* handler = server_.find_handler(call.header.method, call.header.kind);
     if (refusal_) {
       call.send_error(*refusal_);
@@ -146,7 +169,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
                                    identity_.name, call.header.method)});
     } else {
       handler->count_call();
-      handler->handle_payload(payload, std::move(call), server_.handler_scope_);
+      handler->handle_payload(frame.get_slice(kFrameHeaderSize), std::move(call),
+                              server_.handler_scope_);
     }
   }
 
@@ -195,6 +219,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // Null after the connection has closed.
   std::unique_ptr<Connection> connection_;
   DuplicateFilter duplicate_filter_;
+  // An empty list, unlike a deque, allocates nothing for an idle connection.
+  std::list<std::pair<FrameHeader, Bytes>> waiting_requests_;
+  // Includes the waiting requests.
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   // A time since which the caller has been waiting and nothing was sent.
@@ -240,8 +267,28 @@ Server::Server(HybridClock& clock, const ConnectionLimits& limits, Duration hear
     : loop_(get_loop()), clock_(clock), limits_(limits), heartbeat_interval_(heartbeat_interval) {}
 
 Server::~Server() {
+  loop_.cancel_timer(batch_timer_);
   handler_scope_.cancel_tasks();
   while (!connections_.empty()) connections_.front()->close_connection();
+}
+
+void Server::schedule_connection(std::shared_ptr<ServerConnection> connection) {
+  if (waiting_connections_.empty()) schedule_next_batch();
+  waiting_connections_.push_back(std::move(connection));
+}
+
+void Server::schedule_next_batch() {
+  batch_timer_ = loop_.start_timer(Duration(), [this] { start_next_batch(); });
+}
+
+void Server::start_next_batch() {
+  remaining_batch_size_ = kRequestBatchSize;
+  for (; remaining_batch_size_ > 0 && !waiting_connections_.empty(); --remaining_batch_size_) {
+    std::shared_ptr<ServerConnection> connection = std::move(waiting_connections_.front());
+    waiting_connections_.pop_front();
+    if (connection->start_waiting_request()) waiting_connections_.push_back(std::move(connection));
+  }
+  if (!waiting_connections_.empty()) schedule_next_batch();
 }
 
 void Server::add_handler(MethodId method, std::unique_ptr<Handler> handler) {

@@ -1,6 +1,7 @@
 // The serving half of an endpoint.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -56,6 +57,15 @@ class Server {
     size_t byte_count = 0;
   };
 
+  // Handlers start in batches of at most this many requests, between which the loop sends its
+  // output and runs its timers. Without the limit, a burst keeps a leader silent until it is
+  // replaced, and then does the same to its successor. See journal/directory-splits.md.
+  static constexpr size_t kRequestBatchSize = 512;
+
+  void schedule_connection(std::shared_ptr<ServerConnection> connection);
+  void schedule_next_batch();
+  void start_next_batch();
+
   EventLoop& loop_;
   HybridClock& clock_;
   ConnectionLimits limits_;
@@ -66,6 +76,11 @@ class Server {
   AdmissionCheck admission_check_;
   std::map<std::string, ClientUsage> client_usages_;
   size_t client_connection_count_ = 0;
+  // Zero while a connection has waiting requests.
+  size_t remaining_batch_size_ = kRequestBatchSize;
+  // The connections with waiting requests. They take turns, so a burst delays the others little.
+  std::deque<std::shared_ptr<ServerConnection>> waiting_connections_;
+  TimerId batch_timer_;
   TaskScope handler_scope_;
 };
 
