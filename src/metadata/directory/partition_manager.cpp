@@ -1,5 +1,7 @@
 #include "metadata/directory/partition_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 
@@ -73,7 +75,13 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
 Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_hashes) {
   // Leaves the step that called record_change.
   co_await sleep_for(Duration());
+  const TimePoint start_time = get_loop().get_time();
   const Status status = co_await split_partition(directory, hot_hashes);
+  if (!has_error(status, ErrorCode::kNoSpace)) {
+    spdlog::info("split of directory {} on shard {} took {} ms: {}", directory,
+                 leader_.get_shard_id(), (get_loop().get_time() - start_time) / 1ms,
+                 status ? "done" : describe_error(status.error()));
+  }
   if (!status.has_value()) {
     co_await sleep_for(has_error(status, ErrorCode::kConflict) ? kSplitConflictDelay
                                                                : kSplitFailureDelay);
