@@ -37,13 +37,14 @@ a raised priority. The longest call of two Linux 6.1 clients, in ms, for each ru
 
 | Fault | Floating addresses | HAProxy 2.6 |
 |---|---|---|
-| Kill | 308, 245, 210, 122 | 223, 215, 217 |
-| Pause | 832, 1,236, 795, 1,215 | 1,243, 1,236, 1,811 |
-| Partition from the other nodes | 346, 406, 840, 407 | 1,343, 1,697, 1,567 |
-| The node's return, worst of all | 230 | 230 |
+| Kill | 308, 245, 210, 122, 283 | 223, 215, 217 |
+| Pause | 832, 1,236, 795, 1,215, 827 | 1,243, 1,236, 1,811 |
+| Partition from the other nodes | 346, 406, 840, 407, 422 | 1,343, 1,697, 1,567 |
+| The node's return, worst of all | 239 | 230 |
 
 Without any fault, about one call in 20 iterations takes 210 to 220 ms in a guest, on any operation, and none on the
-native mount beside it. That matches TCP's minimum retransmission timeout; the cause was not found.
+native mount beside it. That matches TCP's minimum retransmission timeout, and in an idle run the guest counted two loss
+probes and its virtual network device dropped packets. It was not traced further.
 
 3,000 sessions of `reelfs bench hot-create --protocol nfs`, each with its own connection to one address, so that all move
 to one node. Six metadata lanes, 3,000 creates/s, open loop, one run each, load average 80 to 89, no wrong answer:
