@@ -16,7 +16,13 @@ constexpr Duration kDelayedCallRetryDelay = 100ms;
 Task<Result<std::unique_ptr<Session>>> Session::create_session(RecordNetwork& network,
                                                                Options options) {
   auto session = std::make_unique<Session>(network, std::move(options));
-  CO_RETURN_IF_ERROR(co_await session->establish_session());
+  // A late copy of EXCHANGE_ID replaces the unconfirmed client id (RFC 8881, section 18.35.4), and
+  // CREATE_SESSION then fails. Linux also starts again.
+  Status status = co_await session->establish_session();
+  while (has_error(status, ErrorCode::kSessionExpired) && !session->has_expired()) {
+    status = co_await session->establish_session();
+  }
+  CO_RETURN_IF_ERROR(std::move(status));
   session->tasks_.spawn_task(session->renew_lease());
   co_return session;
 }
