@@ -51,6 +51,17 @@ The wrong guess was that the log entries were the main cost. Retries were: each 
 by then a nested shot had moved again. Late validation made that starvation worse, so a pointer that has changed in the
 last 10 s is locked as before.
 
+## False elections under overload
+
+`hot-publish` with 16,000 sessions on the busy machine lost leaders, all shards of a lane at a time. A loop iteration handled
+everything that it had read from every connection, thousands of requests, and sent no heartbeat meanwhile. A connection now
+delivers 64 frames per iteration. Side by side, twice:
+
+| | Publishes/s | Leaders, polled every 2 s |
+|---|---|---|
+| Unbounded | 4,641 and 71 | changed at almost every poll; once only 6 of 24 shards had one |
+| 64 frames | 16,422 and 21,762 | never changed |
+
 ## Tried without a clear gain
 
 - jemalloc with huge pages: `peak` 587, 525, 560 against 473, 503, 559 thousand/s, and `hot-create` 253, 285, 242 against

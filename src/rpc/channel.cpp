@@ -84,6 +84,8 @@ void Channel::receive_frame(const Bytes& frame) {
   failure_.reset();
   reconnect_delay_ = {};
   is_answer_expected_ = false;
+  // The frame may have been received many ticks ago, and have waited behind others.
+  silent_tick_count_ = 0;
   silence_timeout_count_ = 0;
   environment_.clock.observe_time(header->hybrid_time);
   if (header->kind != FrameKind::kResponse) return;

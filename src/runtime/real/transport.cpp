@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace reelfs {
+namespace {
+
+// Bounds the length of a loop iteration, during which no timer fires and no output is sent.
+constexpr size_t kFramesPerIteration = 64;
+
+}  // namespace
 
 class Transport::Handle final : public Connection {
  public:
@@ -49,8 +55,14 @@ void Transport::close_with_error(Error cause) {
 }
 
 void Transport::deliver_frames() {
+  if (is_delivery_deferred_) return;
   is_delivering_ = true;
-  while (!is_detached_ && is_receiving() && !incoming_frames_.empty()) {
+  for (size_t count = 0; !is_detached_ && is_receiving() && !incoming_frames_.empty(); ++count) {
+    if (count == kFramesPerIteration) {
+      is_delivering_ = false;
+      defer_delivery();
+      return;
+    }
     Bytes frame = std::move(incoming_frames_.front());
     incoming_frames_.pop_front();
     handlers_.on_frame(std::move(frame));
@@ -85,6 +97,15 @@ void Transport::queue_frame(std::string frame) {
 
 void Transport::schedule_delivery() {
   loop_.post([self = shared_from_this()] { self->deliver_frames(); });
+}
+
+// A callback that a deferred callback posts runs in the next iteration.
+void Transport::defer_delivery() {
+  is_delivery_deferred_ = true;
+  loop_.defer([self = shared_from_this()] {
+    self->is_delivery_deferred_ = false;
+    self->schedule_delivery();
+  });
 }
 
 void Transport::close_transport() {

@@ -49,6 +49,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   void queue_frame(std::string frame);
   void schedule_delivery();
+  void defer_delivery();
   void close_transport();
   void detach_handle();
 
@@ -60,6 +61,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   bool is_paused_ = false;
   bool is_flush_scheduled_ = false;
   bool is_delivering_ = false;
+  bool is_delivery_deferred_ = false;
   bool is_detached_ = false;
 };
 
