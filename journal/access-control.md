@@ -49,3 +49,21 @@ responses on one connection. A client's expected response size now counts from a
 Revocations are in the cluster map, which already reaches every node and survives restarts; an X.509
 CRL would be checked only at the handshake. Processes do not reload certificates, because a rolling
 restart is already invisible to clients and a certificate lasts ten years.
+
+## Fuzzing
+
+Two minutes of libFuzzer per target, on a machine that other work saturated, found no defect:
+
+| Target | Inputs |
+|---|---|
+| `client_requests` | 69,705 |
+| `rpc_frames` | 18,033 |
+| `frame_stream` | 179,442 |
+| `raft_message` | 1,522,072 |
+| `log_segment` | 1,101,043 |
+| `chunk_segment` | 678,946 |
+| `cluster_map` | 437,476 |
+
+The run came after the fix of the replay above, so it does not show whether the fuzzer finds that.
+With coverage instrumentation the metadata module alone takes five minutes of CPU to compile, so CI
+replays fixed mutations in its existing builds instead: 2 s in the release build.

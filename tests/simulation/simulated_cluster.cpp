@@ -68,8 +68,8 @@ SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, Pe
 }
 
 SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerIdentity identity,
-                                               std::string host_name) {
-  SimulatedHost& host = simulator_.create_host(std::move(host_name));
+                                               const std::string& host_name) {
+  SimulatedHost& host = simulator_.create_host(host_name);
   SimulatedProcess& process = host.start_process(std::move(identity));
   options.addresses = addresses_;
   options.name = host.get_name();

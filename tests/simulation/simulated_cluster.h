@@ -53,7 +53,7 @@ class SimulatedCluster {
                                PeerRole role = PeerRole::kAdministrator);
   // The same with any credential. `host_name` may be an IP address, to match an export.
   SimulatedClient start_client(client::ClientOptions options, PeerIdentity identity,
-                               std::string host_name);
+                               const std::string& host_name);
 
   // Fails if no node has answered since the cluster was created.
   Result<admin::ClusterStatus> collect_status();

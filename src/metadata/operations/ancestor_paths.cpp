@@ -9,6 +9,8 @@ namespace reelfs::metadata {
 namespace {
 
 constexpr size_t kParentCacheCapacity = 65536;
+// Twice the depth that a path of PATH_MAX bytes can have. The walk takes quadratic time.
+constexpr size_t kMaximumAncestorCount = 4096;
 
 Task<Result<ParentPointer>> find_parent(ShardLeader& leader, InodeId directory) {
   MetadataService::ParentCache& cache = leader.get_service().get_parent_cache();
@@ -20,6 +22,10 @@ Task<Result<ParentPointer>> find_parent(ShardLeader& leader, InodeId directory) 
     cache[directory] = *pointer;
   }
   co_return pointer;
+}
+
+void forget_parents(ShardLeader& leader, const AncestorPath& path) {
+  for (const InodeId directory : path) leader.get_service().get_parent_cache().erase(directory);
 }
 
 }  // namespace
@@ -39,13 +45,19 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
       // Pointers that were read at different times can lead to a removed directory or form a loop.
       if (has_error(pointer, ErrorCode::kStaleInode) ||
           (pointer.has_value() && std::ranges::count(path, pointer->parent) > 0)) {
-        for (const InodeId directory : path)
-          leader.get_service().get_parent_cache().erase(directory);
+        forget_parents(leader, path);
         co_return make_error(ErrorCode::kConflict);
       }
       CO_RETURN_IF_ERROR(pointer);
       checks[side].push_back({path.back(), pointer->parent, pointer->change_counter});
       path.push_back(pointer->parent);
+      if (path.size() > kMaximumAncestorCount) {
+        // The cached pointers may describe a tree that has since become shallower.
+        forget_parents(leader, path);
+        co_return make_error(ErrorCode::kNameTooLong,
+                             "a directory may move across at most {} levels",
+                             kMaximumAncestorCount);
+      }
     }
     if (const auto common = std::ranges::find(other_path, path.back());
         common != other_path.end()) {

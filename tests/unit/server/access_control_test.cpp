@@ -392,6 +392,16 @@ TEST_F(AccessControlTest, SessionsAndHeldInodesAreLimitedForEachCredential) {
   EXPECT_EQ(sessions.size(), limit);
 }
 
+TEST_F(AccessControlTest, DirectoryMoveAcrossTooManyLevelsIsRefused) {
+  InodeId directory = private_;
+  for (int depth = 0; depth < 4100; ++depth) {
+    directory = run_client(session_->create_directory({}, {directory, "child"})).value().inode;
+  }
+  EXPECT_EQ(
+      get_error_code(run_client(session_->rename_entry({}, {show_, "shot"}, {directory, "shot"}))),
+      ErrorCode::kNameTooLong);
+}
+
 TEST_F(AccessControlTest, LeasesAndTheirHoldersAreLimitedUntilTheyExpire) {
   RestrictedClient worker = start_worker("worker", "");
   const auto get_refusal = [&](uint64_t holder, uint64_t directory) {
