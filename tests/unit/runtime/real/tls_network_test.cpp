@@ -24,11 +24,15 @@ struct RecordedConnection {
   void record_frame(const Bytes& frame) {
     frames.emplace_back(frame.get_view());
     if (frames.back() == "close") connection.reset();
+    if (frames.back() == "start timer") {
+      get_loop().start_timer({}, [this] { frame_count_at_timer = frames.size(); });
+    }
   }
 
   std::unique_ptr<Connection> connection;
   std::vector<std::string> frames;
   std::optional<Error> close_cause;
+  size_t frame_count_at_timer = 0;
 };
 
 class NetworkHost {
@@ -122,6 +126,18 @@ TEST_P(TransportTest, FramesOfEverySizeArriveInOrderInBothDirections) {
   EXPECT_TRUE(sender_.wait_for_condition([&] { return sending_end_.frames == expected; }));
   EXPECT_TRUE(sender_.wait_for_condition(
       [&] { return sending_end_.connection->get_unsent_byte_count() == 0; }));
+}
+
+TEST_P(TransportTest, BurstOfFramesDoesNotDelayTimersUntilItsEnd) {
+  constexpr size_t kFrameCount = 1000;
+  sender_.run_function([&] {
+    sending_end_.connection->send_frame("start timer");
+    for (size_t index = 1; index < kFrameCount; ++index) sending_end_.connection->send_frame("x");
+  });
+  ASSERT_TRUE(server_.wait_for_condition([&] {
+    return receiving_end_.frames.size() == kFrameCount && receiving_end_.frame_count_at_timer > 0;
+  }));
+  server_.run_function([&] { EXPECT_LT(receiving_end_.frame_count_at_timer, kFrameCount / 2); });
 }
 
 TEST_P(TransportTest, AcceptedConnectionKnowsThePeerRole) {
