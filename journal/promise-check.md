@@ -21,7 +21,7 @@ because checking appends and listings is quadratic.
 | A rename on a mount returned ESTALE. The node table moved a directory's node when a file that had taken its name was renamed. | The same run; the cause was inferred from the code | Fixed; not seen since. |
 | A write to a block with 1,024 extents was resent for ever if a chunk of the block was lost. | Reading | Fixed: a recorded EIO. |
 | The kernel refuses a legal rename with EINVAL, from the old ancestors of a directory handle. | Nearly every run of `move` on mounts | Not fixed, documented. The recorder repeats such a rename through the library, so those errors are not checked on mounts. |
-| A cut link between two nodes blocks the transactions between their leaders: 7.5 s for a cut of 7 s. | Separate machines | Not fixed, documented. It needs a relay through a third node. |
+| A cut link between two nodes blocks the transactions between their leaders: 7.5 s for a cut of 7 s. | Separate machines | Fixed afterwards: the shard router relays through another replica (`MoveCompletesWhileItsLeadersCannotReachEachOther`). |
 | A follower with a stopped clock refuses pre-votes. | Reading | Liveness only. It sends no heartbeats either, so it counts as failed. |
 | `start_group(is_verified)` could bypass the rollback rule. | Reading | It does not: the shard count is a ReadIndex read made after the process started, and a replica with a term or a tombstone is left alone. |
 

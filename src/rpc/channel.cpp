@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/relay.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::rpc {
@@ -35,6 +36,24 @@ bool Channel::is_healthy() {
   background_probe_end_time_ = environment_.loop.get_time() + kBackgroundProbeDuration;
   start_monitoring();
   return false;
+}
+
+Task<Result<Bytes>> Channel::call_encoded(MethodId method, std::string frame, Duration timeout) {
+  PendingCall call(calls_, timeout);
+  if (Status status = send_request(method, call.get_id(), std::move(frame)); !status) {
+    // Suspending keeps a caller that retries from monopolizing the event loop.
+    co_await sleep_for(kRejectionDelay);
+    co_return make_error(std::move(status.error()));
+  }
+  co_await call.wait_for_completion();
+  co_return std::move(call.get_outcome());
+}
+
+Task<Result<Bytes>> Channel::relay_encoded(const Channel& target, MethodId method,
+                                           std::string frame, Duration timeout) {
+  return call(RelayRequest{target.address_, method,
+                           Bytes(std::move(frame)).get_slice(kFrameHeaderSize), timeout},
+              timeout);
 }
 
 Status Channel::send_request(MethodId method, CallId call, std::string frame) {

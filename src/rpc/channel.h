@@ -37,9 +37,19 @@ class Channel {
   template <typename Request>
   Task<Result<typename Request::Response>> call(Request request, Duration timeout) {
     if (local_server_ != nullptr) return call_local(std::move(request), timeout);
-    return call_remote<typename Request::Response>(Request::kMethod, encode_frame(request),
-                                                   timeout);
+    return call_remote<typename Request::Response>(Request::kMethod, encode_frame(request), timeout,
+                                                   nullptr);
   }
+  // Like call, but the peer, which is another node, passes `request` on to the destination of
+  // `target`.
+  template <typename Request>
+  Task<Result<typename Request::Response>> relay_call(const Channel& target, const Request& request,
+                                                      Duration timeout) {
+    return call_remote<typename Request::Response>(Request::kMethod, encode_frame(request), timeout,
+                                                   &target);
+  }
+  // Sends the request that `frame` holds to another lane, and returns its encoded result.
+  Task<Result<Bytes>> call_encoded(MethodId method, std::string frame, Duration timeout);
   // Sends a one-way message, or drops it if the send buffer is full. The handler must tolerate
   // loss, duplication and reordering.
   template <typename Message>
@@ -61,15 +71,13 @@ class Channel {
   };
 
   template <typename Response>
-  Task<Result<Response>> call_remote(MethodId method, std::string frame, Duration timeout) {
-    PendingCall call(calls_, timeout);
-    if (Status status = send_request(method, call.get_id(), std::move(frame)); !status) {
-      // Suspending keeps a caller that retries from monopolizing the event loop.
-      co_await sleep_for(kRejectionDelay);
-      co_return make_error(std::move(status.error()));
-    }
-    co_await call.wait_for_completion();
-    CO_ASSIGN_OR_RETURN(const Bytes payload, std::move(call.get_outcome()));
+  Task<Result<Response>> call_remote(MethodId method, std::string frame, Duration timeout,
+                                     const Channel* relay_target) {
+    CO_ASSIGN_OR_RETURN(
+        const Bytes payload,
+        co_await (relay_target == nullptr
+                      ? call_encoded(method, std::move(frame), timeout)
+                      : relay_encoded(*relay_target, method, std::move(frame), timeout)));
     CO_ASSIGN_OR_RETURN(Result<Response> result, decode_value<Result<Response>>(payload));
     co_return result;
   }
@@ -100,6 +108,8 @@ class Channel {
 
   static constexpr Duration kRejectionDelay = 1ms;
 
+  Task<Result<Bytes>> relay_encoded(const Channel& target, MethodId method, std::string frame,
+                                    Duration timeout);
   Status send_request(MethodId method, CallId call, std::string frame);
   void send_message_frame(MethodId method, std::string frame);
   Status send_frame(FrameHeader header, std::string frame);

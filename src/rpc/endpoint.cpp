@@ -2,6 +2,8 @@
 
 #include <string_view>
 
+#include "rpc/relay.h"
+
 namespace reelfs::rpc {
 namespace {
 
@@ -17,6 +19,11 @@ Endpoint::Endpoint(Network& network, Options options)
       server_(std::make_shared<Server>(clock_, options_.limits,
                                        options_.silence_timeout / kHeartbeatsPerSilenceTimeout)) {
   if (!options_.lane) return;
+  register_handler<RelayRequest>(PeerRole::kNode, [this](const RelayRequest& request, CallContext) {
+    return get_channel(request.address, *options_.lane, TrafficClass::kMetadata)
+        .call_encoded(request.method, allocate_frame().append(request.payload.get_view()),
+                      request.timeout);
+  });
   network.accept_connections(
       *options_.lane, [weak_server = std::weak_ptr(server_)](std::unique_ptr<Connection> accepted) {
         if (const auto server = weak_server.lock()) server->add_connection(std::move(accepted));

@@ -37,8 +37,8 @@ ShardRouter::ShardRouter(rpc::Endpoint& endpoint, const ClusterMapHolder& map_ho
 bool ShardRouter::is_shard_reachable(ShardId shard) const {
   const size_t index = get_route_index(shard);
   if (index >= routes_.size() || routes_[index] == nullptr) return true;
-  const Route& route = *routes_[index];
-  if (route.channel != nullptr) return route.channel->is_healthy();
+  Route& route = *routes_[index];
+  if (route.channel != nullptr) return check_route(route);
   return !route.is_searching &&
          get_loop().get_time() - route.last_failure_time > kUnreachableHintLifetime;
 }
@@ -47,18 +47,31 @@ void ShardRouter::set_leader(ShardId shard, NodeId leader) {
   Route* route = find_route(shard);
   if (route == nullptr) return;
   route->channel = find_channel(shard, leader);
+  route->relay = nullptr;
   ++route->generation;
   route->waiting_calls.notify_all();
   route->search.notify_all();
 }
 
+bool ShardRouter::check_route(Route& route) {
+  if (route.channel == nullptr) return false;
+  if (!route.channel->is_healthy()) return route.relay != nullptr && route.relay->is_healthy();
+  route.relay = nullptr;
+  return true;
+}
+
+void ShardRouter::copy_route(Call& call) {
+  call.channel = call.route->channel;
+  call.relay = call.route->relay;
+  call.generation = call.route->generation;
+}
+
 bool ShardRouter::select_channel(Call& call) {
   if (call.failure_count > 0) return false;
   call.route = find_route(call.shard);
-  if (call.route == nullptr) return false;
-  call.channel = call.route->channel;
-  call.generation = call.route->generation;
-  return call.channel != nullptr && call.channel->is_healthy();
+  if (call.route == nullptr || !check_route(*call.route)) return false;
+  copy_route(call);
+  return true;
 }
 
 Task<Status> ShardRouter::wait_for_channel(Call& call) {
@@ -68,8 +81,7 @@ Task<Status> ShardRouter::wait_for_channel(Call& call) {
   discard_unhealthy_channel(route);
   while ((call.remaining = call.deadline - get_loop().get_time()) > Duration::zero()) {
     if (route.channel != nullptr) {
-      call.channel = route.channel;
-      call.generation = route.generation;
+      copy_route(call);
       co_return Status();
     }
     if (!route.is_searching) searches_.spawn_task(search_leader(route));
@@ -132,8 +144,16 @@ rpc::Channel* ShardRouter::find_channel(ShardId shard, NodeId node) {
                                 rpc::TrafficClass::kMetadata);
 }
 
+rpc::Channel* ShardRouter::find_relay(ShardId shard) {
+  if (own_node_ == kNoNode) return nullptr;
+  const std::vector<NodeId>& replicas = get_map().find_shard(shard)->replicas;
+  const NodeId node = replicas[get_loop().generate_random() % replicas.size()];
+  rpc::Channel* channel = node == own_node_ ? nullptr : find_channel(shard, node);
+  return channel != nullptr && channel->is_healthy() ? channel : nullptr;
+}
+
 void ShardRouter::discard_unhealthy_channel(Route& route) {
-  if (route.channel == nullptr || route.channel->is_healthy()) return;
+  if (route.channel == nullptr || check_route(route)) return;
   route.channel = nullptr;
   route.last_failure_time = get_loop().get_time();
 }
@@ -160,11 +180,15 @@ Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
   rpc::Channel* channel = find_channel(route.shard, node);
   while (channel != nullptr) {
     const TimePoint start_time = get_loop().get_time();
-    if (channel->is_healthy()) {
-      const Result<rpc::Empty> answer = co_await channel->call(
-          AwaitLeadershipRequest{route.shard, kLeadershipWaitTime}, 2 * kLeadershipWaitTime);
+    rpc::Channel* relay = channel->is_healthy() ? nullptr : find_relay(route.shard);
+    if (relay != nullptr || channel->is_healthy()) {
+      const Result<rpc::Empty> answer = co_await send_request(
+          *channel, relay, AwaitLeadershipRequest{route.shard, kLeadershipWaitTime},
+          2 * kLeadershipWaitTime);
       if (answer.has_value()) {
         set_leader(route.shard, node);
+        route.relay = relay;
+        if (relay != nullptr) record_coverage("topology.leader_reached_by_relay");
         co_return;
       }
       if (answer.error().code == ErrorCode::kNotLeader && answer.error().detail != 0) {

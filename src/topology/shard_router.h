@@ -47,7 +47,8 @@ inline constexpr NodeId kNoNode{std::numeric_limits<uint32_t>::max()};
 //
 // When a call fails, one search per shard leaves an AwaitLeadershipRequest at every replica, and
 // all calls to that shard wait for it. The winner of the election answers at once, so failover
-// needs no polling, and its cost does not depend on the number of waiting calls.
+// needs no polling, and its cost does not depend on the number of waiting calls. A replica that
+// this node cannot reach is asked through another one, which then relays the calls.
 class ShardRouter {
  public:
   ShardRouter(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node);
@@ -61,8 +62,8 @@ class ShardRouter {
     Call call{.shard = shard, .deadline = get_loop().get_time() + timeout, .remaining = timeout};
     while (true) {
       if (!select_channel(call)) CO_RETURN_IF_ERROR(co_await wait_for_channel(call));
-      auto response =
-          co_await call.channel->call(ShardRequest<Request>{shard, request}, call.remaining);
+      auto response = co_await send_request(*call.channel, call.relay,
+                                            ShardRequest<Request>{shard, request}, call.remaining);
       if (response.has_value() || !is_routing_failure(response.error().code)) co_return response;
       record_failure(call, std::move(response.error()));
     }
@@ -81,6 +82,8 @@ class ShardRouter {
     ShardId shard;
     // The channel to the presumed leader, or nullptr if a search must find one.
     rpc::Channel* channel = nullptr;
+    // Set while `channel` does not work and another node passes the calls on.
+    rpc::Channel* relay = nullptr;
     // Counts assignments of `channel`, so that a late failure does not discard a newer leader.
     uint64_t generation = 0;
     // A probable leader that the map may not list as a replica.
@@ -98,6 +101,7 @@ class ShardRouter {
     Duration remaining{};
     Route* route = nullptr;
     rpc::Channel* channel = nullptr;
+    rpc::Channel* relay = nullptr;
     uint64_t generation = 0;
     uint32_t failure_count = 0;
     std::string last_failure;
@@ -108,6 +112,18 @@ class ShardRouter {
            code == ErrorCode::kTimeout;
   }
 
+  template <typename Request>
+  static Task<Result<typename Request::Response>> send_request(rpc::Channel& channel,
+                                                               rpc::Channel* relay, Request request,
+                                                               Duration timeout) {
+    return relay == nullptr ? channel.call(std::move(request), timeout)
+                            : relay->relay_call(channel, request, timeout);
+  }
+
+  // Returns whether the route has a working channel or relay. Drops a relay that is no longer
+  // needed.
+  static bool check_route(Route& route);
+  static void copy_route(Call& call);
   // Sets call.channel and returns true if a first attempt can be sent without waiting.
   bool select_channel(Call& call);
   Task<Status> wait_for_channel(Call& call);
@@ -117,7 +133,9 @@ class ShardRouter {
   // Returns nullptr for a shard that is not in the map.
   Route* find_route(ShardId shard);
   rpc::Channel* find_channel(ShardId shard, NodeId node);
-  void discard_unhealthy_channel(Route& route);
+  // Returns a working channel to a random replica of `shard` on another node, or nullptr.
+  rpc::Channel* find_relay(ShardId shard);
+  static void discard_unhealthy_channel(Route& route);
   Task<> search_leader(Route& route);
   Task<> poll_replica(Route& route, NodeId node);
 

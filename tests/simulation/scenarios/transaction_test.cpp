@@ -195,6 +195,28 @@ TEST_F(TransactionTest, UnavailableShardBlocksOnlyTheMovesThatNeedIt) {
   EXPECT_TRUE(is_ok(wait_for_value(blocked_move)));
 }
 
+TEST_F(TransactionTest, MoveCompletesWhileItsLeadersCannotReachEachOther) {
+  const std::shared_ptr<const ClusterMap> map = get_cluster_map();
+  const auto get_leader = [&](InodeId inode) {
+    return map->find_shard(get_home_shard(inode))->replicas.front();
+  };
+  const InodeId source = create_remote_directory(kRootInode);
+  InodeId destination = source;
+  while (get_leader(destination) == get_leader(source))
+    destination = create_remote_directory(source);
+  const InodeId frame = client_.create_file(source, "frame");
+  simulator_.run_for(30s);
+  simulator_.get_network().partition_hosts({&cluster_.get_host(get_leader(source))},
+                                           {&cluster_.get_host(get_leader(destination))});
+  const auto move =
+      client_.start_task(session_.rename_entry({}, {source, "frame"}, {destination, "frame"}));
+  ASSERT_TRUE(simulator_.run_until([&] { return move.is_ready(); }, 2s));
+  EXPECT_EQ(client_.find_inode(destination, "frame"), frame);
+  EXPECT_EQ(client_.find_inode(source, "frame"), InodeId());
+  EXPECT_GT(get_coverage("topology.leader_reached_by_relay"), 0);
+  simulator_.get_network().heal_partitions();
+}
+
 TEST_F(TransactionTest, ExchangeSwapsDirectoriesAndTheirParents) {
   const InodeId left = create_remote_directory(kRootInode);
   const InodeId right = create_remote_directory(left);

@@ -1,0 +1,24 @@
+// Calls through a third node, for two nodes that reach the cluster but not each other.
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "rpc/method.h"
+
+namespace reelfs::rpc {
+
+// Asks a lane of a node to send an encoded request to the same lane of the node at `address`.
+struct RelayRequest {
+  static constexpr MethodId kMethod{99};
+  // The encoded result of the inner request.
+  using Response = Bytes;
+
+  std::string address;
+  MethodId method;
+  Bytes payload;
+  Duration timeout{};
+};
+
+}  // namespace reelfs::rpc
