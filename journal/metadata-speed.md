@@ -62,6 +62,9 @@ delivers 64 frames per iteration. Side by side, twice:
 | Unbounded | 4,641 and 71 | changed at almost every poll; once only 6 of 24 shards had one |
 | 64 frames | 16,422 and 21,762 | never changed |
 
+This change is later than the results above, and its effect on a quiet machine was not measured. On the busy one it cut the
+CPU per `peak` operation from 53 to 44 us in one pair of runs.
+
 ## Tried without a clear gain
 
 - jemalloc with huge pages: `peak` 587, 525, 560 against 473, 503, 559 thousand/s, and `hot-create` 253, 285, 242 against
