@@ -101,6 +101,11 @@ Task<Status> OpenFile::flush_writes() {
   co_return take_write_error();
 }
 
+Task<Status> OpenFile::flush_for_descriptor_close() {
+  if (is_writable()) co_await inode_->get_write_buffer().flush_segments();
+  co_return get_write_error();
+}
+
 Task<Status> OpenFile::close_file() {
   // Locks come first, so that this release precedes a lock request that is made after the call.
   Status release_status = co_await inode_->get_locks().release_file(this);
@@ -190,11 +195,16 @@ Status OpenFile::check_writable() {
   return inode_->get_session().check_not_ended();
 }
 
-Status OpenFile::take_write_error() {
+Status OpenFile::get_write_error() const {
   const WriteBuffer& buffer = inode_->get_write_buffer();
   if (!is_writable() || reported_error_count_ == buffer.get_error_count()) return {};
-  reported_error_count_ = buffer.get_error_count();
   return make_error(buffer.get_last_error());
+}
+
+Status OpenFile::take_write_error() {
+  Status status = get_write_error();
+  reported_error_count_ = inode_->get_write_buffer().get_error_count();
+  return status;
 }
 
 }  // namespace reelfs::client

@@ -75,6 +75,10 @@ class OpenFile {
   Task<Result<uint64_t>> append_data(Bytes data);
   // fsync: on success, all earlier writes of the session to this inode are durable.
   Task<Status> flush_writes();
+  // The close of one of the descriptors that share this file. A failure is also returned by the
+  // next call, because this close may be the unchecked one of a child process that inherited the
+  // file.
+  Task<Status> flush_for_descriptor_close();
   // Flushes, and releases the locks of every owner that locked through this file. Sends nothing if
   // there are no buffered writes and no locks.
   Task<Status> close_file();
@@ -110,6 +114,7 @@ class OpenFile {
   Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length);
   [[nodiscard]] bool is_writable() const;
   Status check_writable();
+  [[nodiscard]] Status get_write_error() const;
   Status take_write_error();
 
   std::shared_ptr<OpenInode> inode_;

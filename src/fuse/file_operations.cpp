@@ -121,10 +121,7 @@ Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint
 // Sent for each close of a descriptor.
 Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
-  const bool is_writable =
-      (request.get_state().files.get_handle(id).options.access_mask & kAccessWrite) != 0;
-  Status flush_status;
-  if (is_writable) flush_status = co_await open->file->flush_writes();
+  Status flush_status = co_await open->file->flush_for_descriptor_close();
   Status release_status = co_await open->file->release_owner_locks(owner);
   co_return flush_status ? release_status : flush_status;
 }

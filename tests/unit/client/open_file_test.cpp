@@ -102,6 +102,15 @@ CO_TEST_F(OpenFileTest, FailedWriteIsReportedOnceToEachWritableFile) {
   EXPECT_TRUE(is_ok(co_await reader->close_file()));
 }
 
+CO_TEST_F(OpenFileTest, CloseOfAnInheritedDescriptorDoesNotHideAFailedWriteFromFsync) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  state.write_error = ErrorCode::kNoSpace;
+  CO_ASSERT_OK(co_await file->write_at(0, Bytes("data")));
+  EXPECT_TRUE(has_error(co_await file->flush_for_descriptor_close(), ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(co_await file->flush_writes(), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(co_await file->flush_for_descriptor_close()));
+}
+
 CO_TEST_F(OpenFileTest, SynchronousWritesAndAppendsAreCommittedOnReturn) {
   CO_ASSERT_OK_AND_ASSIGN(
       const auto file, co_await open_file({.access_mask = kAccessWrite, .is_synchronous = true}));
