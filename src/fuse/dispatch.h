@@ -24,6 +24,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
                      Arguments... arguments) {
   Request request(state, handle);
   if (state.is_stopping) co_return;
+  const std::optional<pid_t> caller = find_cancellable_caller(state.kernel.get_request());
   Result<std::shared_ptr<client::Session>> session = state.sessions.find_live_session();
   if (!*session) session = co_await state.sessions.obtain_session();
   if (!session) {
@@ -31,7 +32,8 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
     co_return;
   }
   request.set_session(std::move(*session));
-  const Status status = co_await operation(request, std::move(arguments)...);
+  const Status status = co_await state.killed_callers.watch_operation(
+      caller, operation(request, std::move(arguments)...));
   state.kernel.start_busy_polling();
   if (request.is_answered()) co_return;
   fuse_reply_err(request.take_handle(), status ? 0 : convert_to_errno(status.error().code));

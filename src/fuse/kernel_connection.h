@@ -38,6 +38,8 @@ class KernelConnection {
   static MountState& get_state(void* user_data) {
     return static_cast<KernelConnection*>(user_data)->state_;
   }
+  // Returns the request being dispatched, in the kernel's format.
+  [[nodiscard]] const char* get_request() const { return buffer_.get(); }
   // Returns `data`, which is part of the request being dispatched, without a copy.
   [[nodiscard]] Bytes share_request_data(std::string_view data) const { return {buffer_, data}; }
 

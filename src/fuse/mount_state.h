@@ -8,6 +8,7 @@
 #include "fuse/calling_thread.h"
 #include "fuse/group_reader.h"
 #include "fuse/kernel_connection.h"
+#include "fuse/killed_callers.h"
 #include "fuse/mount.h"
 #include "fuse/node_table.h"
 #include "fuse/session_provider.h"
@@ -77,6 +78,7 @@ struct MountState {
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
+  KilledCallerMonitor killed_callers;
   // New requests are refused.
   bool is_stopping = false;
   TaskScope requests;

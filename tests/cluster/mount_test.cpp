@@ -102,5 +102,27 @@ TEST_F(MountedClusterTest, OpenFileSurvivesTheDeathOfItsNode) {
                          "before\nafter\n"));
 }
 
+TEST_F(MountedClusterTest, OnlyAFatalSignalEndsAReadThatWaitsForTheCluster) {
+  ASSERT_TRUE(run_script("echo content >a/frame"));
+  const std::string pids =
+      fmt::format("pids='{} {} {}'", get_node(0).pid, get_node(1).pid, get_node(2).pid);
+  EXPECT_TRUE(run_script(pids + R"sh(
+    kill -STOP $pids
+    trap 'kill -CONT $pids' EXIT
+    bash -c 'trap : USR1; read -r line <b/frame && echo "$line"' >output &
+    reader=$!
+    cat b/frame &
+    killed_reader=$!
+    sleep 1
+    kill -USR1 $reader
+    kill -TERM $killed_reader
+    timeout 20 tail --pid=$killed_reader -f /dev/null
+    kill -CONT $pids
+    wait $reader
+    cat output
+  )sh",
+                         "content\n"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test
