@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/wait.h>
+#include <syslog.h>
 #include <unistd.h>
 
 #include <array>
@@ -48,7 +49,11 @@ void detach_from_caller() {
     detach_from_caller();
     send_status(std::move(pipe), Status());
   });
-  if (pipe.is_open()) send_status(std::move(pipe), status);
+  if (pipe.is_open()) {
+    send_status(std::move(pipe), status);
+  } else if (!status) {
+    syslog(LOG_ERR, "%s", describe_error(status.error()).c_str());
+  }
   _exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
