@@ -16,9 +16,9 @@ constexpr Duration kFlushBatchingDelay = 20ms;
 
 LaneContext::LaneContext(NodeStorage& storage, LaneIndex lane)
     : storage_(storage), writer_pool_(*storage.writer_pools_.at(lane.value)) {
-  const MemoryBudget budget = MemoryBudget::divide_cache(storage.options_.cache_bytes);
-  row_cache_bytes_ = budget.row_cache_bytes / storage.options_.lane_count;
-  write_back_bytes_ = std::max<size_t>(budget.write_back_bytes / storage.options_.lane_count, 1);
+  const CacheSizes sizes = CacheSizes::divide_cache(storage.options_.cache_bytes);
+  row_cache_bytes_ = sizes.row_cache_bytes / storage.options_.lane_count;
+  write_back_bytes_ = std::max<size_t>(sizes.write_back_bytes / storage.options_.lane_count, 1);
 }
 
 Task<Status> LaneContext::try_write(StoreOperation operation) {

@@ -5,8 +5,8 @@
 
 #include "raft/log/segmented_log.h"
 #include "runtime/process.h"
+#include "storage/cache_sizes.h"
 #include "storage/key_value_store.h"
-#include "storage/memory_budget.h"
 #include "storage/shard_layout.h"
 
 namespace reelfs::storage {

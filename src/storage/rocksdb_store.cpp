@@ -53,9 +53,9 @@ Status write_with_resumption(rocksdb::DB& database, Write write) {
   return {};
 }
 
-rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
+rocksdb::BlockBasedTableOptions make_table_options(const CacheSizes& sizes) {
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(budget.block_cache_bytes);
+  table.block_cache = rocksdb::NewLRUCache(sizes.block_cache_bytes);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
   // Indexes and filters count against the cache, and are loaded in small partitions.
   table.cache_index_and_filter_blocks = true;
@@ -68,8 +68,8 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
   return table;
 }
 
-rocksdb::Options make_database_options(const MemoryBudget& budget) {
-  const rocksdb::BlockBasedTableOptions table = make_table_options(budget);
+rocksdb::Options make_database_options(const CacheSizes& sizes) {
+  const rocksdb::BlockBasedTableOptions table = make_table_options(sizes);
   rocksdb::Options options;
   options.create_if_missing = true;
   options.avoid_flush_during_shutdown = true;
@@ -78,7 +78,7 @@ rocksdb::Options make_database_options(const MemoryBudget& budget) {
   options.allow_fallocate = false;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.write_buffer_size =
-      std::max(budget.memtable_bytes / kMemtableCount, kMinimumMemtableBytes);
+      std::max(sizes.memtable_bytes / kMemtableCount, kMinimumMemtableBytes);
   options.max_write_buffer_number = kMemtableCount;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.03;
@@ -236,7 +236,7 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
                                                           size_t cache_bytes) {
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(
-      make_database_options(MemoryBudget::divide_cache(cache_bytes)), directory, &database);
+      make_database_options(CacheSizes::divide_cache(cache_bytes)), directory, &database);
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
   return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database));
 }

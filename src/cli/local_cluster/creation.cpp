@@ -7,7 +7,7 @@
 #include "cli/local_files.h"
 #include "runtime/real/core_count.h"
 #include "runtime/real/tcp_socket.h"
-#include "storage/memory_budget.h"
+#include "storage/cache_sizes.h"
 
 namespace reelfs::cli {
 namespace {

@@ -6,11 +6,11 @@
 namespace reelfs::storage {
 
 // The division of a node's configured metadata cache size.
-struct MemoryBudget {
+struct CacheSizes {
   // On a full disk, the log's space reserve must suffice to flush all memtables.
   static constexpr size_t kMaximumMemtableBytes = size_t{192} << 20;
 
-  static constexpr MemoryBudget divide_cache(size_t cache_bytes) {
+  static constexpr CacheSizes divide_cache(size_t cache_bytes) {
     const size_t memtable_bytes = std::min(cache_bytes / 4, kMaximumMemtableBytes);
     const size_t eighth = cache_bytes / 8;
     return {cache_bytes - memtable_bytes - 2 * eighth, memtable_bytes, eighth, eighth};
