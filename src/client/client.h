@@ -102,9 +102,6 @@ class Client {
   // Learns the nodes and lanes of the cluster, unless they are known, and keeps them current.
   Task<Status> discover_nodes(std::optional<Duration> timeout = std::nullopt);
 
-  [[nodiscard]] std::vector<std::string> list_node_addresses() const {
-    return selector_.list_member_addresses();
-  }
   // Returns the address of the node that forwards the requests of `route`.
   [[nodiscard]] const std::string& get_current_address(Route& route) const {
     return selector_.get_address(selector_.select_first_node(route));

@@ -79,14 +79,6 @@ void NodeSelector::restore_node(size_t index, TimePoint now) {
   ++version_;
 }
 
-std::vector<std::string> NodeSelector::list_member_addresses() const {
-  std::vector<std::string> addresses;
-  for (const Node& node : nodes_) {
-    if (node.is_member) addresses.push_back(node.address);
-  }
-  return addresses;
-}
-
 std::optional<size_t> NodeSelector::find_node(const std::string& address) const {
   const auto node = std::ranges::find(nodes_, compute_keyed_hash({}, address), &Node::address_hash);
   if (node == nodes_.end()) return std::nullopt;

@@ -43,7 +43,6 @@ class NodeSelector {
   [[nodiscard]] std::optional<size_t> find_node(const std::string& address) const;
   [[nodiscard]] bool is_suspected(size_t index) const { return nodes_[index].is_suspected; }
   [[nodiscard]] bool is_member(size_t index) const { return nodes_[index].is_member; }
-  [[nodiscard]] std::vector<std::string> list_member_addresses() const;
 
  private:
   struct Node {

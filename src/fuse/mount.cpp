@@ -12,6 +12,7 @@
 #include "fuse/daemon.h"
 #include "fuse/dispatch.h"
 #include "runtime/future.h"
+#include "runtime/real/blocked_signals.h"
 #include "runtime/real/run_on_loop.h"
 
 namespace reelfs::fuse {
@@ -87,18 +88,9 @@ void raise_kernel_read_ahead(const std::string& mount_point) {
       << (kMaximumTransferSize >> 10);
 }
 
-// Threads that are started later inherit the mask, so only sigwait receives these signals.
-sigset_t block_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
 Status serve_mount(const MountOptions& options, const ProcessFactory& create_process,
                    const std::function<void()>& report_ready) {
-  const sigset_t stop_signals = block_stop_signals();
+  const BlockedSignals stop_signals{SIGTERM, SIGINT, SIGHUP};
   openlog("reelfs", LOG_PID | LOG_PERROR, LOG_DAEMON);
   ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
   EventLoop& loop = process->create_loop("mount");
@@ -110,8 +102,7 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
   if (start_status) {
     raise_kernel_read_ahead(options.mount_point);
     report_ready();
-    int signal_number = 0;
-    sigwait(&stop_signals, &signal_number);
+    stop_signals.wait_for_signal();
   }
   const Status stop_status = run_task_on_loop(loop, stop_serving(*state));
   run_on_loop(loop, [&] { state.reset(); });

@@ -7,6 +7,7 @@
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
 #include "cli/monitoring/monitoring_server.h"
+#include "runtime/real/blocked_signals.h"
 #include "server/node.h"
 
 namespace reelfs::cli {
@@ -17,25 +18,14 @@ constexpr Duration kPredecessorExitTimeout = 3s;
 // Bounds the shutdown of a node whose loops are stuck.
 constexpr Duration kHandOverTimeout = 5s;
 
-// Threads inherit the mask, so this precedes their creation.
-sigset_t block_termination_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
 Status serve_until_signal(Process& process, server::Node& node, const ServerConfig& config,
-                          const sigset_t& signals) {
+                          const BlockedSignals& signals) {
   std::unique_ptr<MonitoringServer> monitoring_server;
   if (!config.http_address.empty()) {
     ASSIGN_OR_RETURN(monitoring_server,
                      MonitoringServer::start_server(config.http_address, process, node));
   }
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
+  const int signal_number = signals.wait_for_signal();
   spdlog::info("stopping after signal {}", signal_number);
   auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
@@ -57,7 +47,7 @@ Status run_server(const std::string& config_path) {
     ASSIGN_OR_RETURN(config.node.failover.host_network,
                      failover::open_linux_network(config.floating_interface));
   }
-  const sigset_t signals = block_termination_signals();
+  const BlockedSignals signals{SIGINT, SIGTERM};
   ASSIGN_OR_RETURN(const auto process, RealProcess::create(config.process));
   spdlog::info("starting reelfs {} as node {} of cluster {:016x} at {}", REELFS_VERSION,
                config.node.node, config.node.cluster_id, config.node.address);

@@ -52,7 +52,6 @@ class Core {
   // Frees the cached entries that neither the state machine nor a follower needs.
   void release_entries(LogIndex applied_index);
 
-  [[nodiscard]] Member get_self() const { return self_; }
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
   [[nodiscard]] Term get_term() const { return hard_state_.term; }

@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/io_vectors.h"
 
 namespace reelfs {
 namespace {
@@ -30,19 +31,6 @@ tl::unexpected<Error> make_disk_error(std::string_view action, std::string_view 
 Status check_disk_call(int result, std::string_view action, std::string_view path) {
   if (result < 0) return make_disk_error(action, path);
   return {};
-}
-
-// Returns `vectors` without their first `byte_count` bytes.
-std::span<iovec> skip_written_bytes(std::span<iovec> vectors, size_t byte_count) {
-  while (!vectors.empty() && byte_count >= vectors.front().iov_len) {
-    byte_count -= vectors.front().iov_len;
-    vectors = vectors.subspan(1);
-  }
-  if (!vectors.empty()) {
-    vectors.front().iov_base = static_cast<char*>(vectors.front().iov_base) + byte_count;
-    vectors.front().iov_len -= byte_count;
-  }
-  return vectors;
 }
 
 // O_DIRECT requires aligned offsets, lengths and addresses. Whole pages also keep direct and cached

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "runtime/real/io_vectors.h"
 #include "runtime/real/real_event_loop.h"
 
 namespace reelfs {
@@ -14,16 +15,6 @@ namespace {
 // Both bound the time for which one connection delays the others of its loop.
 constexpr size_t kRecordInputSize = size_t{256} << 10;
 constexpr size_t kRecordsPerWrite = 128;
-
-// Removes the first `byte_count` bytes from `buffers`, which have more.
-std::span<iovec> skip_sent_bytes(std::span<iovec> buffers, size_t byte_count) {
-  for (; byte_count >= buffers.front().iov_len; buffers = buffers.subspan(1)) {
-    byte_count -= buffers.front().iov_len;
-  }
-  buffers.front().iov_base = static_cast<char*>(buffers.front().iov_base) + byte_count;
-  buffers.front().iov_len -= byte_count;
-  return buffers;
-}
 
 }  // namespace
 
@@ -77,7 +68,7 @@ Status RecordTransport::send_output() {
     buffers[(2 * index) + 1] = {record.data(), record.size()};
   }
   const std::span<iovec> unsent =
-      skip_sent_bytes(std::span(buffers).first(2 * record_count), sent_byte_count_);
+      skip_written_bytes(std::span(buffers).first(2 * record_count), sent_byte_count_);
   const msghdr message{.msg_iov = unsent.data(), .msg_iovlen = unsent.size()};
   const ssize_t size = sendmsg(descriptor_.get_value(), &message, MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN ? Status() : make_system_error("write", "the socket");
