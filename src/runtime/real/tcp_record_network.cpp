@@ -1,18 +1,10 @@
 #include "runtime/real/tcp_record_network.h"
 
-#include <spdlog/spdlog.h>
-
 #include "runtime/real/real_event_loop.h"
 #include "runtime/real/record_transport.h"
-#include "runtime/wait_list.h"
+#include "runtime/real/socket_acceptor.h"
 
 namespace reelfs {
-namespace {
-
-constexpr size_t kRecordAcceptBatchSize = 64;
-constexpr Duration kRecordAcceptRetryDelay = 100ms;
-
-}  // namespace
 
 std::unique_ptr<Connection> TcpRecordNetwork::connect_to(const std::string& address) {
   auto transport = std::make_shared<RecordTransport>(get_loop(), address);
@@ -39,21 +31,8 @@ Status TcpRecordNetwork::listen_on(const std::string& address) {
 }
 
 Task<> TcpRecordNetwork::accept_sockets(FileDescriptor listener) {
-  DescriptorWatcher watcher(RealEventLoop::get_current().get_poller(), listener.get_value());
-  WaitList readiness;
-  while (true) {
-    watcher.wait_until_readable([&readiness] { readiness.notify_all(); });
-    co_await readiness.wait();
-    for (size_t count = 0; count < kRecordAcceptBatchSize; ++count) {
-      Result<AcceptedSocket> accepted = accept_socket(listener);
-      if (!accepted) {
-        spdlog::warn("{}", describe_error(accepted.error()));
-        co_await sleep_for(kRecordAcceptRetryDelay);
-      }
-      if (!accepted || !accepted->descriptor.is_open()) break;
-      deliver_socket(std::move(*accepted));
-    }
-  }
+  SocketAcceptor acceptor(std::move(listener));
+  while (true) deliver_socket(co_await acceptor.wait_for_socket());
 }
 
 void TcpRecordNetwork::deliver_socket(AcceptedSocket accepted) {

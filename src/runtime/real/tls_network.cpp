@@ -8,14 +8,14 @@
 #include "runtime/real/core_count.h"
 #include "runtime/real/pipe_transport.h"
 #include "runtime/real/real_event_loop.h"
+#include "runtime/real/socket_acceptor.h"
 
 namespace reelfs {
 namespace {
 
 // Bounds the memory that unauthenticated peers can hold. Further peers wait in the listen backlog.
 constexpr size_t kMaximumIncomingHandshakeCount = 4096;
-constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr size_t kAcceptBatchSize = 64;
+constexpr Duration kHandshakeLimitPollInterval = 100ms;
 constexpr size_t kResolverThreadCount = 2;
 
 size_t choose_handshake_thread_count(const NetworkOptions& options) {
@@ -124,25 +124,15 @@ Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const TlsContext& cont
 }
 
 Task<> TlsNetwork::accept_sockets(FileDescriptor listener) {
-  DescriptorWatcher watcher(RealEventLoop::get_current().get_poller(), listener.get_value());
-  WaitList readiness;
+  SocketAcceptor acceptor(std::move(listener));
   while (true) {
-    watcher.wait_until_readable([&readiness] { readiness.notify_all(); });
-    co_await readiness.wait();
-    for (size_t count = 0; count < kAcceptBatchSize; ++count) {
-      while (incoming_handshake_count_ >= kMaximumIncomingHandshakeCount) {
-        co_await sleep_for(kAcceptRetryDelay);
-      }
-      Result<AcceptedSocket> accepted = accept_socket(listener);
-      if (!accepted) {
-        spdlog::warn("{}", describe_error(accepted.error()));
-        co_await sleep_for(kAcceptRetryDelay);
-      }
-      if (!accepted || !accepted->descriptor.is_open()) break;
-      ++incoming_handshake_count_;
-      HandshakeLoop& target = choose_handshake_loop();
-      target.spawn_task(complete_incoming_connection(target.context, std::move(*accepted)));
+    while (incoming_handshake_count_ >= kMaximumIncomingHandshakeCount) {
+      co_await sleep_for(kHandshakeLimitPollInterval);
     }
+    AcceptedSocket accepted = co_await acceptor.wait_for_socket();
+    ++incoming_handshake_count_;
+    HandshakeLoop& target = choose_handshake_loop();
+    target.spawn_task(complete_incoming_connection(target.context, std::move(accepted)));
   }
 }
 
