@@ -8,6 +8,7 @@
 
 #include "runtime/real/posix_disk.h"
 #include "runtime/real/wait_until.h"
+#include "runtime/replace_file.h"
 
 namespace reelfs::cli {
 namespace {
@@ -33,14 +34,12 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
 Status write_whole_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   PosixDisk disk(std::filesystem::absolute(path).parent_path());
   const std::string temporary_name = path.filename().native() + ".tmp";
-  ASSIGN_OR_RETURN(const auto file, disk.open_file(temporary_name, OpenMode::kCreateIfMissing));
+  // The mode is set before a secret is written.
+  RETURN_IF_ERROR(disk.open_file(temporary_name, OpenMode::kCreateIfMissing));
   if (chmod((path.native() + ".tmp").c_str(), mode) < 0) {
     return make_system_error("set the mode of", path.native());
   }
-  RETURN_IF_ERROR(file->set_size(0));
-  RETURN_IF_ERROR(file->write_at(0, {&content, 1}));
-  RETURN_IF_ERROR(file->sync_data());
-  RETURN_IF_ERROR(disk.rename_file(temporary_name, path.filename()));
+  RETURN_IF_ERROR(replace_file(disk, path.filename(), temporary_name, content));
   return disk.sync_directory("");
 }
 

@@ -1,10 +1,10 @@
 #include "server/data_directory.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 
 #include "base/codec.h"
+#include "runtime/replace_file.h"
 
 namespace reelfs::server {
 namespace {
@@ -106,11 +106,7 @@ Status store_manifest(Disk& disk, const Manifest& manifest) {
   envelope.checksum = compute_crc32c(envelope.content);
   const std::string content =
       fmt::format("{}{}\n{}", kManifestPrefix, kDataDirectoryFormatVersion, encode_value(envelope));
-  ASSIGN_OR_RETURN(const auto file, disk.open_file(kNewManifestPath, OpenMode::kCreateIfMissing));
-  RETURN_IF_ERROR(file->set_size(0));
-  RETURN_IF_ERROR(file->write_at(0, std::array{std::string_view(content)}));
-  RETURN_IF_ERROR(file->sync_data());
-  RETURN_IF_ERROR(disk.rename_file(kNewManifestPath, kManifestPath));
+  RETURN_IF_ERROR(replace_file(disk, kManifestPath, kNewManifestPath, content));
   return disk.sync_directory("");
 }
 

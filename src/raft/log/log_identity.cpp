@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "runtime/replace_file.h"
 
 namespace reelfs::raft {
 namespace {
@@ -45,14 +46,8 @@ Result<LogIdentity> read_log_identity(Disk& disk) {
 Status write_log_identity(Disk& disk, const LogIdentity& identity) {
   IdentityFile stored{0, kLogFormatVersion, encode_value(identity)};
   stored.checksum = compute_identity_checksum(stored);
-  const std::string content = encode_value(stored);
-  const std::string_view buffer = content;
-  const std::string temporary_path = kLogDirectory + "/" + kTemporaryIdentityName;
-  ASSIGN_OR_RETURN(const auto file, disk.open_file(temporary_path, OpenMode::kCreateIfMissing));
-  RETURN_IF_ERROR(file->set_size(0));
-  RETURN_IF_ERROR(file->write_at(0, {&buffer, 1}));
-  RETURN_IF_ERROR(file->sync_data());
-  return disk.rename_file(temporary_path, kLogDirectory + "/" + kIdentityName);
+  return replace_file(disk, kLogDirectory + "/" + kIdentityName,
+                      kLogDirectory + "/" + kTemporaryIdentityName, encode_value(stored));
 }
 
 }  // namespace
