@@ -37,6 +37,9 @@ These were compared by reasoning; only the third was built.
   connections failed at first use. Comparisons now retry the first call once.
 - A former member stopped its handover at the first unreachable member, although it could hold the only
   reachable copy. It now serves the reachable members, and keeps its copy until all have one.
+- Readers and the comparison ignored a leaving member. Simulation seed 105606 (one in 10,000) wrote a chunk to a majority
+  during a partition, moved the group off one holder and wiped the other; a read returned EIO although the copy existed.
+  The controller could also have declared such a move finished. Both now include leaving members.
 
 ## Known cost
 

@@ -76,6 +76,8 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
   std::map<NodeId, NodeCheck> checks;
   for (const ChunkGroupInfo& group : map.chunk_groups) {
     for (const NodeId node : group.members) checks[node].groups.push_back(group.id);
+    // The members compare themselves with a leaving member too, unless it is unreachable.
+    for (const NodeId node : group.leaving_members) checks.try_emplace(node);
   }
   std::vector<Task<>> probes;
   probes.reserve(checks.size());
@@ -90,7 +92,7 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
   }
   std::vector<Task<>> comparisons;
   for (auto& [node, check] : checks) {
-    if (!check.is_reachable) continue;
+    if (!check.is_reachable || check.groups.empty()) continue;
     comparisons.push_back(check_node(get_maintenance_channel(endpoint, map, node), timeout,
                                      unreachable_nodes, check));
   }

@@ -14,6 +14,14 @@ const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId
   return group.value < map.chunk_groups.size() ? map.chunk_groups[group.value].members : kNoMembers;
 }
 
+std::vector<NodeId> list_group_holders(const ClusterMap& map, ChunkGroupId group) {
+  std::vector<NodeId> holders = get_group_members(map, group);
+  if (holders.empty()) return holders;
+  const std::vector<NodeId>& leaving_members = map.chunk_groups[group.value].leaving_members;
+  holders.insert(holders.end(), leaving_members.begin(), leaving_members.end());
+  return holders;
+}
+
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node) {
   const std::vector<NodeId>& members = get_group_members(map, group);
   return std::ranges::find(members, node) != members.end();

@@ -28,6 +28,9 @@ Task<Result<typename Request::Response>> call_with_one_retry(rpc::Channel& chann
 
 // Returns no members for a group that `map` lacks.
 const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId group);
+// Returns the members and then the leaving members. A leaving member has the only copy of a chunk
+// that was written to a majority, if the other copy has since been lost.
+std::vector<NodeId> list_group_holders(const ClusterMap& map, ChunkGroupId group);
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node);
 std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node);
 

@@ -102,7 +102,7 @@ Task<> ReplicaReader::call_member(NodeId node, Attempts& attempts) {
 }
 
 std::vector<NodeId> ReplicaReader::order_members(ChunkGroupId group) const {
-  std::vector<NodeId> members = get_group_members(peers_.get_map(), group);
+  std::vector<NodeId> members = list_group_holders(peers_.get_map(), group);
   if (members.empty()) return members;
   const auto first_index = static_cast<ptrdiff_t>(get_loop().generate_random() % members.size());
   std::ranges::rotate(members, members.begin() + first_index);

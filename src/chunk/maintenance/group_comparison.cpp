@@ -13,7 +13,7 @@ Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(std::vector<ChunkGr
   ignored_nodes.push_back(context_.peers.get_own_node());
   std::map<NodeId, std::vector<ChunkGroupId>> groups_by_peer;
   for (const ChunkGroupId group : groups) {
-    for (const NodeId node : get_group_members(context_.peers.get_map(), group)) {
+    for (const NodeId node : list_group_holders(context_.peers.get_map(), group)) {
       if (std::ranges::count(ignored_nodes, node) == 0) groups_by_peer[node].push_back(group);
     }
   }

@@ -111,6 +111,25 @@ TEST_F(ChunkMaintenanceTest, FormerMemberHandsOverTheOnlyCopy) {
   EXPECT_EQ(nodes_[0]->store->get_usage().chunk_count, 0);
 }
 
+TEST_F(ChunkMaintenanceTest, OnlyCopyOnLeavingMemberIsReadableAndKeepsTheMoveUnfinished) {
+  options_.maintenance.repair_bytes_per_second = 1;
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    group.members = {NodeId(1), NodeId(2)};
+    group.leaving_members = {NodeId(0)};
+  }
+  publish_map();
+  for (const uint32_t index : {1, 2}) {
+    hosts_[index]->cut_power();
+    get_disk(index).wipe_content();
+  }
+  for (const uint32_t index : {1, 2}) start_node(index);
+  simulator_.run_for(2s);
+  EXPECT_EQ(get_degraded_groups().size(), map_.chunk_groups.size());
+  expect_readable(2, chunks);
+}
+
 TEST_F(ChunkMaintenanceTest, FormerMemberHandsOverAndKeepsItsCopyWhileAMemberIsDead) {
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
