@@ -20,6 +20,15 @@ constexpr Duration kSplitFailureDelay = 500ms;
 
 using Buckets = std::vector<storage::Row>;
 
+// The partitions of a directory reach a threshold together, and their splits then conflict at the
+// home shard. So one split creates all the partitions that its cause can use. Size uses half of the
+// limit, and leaves the rest for ranges that become hot later.
+size_t choose_partition_count(const SplitOptions& options, size_t used_count, bool is_hot) {
+  if (!is_hot) return std::max<size_t>(options.partition_limit / 2, 2);
+  return used_count == 1 ? options.partition_limit
+                         : std::min<size_t>(options.partition_limit, used_count + 1);
+}
+
 CheckPartitionUnchanged make_unchanged_check(InodeId directory, const PartitionRow& row,
                                              const PartitionCounters& counters) {
   return {directory, counters.change_counter, row.permissions, row.end};
@@ -96,10 +105,8 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   const ShardId home_shard = get_home_shard(directory);
   CO_ASSIGN_OR_RETURN(const InodeSnapshot inode, co_await leader_.get_router().call_leader(
                                                      home_shard, PeekInodeRequest{directory}));
-  // The first split uses half of the limit. The rest is for ranges that turn out to be hot later.
   const size_t used_count = inode.partition_shards.size();
-  const size_t target_count = std::min<size_t>(
-      options.partition_limit, std::max<size_t>(options.partition_limit / 2, used_count + 1));
+  const size_t target_count = choose_partition_count(options, used_count, !hot_hashes.empty());
   const std::vector<ShardId> shards =
       choose_split_shards(leader_.get_router(), inode.partition_shards,
                           target_count - std::min(target_count, used_count));

@@ -114,8 +114,10 @@ class FileSystemTest : public SimulatedTest {
 
   static ClusterOptions make_cluster_options() {
     ClusterOptions options{.node_count = 5};
-    options.node.metadata.splits = {
-        .partition_limit = 16, .entry_threshold = kSplitThreshold, .idle_timeout = kIdleTimeout};
+    options.node.metadata.splits = {.partition_limit = 16,
+                                    .entry_threshold = kSplitThreshold,
+                                    .change_threshold = 128,
+                                    .idle_timeout = kIdleTimeout};
     return options;
   }
 

@@ -1,4 +1,5 @@
 // Directories with several partitions (I4).
+#include "runtime/wait_for_all.h"
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {
@@ -9,6 +10,13 @@ class SplitTest : public FileSystemTest {
   Status remove_directory() {
     return client_.run_task(
         session_.remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory));
+  }
+
+  Task<> create_and_remove_file(EntryName entry, uint32_t round_count) {
+    for (uint32_t round = 0; round < round_count; ++round) {
+      EXPECT_TRUE(is_ok(co_await session_.create_entry({.entry = entry})));
+      EXPECT_TRUE(is_ok(co_await session_.remove_entry({}, entry)));
+    }
   }
 
   InodeId directory_ = client_.create_directory(kRootInode, "shot");
@@ -46,7 +54,23 @@ TEST_F(SplitTest, ChangeCounterAndTimeRiseWithEveryCreate) {
     previous = current;
   }
   EXPECT_EQ(previous.link_count, 1);
+  EXPECT_EQ(get_coverage("metadata.partition_split"), 0);
+}
+
+TEST_F(SplitTest, BusyPartitionSplitsAgainAndKeepsCountingChanges) {
+  split_directory(directory_);
+  const Attributes before = client_.get_attributes(directory_);
+  constexpr uint32_t kNameCount = 48;
+  constexpr uint32_t kRoundCount = 24;
+  std::vector<Task<>> tasks;
+  tasks.reserve(kNameCount);
+  for (uint32_t index = 0; index < kNameCount; ++index) {
+    tasks.push_back(create_and_remove_file({directory_, std::to_string(index)}, kRoundCount));
+  }
+  client_.run_task(wait_for_all(std::move(tasks)));
   EXPECT_GT(get_coverage("metadata.partition_split"), 0);
+  EXPECT_GE(client_.get_attributes(directory_).change_counter,
+            before.change_counter + (uint64_t{2} * kNameCount * kRoundCount));
 }
 
 TEST_F(SplitTest, ModeAndExplicitTimeApplyToEveryPartition) {
