@@ -52,7 +52,7 @@ restart is already invisible to clients and a certificate lasts ten years.
 
 ## Fuzzing
 
-Two minutes of libFuzzer per target, on a machine that other work saturated, found no defect:
+Two minutes of libFuzzer per target, on a saturated machine, found no defect:
 
 | Target | Inputs |
 |---|---|

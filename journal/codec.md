@@ -1,6 +1,6 @@
 # The codec is derived from C++ types
 
-The starting design named FlatBuffers or protobuf. Both generate types with plain integers for ids, and neither carries
+The usual choices are FlatBuffers and protobuf. Both generate types with plain integers for ids, and neither carries
 `Result<T>`, `std::variant` or shared byte slices, so each message would exist twice with a conversion in between: about
 150 messages and rows. Boost.PFR enumerates the fields of an aggregate, which leaves about 200 lines for varints and
 bounds checks.

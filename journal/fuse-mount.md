@@ -1,7 +1,7 @@
 # The FUSE mount
 
 The measurements here were taken on a 32-core machine with a load average of 60 to 110 from other
-work. They show correctness, and say little about speed.
+processes. They show correctness, and say little about speed.
 
 ## One thread
 
@@ -66,7 +66,7 @@ Seconds for a tree of 1,308 entries, three alternating runs, three nodes:
 | `ls -lR` | 1.31, 0.32, 0.28 | 0.45, 0.39, 0.33 |
 
 Only the first `ls -lR` differs by more than the noise, and there the other mount's runs had already
-warmed the servers. It stays off until it is measured on a quiet machine.
+warmed the servers. The mount has no such option now: the kernel caches no attributes by default, so it would not use them.
 
 ## Outside test suites
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A launch is 200 lookups and a `stat` through a mount is one lookup per component plus a getattr. Each was a round trip
-and a ReadIndex round. They must be cached without a mount ever showing a moved directory twice (I11).
+and a ReadIndex round. They must be cached without a mount ever showing a moved directory twice.
 
 ## Options
 
@@ -44,4 +44,4 @@ else. A shorter lease would shorten that stall and multiply the renewals.
 
 A kernel entry timeout starts when the calling thread processes the reply, which can be arbitrarily late, and
 invalidating an entry takes the parent's lock, which the mutation that caused the recall may hold. So kernel timeouts are
-zero and the cache is in the daemon.
+zero by default, and the cache is in the daemon.

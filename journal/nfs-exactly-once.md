@@ -12,7 +12,7 @@ reply cache per slot. Every error that says "I do not know" makes Linux run the 
 2. **Execute the compound again, and let each mutation find its record.** Chosen. Reads run again and log nothing. A
    lane's slot table and reply cache only save work.
 
-## What the starting design got wrong
+## What the first design got wrong
 
 It put the operation's index into the *sequence*. A shard keeps only the last reply of a slot, so when two mutations of a
 compound reach one shard (OPEN's create and its truncation do), the resend of the first finds `kSupersededRequest` and no

@@ -3,7 +3,7 @@
 ## Logged holds without a second check
 
 An open is logged at the client's home shard after the inode was seen to be linked. An unlink and a reclaim could fall
-between the two, so the starting design reads the inode again after the commit. Instead, a home shard that has NFS
+between the two, so the first design read the inode again after the commit. Instead, a home shard that has NFS
 clients answers the reclaimer for a round only when that round is 5 s old, and a front end reads again only if its open
 took more than 4 s. This assumes bounded clock rates, as leases do, and removes one read from every open. An open that
 was delayed for longer, of a file that was removed meanwhile, can end in ESTALE.
@@ -25,7 +25,7 @@ the difference is exactly the mutation's own, the change was atomic.
 
 | Server | Round trips of Linux 6.1 per exclusive create, write, close and rename |
 |---|---|
-| NFS-Ganesha 4.3 (from the project's research notes) | 8 |
+| NFS-Ganesha 4.3 (an earlier count, not repeated here) | 8 |
 | reelfs, 100 frames in a directory of one writer | 4: OPEN, WRITE, CLOSE, RENAME |
 
 Persistent sessions contribute too: with them Linux creates with GUARDED4, and sends no SETATTR afterwards. The two gains

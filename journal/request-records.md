@@ -2,7 +2,7 @@
 
 ## Problem
 
-A resend must find its record (I7), also after its name's range has moved to another shard. The starting design copies
+A resend must find its record, also after its name's range has moved to another shard. The first design copied
 the highest sequence of every slot to every child of a split.
 
 ## Options

@@ -29,7 +29,7 @@ million.
 A round is (term, counter). That order is safe only if no later leader began a round before the unlink, so beginning a
 round needs ReadIndex. With it, a cycle can continue across a change of the home shard's leader.
 
-Measured with `bench hot-publish --sessions 2000 --duration 20 --frame-space 2MiB` on 3 local nodes, while other work kept
+Measured with `bench hot-publish --sessions 2000 --duration 20 --frame-space 2MiB` on 3 local nodes, while other processes kept
 the 32-core machine at a load average of 70 to 85: 13,400 replaced files per second, 270,000 in all. `fsck` counted
 117,600 orphans right after the run, which is about 9 s of unlinks, and none 9 s later. Higher rates were not measured.
 

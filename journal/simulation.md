@@ -5,7 +5,7 @@
 | Decision | Reason |
 |---|---|
 | Sessions act in bursts every 250 ms, and faults start within 5 ms of a burst. | Timeouts need tens of virtual seconds. Continuous load for that long would be hundreds of thousands of calls, and evenly spaced calls would never overlap. |
-| A partition holds frames and delivers them when it ends. | That is what TCP does, and it produces the late copies that I7 is about. Loss is a separate fault. |
+| A partition holds frames and delivers them when it ends. | That is what TCP does, and it produces the late copies of requests that must not run twice. Loss is a separate fault. |
 | A trigger fires at a coverage site with probability 0.2 divided by the site's visit count. | Arming one of the sites reached so far never hit the rare ones: `raft.snapshot_committed` had no crash in 700 seeds. |
 | A work item runs at one instant, and a crash can be armed for its next sync. | No threads or fibers are needed to stop between a write and its sync. |
 | One linearizability search, with three models. | Lost writes, repeated requests and conflicting locks are all histories that no order explains. |

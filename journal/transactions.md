@@ -2,7 +2,7 @@
 
 ## Problem
 
-Rename, link, mkdir, rmdir, chmod of a directory and splits can span shards. The starting design gave participants
+Rename, link, mkdir, rmdir, chmod of a directory and splits can span shards. The first design gave participants
 semantic prepares that can fail with POSIX errors, and let a reader ask the coordinator about each intent that it meets.
 
 ## What was changed, and why
@@ -13,7 +13,7 @@ found on one shard and a success on another need not have held at the same insta
 EEXIST for a source that never coexisted with the destination. An error is now a plan with checks and no effects, and
 commits like any other. A cross-shard error costs two commits; errors are rare.
 
-**A commit names its intents.** The starting rule was "each prepare is sent once", which a duplicating network or a
+**A commit names its intents.** The first rule was "each prepare is sent once", which a duplicating network or a
 retrying router breaks silently. Each prepare now gets an id from the participant, and the commit record lists those
 ids. A duplicate has another id, so its query is answered "aborted". Prepares can use the ordinary retrying router.
 
