@@ -46,7 +46,7 @@ On one overloaded machine, so the stalls are omitted. The default round took 125
 | 3 nodes under ThreadSanitizer, every default fault, before the fixes | 95,522 | A double rename and an ESTALE on mounts; no race report, no suppression |
 | Every disk restored from a backup | | Detected, as it must be |
 
-On 5 servers of 4 cores and 1 client of 8, with 3 replicas, for 7.9 core-hours. A power loss drops unsynced writes.
+On 5 servers of 4 cores and 1 client of 8, with 3 replicas. A power loss drops unsynced writes.
 Traffic is tunneled, with round trips of about 3 ms, and speeds vary between runs. Every `fsck` was clean, and no
 acknowledged frame was lost. The first three runs preceded the fixes. Their only violations were the three on mounts above,
 but a scope is not checked beyond its first violation.

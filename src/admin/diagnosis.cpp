@@ -93,7 +93,7 @@ class Diagnosis {
   }
 
   Problem& diagnose_missing_leader(const ShardHealth& shard) {
-    // Requests do not depend on the controller (I12).
+    // Requests do not depend on the controller.
     const bool is_controller = shard.shard == kControllerShard;
     const Health severity = is_controller ? Health::kDegraded : Health::kUnavailable;
     const std::string_view subject = is_controller ? "the controller has" : "shards have";

@@ -12,7 +12,7 @@ inline constexpr uint32_t kMaximumChunkSize = 1U << 20;
 
 struct ChunkId {
   InodeId inode;
-  // The inode's shard refuses to commit a chunk whose epoch is below its minimum (I10).
+  // The inode's shard refuses to commit a chunk whose epoch is below its minimum.
   WriteEpoch epoch;
   // Random.
   uint64_t nonce = 0;

@@ -72,7 +72,7 @@ Task<Result<ReadResponse>> DataPath::read_file(ReadRequest request) {
         chunk_client_, {begin, std::min(begin + request.length, attributes.size)}, layout.range);
     if (data) co_return ReadResponse{std::move(*data), attributes.size, attributes.change_counter};
     if (data.error().code != ErrorCode::kNotFound) co_return make_error(std::move(data.error()));
-    // The chunk may have been replaced and collected since the layout was read (I10).
+    // The chunk may have been replaced and collected since the layout was read.
     record_coverage("gateway.extents_refetched");
     unreadable_extents = std::move(layout.range.extents);
   }

@@ -7,7 +7,7 @@
 
 namespace reelfs::gateway {
 
-// The current write epochs of the shards, as hints. A stale one only causes a rewrite (I10).
+// The current write epochs of the shards, as hints. A stale one only causes a rewrite.
 class EpochCache {
  public:
   EpochCache(ShardRouter& router, Duration timeout);

@@ -1,4 +1,4 @@
-// Exactly-once execution (I7). A shard stores the last reply of each slot with the effects of its
+// Exactly-once execution. A shard stores the last reply of each slot with the effects of its
 // request, until the session ends.
 #pragma once
 

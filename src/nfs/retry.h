@@ -12,7 +12,7 @@ namespace reelfs::nfs {
 inline constexpr Duration kRetryTimeout = 1500ms;
 
 // Repeats `attempt`, a function Task<Result<T>>(), while it fails with a transient error, for up to
-// kRetryTimeout. A transient error is never answered (I8); it closes the connection, and the client
+// kRetryTimeout. A transient error is never answered; it closes the connection, and the client
 // resends its request with the same identity.
 template <typename Attempt>
 std::invoke_result_t<Attempt&> retry_transient_errors(Attempt attempt) {

@@ -1,4 +1,4 @@
-// Leases let a client cache what it reads and stay linearizable (I11).
+// Leases let a client cache what it reads and stay linearizable.
 //
 // A lease on a directory covers its names, misses, permissions and attributes, and the attributes
 // and content of the files that were created in it (Attributes::parent) on the granting shards.

@@ -7,7 +7,7 @@
 
 namespace reelfs::chunk {
 
-// Deletes the local chunks that their shards declare unreferenced for ever (I10). Hinted chunks are
+// Deletes the local chunks that their shards declare unreferenced for ever. Hinted chunks are
 // checked at once and new chunks after a delay. Both lists are only in memory; a slow sweep over
 // the index finds what they lose.
 class GarbageCollector {

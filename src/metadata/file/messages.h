@@ -41,7 +41,7 @@ struct CommitWriteRequest {
   // write.data may be omitted if `chunk` is set.
   WriteRequest write;
   // The durable chunk that holds the data, or the final error of writing it. The shard records the
-  // error as the reply, so that no other copy of the request takes effect afterwards (I8).
+  // error as the reply, so that no other copy of the request takes effect afterwards.
   std::optional<Result<chunk::ChunkReference>> chunk;
 };
 

@@ -1,4 +1,4 @@
-// The fence between the chunk collector and slow writers (I10).
+// The fence between the chunk collector and slow writers.
 #pragma once
 
 #include "chunk/garbage_query.h"

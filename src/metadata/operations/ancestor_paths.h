@@ -11,7 +11,7 @@ namespace reelfs::metadata {
 using AncestorPath = std::vector<InodeId>;
 
 // Returns the paths from both `directories` up to, and excluding, their lowest common ancestor, and
-// adds a check of each parent pointer on them to the plan (I6). While the checks hold, a directory
+// adds a check of each parent pointer on them to the plan. While the checks hold, a directory
 // that is on neither path can move between the two without forming a loop.
 Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
                                                               std::array<InodeId, 2> directories);

@@ -14,7 +14,7 @@ class ShardLeader;
 
 namespace reelfs::metadata::session {
 
-// Erases the inodes that have no link and that no session holds (I9). A cycle lists the committed
+// Erases the inodes that have no link and that no session holds. A cycle lists the committed
 // orphans, then waits for a report round of each home shard, so its messages do not depend on the
 // number of orphans. It is idle while there are none.
 class OrphanReclaimer {

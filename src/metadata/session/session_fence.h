@@ -15,7 +15,7 @@ class ShardLeader;
 namespace reelfs::metadata::session {
 
 // The expired sessions that this shard knows of. It logs them first and releases their request
-// records and locks afterwards, so neither a late request (I7) nor a late write (I9) can run.
+// records and locks afterwards, so neither a late request nor a late write can run.
 class SessionFence {
  public:
   explicit SessionFence(ShardLeader& leader) : leader_(leader) {}

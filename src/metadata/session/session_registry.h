@@ -28,7 +28,7 @@ struct SessionRow {
   std::optional<PeerIdentity> credential;
 };
 
-// The sessions whose home is this shard (I9). Only their creation and their end are logged. Timers
+// The sessions whose home is this shard. Only their creation and their end are logged. Timers
 // and reports are in memory, and start afresh with each leader.
 class SessionRegistry {
  public:

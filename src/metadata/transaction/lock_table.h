@@ -21,7 +21,7 @@ enum class LockScope : uint8_t {
   // Shared by every claim on an entry of the partition.
   kPartition,
   kInode,
-  // A directory's parent pointer (I6).
+  // A directory's parent pointer.
   kParent,
   // The home shard's copy of one partition's counters.
   kIdleCounters,

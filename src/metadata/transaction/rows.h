@@ -1,4 +1,4 @@
-// The stored state of two-phase commit, and its messages (I5).
+// The stored state of two-phase commit, and its messages.
 #pragma once
 
 #include <vector>

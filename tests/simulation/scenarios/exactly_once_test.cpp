@@ -1,4 +1,4 @@
-// Resends and late copies of requests, across splits and removals (I7).
+// Resends and late copies of requests, across splits and removals.
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {

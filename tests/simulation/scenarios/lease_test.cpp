@@ -1,4 +1,4 @@
-// Client caching under leases (I11).
+// Client caching under leases.
 #include "protocol/lease_operations.h"
 #include "simulation/scenarios/file_system_test.h"
 

@@ -1,4 +1,4 @@
-// Directories with several partitions (I4).
+// Directories with several partitions.
 #include "runtime/wait_for_all.h"
 #include "simulation/scenarios/file_system_test.h"
 

@@ -1,4 +1,4 @@
-// Cross-shard transactions under races and crashes (I5, I6).
+// Cross-shard transactions under races and crashes.
 #include "metadata/transaction/rows.h"
 #include "simulation/scenarios/file_system_test.h"
 

@@ -16,7 +16,7 @@
 
 namespace reelfs::chunk {
 
-// Follows I10: a commit is refused once its epoch has been fenced.
+// As in a real shard, a commit is refused once its epoch has been fenced.
 class ShardModel {
  public:
   ShardModel(Process& process, const std::string& address);
