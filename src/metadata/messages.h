@@ -104,6 +104,7 @@ struct ParentPointer {
   std::optional<uint64_t> change_counter;
 };
 
+// kStaleInode if the directory has been removed.
 struct ReadParentRequest {
   static constexpr MethodId kMethod{413};
   using Response = ParentPointer;

@@ -80,6 +80,8 @@ Task<Result<ParentPointer>> read_parent(ShardLeader& leader, ReadParentRequest r
       const InodeRow row,
       co_await leader.get_leadership().evaluate_step(
           [&](storage::View& view) { return load_inode(view, directory); }, &receipt));
+  // CheckParent would always fail here, and hide the stale pointer that led to this directory.
+  if (row.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
   if (row.change_counter != InodeRow().change_counter &&
       leader.get_time() - row.change_time < kStableParentAge &&
       !should_force_path("metadata.parent_assumed_stable")) {

@@ -105,12 +105,7 @@ TEST_F(TransactionTest, RenamesRacingSplitOfDestinationLeaveOneNameEach) {
 }
 
 TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
-  // A client that has not discovered the lanes sends to lane 0.
-  const uint16_t lane_count = make_cluster_options().specification.metadata_lane_count;
-  InodeId directory = create_remote_directory(kRootInode);
-  while (get_home_shard(directory).value % lane_count != 0) {
-    directory = create_remote_directory(kRootInode);
-  }
+  const InodeId directory = create_remote_directory(kRootInode);
   const InodeId file = client_.create_file(directory, "frame");
   const ShardId shard = get_home_shard(file);
   const metadata::PrepareRequest prepare{
@@ -123,6 +118,31 @@ TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
   ASSERT_TRUE(is_ok(simulator_.run_task(node.get_main_loop(), router.call_leader(shard, prepare))));
   EXPECT_EQ(client_.get_attributes(file).link_count, 1);
   EXPECT_EQ(get_coverage("metadata.abort_learned_by_query"), 1);
+}
+
+TEST_F(TransactionTest, MoveCompletesAfterCachedAncestorIsRemoved) {
+  const auto move_entry = [&](EntryName source, EntryName destination) {
+    return client_.start_task(session_.rename_entry({}, std::move(source), std::move(destination)));
+  };
+  const InodeId destination = client_.create_directory(kRootInode, "destination");
+  const InodeId ancestor = create_remote_directory(destination);
+  const std::string ancestor_name = fmt::format("d{}", name_count_);
+  client_.create_directory(kRootInode, "first");
+  client_.create_directory(kRootInode, "second");
+  ASSERT_TRUE(is_ok(wait_for_value(move_entry({kRootInode, "destination"}, {ancestor, "inner"}))));
+  // The parent pointer of `destination` becomes old enough for the next move to cache it.
+  simulator_.run_for(15s);
+  ASSERT_TRUE(is_ok(wait_for_value(move_entry({kRootInode, "first"}, {destination, "first"}))));
+  ASSERT_TRUE(is_ok(wait_for_value(move_entry({ancestor, "inner"}, {kRootInode, "destination"}))));
+
+  // A dead client delays the reclamation of `ancestor` until its session expires.
+  TestClient(cluster_).get_process().get_host().kill_process();
+  ASSERT_TRUE(is_ok(client_.run_task(
+      session_.remove_entry({}, {kRootInode, ancestor_name}, RemoveKind::kDirectory))));
+  const Future<Status> move = move_entry({kRootInode, "second"}, {destination, "second"});
+  simulator_.run_for(1s);
+  EXPECT_TRUE(move.is_ready());
+  EXPECT_TRUE(is_ok(wait_for_value(move)));
 }
 
 TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
