@@ -1,0 +1,97 @@
+# Speed through the mount
+
+## Where the time goes
+
+A trace of the daemon shows what a small publish costs. The kernel holds the directory's lock over a lookup and the
+create, and again over two lookups and the rename: three round trips and two commits, one thread per mount at a time.
+Eight mounts therefore have eight operations in flight in a shared directory, whatever the thread count, and the rate
+is eight over that latency. Renames between directories are serialized per mount too. The lookups are redundant, because
+the server evaluates by name, but a FUSE lookup does not say which call it belongs to.
+
+A cached `stat` is one FUSE request per path component and a getattr. Each component in an unleased directory adds a
+round trip.
+
+## Side by side
+
+Commit e1fc8b0, a quiet 32-core machine, three nodes, 8 mounts, 64 threads, 3 s per workload. reelfs ran three times,
+alternating with **one run of each peer**. It had `--busy-poll 200`, then the default. Every result was verified, with no
+errors. Operations per second:
+
+| | reelfs | CephFS | GlusterFS | MooseFS |
+|---|---|---|---|---|
+| `create_shared` | 4,221, 3,937, 4,265 | 692 | 1,555 | 11,614 |
+| `create_private` | 20,461, 15,627, 25,544 | 3,914 | 2,562 | 25,906 |
+| `publish_frame:4` | 1,724, 1,515, 1,835 | 267 | 568 | 1,244 |
+| `rename_cross_directory` | 2,242, 2,178, 2,262 | 18 | 1,754 | 8,144 |
+| `stat` | 21,647, 34,652, 23,104 | 26,148 | 67,288 | 59,680 |
+| `list_directory` | 91,266, 76,999, 88,497 | 23,183 | 185,803 | 291,875 |
+| `publish_frame:8192` | 101, 76, 86 | 81 | 97 | 40 |
+| `read_frame` | 64, 315, 386 | not run | 346 | 547 |
+
+CephFS had three active metadata servers, which is its worse setting for renames and shared creates. No peer syncs a
+create before it replies, and MooseFS keeps one copy of its metadata. The `read_frame` figure of 64 is unexplained.
+
+Met: twice the better replicated peer on creates and small publishes. Missed: renames (1.3 times GlusterFS), publishes
+against MooseFS (1.4 times), `stat`, listing (3.8 times CephFS), and large frames against the best peer.
+
+**`stat` is bound by the lease penalty there.** Each workload makes directories in the root, so the root is recalled
+every few seconds, its penalty grows, and every path walk pays a round trip. As the second workload of a cluster, `stat`
+ran at 97,178, 85,296 and 96,102 (without polling). On the development machine it used 58 to 68 us of server CPU when it
+ran alone, and 295 to 659 us as the fourth workload. A lease that covers only a directory's subdirectories and
+permissions, and so survives creates, would remove this. It was not built.
+
+One stream, one run, when `dd oflag=direct` wrote 1.6 GB/s:
+
+| | Rate |
+|---|---|
+| Frames of 256 MiB, published, including their generation | 410 MiB/s, about 80% of a third of the disk |
+| Frames of 2 MiB, published | 110 MiB/s |
+| Frames of 8 MiB, read | 490 MiB/s |
+
+64 streams wrote 600 to 810 MiB/s, which is above a third of what `dd` reached. `hot-read --no-cache` ran at 204,416/s.
+The other two runs hit their time limit before these measurements. The effect of file data on the metadata p99 was not
+measured, and `writer_count` and `batch_bytes` were not tuned.
+
+`scripts/time-commands`, milliseconds for a tree of 1,501 entries and 54 MB:
+
+| | reelfs, polling | Without polling | CephFS | MooseFS |
+|---|---|---|---|---|
+| `tar x` | 9,662, 10,058, 8,415 | 9,417 | 4,843 | 5,156 |
+| `ls -lR` | 690, 703, 622 | 547 | 1,898 | 402 |
+| `ls -lR` again | 398, 389, 368 | 866 | 1,741 | 347 |
+| `find` | 235, 246, 231 | 253 | 276 | 65 |
+| `du` | 408, 365, 341 | 428 | 489 | 117 |
+| Python import | 491, 518, 498 | 731 | 759 | 375 |
+| Python import again | 276, 339, 327 | 561 | 568 | 294 |
+| `cp -a` | 11,168, 11,064, 9,498 | 11,351 | 8,136 | 7,130 |
+| `rm -r` | 2,377, 2,729, 2,364 | 2,478 | 3,524 | 587 |
+
+`tar x` and `cp -a` are slower than on CephFS. A file's create, data, times, owner and mode are each a commit that is
+durable before the call returns.
+
+## Kernel timeouts: zero against within the lease
+
+`--kernel-cache` gives the kernel 50 ms for leased names and attributes, and delays the acknowledgment of a recall by
+100 ms, so nothing has to be invalidated. A name is cached only if everyone may search its directory, because the kernel
+checks no permission on a cached name. `stat` on a new cluster ran at 1,567,473, 1,219,448 and 1,177,073.
+
+It is off by default. A timeout starts when the calling thread processes the reply. That holds for attributes too, and a
+paused daemon cannot invalidate them, so a thread that stalls for over 50 ms can leave a stale answer.
+`FUSE_NOTIFY_INC_EPOCH` also needs a running daemon; it was not built.
+
+## Busy polling
+
+On the quiet machine, 200 us of polling gave `create_shared` 1 to 5% (4,021, 3,909 and 4,079 without it), and shortened
+the imports and the repeated `ls` above by a third to a half. At a load of 60 it was slower in all five workloads of one
+comparison, by 13 to 28%, and by 60% for the `stat` in an unleased root. Render workers are saturated, so it is off.
+
+## Changes whose own gain was not measured
+
+All the figures above include these, and no run on the quiet machine lacks them.
+
+- After two missed lookups in a directory that was just listed, the client takes the lease and reads that page again
+  with attributes. This replaces `--readdirplus`, which charged every listing for a lease.
+- Bulk transfers are striped over six gateways by offset. In a profile of 8 MiB frames, one data lane had 30% of all
+  samples and another 4%.
+- The encoder reserves room behind a large value, where the next field used to cause a second copy.
+- The lease penalty starts again after a lease that lasted 5 s. Workloads of 3 s are too short for that.
