@@ -1,0 +1,130 @@
+# Runs on separate machines
+
+## Hardware and method
+
+Virtual machines with 8 cores (AMD EPYC on the one checked) and 32 GiB, three copies, TLS. Traffic goes through a
+user-space tunnel that uses the machine's cores. The round trip was 2 to 3 ms when idle. Under load the kernel's TCP
+estimate had medians of 7 to 14 ms, while the one lane sampled was 22% busy, so **the network sets most latencies below**.
+Machines differ: some lost up to 2 cores to their host. Every figure is one run of 4 to 10 s unless noted, includes the hot
+directory's first split, and is not the three alternating runs that a comparison needs. Sessions share the connections of
+their event loop (170 to 1,900 per loop) unless noted. Latencies are p50 / p99 / p99.9 in ms.
+
+| Build | Commit | Machines |
+|---|---|---|
+| A1 | be3ab02 with ca4a8d0 | 12 servers, 4 clients |
+| A2 | d4ffeec with ca4a8d0 and 7700e4d (request batches) | the same |
+| B | 1f70f18 with f4ba285 (split policy) | 48 servers in 6 racks, 12 clients |
+
+Every run that finished had 0 violations and 0 errors. `fsck` ran five times (1.0, 4.0 and 9.1 million files on A1; after
+the faults and after the repair on B) and was clean. One run did not finish; see [open problems](#open-problems).
+
+## 48 nodes, 9,500 sessions, `peak`
+
+| Load | Metadata lanes | Client loops | Operations/s | Operation | Publish | Longest stall |
+|---|---|---|---|---|---|---|
+| 10,000/s | 2 | 24 | 9,970 | 8.6 / 29 / 45 | 23 / 58 / 78 | 174 |
+| 250,000/s | 2 | 24 | 250,000 | getattr 13 / 279 / 332 | 38 / 131 / 207 | 544 |
+| 250,000/s | 2 | 48 | 249,500 | 21 / 463 / 549 | 43 / 158 / 287 | 532 |
+| 250,000/s | 1 | 48 | 249,800 | 13 / 74 / 176 | 37 / 110 / 152 | 354 |
+| Closed loop | 2 | 48 | 370,000 | 21 / 84 / 221 | 61 / 221 / 299 | 500 |
+| Closed loop | 1 | 48 | 434,000 | 19 / 64 / 170 | 58 / 150 / 279 | 490 |
+| Closed loop | 1 | 24 | 493,000 | 17 / 55 / 201 | 53 / 108 / 227 | 399 |
+| Closed loop, 38,000 sessions | 1 | 48 | 638,000 | 35 / 311 / 2,294 | 119 / 1,081 / 1,491 | 2,584 |
+
+**250,000/s is met. The publish p99 of 50 ms is missed, even at 10,000/s, and 1,000,000/s is not reached.** A publish is at
+least six serial round trips, which is 42 ms at 7 ms each. A closed loop of 9,500 sessions at 17 ms cannot exceed 560,000/s.
+At 250,000/s a node handled 92,000 TCP segments/s (median) and used 0.63 to 1.03 cores, so no node is central.
+
+**Faults**, in one run of 68 s at 250,000/s with one lane. It served 249,900/s, with publishes at 34 / 131 / 365. The longest
+stall was 954 ms. The worst p99.9 of any ten seconds was 631 ms, and 647 ms for publishes.
+
+| Fault | Slowest operation | Publish p99 of the worst second |
+|---|---|---|
+| None | 88 to 192 | 72 to 124 |
+| Kill | 207 | 121 |
+| Power loss | 694 | 124 |
+| Pause | 704 | 152 |
+| A rack of 8 cut off for 6 s | 816 | 647 |
+
+**A destroyed node** (two lanes, 250,000/s, about 0.9 GiB of chunks on the node, `dead_node_timeout_seconds = 10`): all
+copies were restored about 24 s after the fault. The longest stall was 1,573 ms. Publishes took 62 / 959 / 1,524. Their p99
+per second was 139 to 467 before the fault, up to 1,769 at it, and 190 to 926 afterwards. That baseline is three times the
+earlier one, so the effect of repair itself is not established.
+
+## Other workloads
+
+| Workload | 12 nodes (A1) | 48 nodes (B) |
+|---|---|---|
+| `hot-create`, 8,000 sessions | 197,000/s, 23 / 227 / 1,606 | 299,000/s, 18 / 203 / 344 |
+| `hot-publish`, 8,000 sessions | 37,800/s, 117 / 2,720 / 2,785 | 73,000/s, 85 / 573 / 795 |
+| `move`, 1,000 sessions | 5,400/s, 69 / 1,098 / 2,556; slowest 5.6 s | 6,700/s, 101 / 434 / 795; slowest 1.3 s |
+| `hot-read --no-cache`, 8,000 sessions | 56,100/s | see below |
+| `peak`, closed loop | 359,000/s, 20 / 83 / 885 | see above |
+| `peak` at 250,000/s | publish 53 / 127 / 344 | see above |
+| Publishes of 2 MiB, 240 sessions | | 1,233/s, 168 / 557 / 795 |
+| `render`, 960 sessions, 47 nodes | | 114 tasks/s; publish 74 / 320 / 504; launch p50 3.9 s |
+
+More `hot-create` runs are in [directory-splits.md](directory-splits.md).
+
+## Scaling (B, two lanes, closed loop, 24 client loops)
+
+| Nodes | `peak`, 9,500 sessions | Server CPU per operation, us | Cores per node | `hot-read --no-cache` |
+|---|---|---|---|---|
+| 3 | 237,000/s | 27 | 1.98 to 2.27 | 50,300/s; another run did not finish |
+| 6 | 188,000/s | 38 | 1.07 to 1.31 | |
+| 12 | 261,000/s | 50 | 0.93 to 1.22 | 61,400/s |
+| 24 | 303,000/s | 70 | 0.66 to 1.03 | 114,500/s |
+| 48 | 338,000/s | 116 | 0.67 to 0.96 | 77,500/s |
+
+**The target of 70% of the throughput per node is missed: 22% is kept from 6 to 48.** With a fixed number of sessions this
+measures latency, not capacity, and CPU per operation rises as batches shrink. A run that scales the sessions and client
+machines with the nodes was not made. The 6-node run had 22 unplanned elections and one machine with twice the system load.
+
+## Failover storm (12 nodes)
+
+3,000 sessions, each on its own connection to one node, published 2,000 frames/s. They held no locks.
+
+| Fault | Build | Slowest publish | Elections |
+|---|---|---|---|
+| Kill | A2 | 590 ms | not counted |
+| Pause | A1 | 794 ms | 8, one for each shard that the node led, and 8 to hand them back |
+| Partition | A1 | 738 ms | the same |
+
+## Overload (12 nodes, 30,000 sessions, `peak` at 850,000/s)
+
+A1 collapsed to 22,600/s with stalls of 12.6 s. A2 served 509,000/s with a longest stall of 1.7 s and no election, in at most
+309 MiB per node afterwards. [directory-splits.md](directory-splits.md) has the cause.
+
+## Many files (A1, 12 nodes, empty files)
+
+| | 1.0 million | 9.1 million, 8.1 of them in one directory |
+|---|---|---|
+| RocksDB bytes per file and copy | 53 | 48 |
+| Log per node, with its reserve | 369 MiB | 817 MiB |
+| Server memory | 153 to 167 MiB | 366 to 440 MiB |
+| Restart after a kill, until 24 replicas know a leader | 1.3 s | 3.7 s |
+| `fsck` | 2.5 s | 37 s, beside other load |
+| Listing the directory, and the client's memory | 10.7 s, 20 MiB | 98 s, 19 MiB |
+| Moving it / moving an empty one, median of 101 | 16.2 / 16.1 ms | 19.5 / 18.7 ms |
+
+Loading reached 131,000/s with 2,000 sessions, not the 167,000/s asked for, so the directory fell short of 10 million.
+Deleting it took 462 s with one node down, in 30 MiB per client and up to 855 MiB per server; `rmdir` then took 26 ms. A
+deletion in listing order uses one partition at a time. Listing, moving and deleting used a one-off client.
+
+## What did not help
+
+- **Forwarding through one node** (12 nodes, 24 client loops): 202,000/s against 359,000/s direct, and it could not hold
+  250,000/s (238,000/s).
+- **At most one write per connection every 2 ms.** Segments fell from 75,500 to 59,500 per node and second, but the closed
+  loop fell from 493,000/s to 446,000/s, and the publish p99 at 250,000/s was 287 ms. It was not committed.
+
+## Open problems
+
+- **Growth does not spread an existing working set.** From 3 to 12 nodes under `peak` with 4,000 sessions (A2, 100 s) there
+  was no error and the longest stall was 554 ms, but throughput went from about 183,000/s to about 170,000/s. The new nodes
+  got new, empty shards, which evens the counts, so the old ones stayed: 2.2 cores on each old node, 0.8 on each new one.
+  The balancer weighs bytes, not requests. A new tree gave only 177,000/s too, so the clients may also have been a limit.
+- **One of two `hot-read` runs on 3 nodes did not finish** within about 40 s, and was not diagnosed. Two servers were then
+  slow to exit, as large processes are. The guess is a collapse from hedged bulk reads; administrators' connections, unlike
+  clients', do not reserve memory for responses.
+- Not run: NFS, mounts, 100 million files, a cold cache and 1,000 nodes.
