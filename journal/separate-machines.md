@@ -78,7 +78,7 @@ More `hot-create` runs are in [directory-splits.md](directory-splits.md).
 
 **The target of 70% of the throughput per node is missed: 22% is kept from 6 to 48.** With a fixed number of sessions this
 measures latency, not capacity, and CPU per operation rises as batches shrink. A run that scales the sessions and client
-machines with the nodes was not made. The 6-node run had 22 unplanned elections and one machine with twice the system load.
+machines with the nodes was not made. The 6-node run had 21 unplanned elections and one machine with twice the system load.
 
 ## Failover storm (12 nodes)
 
