@@ -34,8 +34,12 @@ attributes acquires it first, because lookups of its entries nearly always follo
 
 The step that would change a leased directory fails, starts the recall, and is retried. That is one check in three places
 (local commit, prepare, inode mutation), and it is atomic with the change, so no lock is held across a recall. A directory
-is leased only after 300 to 600 ms without a change, and each recall doubles a penalty from 0.5 to 32 s, so a shot
-directory that receives a frame every few seconds stops being leased.
+is leased only after 300 to 600 ms without a change, and each recall doubles a penalty from 0.5 to 8 s, so a directory
+that changes about once a second stops being leased. A lease that lasted a second resets the penalty.
+
+The penalty first grew to 32 s, was reset only after 5 s, and clients retried at most every 4 s. An ancestor in which
+directories were created now and then stayed unleased. `stat` as the fourth `posix_bench` workload of 3 s, alternately, on
+a machine that was busy at idle priority: 61,176, 71,098 and 60,684/s before; 83,029, 71,659 and 96,671/s after.
 
 A dead holder, a dead gateway or a new leader delays the first change of a leased directory by up to 1.1 s, and nothing
 else. A shorter lease would shorten that stall and multiply the renewals.

@@ -13,7 +13,7 @@ constexpr Duration kRenewalMargin = kLeaseDuration / 4;
 constexpr Duration kAcquisitionTimeout = 100ms;
 
 constexpr Duration kFirstAcquisitionRetryDelay = 200ms;
-constexpr Duration kMaximumAcquisitionRetryDelay = 4s;
+constexpr Duration kMaximumAcquisitionRetryDelay = 800ms;
 constexpr Duration kPollRetryDelay = 50ms;
 constexpr Duration kReleaseTimeout = 250ms;
 

@@ -12,9 +12,9 @@ namespace {
 // A directory is leased only after one to two such windows without a change.
 constexpr Duration kStabilityWindow = 300ms;
 constexpr Duration kFirstPenalty = 500ms;
-constexpr Duration kMaximumPenalty = 32s;
+constexpr Duration kMaximumPenalty = 8s;
 // A lease that has lasted this long was worth its recall, so the penalty starts again.
-constexpr Duration kPenaltyResetAge = 5s;
+constexpr Duration kPenaltyResetAge = kLeaseDuration;
 // A leased directory keeps its epoch, and so its clients' cached entries, for this long unused.
 constexpr Duration kLeaseRetention = 60s;
 constexpr size_t kMaximumLeasedDirectoryCount = 16384;
