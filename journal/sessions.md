@@ -42,3 +42,9 @@ One dead client delays all reclaiming until it expires, and so does a home shard
 | `session.skip_fencing` | `ExpiredSessionIsFencedBeforeItsLockIsGranted` |
 | `session.reclaim_held_inode` | `HeldInodeSurvivesLeaderChangesUntilReleased` |
 | `file.ignore_lock_conflict` | `ClientAwayFor59SecondsKeepsItsLock` |
+
+## A lost keep-alive shortened the 60 s
+
+In simulation seed 138817 (one in 50,000) a client lost its lock after 46 s away. The expiry came 70 s after a period of
+frame loss, not after the client left: every concurrent attempt of one keep-alive had evidently been lost, and an attempt
+waits for 30 s. A keep-alive is now abandoned after 4 s and sent anew (`LostKeepAlivesDoNotDelayTheNextOnes`).

@@ -9,6 +9,8 @@ namespace reelfs::client {
 namespace {
 
 constexpr Duration kMinimumKeepAliveInterval = 10ms;
+// A keep-alive whose attempts are stuck would use up the 60 s for which a client may be away.
+constexpr Duration kKeepAliveTimeout = 4s;
 
 Status discard_response(Result<rpc::Empty> reply) {
   if (!reply) return make_error(std::move(reply.error()));
@@ -213,10 +215,11 @@ Task<> Session::send_keep_alives(Duration interval) {
       request.held_inodes.reserve(open_inodes_.size());
       for (const auto& [id, inode] : open_inodes_) request.held_inodes.push_back(id);
     }
-    if (const Result<ReportRound> round = co_await call(std::move(request))) {
-      reports_.receive_round(*round);
-    }
-    co_await sleep_for(interval);
+    const Result<ReportRound> round =
+        co_await client_.call(route_, std::move(request), kKeepAliveTimeout);
+    if (round) reports_.receive_round(*round);
+    if (has_error(round, ErrorCode::kSessionExpired)) has_ended_ = true;
+    if (round || !is_transient(round.error().code)) co_await sleep_for(interval);
   }
 }
 

@@ -24,6 +24,8 @@ struct FakeState {
   bool are_sessions_expired = false;
   ReportRound round{1};
   std::vector<KeepAliveRequest> keep_alives;
+  // Keep-alives that arrive meanwhile are never answered.
+  bool drops_keep_alives = false;
 
   // Applies to creates, removes and writes.
   Duration mutation_delay{};
@@ -105,6 +107,7 @@ class FakeNode {
   }
   Task<Result<ReportRound>> answer_request(KeepAliveRequest request) {
     if (state_.are_sessions_expired) co_return make_error(ErrorCode::kSessionExpired);
+    if (state_.drops_keep_alives) co_await sleep_for(60min);
     state_.keep_alives.push_back(std::move(request));
     co_return state_.round;
   }

@@ -22,6 +22,14 @@ int count_requests(const FakeState& state) {
   return request_count - static_cast<int>(state.keep_alives.size());
 }
 
+CO_TEST_F(OpenFileTest, LostKeepAlivesDoNotDelayTheNextOnes) {
+  state.drops_keep_alives = true;
+  co_await sleep_for(3s);
+  state.drops_keep_alives = false;
+  state.keep_alives.clear();
+  EXPECT_TRUE(co_await wait_until([this] { return !state.keep_alives.empty(); }, 5s));
+}
+
 CO_TEST_F(OpenFileTest, SmallFileCostsOneCreateAndOneWrite) {
   const int initial_count = count_requests(state);
   CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await session_->create_file({}, {kRootInode, "a"}));
