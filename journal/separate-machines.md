@@ -126,5 +126,7 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
   The balancer weighs bytes, not requests. A new tree gave only 177,000/s too, so the clients may also have been a limit.
 - **One of two `hot-read` runs on 3 nodes did not finish** within about 40 s, and was not diagnosed. Two servers were then
   slow to exit, as large processes are. The guess is a collapse from hedged bulk reads; administrators' connections, unlike
-  clients', do not reserve memory for responses.
+  clients', did not reserve memory for responses. They now do. On one machine with 8,000 sessions, which did not reproduce the
+  failure, that changed 97,000 and 104,000 reads/s to 104,000 and 102,000, and the largest server from 389 and 269 MiB to 148
+  and 219.
 - Not run: NFS, mounts, 100 million files, a cold cache and 1,000 nodes.

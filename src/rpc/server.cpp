@@ -49,7 +49,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   // Nodes send their clients' requests over few connections, which must not wait for each other.
   size_t reserve_response_bytes(size_t byte_count) {
-    if (identity_.role != PeerRole::kClient) return 0;
+    if (identity_.role == PeerRole::kNode) return 0;
     request_bytes_ += byte_count;
     return byte_count;
   }
