@@ -31,3 +31,10 @@ wait-die, which gives the coordinator's side the same freedom from starvation as
 The first sketch locked the destination entry before planning, so that requests for one name queue. Planning waits for
 intents, and an older transaction's prepare waits for the younger planner's lock: a cycle that only a timeout ends. The
 queue is now a lock scope of its own that no transaction claims.
+
+## A wrong assertion
+
+Effects asserted that their rows exist, because the checks imply it. They do not on a deposed leader: simulation seed
+163108 (one in 68,000) had one read an entry from another shard, whose inode its successor had created, and abort. Such a
+commit could never have been acknowledged. It is now a conflict
+(`DeposedLeaderSurvivesMoveOfInodeThatItsSuccessorCreated`).

@@ -75,8 +75,8 @@ Task<Status> ShardLeader::initialize_shard() {
                         .modification_time = now,
                         .change_time = now,
                         .parent = kRootInode};
-    apply_effects(*this, view, {.shard = shard_, .effects = {CreateInode{kRootInode, root}}}, now);
-    return {};
+    return apply_effects(*this, view, {.shard = shard_, .effects = {CreateInode{kRootInode, root}}},
+                         now);
   });
 }
 

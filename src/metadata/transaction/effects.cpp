@@ -4,6 +4,7 @@
 #include "metadata/session/leader_state.h"
 #include "metadata/shard_leader.h"
 #include "metadata/transaction/steps.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -22,8 +23,8 @@ void set_modification_time(PartitionCounters& counters, std::optional<WallTime> 
 
 class EffectWriter {
  public:
-  EffectWriter(ShardLeader& leader, storage::View& view, WallTime now)
-      : leader_(leader), view_(view), now_(now) {}
+  EffectWriter(ShardLeader& leader, storage::View& view, WallTime now, Status& status)
+      : leader_(leader), view_(view), now_(now), status_(status) {}
 
   void operator()(const SetEntry& effect) const {
     const auto& [directory, hash, name] = effect.entry;
@@ -143,13 +144,15 @@ class EffectWriter {
   }
 
  private:
-  // The checks and locks of the transaction guarantee that the row exists.
   template <typename Row>
   [[nodiscard]] Row load_existing_row(const Key& key) const {
     std::optional<Row> row = view_.get_row<Row>(key);
-    REELFS_CHECK(row.has_value(), "shard {} lacks the row of table {} for inode {}",
-                 leader_.get_shard_id(), int{std::string_view(key)[0]}, Key::parse_integer(key, 0));
-    return std::move(*row);
+    if (row) return std::move(*row);
+    record_coverage("metadata.effect_on_missing_row");
+    status_ = make_error(ErrorCode::kConflict, "shard {} lacks the row of table {} for inode {}",
+                         leader_.get_shard_id(), int{std::string_view(key)[0]},
+                         Key::parse_integer(key, 0));
+    return {};
   }
 
   template <typename Row, typename Function>
@@ -182,14 +185,17 @@ class EffectWriter {
   ShardLeader& leader_;
   storage::View& view_;
   WallTime now_;
+  Status& status_;
 };
 
 }  // namespace
 
-void apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
-                   WallTime commit_time) {
-  const EffectWriter writer(leader, view, commit_time);
+Status apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
+                     WallTime commit_time) {
+  Status status;
+  const EffectWriter writer(leader, view, commit_time, status);
   for (const Effect& effect : steps.effects) std::visit(writer, effect);
+  return status;
 }
 
 }  // namespace reelfs::metadata

@@ -75,7 +75,11 @@ Task<Result<rpc::Empty>> Participant::resolve_intent(ResolveRequest request) {
         const Key key = make_intent_key(request.intent);
         const std::optional<IntentRow> intent = view.get_row<IntentRow>(key);
         if (!intent) return {};
-        if (request.commit_time) apply_effects(leader_, view, intent->steps, *request.commit_time);
+        if (request.commit_time) {
+          // A leader that holds the committed intent also holds every row that preceded it.
+          const Status status = apply_effects(leader_, view, intent->steps, *request.commit_time);
+          REELFS_CHECK(status.has_value(), "{}", describe_error(status.error()));
+        }
         view.erase_row(key);
         intents_.erase(request.intent);
         reach_crash_point("metadata.after_resolve");

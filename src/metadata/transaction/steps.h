@@ -143,7 +143,9 @@ Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const Ha
 // Returns kConflict unless every check holds.
 // Error::detail is the directory of a failed CheckParent, and otherwise 0.
 Status validate_checks(storage::View& view, const ShardSteps& steps);
-void apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
-                   WallTime commit_time);
+// Returns kConflict if a row that an effect changes is missing. The checks exclude that, except on
+// a deposed leader, whose plan can name rows that its successor has created.
+Status apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
+                     WallTime commit_time);
 
 }  // namespace reelfs::metadata

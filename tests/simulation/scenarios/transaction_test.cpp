@@ -237,6 +237,41 @@ TEST_F(TransactionTest, MoveCompletesWhileItsLeadersCannotReachEachOther) {
   simulator_.get_network().heal_partitions();
 }
 
+TEST_F(TransactionTest, DeposedLeaderSurvivesMoveOfInodeThatItsSuccessorCreated) {
+  const std::shared_ptr<const ClusterMap> map = get_cluster_map();
+  const auto get_replicas = [&](InodeId inode) {
+    return map->find_shard(get_home_shard(inode))->replicas;
+  };
+  const InodeId destination = create_remote_directory(kRootInode);
+  const std::vector<NodeId> replicas = get_replicas(destination);
+  InodeId source = destination;
+  while (std::ranges::count(replicas, get_replicas(source).front()) > 0)
+    source = create_remote_directory(destination);
+  // The leader now has a range of inode numbers, which its successor will not use.
+  client_.create_file(destination, "earlier");
+  simulator_.run_for(30s);
+  // With a stopped clock the leader does not notice that its followers are gone.
+  SimulatedHost& deposed = cluster_.get_host(replicas[0]);
+  deposed.set_clock_rate(0);
+  simulator_.get_network().partition_hosts(
+      {&deposed}, {&cluster_.get_host(replicas[1]), &cluster_.get_host(replicas[2])});
+  simulator_.run_for(3s);
+  const InodeId frame = client_.create_file(destination, "frame");
+  ASSERT_TRUE(is_ok(
+      client_.run_task(session_.rename_entry({}, {destination, "frame"}, {source, "frame"}))));
+
+  const RenameRequest move{.id = client_.make_request_id(1),
+                           .entry = {destination, "moved"},
+                           .source = {source, "frame"}};
+  EXPECT_FALSE(client_.run_task(
+      session_.get_client().call_node(cluster_.get_address(replicas[0]), move, 1s)));
+  EXPECT_GT(get_coverage("metadata.effect_on_missing_row"), 0);
+  simulator_.get_network().heal_partitions();
+  deposed.set_clock_rate(1);
+  EXPECT_TRUE(is_ok(client_.send_copy(move)));
+  EXPECT_EQ(client_.find_inode(destination, "moved"), frame);
+}
+
 TEST_F(TransactionTest, ExchangeSwapsDirectoriesAndTheirParents) {
   const InodeId left = create_remote_directory(kRootInode);
   const InodeId right = create_remote_directory(left);
