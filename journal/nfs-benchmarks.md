@@ -34,7 +34,7 @@ count is too low. NFS-Ganesha's best `hot-create` was 3,946/s, with 32 sessions 
 
 ## Where the goals are missed
 
-- **`hot-create` does not reach 40,000/s.** A file costs 400 to 720 us of server CPU, against 86 us natively under
+- **`hot-create` did not reach 40,000/s on this busy machine.** On a quiet one it later ran at 56,000 to 58,000/s. A file costs 400 to 720 us of server CPU, against 86 us natively under
   similar load. It takes three commits instead of one (the create, the open and the close) and two client round trips on
   a connection of its own, where native sessions share connections and system calls. The profile is flat: a third is
   system calls, and no lane was more than half busy. Not tried: logging the open with the create, or answering CLOSE
