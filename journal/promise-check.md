@@ -59,3 +59,34 @@ but a scope is not checked beyond its first violation.
 | After the fixes: power loss of all and of one, a pause | 91,962 | 147 | One node: 0.5 s. Pause: 1.0 s. All: 5.1 s (library calls). |
 
 Not covered on real processes: session expiry, stalled or corrupt disks, membership changes under the recorder, and NFS.
+
+## Second review, and the runs after the last fixes
+
+Another reader went through transactions, leases, ReadIndex, the controller's moves, the relay and NFS resends.
+
+- **Fixed:** a directory move retried until an unrelated, removed directory was reclaimed, which takes up to 70 s beside a
+  dead client. A cached parent pointer led to the removed directory, whose check failed first in every attempt, so the
+  stale pointer was never evicted. `MoveCompletesAfterCachedAncestorIsRemoved` fails on the old code.
+- **Open, from reading only:** the rule in [request-records.md](request-records.md) assumes that a slot's previous request
+  has finished. If a caller cancels a mutation and its copy first runs after a split, the slot's next request can run twice
+  if it is also resent across that split.
+- **Open, from reading only:** the limit of 4,096 levels is applied to cached pointers, so one move can get `ENAMETOOLONG`
+  just after such a tree has become shallower.
+
+| Changed test | Verdict |
+|---|---|
+| `PrepareOfForgottenAttemptIsAborted` uses the shard router | As strict: it still requires exactly one aborted intent. Its pin to lane 0 was obsolete and is removed. |
+| `refresh_layout` in `ExactlyOnceTest` | Stricter: the copy must reach the new owner, which a coverage count asserts. |
+| An unlock that returns ENOSPC is recorded as a success | Stricter than an unknown outcome: a lock that remained would be a violation. |
+| The injector recovers a new shard | As strict for data: the history and `fsck` are checked unchanged. It excuses one wait, which `docs/guarantees.md` now names. |
+| A mount's refused rename is repeated through the library | Weaker, by the documented exception: a wrong EISDIR or ENOTDIR, or EINVAL or ENOTEMPTY across directories, that arises only in the mount is not detected. The servers' errors are still checked. |
+
+One round of every default fault per run, two runs at a time on one loaded machine. Every `fsck` was clean, and no
+acknowledged frame was lost.
+
+| Commit | Cluster | Seed | Calls | Violations |
+|---|---|---|---|---|
+| 789fbcd | 5 nodes, 3 replicas | 31 | 109,772 | 0 |
+| 789fbcd | 6 nodes, 5 replicas | 32 | 164,832 | 0 |
+| 8bbdcb3 | 5 nodes, 3 replicas | 33 | 105,343 | 0 |
+| 8bbdcb3 | 6 nodes, 5 replicas | 34 | 98,267 | 0 |
