@@ -67,9 +67,10 @@ Another reader went through transactions, leases, ReadIndex, the controller's mo
 - **Fixed:** a directory move retried until an unrelated, removed directory was reclaimed, which takes up to 70 s beside a
   dead client. A cached parent pointer led to the removed directory, whose check failed first in every attempt, so the
   stale pointer was never evicted. `MoveCompletesAfterCachedAncestorIsRemoved` fails on the old code.
-- **Open, from reading only:** the rule in [request-records.md](request-records.md) assumes that a slot's previous request
+- **Found by reading, and fixed afterwards:** the rule in [request-records.md](request-records.md) assumes that a slot's previous request
   has finished. If a caller cancels a mutation and its copy first runs after a split, the slot's next request can run twice
-  if it is also resent across that split.
+  if it is also resent across that split. An abandoned request now starts a new generation of sequence numbers, across
+  which the rule does not apply (`LateCopyOfAbandonedRequestDoesNotLetItsSuccessorRunTwice`).
 - **Open, from reading only:** the limit of 4,096 levels is applied to cached pointers, so one move can get `ENAMETOOLONG`
   just after such a tree has become shallower.
 

@@ -126,6 +126,7 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
   }
   CO_RETURN_IF_ERROR(check_not_ended());
   auto reply = co_await client_.call(route_, std::move(request));
+  if (slot) slot->mark_answered();
   if (has_error(reply, ErrorCode::kSessionExpired)) has_ended_ = true;
   co_return reply;
 }

@@ -13,7 +13,11 @@ SlotTable::Lease::Lease(SlotTable& table, Semaphore::Permit permit)
   slot = {.sequence = slot.sequence.get_next(), .is_used = true};
 }
 
-SlotTable::Lease::~Lease() { table_.slots_[index_].is_used = false; }
+SlotTable::Lease::~Lease() {
+  Slot& slot = table_.slots_[index_];
+  slot.is_used = false;
+  if (!is_answered_) slot.sequence = start_next_generation(slot.sequence);
+}
 
 RequestId SlotTable::Lease::get_request_id(SessionId session) const {
   return {session, SlotIndex(static_cast<uint32_t>(index_)), table_.slots_[index_].sequence};

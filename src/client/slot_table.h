@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/types.h"
+#include "protocol/sequence_generation.h"
 #include "runtime/semaphore.h"
 
 namespace reelfs::client {
@@ -22,10 +22,14 @@ class SlotTable {
 
     [[nodiscard]] RequestId get_request_id(SessionId session) const;
 
+    // Without this call the request counts as abandoned, and the slot starts a new generation.
+    void mark_answered() { is_answered_ = true; }
+
    private:
     SlotTable& table_;
     Semaphore::Permit permit_;
     size_t index_;
+    bool is_answered_ = false;
   };
 
   Task<Semaphore::Permit> wait_for_slot() { return free_slots_.acquire(); }

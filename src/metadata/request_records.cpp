@@ -2,6 +2,7 @@
 
 #include "metadata/session/leader_state.h"
 #include "metadata/shard_leader.h"
+#include "protocol/sequence_generation.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -12,7 +13,11 @@ RequestHistory load_request_history(ShardLeader& leader, storage::View& view, co
   }
   std::optional<RequestRecord> record = view.get_row<RequestRecord>(make_record_key(id));
   if (!record) return {};
-  if (record->sequence < id.sequence) return {.adoption = record->adoption};
+  if (record->sequence < id.sequence) {
+    // An abandoned request may have run after this one was sent, so its record proves nothing.
+    if (get_generation(record->sequence) != get_generation(id.sequence)) return {};
+    return {.adoption = record->adoption};
+  }
   if (record->sequence == id.sequence) {
     record_coverage("metadata.reply_replayed");
     return {std::move(record->reply)};

@@ -1,4 +1,5 @@
 // Resends and late copies of requests, across splits and removals.
+#include "protocol/sequence_generation.h"
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {
@@ -64,6 +65,26 @@ TEST_F(ExactlyOnceTest, ResendOfFailedUnlinkGetsItsErrorAfterSplit) {
     refresh_layout(*clients[index], index);
     EXPECT_TRUE(has_error(clients[index]->send_copy(make_remove(*clients[index], 1, index)),
                           ErrorCode::kNotFound));
+    EXPECT_EQ(client_.find_inode(directory_, std::to_string(index)), new_file);
+  }
+  EXPECT_GT(get_coverage("metadata.reply_found_at_previous_owner"), 0);
+}
+
+TEST_F(ExactlyOnceTest, LateCopyOfAbandonedRequestDoesNotLetItsSuccessorRunTwice) {
+  const auto clients = start_clients();
+  const uint64_t successor = start_next_generation(SequenceNumber(1)).get_next().value;
+  for (int index = 0; index < kNameCount; ++index) {
+    client_.create_file(directory_, std::to_string(index));
+    ASSERT_TRUE(is_ok(clients[index]->send_copy(make_remove(*clients[index], successor, index))));
+  }
+  split_directory(directory_);
+  for (int index = 0; index < kNameCount; ++index) {
+    TestClient& client = *clients[index];
+    const InodeId new_file = client_.create_file(directory_, std::to_string(index));
+    static_cast<void>(client.send_copy(
+        SetAttributesRequest{.id = client.make_request_id(1), .inode = new_file, .mode = 0600}));
+    refresh_layout(client, index);
+    EXPECT_TRUE(is_ok(client.send_copy(make_remove(client, successor, index))));
     EXPECT_EQ(client_.find_inode(directory_, std::to_string(index)), new_file);
   }
   EXPECT_GT(get_coverage("metadata.reply_found_at_previous_owner"), 0);
