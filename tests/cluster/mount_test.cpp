@@ -103,7 +103,9 @@ TEST_F(MountedClusterTest, OpenFileSurvivesTheDeathOfItsNode) {
 }
 
 TEST_F(MountedClusterTest, OnlyAFatalSignalEndsAReadThatWaitsForTheCluster) {
-  ASSERT_TRUE(run_script("echo content >a/frame"));
+  // The readers use different names: the kernel makes a second lookup of one name wait for the
+  // first, uninterruptibly and without a request to the mount.
+  ASSERT_TRUE(run_script("echo content >a/frame && echo content >a/other"));
   const std::string pids =
       fmt::format("pids='{} {} {}'", get_node(0).pid, get_node(1).pid, get_node(2).pid);
   EXPECT_TRUE(run_script(pids + R"sh(
@@ -111,7 +113,7 @@ TEST_F(MountedClusterTest, OnlyAFatalSignalEndsAReadThatWaitsForTheCluster) {
     trap 'kill -CONT $pids' EXIT
     bash -c 'trap : USR1; read -r line <b/frame && echo "$line"' >output &
     reader=$!
-    cat b/frame &
+    cat b/other &
     killed_reader=$!
     sleep 1
     kill -USR1 $reader
