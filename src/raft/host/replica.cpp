@@ -14,6 +14,7 @@ constexpr size_t kCongestionByteLimit = size_t{16} << 20;
 // A replica whose state machine refuses entries for this long gives up its leadership.
 constexpr TickCount kBlockedApplyTicks = 40;
 constexpr Duration kLogReadRetryDelay = 100ms;
+constexpr Duration kBlockedApplyRetryDelay = 2ms;
 
 }  // namespace
 
@@ -166,6 +167,17 @@ void Replica::apply_entries() {
       scope_.spawn_task(apply_stored_entries(index, last));
     }
   }
+  if (applied_index_ < get_applicable_index() && !state_machine_->can_apply() &&
+      !std::exchange(is_apply_retry_scheduled_, true)) {
+    scope_.spawn_task(retry_blocked_apply());
+  }
+}
+
+// Waiting for the next tick would limit an idle replica to one write-back cache per tick.
+Task<> Replica::retry_blocked_apply() {
+  co_await sleep_for(kBlockedApplyRetryDelay);
+  is_apply_retry_scheduled_ = false;
+  schedule_flush();
 }
 
 void Replica::apply_entry(const Entry& entry) {

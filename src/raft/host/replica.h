@@ -49,6 +49,7 @@ class Replica final : public Group {
   void notify_state_machine();
   [[nodiscard]] LogIndex get_applicable_index() const;
   void apply_entries();
+  Task<> retry_blocked_apply();
   void apply_entry(const Entry& entry);
   Task<std::vector<Entry>> read_stored_entries(LogIndex first, LogIndex last);
   Task<> apply_stored_entries(LogIndex first, LogIndex last);
@@ -63,6 +64,7 @@ class Replica final : public Group {
 
   LogIndex applied_index_;
   bool is_reading_to_apply_ = false;
+  bool is_apply_retry_scheduled_ = false;
   TickCount blocked_apply_ticks_ = 0;
 
   // Set while the state machine believes that it leads.
