@@ -25,3 +25,15 @@
 
 **A wrong guess.** One failure was the injector's own. It restored a backup taken before a node had given its disk an
 identity, which is a lost disk and not a rollback, and then cut all power. The cluster waits by design in that case.
+
+**100,000 seeds.** Seeds 100,000 to 201,999 ran on successive builds, as fixes landed, with about 2,300 checked calls each.
+Four failed. They were not all run again on the last build.
+
+| Seed | Failure | Fix |
+|---|---|---|
+| 105606 | A read returned EIO while the only copy was on a leaving group member. | [chunk-repair.md](chunk-repair.md) |
+| 138817 | A client lost its lock after 46 s away. | [sessions.md](sessions.md) |
+| 163108 | A deposed leader aborted. | [transactions.md](transactions.md) |
+| 176862 | A new leader did not serve for over 20 s, and `fsck` timed out. | With the simulation's tiny cache it applied its backlog at one write-back cache per tick. A blocked apply now retries after 2 ms. The same trace passes with the retry enabled for that term; there is no scripted test. |
+
+The first guess for the last one was a stale leader hint in the router of `fsck`; changing that changed nothing.
