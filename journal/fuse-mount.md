@@ -81,3 +81,9 @@ files; frequent reopening) were stopped after 78,402 and 92,319.
 
 A mount that was stopped with SIGSTOP lost its lock to another mount after 70.9 s. After SIGCONT its
 handles with a lock or a buffered write returned EIO, and its other handle and new opens worked.
+
+## Open: zeros during concurrent appends
+
+`AppendsOfTwoMountsStayWhole` failed once on a loaded machine: two reads returned zeros from a former end of the file
+(offsets 25,000 and 195,000). The final content was right. The probable cause, not confirmed: the last cached page is
+zero-filled past the old end, and the kernel's size grows before that page is invalidated.
