@@ -82,6 +82,17 @@ files; frequent reopening) were stopped after 78,402 and 92,319.
 A mount that was stopped with SIGSTOP lost its lock to another mount after 70.9 s. After SIGCONT its
 handles with a lock or a buffered write returned EIO, and its other handle and new opens worked.
 
+## Review of the change to the signal test
+
+c61bc36 gave the two readers of `OnlyAFatalSignalEndsAReadThatWaitsForTheCluster` different names. A reviewer who did not
+write it found the new test at least as strict as the old one. The signals, the timeouts and both assertions are
+unchanged: the killed reader must exit while every node is stopped, and the other must return the content.
+
+With one name, only the first lookup reached the mount; the kernel held the second in `d_alloc_parallel`. If the killed
+reader came second, no mount could have passed. If it came first, the other reader had no request at the mount when its
+signal was sent. Now both have one in every run. The queued lookup is a limit of the kernel, and `docs/guarantees.md`
+states it.
+
 ## Open: zeros during concurrent appends
 
 `AppendsOfTwoMountsStayWhole` failed once on a loaded machine: two reads returned zeros from a former end of the file
