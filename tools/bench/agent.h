@@ -17,8 +17,8 @@ class Agent {
   virtual Task<bool> run_operation(TimePoint due_time) = 0;
   // How long a closed loop waits, untimed, after a completed operation.
   [[nodiscard]] virtual Duration get_pause() const { return {}; }
-  // Reads back the content that this agent wrote. Called after all operations have finished.
-  virtual Task<> verify_content() { co_return; }
+  // Called after all operations have finished. Most agents read back the content that they wrote.
+  virtual Task<> run_untimed_work() { co_return; }
   // Adds the entries that this agent has created or moved.
   virtual void add_expected_entries(ExpectedListings& /*listings*/) const {}
 };

@@ -59,4 +59,11 @@ std::unique_ptr<Agent> make_move_agent(const AgentContext& context,
 std::unique_ptr<Agent> make_verify_agent(const AgentContext& context,
                                          std::span<const Frame> frames);
 
+inline constexpr const char* kArchiveDirectoryName = "bench-archive";
+
+// Creates the agent's share of the missing files of the archive, and runs no operations.
+std::unique_ptr<Agent> make_fill_agent(const AgentContext& context, uint64_t file_count);
+// Looks up the path of a uniformly random file of the archive.
+std::unique_ptr<Agent> make_random_stat_agent(const AgentContext& context, uint64_t file_count);
+
 }  // namespace reelfs::bench

@@ -67,7 +67,7 @@ class Coordinator {
     CO_ASSIGN_OR_RETURN(bool has_succeeded,
                         co_await agree_on_success(co_await run_phase(&LoopRunner::open_sessions)));
     if (!has_succeeded) co_return Status();
-    if (context_.workload.recorded_frames) {
+    if (!context_.workload.is_timed) {
       co_await run_phase(&LoopRunner::create_agents);
       co_await verify_results({});
       co_return Status();
@@ -231,11 +231,8 @@ Task<Result<RunResult>> run_benchmark(Options options, Environment environment) 
   CO_ASSIGN_OR_RETURN(RunResult result, co_await coordinator.run_phases());
   result.frame_size = workload->frame_size;
   for (const Load& load : workload->loads) result.total_session_count += load.session_count;
-  if (workload->recorded_frames) {
-    result.recorded_frame_count = workload->recorded_frames->size();
-  } else {
-    result.top_directory = dataset.get_top_directory_name();
-  }
+  if (workload->recorded_frames) result.recorded_frame_count = workload->recorded_frames->size();
+  if (workload->is_timed) result.top_directory = dataset.get_top_directory_name();
   co_return result;
 }
 

@@ -28,7 +28,7 @@ struct Environment {
 
 struct RunResult {
   Measurements measurements;
-  // The directory below the root that holds the run's files.
+  // The directory below the root that holds the run's files. Empty for an untimed workload.
   std::string top_directory;
   // Including the sessions of the loads beside the main one.
   size_t total_session_count = 0;

@@ -147,6 +147,33 @@ Task<bool> CheckedSession::check_listing(InodeId directory, ListingDigest expect
       directory, actual.entry_count, expected.entry_count));
 }
 
+Task<std::optional<InodeId>> CheckedSession::find_entry(const EntryName& entry,
+                                                        FileType expected_type) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<FileInfo> file = co_await session_->look_up_entry(entry);
+  recorder_.record_call(start_time);
+  if (file && file->type == expected_type) co_return file->inode;
+  if (file) {
+    report_violation(fmt::format("{} returned {}, expected type={}", describe_call("lookup", entry),
+                                 describe_file(*file), static_cast<int>(expected_type)));
+  } else if (file.error().code != ErrorCode::kNotFound) {
+    report_error(describe_call("lookup", entry), file.error());
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<InodeId>> CheckedSession::create_or_find_entry(const EntryName& entry,
+                                                                  FileType type) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<InodeId> inode = co_await session_->create_entry(entry, type, {});
+  recorder_.record_call(start_time);
+  if (inode) co_return *inode;
+  std::optional<InodeId> existing;
+  if (has_error(inode, ErrorCode::kAlreadyExists)) existing = co_await find_entry(entry, type);
+  if (!existing) report_error(describe_call("create", entry), inode.error());
+  co_return existing;
+}
+
 Task<std::optional<InodeId>> CheckedSession::create_entry(const EntryName& entry, FileType type,
                                                           std::string_view symlink_target) {
   const TimePoint start_time = get_loop().get_time();

@@ -36,7 +36,10 @@ class CheckedSession {
   Task<bool> check_named_content(const EntryName& entry, std::span<const FileContent> candidates);
   Task<bool> check_symlink(InodeId inode, std::string_view expected);
   Task<bool> check_listing(InodeId directory, ListingDigest expected);
+  // Also returns nothing, without recording a failure, if the entry does not exist.
+  Task<std::optional<InodeId>> find_entry(const EntryName& entry, FileType expected_type);
 
+  Task<std::optional<InodeId>> create_or_find_entry(const EntryName& entry, FileType type);
   Task<std::optional<InodeId>> create_entry(const EntryName& entry, FileType type,
                                             std::string_view symlink_target = {});
   Task<std::optional<InodeId>> write_new_file(const EntryName& entry, FileContent content);

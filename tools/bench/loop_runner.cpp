@@ -163,7 +163,7 @@ void LoopRunner::add_expected_entries(ExpectedListings& listings) const {
 Task<bool> LoopRunner::verify_results(std::span<const ExpectedListing> listings) {
   std::vector<Task<>> tasks;
   tasks.reserve(agents_.size());
-  for (const auto& agent : agents_) tasks.push_back(agent->verify_content());
+  for (const auto& agent : agents_) tasks.push_back(agent->run_untimed_work());
   // The loops that have sessions are the first ones, and the main load is on all of them.
   const size_t stride = std::min(
       context_.loop_count, (context_.options.session_count + kMoveGroupSize - 1) / kMoveGroupSize);

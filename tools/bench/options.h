@@ -20,6 +20,8 @@ struct Options {
   std::optional<uint64_t> frame_size;
   // When the frames occupy this many bytes, new frames replace old ones.
   uint64_t frame_space_limit = uint64_t{1} << 30;
+  // The size of the archive of `fill` and `random-stat`. At least 1.
+  uint64_t file_count = 1'000'000;
   // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.
   double move_rate = 100;
   double publish_rate = 1000;

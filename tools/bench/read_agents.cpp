@@ -45,7 +45,7 @@ class RenderAgent final : public Agent {
     co_return true;
   }
 
-  Task<> verify_content() override { return publisher_->verify_content(); }
+  Task<> run_untimed_work() override { return publisher_->run_untimed_work(); }
   void add_expected_entries(ExpectedListings& listings) const override {
     publisher_->add_expected_entries(listings);
   }

@@ -61,10 +61,8 @@ Json describe_summary(const Options& options, const RunResult& result) {
   const Measurements& measured = result.measurements;
   Json summary = {{"violation_count", measured.violations.count},
                   {"error_count", measured.errors.count}};
-  if (result.recorded_frame_count) {
-    summary["recorded_frame_count"] = *result.recorded_frame_count;
-    return summary;
-  }
+  if (result.recorded_frame_count) summary["recorded_frame_count"] = *result.recorded_frame_count;
+  if (result.top_directory.empty()) return summary;
   summary["unissued_count"] = measured.unissued_count;
   summary["longest_stall_ms"] = convert_to_milliseconds(measured.longest_stall);
   summary["worst_10s_p999_ms"] = convert_to_milliseconds(

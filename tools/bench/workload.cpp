@@ -89,6 +89,7 @@ Status define_verify(Workload& workload, const Options& options) {
   if (options.manifest_path.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "workload verify requires --manifest");
   }
+  workload.is_timed = false;
   ASSIGN_OR_RETURN(workload.recorded_frames, read_manifest(options.manifest_path));
   add_main_load(workload, options, [&workload](const AgentContext& context) {
     return make_verify_agent(context, *workload.recorded_frames);
@@ -123,6 +124,15 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
     add_main_load(*workload, options, make_read_agent);
   } else if (options.workload == "move") {
     define_move(*workload, options);
+  } else if (options.workload == "fill") {
+    workload->is_timed = false;
+    add_main_load(*workload, options, [count = options.file_count](const AgentContext& context) {
+      return make_fill_agent(context, count);
+    });
+  } else if (options.workload == "random-stat") {
+    add_main_load(*workload, options, [count = options.file_count](const AgentContext& context) {
+      return make_random_stat_agent(context, count);
+    });
   } else {
     return make_error(ErrorCode::kInvalidArgument, "unknown workload '{}'", options.workload);
   }

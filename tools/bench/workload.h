@@ -9,8 +9,9 @@
 
 namespace reelfs::bench {
 
-inline constexpr std::array kWorkloadNames = {"render",   "peak", "hot-create", "hot-publish",
-                                              "hot-read", "move", "verify"};
+inline constexpr std::array kWorkloadNames = {"render",      "peak",     "hot-create",
+                                              "hot-publish", "hot-read", "move",
+                                              "verify",      "fill",     "random-stat"};
 
 // A number of sessions with the same behavior.
 struct Load {
@@ -27,7 +28,9 @@ struct Load {
 struct Workload {
   DatasetShape shape;
   std::vector<Load> loads;
-  // Set for `verify`, which creates nothing and runs no operations.
+  // False for a workload that has no dataset and runs no operations.
+  bool is_timed = true;
+  // Set for `verify`.
   std::optional<std::vector<Frame>> recorded_frames;
   std::unique_ptr<ManifestWriter> manifest;
   std::vector<ShotLocation> shot_locations;

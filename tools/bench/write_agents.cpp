@@ -54,7 +54,7 @@ class PublishAgent final : public Agent {
     co_return append_to_manifest(frame);
   }
 
-  Task<> verify_content() override {
+  Task<> run_untimed_work() override {
     for (const auto& [frame, inode] : frames_) {
       if (inode) co_await context_.session.check_content(*inode, frame.get_content(frame.version));
     }
@@ -107,7 +107,7 @@ class VerifyAgent final : public Agent {
 
   Task<bool> run_operation(TimePoint /*due_time*/) override { co_return false; }
 
-  Task<> verify_content() override {
+  Task<> run_untimed_work() override {
     for (size_t index = context_.index; index < frames_.size(); index += context_.agent_count) {
       const Frame& frame = frames_[index];
       // The publish that was in flight when the recording ended may have been applied.

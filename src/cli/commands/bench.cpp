@@ -61,7 +61,8 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
   ASSIGN_OR_RETURN(const auto process, create_client_process(config));
   config.client.name = "bench " + arguments.options.workload;
   config.client.preferred_address = arguments.server_address;
-  if (arguments.disables_cache || arguments.options.workload == "peak")
+  if (arguments.disables_cache || arguments.options.workload == "peak" ||
+      arguments.options.workload == "fill" || arguments.options.workload == "random-stat")
     config.client.metadata_cache_bytes = 0;
   const size_t sessions_per_client =
       arguments.sessions_per_connection > 0 ? arguments.sessions_per_connection : SIZE_MAX;
@@ -126,6 +127,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       .add_option("--frame-space", options.frame_space_limit,
                   "Total size of the frames at which new frames start to replace old ones")
       ->transform(CLI::AsSizeValue(false));
+  command.add_option("--file-count", options.file_count, "Files of fill and random-stat")
+      ->check(CLI::PositiveNumber);
   command.add_option("--move-rate", options.move_rate, "Moves per second beside render and peak")
       ->check(is_rate);
   command.add_option("--publish-rate", options.publish_rate, "Publishes per second beside peak")
@@ -178,7 +181,7 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--server", arguments->server_address,
                      "Send every request through this node whenever it works");
   command.add_flag("--no-cache", arguments->disables_cache,
-                   "Send every read to the cluster, as peak always does");
+                   "Send every read to the cluster, as peak and random-stat always do");
   command.add_flag("--json", arguments->prints_json, "Print one line of JSON");
   set_command_action(command, [arguments] { return run_bench(*arguments); });
 }

@@ -151,6 +151,16 @@ CO_TEST_F(BenchmarkTest, ManifestVerifiesReplacedFramesAndDetectsLoss) {
   EXPECT_EQ(co_await count_violations("verify"), 2);
 }
 
+CO_TEST_F(BenchmarkTest, FillExtendsTheArchiveThatRandomStatRequires) {
+  options_.file_count = 150;
+  EXPECT_EQ(co_await count_violations("fill", Defect::kNone), 0);
+  EXPECT_EQ(co_await count_violations("random-stat", Defect::kNone), 0);
+  options_.file_count = 950;
+  EXPECT_GT(co_await count_violations("random-stat", Defect::kNone), 0);
+  EXPECT_EQ(co_await count_violations("fill", Defect::kNone), 0);
+  EXPECT_EQ(co_await count_violations("random-stat", Defect::kNone), 0);
+}
+
 CO_TEST_F(BenchmarkTest, RejectsUnknownWorkload) {
   EXPECT_TRUE(has_error(co_await run_workload("unknown"), ErrorCode::kInvalidArgument));
 }
