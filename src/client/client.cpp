@@ -15,6 +15,9 @@ namespace {
 constexpr int kHedgeLatencyFactor = 4;
 constexpr int kLatencyAverageWeight = 16;
 constexpr int kBulkHedgeDelayFactor = 2;
+// TCP repairs a lost segment after 200 ms or more. Failing a connection for that would send its
+// whole window again, which adds to the congestion that caused the loss.
+constexpr int kBulkSilenceTimeoutFactor = 4;
 // One gateway lane encrypts each written byte twice, which would limit a stream to a fraction of
 // the disks' rate. This many gateways serve a session's bulk transfers, each on its own connection.
 constexpr uint64_t kStripeCount = 6;
@@ -32,6 +35,8 @@ Duration add_jitter(Duration delay) {
 Client::Client(Network& network, ClientOptions options)
     : options_(std::move(options)),
       endpoint_(network, {.silence_timeout = options_.silence_timeout}),
+      bulk_endpoint_(network,
+                     {.silence_timeout = kBulkSilenceTimeoutFactor * options_.silence_timeout}),
       selector_(options_.addresses, options_.preferred_address),
       own_route_{.seed = get_loop().generate_random()},
       metadata_budget_(options_.metadata_cache_bytes),
@@ -103,9 +108,9 @@ rpc::Channel& Client::get_channel(const std::string& address, const Route& route
   const uint64_t lane = traits.is_bulk && data_lane_count_ > 0
                             ? metadata_lane_count_ + route.seed % data_lane_count_
                             : lane_key % metadata_lane_count_;
-  return endpoint_.get_channel(
-      address, LaneIndex(static_cast<uint16_t>(lane)),
-      traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
+  return (traits.is_bulk ? bulk_endpoint_ : endpoint_)
+      .get_channel(address, LaneIndex(static_cast<uint16_t>(lane)),
+                   traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
 }
 
 Duration Client::get_hedge_delay(CallTraits traits) const {

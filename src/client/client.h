@@ -13,6 +13,7 @@
 #include "client/memory_budget.h"
 #include "client/node_selector.h"
 #include "client/proof_table.h"
+#include "client/transfer_limiter.h"
 #include "protocol/data_operations.h"
 #include "protocol/lock_operations.h"
 #include "rpc/endpoint.h"
@@ -58,6 +59,7 @@ struct CallTraits {
   std::optional<ShardId> shard;
   // The file offset of a read or write. Bulk transfers are striped over gateways by it.
   uint64_t offset = 0;
+  size_t transfer_size = 0;
 };
 
 // Larger reads and writes go to a data lane.
@@ -68,11 +70,14 @@ CallTraits get_call_traits(const Request& /*request*/) {
   return {};
 }
 inline CallTraits get_call_traits(const ReadRequest& request) {
-  return {.is_bulk = request.length > kMaximumMetadataLaneTransfer, .offset = request.offset};
+  return {.is_bulk = request.length > kMaximumMetadataLaneTransfer,
+          .offset = request.offset,
+          .transfer_size = request.length};
 }
 inline CallTraits get_call_traits(const WriteRequest& request) {
   return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer,
-          .offset = request.offset.value_or(0)};
+          .offset = request.offset.value_or(0),
+          .transfer_size = request.data.size()};
 }
 inline CallTraits get_call_traits(const TestLockRequest& request) {
   return {.server_wait = request.wait_timeout};
@@ -126,8 +131,8 @@ class Client {
   static constexpr Duration kAttemptTimeout = 30s;
 
   template <typename Request>
-  static Task<Status> attempt_call(rpc::Channel& channel, Request request,
-                                   std::optional<Result<typename Request::Response>>& final_reply);
+  Task<Status> attempt_call(rpc::Channel& channel, Request request,
+                            std::optional<Result<typename Request::Response>>& final_reply);
   static void plant_new_identity(RequestId& id);
 
   void count_forwarded_request();
@@ -147,6 +152,8 @@ class Client {
 
   ClientOptions options_;
   rpc::Endpoint endpoint_;
+  rpc::Endpoint bulk_endpoint_;
+  TransferLimiter transfer_limiter_;
   NodeSelector selector_;
   LeaderLocator locator_;
   std::shared_ptr<ProofTable> proofs_ =
@@ -205,7 +212,11 @@ std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& re
 template <typename Request>
 Task<Status> Client::attempt_call(rpc::Channel& channel, Request request,
                                   std::optional<Result<typename Request::Response>>& final_reply) {
-  auto reply = co_await channel.call(std::move(request), kAttemptTimeout);
+  const CallTraits traits = get_call_traits(request);
+  auto reply =
+      co_await (traits.is_bulk ? transfer_limiter_.call(channel, std::move(request),
+                                                        traits.transfer_size, kAttemptTimeout)
+                               : channel.call(std::move(request), kAttemptTimeout));
   if (!reply && is_transient(reply.error().code)) co_return make_error(std::move(reply.error()));
   if (!final_reply) final_reply.emplace(std::move(reply));
   co_return Status();

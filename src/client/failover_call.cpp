@@ -27,7 +27,8 @@ Duration Client::FailoverCall::start_due_attempt(TimePoint now) {
   if (now < next_attempt_time_) return next_attempt_time_ - now;
   const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
   next_attempt_time_ = now + (hedges_early ? Duration(100us) : client_.get_hedge_delay(traits_));
-  if (const std::optional<size_t> node_index = select_next_node()) {
+  if (const std::optional<size_t> node_index = select_next_node();
+      node_index && !would_hedge_wait(*node_index)) {
     if (!pending_nodes_.empty()) record_coverage("client.hedged_request");
     tried_nodes_.push_back(*node_index);
     pending_nodes_.push_back(*node_index);
@@ -51,9 +52,18 @@ std::optional<size_t> Client::FailoverCall::select_next_node() {
   return selector.select_node(route_, tried_nodes_);
 }
 
+rpc::Channel& Client::FailoverCall::get_channel(size_t node_index) {
+  return client_.get_channel(client_.selector_.get_address(node_index), route_, traits_);
+}
+
+// Hedges that wait for a window would be sent in step with their originals.
+bool Client::FailoverCall::would_hedge_wait(size_t node_index) {
+  return traits_.is_bulk && !pending_nodes_.empty() &&
+         client_.transfer_limiter_.is_window_full(get_channel(node_index));
+}
+
 Task<> Client::FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
-  rpc::Channel& channel =
-      client_.get_channel(client_.selector_.get_address(node_index), route_, traits_);
+  rpc::Channel& channel = get_channel(node_index);
   Status status = co_await attempt_(channel, attempt_count_++ > 0);
   pending_nodes_.erase(std::ranges::find(pending_nodes_, node_index));
   if (status) {

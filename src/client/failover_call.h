@@ -26,6 +26,8 @@ class Client::FailoverCall {
   using NodeIndexes = absl::InlinedVector<size_t, kMaximumConcurrentAttempts>;
 
   std::optional<size_t> select_next_node();
+  rpc::Channel& get_channel(size_t node_index);
+  bool would_hedge_wait(size_t node_index);
   Task<> run_attempt(size_t node_index, TimePoint start_time);
   void handle_final_reply(size_t node_index, Duration latency);
   void handle_failure(Error error);

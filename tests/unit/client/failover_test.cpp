@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/wait_for_all.h"
 #include "unit/client/fake_cluster.h"
 
 namespace reelfs::client {
@@ -74,6 +75,18 @@ CO_TEST_F(FailoverTest, StopsHedgingWhenEveryRequestIsSlow) {
   state.remove_ids.clear();
   for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await remove_file());
   EXPECT_EQ(state.remove_ids.size(), 20);
+}
+
+CO_TEST_F(FailoverTest, HedgesOnCongestedNetworkDoNotMultiplyTransfers) {
+  constexpr int kReadCount = 400;
+  constexpr uint32_t kReadSize = 256 << 10;
+  state.content.resize(kReadSize);
+  simulator_.get_network().set_conditions({.bytes_per_second = 4 << 20});
+  std::vector<Task<Result<ReadResponse>>> reads;
+  while (reads.size() < kReadCount)
+    reads.push_back(session_->call(ReadRequest{.length = kReadSize}));
+  for (const auto& reply : co_await wait_for_all(std::move(reads))) EXPECT_TRUE(is_ok(reply));
+  EXPECT_LT(state.read_count, 2 * kReadCount);
 }
 
 TEST(NodeSelectorTest, SpreadsSessionsOfSuspectedNodeAndMovesNoOthers) {
