@@ -13,6 +13,8 @@ class Agent {
  public:
   virtual ~Agent() = default;
 
+  // Called before the run starts. A failure that the session records ends the benchmark.
+  virtual Task<> prepare_run() { co_return; }
   // Returns whether the operation completed with the expected answers.
   virtual Task<bool> run_operation(TimePoint due_time) = 0;
   // How long a closed loop waits, untimed, after a completed operation.

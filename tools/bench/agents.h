@@ -49,8 +49,12 @@ std::unique_ptr<Agent> make_publish_agent(const AgentContext& context, PublishOp
 std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options);
 // Issues one call of the studio's peak mix.
 std::unique_ptr<Agent> make_peak_agent(const AgentContext& context);
-// Opens and reads a texture of the smallest class, or of the next one.
-std::unique_ptr<Agent> make_read_agent(const AgentContext& context);
+// Opens and reads a texture of the smallest class, or of the next one. With `walks_paths`, it first
+// looks up each component of the texture's path.
+std::unique_ptr<Agent> make_read_agent(const AgentContext& context, bool walks_paths);
+// Locks and appends a record through a handle that stays open, checks an earlier lock, and
+// publishes a frame.
+std::unique_ptr<Agent> make_storm_agent(const AgentContext& context, PublishOptions options);
 // Moves one of the shots whose index is context.index modulo context.agent_count. With
 // `races_for_loops`, there must be one shot per agent.
 std::unique_ptr<Agent> make_move_agent(const AgentContext& context,

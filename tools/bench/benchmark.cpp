@@ -79,7 +79,9 @@ class Coordinator {
                         co_await exchange_values(group_, context_.dataset.list_inodes()));
     if (!is_first_process()) CO_RETURN_IF_ERROR(context_.dataset.adopt_inodes(inodes.front()));
     // This exchange is also the barrier at which the processes start together.
-    CO_RETURN_IF_ERROR(co_await agree_on_success(co_await run_phase(&LoopRunner::create_agents)));
+    CO_ASSIGN_OR_RETURN(has_succeeded,
+                        co_await agree_on_success(co_await run_phase(&LoopRunner::create_agents)));
+    if (!has_succeeded) co_return Status();
     CO_ASSIGN_OR_RETURN(has_succeeded, co_await agree_on_success(co_await run_loads()));
     if (!has_succeeded) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto parts,

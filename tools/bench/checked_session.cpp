@@ -207,4 +207,44 @@ Task<RenameOutcome> CheckedSession::rename_entry(const EntryName& source,
   co_return RenameOutcome::kFailed;
 }
 
+Task<std::unique_ptr<HeldFile>> CheckedSession::create_unlinked_file(const EntryName& entry) {
+  Result<std::unique_ptr<HeldFile>> file = co_await session_->create_unlinked_file(entry);
+  recorder_.record_progress();
+  if (file) co_return std::move(*file);
+  report_error(describe_call("create", entry), file.error());
+  co_return nullptr;
+}
+
+Task<bool> CheckedSession::check_append(HeldFile& file, FileContent content, uint64_t offset) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<uint64_t> actual = co_await file.append_data(pattern_.get_block(content, offset));
+  recorder_.record_call(start_time, 0, actual ? content.size - offset : 0);
+  if (!actual) co_return report_error("append", actual.error());
+  if (*actual == offset) co_return true;
+  co_return report_violation(
+      fmt::format("append returned offset {}, expected {}", *actual, offset));
+}
+
+Task<bool> CheckedSession::check_lock(HeldFile& file, FileLock lock, bool expects_grant) {
+  const TimePoint start_time = get_loop().get_time();
+  const Result<bool> is_granted = co_await file.try_lock(lock);
+  recorder_.record_call(start_time);
+  if (!is_granted) co_return report_error("lock", is_granted.error());
+  if (*is_granted == expects_grant) co_return true;
+  co_return report_violation(fmt::format("lock of owner {} at offset {} was {}", lock.owner,
+                                         lock.first_byte,
+                                         *is_granted ? "granted despite a conflict" : "refused"));
+}
+
+Task<bool> CheckedSession::check_held_content(HeldFile& file, FileContent expected) {
+  const Result<Bytes> data = co_await file.read_content();
+  recorder_.record_progress();
+  if (!data) co_return report_error("read of an open file", data.error());
+  if (data->size() == expected.size && pattern_.matches_content(expected, 0, data->get_view()))
+    co_return true;
+  co_return report_violation(
+      fmt::format("read of an open file returned wrong content: size={} expected_size={}",
+                  data->size(), expected.size));
+}
+
 }  // namespace reelfs::bench

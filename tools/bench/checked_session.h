@@ -45,6 +45,13 @@ class CheckedSession {
   Task<std::optional<InodeId>> write_new_file(const EntryName& entry, FileContent content);
   Task<RenameOutcome> rename_entry(const EntryName& source, const EntryName& destination,
                                    bool may_form_loop = false);
+
+  Task<std::unique_ptr<HeldFile>> create_unlinked_file(const EntryName& entry);
+  // Appends the part of `content` from `offset` on, which must be the file's size.
+  Task<bool> check_append(HeldFile& file, FileContent content, uint64_t offset);
+  Task<bool> check_lock(HeldFile& file, FileLock lock, bool expects_grant);
+  Task<bool> check_held_content(HeldFile& file, FileContent expected);
+
   Task<Status> close_session() { return session_->close_session(); }
 
   Recorder& get_recorder() { return recorder_; }

@@ -51,7 +51,8 @@ Dataset::Dataset(const DatasetShape& shape, uint64_t seed, uint64_t run_id)
   hot_directory = add_deep_directory("output", "frames", kMaximumDirectoryDepth);
   add_tools(shape.tool_directory_count);
   for (size_t index = 0; index < textures.size(); ++index) {
-    textures[index] = add_textures(kTextureClasses[index], shape.texture_counts[index]);
+    textures[index] =
+        add_textures(kTextureClasses[index], shape.texture_counts[index], shape.texture_size);
   }
   if (shape.shot_count > 0) add_shots(shape.shot_count);
 }
@@ -110,14 +111,16 @@ void Dataset::add_tools(size_t directory_count) {
   stable_nodes = NodeSet(std::move(files_and_ancestors));
 }
 
-NodeSet Dataset::add_textures(const TextureClass& texture_class, size_t count) {
+NodeSet Dataset::add_textures(const TextureClass& texture_class, size_t count,
+                              std::optional<uint64_t> fixed_size) {
   const auto minimum_size = static_cast<double>(texture_class.minimum_size);
   const double size_ratio = static_cast<double>(texture_class.maximum_size) / minimum_size;
   std::vector<Node*> files;
   for (size_t index = 0; index < count; ++index) {
     // Sizes are log-uniform and independent of the seed, so that runs are comparable.
     const double quantile = std::fmod(0.5 + static_cast<double>(index) * std::numbers::phi, 1);
-    const auto size = static_cast<uint64_t>(minimum_size * std::pow(size_ratio, quantile));
+    const uint64_t size =
+        fixed_size.value_or(static_cast<uint64_t>(minimum_size * std::pow(size_ratio, quantile)));
     Node* directory = add_deep_directory("assets", "textures", kMaximumDirectoryDepth);
     files.push_back(
         add_node(directory, fmt::format("texture{}_{}.tx", index, size), FileType::kRegular, size));

@@ -47,6 +47,8 @@ struct DatasetShape {
   size_t tool_directory_count = 0;
   // The number of textures of each class in kTextureClasses.
   std::array<size_t, 3> texture_counts{};
+  // Replaces the sizes of the classes.
+  std::optional<uint64_t> texture_size;
   size_t shot_count = 0;
 };
 
@@ -91,7 +93,8 @@ class Dataset {
   Node* add_node(Node* parent, std::string name, FileType type, uint64_t size = 0);
   Node* add_deep_directory(const std::string& area, std::string name, size_t maximum_depth);
   void add_tools(size_t directory_count);
-  NodeSet add_textures(const TextureClass& texture_class, size_t count);
+  NodeSet add_textures(const TextureClass& texture_class, size_t count,
+                       std::optional<uint64_t> fixed_size);
   void add_shots(size_t count);
 
   Random random_;

@@ -105,7 +105,12 @@ Task<bool> LoopRunner::create_agents() {
                                        .random = Random(mix_seeds(context_.options.seed, agent_id)),
                                        .content_seed = mix_seeds(context_.run_id, agent_id)}));
   }
-  co_return true;
+  std::vector<Task<>> tasks;
+  tasks.reserve(agents_.size());
+  for (const auto& agent : agents_) tasks.push_back(agent->prepare_run());
+  co_await run_while_progressing("setup", wait_for_all(std::move(tasks)),
+                                 context_.options.progress_timeout);
+  co_return get_measurements().errors.count + get_measurements().violations.count == 0;
 }
 
 TimePoint LoopRunner::take_due_time(Schedule& schedule) {

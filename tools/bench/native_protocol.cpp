@@ -12,6 +12,23 @@ Result<FileInfo> convert_attributes(const Result<Attributes>& attributes) {
       [](const Attributes& value) { return FileInfo{value.inode, value.type, value.size}; });
 }
 
+class NativeHeldFile final : public HeldFile {
+ public:
+  explicit NativeHeldFile(std::unique_ptr<client::OpenFile> file) : file_(std::move(file)) {}
+
+  Task<Result<uint64_t>> append_data(Bytes data) override {
+    return file_->append_data(std::move(data));
+  }
+  Task<Result<Bytes>> read_content() override { return file_->read_at(0, kMaximumFileSize); }
+  Task<Result<bool>> try_lock(FileLock lock) override {
+    CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await file_->set_lock(lock));
+    co_return !conflict;
+  }
+
+ private:
+  std::unique_ptr<client::OpenFile> file_;
+};
+
 // Acts as root, which needs no preparation of the root directory.
 class NativeSession final : public ProtocolSession {
  public:
@@ -76,6 +93,14 @@ class NativeSession final : public ProtocolSession {
       if (page.is_last_page || page.entries.empty()) co_return Status();
       request.cookie = page.entries.back().cookie;
     }
+  }
+
+  Task<Result<std::unique_ptr<HeldFile>>> create_unlinked_file(const EntryName& entry) override {
+    client::CreateFileOptions options;
+    options.open.is_direct = true;
+    CO_ASSIGN_OR_RETURN(auto file, co_await session_->create_file({}, entry, options));
+    CO_RETURN_IF_ERROR(co_await session_->remove_entry({}, entry));
+    co_return std::make_unique<NativeHeldFile>(std::move(file));
   }
 
   Task<Status> close_session() override { return session_->close_session(); }

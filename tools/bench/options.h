@@ -20,6 +20,10 @@ struct Options {
   std::optional<uint64_t> frame_size;
   // When the frames occupy this many bytes, new frames replace old ones.
   uint64_t frame_space_limit = uint64_t{1} << 30;
+  // The size of every texture. Default: the sizes of kTextureClasses.
+  std::optional<uint64_t> texture_size;
+  // `hot-read` resolves the path of a texture from the root before each read.
+  bool walks_paths = false;
   // The size of the archive of `fill` and `random-stat`. At least 1.
   uint64_t file_count = 1'000'000;
   // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "bench/content_pattern.h"
+#include "protocol/lock_operations.h"
 #include "protocol/namespace_operations.h"
 #include "runtime/task.h"
 
@@ -26,6 +27,19 @@ struct FileInfo {
 
 using DataVisitor = absl::FunctionRef<void(uint64_t offset, std::string_view data)>;
 using EntryVisitor = absl::FunctionRef<void(std::string_view name, InodeId inode)>;
+
+// A file that stays open across operations. Its session outlives it.
+class HeldFile {
+ public:
+  virtual ~HeldFile() = default;
+
+  // Returns the offset of the data.
+  virtual Task<Result<uint64_t>> append_data(Bytes data) = 0;
+  // Reads from the servers, not from a cache.
+  virtual Task<Result<Bytes>> read_content() = 0;
+  // Returns false if another owner has a conflicting lock.
+  virtual Task<Result<bool>> try_lock(FileLock lock) = 0;
+};
 
 // One session of the file system.
 class ProtocolSession {
@@ -46,6 +60,10 @@ class ProtocolSession {
   virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;
   virtual Task<Status> rename_entry(const EntryName& source, const EntryName& destination) = 0;
   virtual Task<Status> list_directory(InodeId directory, EntryVisitor visitor) = 0;
+  // Exclusively creates and opens a file, and removes its name.
+  virtual Task<Result<std::unique_ptr<HeldFile>>> create_unlinked_file(const EntryName& /*entry*/) {
+    co_return make_error(ErrorCode::kNotSupported, "this workload needs --protocol native");
+  }
   virtual Task<Status> close_session() = 0;
 };
 

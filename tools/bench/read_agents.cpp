@@ -128,16 +128,29 @@ class PeakAgent final : public Agent {
 
 class ReadAgent final : public Agent {
  public:
-  explicit ReadAgent(const AgentContext& context) : context_(context) {}
+  ReadAgent(const AgentContext& context, bool walks_paths)
+      : context_(context), walks_paths_(walks_paths) {}
 
   Task<bool> run_operation(TimePoint /*due_time*/) override {
     const bool is_small = generate_fraction(context_.random) < kTextureClasses[0].read_share;
     const Node& texture = context_.dataset.textures[is_small ? 0 : 1].choose_node(context_.random);
-    return context_.session.check_content(texture.info.inode, texture.get_content());
+    if (walks_paths_ && !co_await walk_path(texture)) co_return false;
+    co_return co_await context_.session.check_content(texture.info.inode, texture.get_content());
   }
 
  private:
+  Task<bool> walk_path(const Node& file) {
+    std::vector<const Node*> path;
+    for (const Node* node = &file; node != nullptr; node = node->parent) path.push_back(node);
+    for (; !path.empty(); path.pop_back()) {
+      if (!co_await context_.session.check_lookup(path.back()->entry, path.back()->info))
+        co_return false;
+    }
+    co_return true;
+  }
+
   AgentContext context_;
+  bool walks_paths_;
 };
 
 }  // namespace
@@ -150,8 +163,8 @@ std::unique_ptr<Agent> make_peak_agent(const AgentContext& context) {
   return std::make_unique<PeakAgent>(context);
 }
 
-std::unique_ptr<Agent> make_read_agent(const AgentContext& context) {
-  return std::make_unique<ReadAgent>(context);
+std::unique_ptr<Agent> make_read_agent(const AgentContext& context, bool walks_paths) {
+  return std::make_unique<ReadAgent>(context, walks_paths);
 }
 
 }  // namespace reelfs::bench

@@ -77,6 +77,15 @@ void define_hot_publish(Workload& workload, const Options& options) {
   });
 }
 
+void define_storm(Workload& workload, const Options& options) {
+  workload.shape.shot_count = kShotCount;
+  const PublishOptions publishing =
+      configure_publishing(workload, options, kHotFrameSize, options.session_count);
+  add_main_load(workload, options, [publishing](const AgentContext& context) {
+    return make_storm_agent(context, publishing);
+  });
+}
+
 void define_move(Workload& workload, const Options& options) {
   workload.shape.shot_count = options.session_count;
   workload.shot_locations.resize(options.session_count);
@@ -121,7 +130,12 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
     define_hot_publish(*workload, options);
   } else if (options.workload == "hot-read") {
     workload->shape.texture_counts = {4, 2, 0};
-    add_main_load(*workload, options, make_read_agent);
+    add_main_load(*workload, options,
+                  [walks_paths = options.walks_paths](const AgentContext& context) {
+                    return make_read_agent(context, walks_paths);
+                  });
+  } else if (options.workload == "storm") {
+    define_storm(*workload, options);
   } else if (options.workload == "move") {
     define_move(*workload, options);
   } else if (options.workload == "fill") {
@@ -136,6 +150,7 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
   } else {
     return make_error(ErrorCode::kInvalidArgument, "unknown workload '{}'", options.workload);
   }
+  workload->shape.texture_size = options.texture_size;
   return workload;
 }
 

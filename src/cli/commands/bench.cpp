@@ -121,7 +121,7 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   command
       .add_option_function<uint64_t>(
           "--frame-size", [&options](uint64_t size) { options.frame_size = size; },
-          "Size of a frame; by default 256KiB in render, 16KiB in peak, 1KiB in hot-publish")
+          "Size of a frame; by default 256KiB in render, 16KiB in peak, else 1KiB")
       ->transform(CLI::AsSizeValue(false));
   command
       .add_option("--frame-space", options.frame_space_limit,
@@ -129,6 +129,13 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->transform(CLI::AsSizeValue(false));
   command.add_option("--file-count", options.file_count, "Files of fill and random-stat")
       ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<uint64_t>(
+          "--texture-size", [&options](uint64_t size) { options.texture_size = size; },
+          "Size of every texture of render and hot-read; by default the sizes vary")
+      ->transform(CLI::AsSizeValue(false));
+  command.add_flag("--walk-paths", options.walks_paths,
+                   "Resolve the path from the root before each read of hot-read");
   command.add_option("--move-rate", options.move_rate, "Moves per second beside render and peak")
       ->check(is_rate);
   command.add_option("--publish-rate", options.publish_rate, "Publishes per second beside peak")

@@ -73,7 +73,8 @@ class BenchmarkTest : public SimulatedTest {
 };
 
 CO_TEST_F(BenchmarkTest, EveryWorkloadPassesOnCorrectFileSystem) {
-  for (const char* workload : {"render", "peak", "hot-create", "hot-publish", "hot-read", "move"}) {
+  for (const char* workload :
+       {"render", "peak", "hot-create", "hot-publish", "hot-read", "move", "storm"}) {
     CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload(workload));
     SCOPED_TRACE(format_text_report(options_, {}, result));
     const auto report = nlohmann::json::parse(format_json_report(options_, {}, result));
@@ -93,6 +94,20 @@ CO_TEST_F(BenchmarkTest, DetectsEachDefect) {
   EXPECT_GT(co_await count_violations("move", Defect::kLostRename), 0);
   EXPECT_GT(co_await count_violations("move", Defect::kAcceptedLoop), 0);
   EXPECT_GT(co_await count_violations("peak", Defect::kPhantomEntry), 0);
+  for (const Defect defect : {Defect::kRepeatedAppend, Defect::kLostLock, Defect::kLostHandle}) {
+    EXPECT_GT(co_await count_violations("storm", defect), 0);
+  }
+}
+
+CO_TEST_F(BenchmarkTest, HotReadWalksPathsToTexturesOfRequestedSize) {
+  options_.texture_size = 100;
+  options_.walks_paths = true;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-read"));
+  const Histogram& latency = result.measurements.get_metric(Metric::kOperation).latency;
+  EXPECT_EQ(result.measurements.violations.count, 0);
+  EXPECT_GT(latency.get_quantile(0.01), 8 * state_.latency);
+  EXPECT_NEAR(result.measurements.read_bytes, 100 * latency.get_count(),
+              100 * options_.session_count);
 }
 
 CO_TEST_F(BenchmarkTest, ProcessesShareOneRateTreeAndResult) {

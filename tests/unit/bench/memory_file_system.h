@@ -15,6 +15,9 @@ enum class Defect : uint8_t {
   kCorruptWrite,
   kAcceptedLoop,
   kPhantomEntry,
+  kRepeatedAppend,
+  kLostLock,
+  kLostHandle,
 };
 
 struct MemoryFileSystem {
@@ -38,6 +41,30 @@ struct MemoryFileSystem {
   // Calls that start in this interval finish at its end.
   TimePoint outage_start;
   TimePoint outage_end;
+};
+
+class MemoryHeldFile final : public HeldFile {
+ public:
+  explicit MemoryHeldFile(MemoryFileSystem& state) : state_(state) {}
+
+  Task<Result<uint64_t>> append_data(Bytes data) override {
+    if (state_.should_fail(Defect::kLostHandle)) co_return make_error(ErrorCode::kStaleInode);
+    const uint64_t offset = content_.size();
+    content_.append(data.get_view());
+    if (state_.should_fail(Defect::kRepeatedAppend)) content_.append(data.get_view());
+    co_return offset;
+  }
+  Task<Result<Bytes>> read_content() override { co_return Bytes(content_); }
+  Task<Result<bool>> try_lock(FileLock lock) override {
+    if (state_.should_fail(Defect::kLostLock)) owners_.clear();
+    co_return owners_.try_emplace(lock.first_byte, lock.owner).first->second == lock.owner;
+  }
+
+ private:
+  MemoryFileSystem& state_;
+  std::string content_;
+  // By first byte.
+  std::map<uint64_t, LockOwnerId> owners_;
 };
 
 class MemorySession final : public ProtocolSession {
@@ -115,6 +142,11 @@ class MemorySession final : public ProtocolSession {
     co_await wait_for_reply();
     for (const auto& [name, inode] : state_.files[directory].entries) visitor(name, inode);
     co_return Status();
+  }
+
+  Task<Result<std::unique_ptr<HeldFile>>> create_unlinked_file(
+      const EntryName& /*entry*/) override {
+    co_return std::make_unique<MemoryHeldFile>(state_);
   }
 
   Task<Status> close_session() override { co_return Status(); }
