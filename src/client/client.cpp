@@ -154,8 +154,8 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
   data_lane_count_ = directory.data_lane_count;
   if (options_.discovers_nodes && options_.preferred_address.empty() &&
       !directory.leader_indexes.empty()) {
-    direct_routing_threshold_ =
-        options_.direct_routing_rate * directory.addresses.size() * metadata_lane_count_;
+    cluster_lane_count_ = directory.addresses.size() * metadata_lane_count_;
+    direct_routing_threshold_ = options_.direct_routing_rate * cluster_lane_count_;
     locator_.set_directory(directory, selector_);
   }
   co_return Status();

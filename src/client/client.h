@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/hot_read_detector.h"
 #include "client/leader_locator.h"
 #include "client/memory_budget.h"
 #include "client/node_selector.h"
@@ -156,6 +157,7 @@ class Client {
   TransferLimiter transfer_limiter_;
   NodeSelector selector_;
   LeaderLocator locator_;
+  HotReadDetector hot_reads_;
   std::shared_ptr<ProofTable> proofs_ =
       options_.proofs ? options_.proofs : std::make_shared<ProofTable>();
   Route own_route_;
@@ -167,6 +169,7 @@ class Client {
   bool has_node_directory_ = false;
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
+  size_t cluster_lane_count_ = 1;
   // Moving averages, indexed by CallTraits::is_bulk.
   std::array<Duration, 2> average_latencies_{};
   MemoryBudget metadata_budget_;
@@ -198,6 +201,8 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
 template <typename Request>
 std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& request) {
   if (!is_routing_direct_ || should_force_path("client.forward_request")) return std::nullopt;
+  const std::optional<uint32_t> read_hash = hash_mergeable_read(request);
+  if (read_hash && hot_reads_.count_read(*read_hash, cluster_lane_count_)) return std::nullopt;
   if constexpr (requires { request.entry; }) {
     return locate_entry(request.entry);
   } else if constexpr (requires { request.inode; }) {

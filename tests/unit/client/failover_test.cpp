@@ -89,6 +89,22 @@ CO_TEST_F(FailoverTest, HedgesOnCongestedNetworkDoNotMultiplyTransfers) {
   EXPECT_LT(state.read_count, 2 * kReadCount);
 }
 
+CO_TEST_F(FailoverTest, SendsReadsToLeaderExceptHotOnes) {
+  constexpr int kReadCount = 1000;
+  state.directory.leader_indexes = {0};
+  Client client(simulator_.get_test_process().get_network(),
+                {.addresses = {"node0:1"}, .direct_routing_rate = 0});
+  CO_ASSERT_OK(co_await client.discover_nodes());
+  for (const bool is_hot : {false, true}) {
+    state.request_counts.clear();
+    for (uint64_t index = 0; index < kReadCount; ++index) {
+      Route route{.seed = index};
+      CO_ASSERT_OK(co_await client.call(route, GetAttributesRequest{InodeId(is_hot ? 1 : index)}));
+    }
+    EXPECT_EQ(state.request_counts["node0:1"] < kReadCount / 2, is_hot);
+  }
+}
+
 TEST(NodeSelectorTest, SpreadsSessionsOfSuspectedNodeAndMovesNoOthers) {
   const std::vector<std::string> addresses = {"a:1", "b:1", "c:1", "d:1"};
   NodeSelector selector(addresses, "");

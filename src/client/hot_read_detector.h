@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/data_operations.h"
+#include "protocol/inode_operations.h"
+#include "protocol/namespace_operations.h"
+
+namespace reelfs::client {
+
+// Returns a hash that is equal for the requests that a gateway can answer with one read of a shard.
+template <typename Request>
+std::optional<uint32_t> hash_mergeable_read(const Request& /*request*/) {
+  return std::nullopt;
+}
+std::optional<uint32_t> hash_mergeable_read(const LookupRequest& request);
+std::optional<uint32_t> hash_mergeable_read(const GetAttributesRequest& request);
+std::optional<uint32_t> hash_mergeable_read(const CheckAccessRequest& request);
+std::optional<uint32_t> hash_mergeable_read(const OpenRequest& request);
+std::optional<uint32_t> hash_mergeable_read(const ReadRequest& request);
+
+// Finds the reads of one client that each exceed one lane's share of all its reads. Sent straight
+// to their leader by every client, they would limit the cluster to the rate of that lane. See
+// journal/hot-reads.md.
+class HotReadDetector {
+ public:
+  // Counts a read, and returns whether it is hot in a cluster with `lane_count` metadata lanes.
+  bool count_read(uint32_t read_hash, size_t lane_count);
+
+ private:
+  // Allocated by the first read, so that a client that always forwards has none.
+  std::vector<uint16_t> read_counts_;
+  size_t total_count_ = 0;
+};
+
+}  // namespace reelfs::client
