@@ -50,6 +50,11 @@ Task<Status> Client::discover_nodes(std::optional<Duration> timeout) {
   co_return Status();
 }
 
+Route Client::create_route() {
+  if (!std::exchange(is_own_route_shared_, true)) return own_route_;
+  return {.seed = get_loop().generate_random()};
+}
+
 void Client::plant_new_identity(RequestId& id) {
   // A slot that the session does not use, so that only the duplicate execution is planted.
   if (is_bug_planted("client.new_identity_on_resend")) {

@@ -108,6 +108,8 @@ class Client {
   // Learns the nodes and lanes of the cluster, unless they are known, and keeps them current.
   Task<Status> discover_nodes(std::optional<Duration> timeout = std::nullopt);
 
+  // Returns the route of a new session. The first shares the connections of the client's own calls.
+  Route create_route();
   // Returns the address of the node that forwards the requests of `route`.
   [[nodiscard]] const std::string& get_current_address(Route& route) const {
     return selector_.get_address(selector_.select_first_node(route));
@@ -161,6 +163,7 @@ class Client {
   std::shared_ptr<ProofTable> proofs_ =
       options_.proofs ? options_.proofs : std::make_shared<ProofTable>();
   Route own_route_;
+  bool is_own_route_shared_ = false;
   bool is_routing_direct_ = false;
   // The requests per second that start direct routing, or nothing if it is not allowed.
   std::optional<size_t> direct_routing_threshold_;

@@ -25,7 +25,7 @@ Session::Session(Client& client, Route route, SessionId id)
 Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
                                                                std::optional<Duration> timeout) {
   CO_RETURN_IF_ERROR(co_await client.discover_nodes(timeout));
-  Route route{.seed = get_loop().generate_random()};
+  Route route = client.create_route();
   CO_ASSIGN_OR_RETURN(
       const CreateSessionResponse response,
       co_await client.call(

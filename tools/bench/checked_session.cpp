@@ -237,7 +237,7 @@ Task<bool> CheckedSession::check_lock(HeldFile& file, FileLock lock, bool expect
 }
 
 Task<bool> CheckedSession::check_held_content(HeldFile& file, FileContent expected) {
-  const Result<Bytes> data = co_await file.read_content();
+  const Result<Bytes> data = co_await file.read_prefix(expected.size + 1);
   recorder_.record_progress();
   if (!data) co_return report_error("read of an open file", data.error());
   if (data->size() == expected.size && pattern_.matches_content(expected, 0, data->get_view()))

@@ -19,7 +19,7 @@ class NativeHeldFile final : public HeldFile {
   Task<Result<uint64_t>> append_data(Bytes data) override {
     return file_->append_data(std::move(data));
   }
-  Task<Result<Bytes>> read_content() override { return file_->read_at(0, kMaximumFileSize); }
+  Task<Result<Bytes>> read_prefix(size_t length) override { return file_->read_at(0, length); }
   Task<Result<bool>> try_lock(FileLock lock) override {
     CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await file_->set_lock(lock));
     co_return !conflict;

@@ -36,7 +36,7 @@ class HeldFile {
   // Returns the offset of the data.
   virtual Task<Result<uint64_t>> append_data(Bytes data) = 0;
   // Reads from the servers, not from a cache.
-  virtual Task<Result<Bytes>> read_content() = 0;
+  virtual Task<Result<Bytes>> read_prefix(size_t length) = 0;
   // Returns false if another owner has a conflicting lock.
   virtual Task<Result<bool>> try_lock(FileLock lock) = 0;
 };

@@ -54,7 +54,9 @@ class MemoryHeldFile final : public HeldFile {
     if (state_.should_fail(Defect::kRepeatedAppend)) content_.append(data.get_view());
     co_return offset;
   }
-  Task<Result<Bytes>> read_content() override { co_return Bytes(content_); }
+  Task<Result<Bytes>> read_prefix(size_t length) override {
+    co_return Bytes(content_.substr(0, length));
+  }
   Task<Result<bool>> try_lock(FileLock lock) override {
     if (state_.should_fail(Defect::kLostLock)) owners_.clear();
     co_return owners_.try_emplace(lock.first_byte, lock.owner).first->second == lock.owner;
