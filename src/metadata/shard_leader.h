@@ -47,7 +47,7 @@ class ShardLeader {
   // Runs `body`, a function Result<T>(View&), as a linearizable read of `inode`.
   template <typename Body>
   Task<std::invoke_result_t<Body&, storage::View&>> read_inode(InodeId inode, Body body) {
-    const LockClaim claim{{LockScope::kInode, inode}, LockMode::kShared};
+    const LockClaim claim = make_inode_claim(inode);
     if (locks_.has_intent(claim)) CO_RETURN_IF_ERROR(co_await locks_.wait_for_intents({claim}));
     co_return co_await leadership_->execute_step(std::move(body));
   }
@@ -58,9 +58,8 @@ class ShardLeader {
   template <typename Body, typename Reply = std::invoke_result_t<Body&, storage::View&>>
   Task<Reply> mutate_inode(RequestId id, InodeId inode, Body body) {
     LockHolder lock(locks_, make_age());
-    CO_RETURN_IF_ERROR(
-        co_await lock.acquire_locks({{{LockScope::kInode, inode}, LockMode::kExclusive}},
-                                    WaitPolicy::kWaitForAny, kLockTimeout));
+    CO_RETURN_IF_ERROR(co_await lock.acquire_locks({make_inode_claim(inode, LockMode::kExclusive)},
+                                                   WaitPolicy::kWaitForAny, kLockTimeout));
     storage::StepReceipt receipt;
     bool is_leased = false;
     const auto step = [&](storage::View& view) -> Result<Reply> {

@@ -24,10 +24,6 @@ LockClaim make_counters_claim(InodeId directory) {
   return {{LockScope::kPartition, directory}, LockMode::kExclusive};
 }
 
-LockClaim make_inode_claim(InodeId inode) {
-  return {{LockScope::kInode, inode}, LockMode::kShared};
-}
-
 Result<HomeState> load_home_state(storage::View& view, InodeId inode) {
   HomeState state;
   ASSIGN_OR_RETURN(state.row, load_inode(view, inode));

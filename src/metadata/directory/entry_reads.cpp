@@ -10,7 +10,7 @@ namespace {
 std::optional<Attributes> load_local_attributes(ShardLeader& leader, storage::View& view,
                                                 InodeId inode) {
   if (get_home_shard(inode) != leader.get_shard_id() ||
-      leader.get_locks().has_intent({{LockScope::kInode, inode}, LockMode::kShared})) {
+      leader.get_locks().has_intent(make_inode_claim(inode))) {
     return std::nullopt;
   }
   return load_attributes(leader, view, inode);

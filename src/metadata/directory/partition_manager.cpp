@@ -115,8 +115,7 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   // The oldest possible age puts the split ahead of the changes that are queued for the partition.
   const Age age{WallTime(), get_loop().generate_random()};
   LockClaims claims{{{LockScope::kPartition, directory}, LockMode::kExclusive}};
-  if (home_shard == own_shard)
-    claims.push_back({{LockScope::kInode, directory}, LockMode::kExclusive});
+  if (home_shard == own_shard) claims.push_back(make_inode_claim(directory, LockMode::kExclusive));
   LockHolder locks(leader_.get_locks(), age);
   CO_RETURN_IF_ERROR(co_await locks.acquire_locks(claims, WaitPolicy::kWaitForAny, kLockTimeout));
   const size_t bucket_limit = kSplittableSizeFactor * options.entry_threshold;

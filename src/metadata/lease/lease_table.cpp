@@ -80,8 +80,7 @@ Task<Result<std::optional<PartitionLease>>> LeaseTable::grant_lease(LeasePartiti
   const InodeId directory = request.directory;
   const bool is_home = leader_.get_shard_id() == get_home_shard(directory);
   // The inode of a new directory may still be an intent.
-  CO_RETURN_IF_ERROR(
-      co_await leader_.get_locks().wait_for_intents({{{LockScope::kInode, directory}}}));
+  CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents({make_inode_claim(directory)}));
   // A refusal is always safe, so it needs no confirmation.
   if (!is_leasable(directory)) co_return std::nullopt;
   co_return co_await leader_.get_leadership().execute_step(

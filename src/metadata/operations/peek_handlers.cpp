@@ -40,26 +40,24 @@ Task<Result<EntryState>> peek_entry(ShardLeader& leader, PeekEntryRequest reques
 
 Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest request) {
   const InodeId inode = request.inode;
-  return peek_rows(leader, {{{LockScope::kInode, inode}}},
-                   [inode](storage::View& view) -> Result<InodeSnapshot> {
-                     InodeSnapshot snapshot;
-                     ASSIGN_OR_RETURN(snapshot.row, load_inode(view, inode));
-                     if (snapshot.row.type != FileType::kDirectory) return snapshot;
-                     for (const LayoutEntry& entry : load_layout(view, inode)) {
-                       snapshot.partition_shards.push_back(entry.shard);
-                     }
-                     const auto counters =
-                         view.get_row<PartitionCounters>(make_counters_key(inode));
-                     snapshot.is_home_partition_empty = !counters || counters->entry_count == 0;
-                     return snapshot;
-                   });
+  return peek_rows(
+      leader, {make_inode_claim(inode)}, [inode](storage::View& view) -> Result<InodeSnapshot> {
+        InodeSnapshot snapshot;
+        ASSIGN_OR_RETURN(snapshot.row, load_inode(view, inode));
+        if (snapshot.row.type != FileType::kDirectory) return snapshot;
+        for (const LayoutEntry& entry : load_layout(view, inode)) {
+          snapshot.partition_shards.push_back(entry.shard);
+        }
+        const auto counters = view.get_row<PartitionCounters>(make_counters_key(inode));
+        snapshot.is_home_partition_empty = !counters || counters->entry_count == 0;
+        return snapshot;
+      });
 }
 
 Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
                                                     GetDirectoryLayoutRequest request) {
   const InodeId directory = request.inode;
-  CO_RETURN_IF_ERROR(
-      co_await leader.get_locks().wait_for_intents({{{LockScope::kInode, directory}}}));
+  CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents({make_inode_claim(directory)}));
   co_return co_await leader.get_leadership().execute_step(
       [directory](storage::View& view) -> Result<DirectoryLayout> {
         DirectoryLayout layout;

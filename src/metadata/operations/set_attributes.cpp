@@ -34,7 +34,7 @@ Task<EncodedReply> plan_directory_attributes(Planner& planner,
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request) {
   // The type never changes, but the inode of a new directory may still be an intent.
   CO_RETURN_IF_ERROR(
-      co_await leader.get_locks().wait_for_intents({{{LockScope::kInode, request.inode}}}));
+      co_await leader.get_locks().wait_for_intents({make_inode_claim(request.inode)}));
   CO_ASSIGN_OR_RETURN(
       const bool is_directory,
       co_await leader.get_leadership().evaluate_step([&](storage::View& view) -> Result<bool> {

@@ -50,6 +50,10 @@ struct LockClaim {
   friend auto operator<=>(const LockClaim&, const LockClaim&) = default;
 };
 
+inline LockClaim make_inode_claim(InodeId inode, LockMode mode = LockMode::kShared) {
+  return {{LockScope::kInode, inode}, mode};
+}
+
 using LockClaims = absl::InlinedVector<LockClaim, 6>;
 
 // The priority of an operation. A smaller value is older and wins conflicts. Retries keep it.
