@@ -163,6 +163,21 @@ TEST_F(HostTest, LeaderThatCannotApplyIsCongestedAndHandsOver) {
   EXPECT_TRUE(wait_for_convergence());
 }
 
+TEST_F(HostTest, IdleReplicaResumesBlockedApplyBeforeTheNextTick) {
+  ListStateMachine& follower = *cluster_.find_replica(1, kShard);
+  // The rounds unblock the follower at different offsets from its ticks.
+  for (int round = 0; round < 8; ++round) {
+    const std::string payload = fmt::format("entry{}", round);
+    follower.set_apply_blocked(true);
+    ASSERT_TRUE(cluster_.commit_payload(kShard, payload));
+    run_for(300ms + round * 7ms);
+    ASSERT_THAT(follower.get_payloads(), testing::Not(testing::Contains(payload)));
+    follower.set_apply_blocked(false);
+    run_for(3ms);
+    ASSERT_THAT(follower.get_payloads(), testing::Contains(payload));
+  }
+}
+
 TEST_F(HostTest, FollowerThatCrashesAfterInstallingASnapshotRecovers) {
   cluster_.get_machine(2).kill_process();
   outgrow_log();
