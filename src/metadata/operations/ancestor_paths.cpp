@@ -24,15 +24,28 @@ Task<Result<ParentPointer>> find_parent(ShardLeader& leader, InodeId directory) 
   co_return pointer;
 }
 
-void forget_parents(ShardLeader& leader, const AncestorPath& path) {
-  for (const InodeId directory : path) leader.get_service().get_parent_cache().erase(directory);
+void add_parent_checks(Plan& plan, const std::vector<CheckParent>& checks) {
+  for (const CheckParent& check : checks) plan.add_check(get_home_shard(check.directory), check);
+}
+
+// Ends a walk that may have followed stale pointers. The checks keep `error` from committing in
+// that case, and the next attempt reads every pointer again.
+tl::unexpected<Error> abandon_walk(Planner& planner,
+                                   const std::array<std::vector<CheckParent>, 2>& checks,
+                                   tl::unexpected<Error> error) {
+  for (const std::vector<CheckParent>& side_checks : checks) {
+    add_parent_checks(planner.get_plan(), side_checks);
+    for (const CheckParent& check : side_checks) {
+      planner.get_leader().get_service().get_parent_cache().erase(check.directory);
+    }
+  }
+  return error;
 }
 
 }  // namespace
 
 Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
                                                               std::array<InodeId, 2> directories) {
-  ShardLeader& leader = planner.get_leader();
   std::array<AncestorPath, 2> paths{{{directories[0]}, {directories[1]}}};
   // checks[side][index] covers the pointer of paths[side][index].
   std::array<std::vector<CheckParent>, 2> checks;
@@ -41,22 +54,22 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
     AncestorPath& path = paths[side];
     AncestorPath& other_path = paths[1 - side];
     if (path.back() != kRootInode) {
-      const Result<ParentPointer> pointer = co_await find_parent(leader, path.back());
+      const Result<ParentPointer> pointer = co_await find_parent(planner.get_leader(), path.back());
       // Pointers that were read at different times can lead to a removed directory or form a loop.
-      if (has_error(pointer, ErrorCode::kStaleInode) ||
-          (pointer.has_value() && std::ranges::count(path, pointer->parent) > 0)) {
-        forget_parents(leader, path);
-        co_return make_error(ErrorCode::kConflict);
+      if (has_error(pointer, ErrorCode::kStaleInode)) {
+        co_return abandon_walk(planner, checks, make_error(ErrorCode::kConflict));
       }
       CO_RETURN_IF_ERROR(pointer);
       checks[side].push_back({path.back(), pointer->parent, pointer->change_counter});
+      if (std::ranges::count(path, pointer->parent) > 0) {
+        co_return abandon_walk(planner, checks, make_error(ErrorCode::kConflict));
+      }
       path.push_back(pointer->parent);
       if (path.size() > kMaximumAncestorCount) {
-        // The cached pointers may describe a tree that has since become shallower.
-        forget_parents(leader, path);
-        co_return make_error(ErrorCode::kNameTooLong,
-                             "a directory may move across at most {} levels",
-                             kMaximumAncestorCount);
+        co_return abandon_walk(
+            planner, checks,
+            make_error(ErrorCode::kNameTooLong, "a directory may move across at most {} levels",
+                       kMaximumAncestorCount));
       }
     }
     if (const auto common = std::ranges::find(other_path, path.back());
@@ -69,9 +82,7 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
     paths[side].pop_back();
     if (is_bug_planted("metadata.skip_ancestor_intent")) continue;
     checks[side].resize(paths[side].size());
-    for (const CheckParent& check : checks[side]) {
-      planner.get_plan().add_check(get_home_shard(check.directory), check);
-    }
+    add_parent_checks(planner.get_plan(), checks[side]);
   }
   co_return paths;
 }
