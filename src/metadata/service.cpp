@@ -20,6 +20,10 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler<ValidateRequest>([](ShardLeader& leader, ValidateRequest request) {
     return leader.get_participant().validate_steps(std::move(request));
   });
+  service.register_handler<ReserveLocksRequest>(
+      [](ShardLeader& leader, ReserveLocksRequest request) {
+        return leader.get_reservations().reserve_locks(std::move(request));
+      });
   service.register_handler<ResolveRequest>([](ShardLeader& leader, ResolveRequest request) {
     return leader.get_participant().resolve_intent(request);
   });

@@ -9,6 +9,7 @@
 #include "metadata/directory_router.h"
 #include "metadata/inode_allocator.h"
 #include "metadata/shard_leader.h"
+#include "metadata/transaction/ancestor_validator.h"
 #include "storage/replica_set.h"
 
 namespace reelfs::metadata {
@@ -38,6 +39,7 @@ class MetadataService {
   [[nodiscard]] chunk::ChunkClient& get_chunk_client() const { return chunk_client_; }
   [[nodiscard]] const Options& get_options() const { return options_; }
   [[nodiscard]] ParentCache& get_parent_cache() { return parent_cache_; }
+  [[nodiscard]] AncestorValidator& get_ancestor_validator() { return ancestor_validator_; }
   [[nodiscard]] InodeRanges& get_remote_inode_ranges() { return remote_inode_ranges_; }
 
  private:
@@ -69,6 +71,7 @@ class MetadataService {
   chunk::ChunkClient& chunk_client_;
   Options options_;
   ParentCache parent_cache_;
+  AncestorValidator ancestor_validator_{router_};
   InodeRanges remote_inode_ranges_;
   std::map<ShardId, LedShard> led_shards_;
   TaskScope recoveries_;

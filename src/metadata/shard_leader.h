@@ -7,7 +7,7 @@
 #include "metadata/lease/lease_table.h"
 #include "metadata/options.h"
 #include "metadata/request_records.h"
-#include "metadata/transaction/rows.h"
+#include "metadata/transaction/reservations.h"
 #include "runtime/task_scope.h"
 #include "storage/leadership.h"
 #include "topology/shard_router.h"
@@ -105,6 +105,7 @@ class ShardLeader {
   [[nodiscard]] ShardRouter& get_router() const { return router_; }
   [[nodiscard]] const Options& get_options() const;
   [[nodiscard]] LockTable& get_locks() { return locks_; }
+  [[nodiscard]] ReservationTable& get_reservations() { return reservations_; }
   [[nodiscard]] LeaseTable& get_leases() { return leases_; }
   [[nodiscard]] Coordinator& get_coordinator() const { return *coordinator_; }
   [[nodiscard]] Participant& get_participant() const { return *participant_; }
@@ -125,6 +126,7 @@ class ShardLeader {
   ShardId shard_;
   uint64_t last_issued_counter_ = 0;
   LockTable locks_;
+  ReservationTable reservations_{*this};
   LeaseTable leases_{*this};
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<Participant> participant_;

@@ -135,7 +135,7 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode.row)});
   plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
   add_split_effects(plan, own_shard, directory, state.row, state.buckets, points, shards);
-  CO_RETURN_IF_ERROR(co_await commit_plan(std::move(plan), locks));
+  CO_RETURN_IF_ERROR(co_await commit_plan(plan, locks));
   record_coverage(used_count == 1 ? "metadata.directory_split" : "metadata.partition_split");
   co_return {};
 }
@@ -169,7 +169,7 @@ Task<Status> PartitionManager::mark_partition_idle(InodeId directory, const Part
   plan.add_effect(own_shard, MarkPartitionIdle{directory});
   plan.add_effect(get_home_shard(directory), SetIdleCounters{directory, own_shard, state.counters});
   LockHolder locks(leader_.get_locks(), leader_.make_age());
-  co_return co_await commit_plan(std::move(plan), locks);
+  co_return co_await commit_plan(plan, locks);
 }
 
 Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(
@@ -187,10 +187,10 @@ Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(
   });
 }
 
-Task<Status> PartitionManager::commit_plan(Plan plan, LockHolder& locks) {
+Task<Status> PartitionManager::commit_plan(const Plan& plan, LockHolder& locks) {
   CO_ASSIGN_OR_RETURN(const storage::StepReceipt receipt,
                       co_await leader_.get_coordinator().propose_plan(
-                          std::move(plan), locks, [](storage::View&) { return Status(); }));
+                          plan, locks, [](storage::View&) { return Status(); }));
   co_return co_await leader_.get_leadership().confirm_step(receipt);
 }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMutationTimeout = 10s;
 constexpr Duration kFirstRetryDelay = 200us;
 constexpr Duration kMaximumRetryDelay = 20ms;
+// Most conflicts are over after one retry, which is cheaper than a reservation.
+constexpr int kUnreservedAttemptCount = 2;
 
 struct OwnEntryState {
   Result<EntryState> state;
@@ -46,8 +48,10 @@ struct ProposedReply {
   std::optional<storage::StepReceipt> receipt;
 };
 
+// After a conflict, `failed_plan` has the steps that the attempt planned.
 Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestId& id, Age age,
-                                             PlanFunction plan_function) {
+                                             PlanFunction plan_function,
+                                             std::optional<Plan>& failed_plan) {
   storage::StepReceipt receipt;
   CO_ASSIGN_OR_RETURN(RequestHistory history,
                       co_await leader.get_leadership().evaluate_step(
@@ -61,7 +65,10 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
   EncodedReply reply = co_await plan_function(planner);
   // Recording this reply here would claim that the slot's next request is new to every partition.
   if (planner.get_previous_reply()) co_return ProposedReply{*planner.get_previous_reply()};
-  if (has_transient_error(reply)) co_return make_error(std::move(reply.error()));
+  if (has_transient_error(reply)) {
+    failed_plan = std::move(planner.get_plan());
+    co_return make_error(std::move(reply.error()));
+  }
   if (!reply.has_value()) planner.get_plan().discard_effects();
 
   LockHolder locks(leader.get_locks(), age);
@@ -70,9 +77,11 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
     record_reply(view, id, load_adoption_counter(view), reply);
     return {};
   };
-  CO_ASSIGN_OR_RETURN(receipt, co_await leader.get_coordinator().propose_plan(
-                                   std::move(planner.get_plan()), locks, record_request));
-  co_return ProposedReply{std::move(reply), receipt};
+  Result<storage::StepReceipt> commit =
+      co_await leader.get_coordinator().propose_plan(planner.get_plan(), locks, record_request);
+  if (commit.has_value()) co_return ProposedReply{std::move(reply), *commit};
+  failed_plan = std::move(planner.get_plan());
+  co_return make_error(std::move(commit.error()));
 }
 
 }  // namespace
@@ -150,15 +159,23 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   LockHolder queue_position(leader.get_locks(), age);
   CO_RETURN_IF_ERROR(co_await queue_position.acquire_locks({{queue_key, LockMode::kExclusive}},
                                                            WaitPolicy::kWaitForAny, kLockTimeout));
-  Result<ProposedReply> proposal = co_await attempt_mutation(leader, id, age, plan_function);
-  for (Duration delay = kFirstRetryDelay;
+  std::optional<Plan> failed_plan;
+  ReservationSet reservations(leader, age);
+  Result<ProposedReply> proposal =
+      co_await attempt_mutation(leader, id, age, plan_function, failed_plan);
+  Duration delay = kFirstRetryDelay;
+  for (int attempt_count = 1;
        has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline;
-       delay = std::min(delay * 2, kMaximumRetryDelay)) {
+       ++attempt_count, delay = std::min(delay * 2, kMaximumRetryDelay)) {
     record_coverage("metadata.plan_retried");
     leader.get_service().get_parent_cache().erase(InodeId(proposal.error().detail));
     co_await sleep_for(Duration(get_loop().generate_random() % delay.count()));
-    proposal = co_await attempt_mutation(leader, id, age, plan_function);
+    if (failed_plan && attempt_count >= kUnreservedAttemptCount) {
+      co_await reservations.reserve_plan(*failed_plan);
+    }
+    proposal = co_await attempt_mutation(leader, id, age, plan_function, failed_plan);
   }
+  reservations.release_reservations();
   queue_position.release_locks();
   if (!proposal.has_value()) co_return make_error(std::move(proposal.error()));
   if (proposal->receipt) {

@@ -5,15 +5,13 @@
 #include <algorithm>
 
 #include "metadata/messages.h"
-#include "metadata/shard_leader.h"
+#include "metadata/service.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::metadata {
 namespace {
 
-// Bounds the time for which an unavailable participant keeps the locks on the other shards.
-constexpr Duration kPrepareTimeout = 500ms;
 constexpr Duration kAbortTimeout = 100ms;
 constexpr Duration kResolveRetryDelay = 50ms;
 
@@ -21,6 +19,14 @@ constexpr Duration kResolveRetryDelay = 50ms;
 void merge_failure(Status& status, const Error& failure) {
   if (status.has_value()) status = make_error(ErrorCode::kConflict);
   if (failure.code == ErrorCode::kConflict && failure.detail != 0) status = make_error(failure);
+}
+
+// False if a ValidateRequest is enough for the steps of a remote shard.
+bool needs_intent(const ShardSteps& steps) {
+  return !steps.effects.empty() || std::ranges::any_of(steps.checks, [](const Check& check) {
+    const auto* parent_check = std::get_if<CheckParent>(&check);
+    return parent_check == nullptr || !parent_check->change_counter;
+  });
 }
 
 }  // namespace
@@ -37,17 +43,12 @@ ShardSteps& Plan::get_steps(ShardId shard) {
   return steps != remote_steps_.end() ? *steps : remote_steps_.emplace_back(ShardSteps{shard});
 }
 
-std::vector<ShardSteps> Plan::take_validated_steps() {
-  const auto validated = std::ranges::partition(remote_steps_, [](const ShardSteps& steps) {
-    return !steps.effects.empty() || std::ranges::any_of(steps.checks, [](const Check& check) {
-      const auto* parent_check = std::get_if<CheckParent>(&check);
-      return parent_check == nullptr || !parent_check->change_counter;
-    });
-  });
-  std::vector<ShardSteps> steps(std::move_iterator(validated.begin()),
-                                std::move_iterator(validated.end()));
-  remote_steps_.erase(validated.begin(), validated.end());
-  return steps;
+std::vector<const ShardSteps*> Plan::list_locked_steps() const {
+  std::vector<const ShardSteps*> locked_steps{&local_steps_};
+  for (const ShardSteps& steps : remote_steps_) {
+    if (needs_intent(steps)) locked_steps.push_back(&steps);
+  }
+  return locked_steps;
 }
 
 Task<Status> Coordinator::recover_state() {
@@ -61,12 +62,11 @@ Task<Status> Coordinator::recover_state() {
   co_return {};
 }
 
-Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Plan plan, LockHolder& locks,
+Task<Result<storage::StepReceipt>> Coordinator::propose_plan(const Plan& plan, LockHolder& locks,
                                                              CommitFunction on_commit) {
   absl::Cleanup release_locks = [&] { locks.release_locks(); };
   if (!plan.remote_steps_.empty()) CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
-  std::vector<ShardSteps> validated_steps = plan.take_validated_steps();
-  const bool is_distributed = !plan.remote_steps_.empty();
+  const bool is_distributed = std::ranges::any_of(plan.remote_steps_, needs_intent);
   // The attempt dies with this term, so the coordinator's own locks need not be logged.
   if (LockClaims claims = list_claims(plan.local_steps_); !locks.holds_claims(claims)) {
     CO_RETURN_IF_ERROR(
@@ -78,12 +78,11 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Plan plan, LockHold
   Status status;
   if (is_distributed) {
     pending_attempts_.insert(attempt.id.counter);
-    status = co_await prepare_intents(std::move(plan.remote_steps_), attempt, locks.get_age(),
-                                      record.intents);
+    status = co_await prepare_intents(plan, attempt, locks.get_age(), record.intents);
     reach_crash_point("metadata.before_commit");
   }
-  if (status.has_value() && !validated_steps.empty()) {
-    status = co_await validate_steps(std::move(validated_steps), locks.get_age());
+  if (status.has_value() && !std::ranges::all_of(plan.remote_steps_, needs_intent)) {
+    status = co_await validate_ancestors(plan, locks.get_age());
   }
 
   storage::StepReceipt receipt;
@@ -135,14 +134,14 @@ Task<Status> Coordinator::wait_for_participants(const Plan& plan) {
   co_return {};
 }
 
-Task<Status> Coordinator::prepare_intents(std::vector<ShardSteps> remote_steps, AttemptId attempt,
-                                          Age age, std::vector<IntentId>& intents) {
+Task<Status> Coordinator::prepare_intents(const Plan& plan, AttemptId attempt, Age age,
+                                          std::vector<IntentId>& intents) {
   std::vector<Task<Result<IntentId>>> calls;
-  calls.reserve(remote_steps.size());
-  for (ShardSteps& steps : remote_steps) {
-    const ShardId shard = steps.shard;
+  calls.reserve(plan.remote_steps_.size());
+  for (const ShardSteps& steps : plan.remote_steps_) {
+    if (!needs_intent(steps)) continue;
     calls.push_back(leader_.get_router().call_leader(
-        shard, PrepareRequest{{attempt, age, std::move(steps)}}, kPrepareTimeout));
+        steps.shard, PrepareRequest{{attempt, age, steps}}, kPrepareTimeout));
   }
   Status status;
   for (const Result<IntentId>& intent : co_await wait_for_all(std::move(calls))) {
@@ -155,14 +154,13 @@ Task<Status> Coordinator::prepare_intents(std::vector<ShardSteps> remote_steps, 
   co_return status;
 }
 
-Task<Status> Coordinator::validate_steps(std::vector<ShardSteps> remote_steps, Age age) {
+Task<Status> Coordinator::validate_ancestors(const Plan& plan, Age age) {
   record_coverage("metadata.ancestors_validated");
   std::vector<Task<Result<rpc::Empty>>> calls;
-  calls.reserve(remote_steps.size());
-  for (ShardSteps& steps : remote_steps) {
-    const ShardId shard = steps.shard;
-    calls.push_back(leader_.get_router().call_leader(shard, ValidateRequest{age, std::move(steps)},
-                                                     kPrepareTimeout));
+  calls.reserve(plan.remote_steps_.size());
+  for (const ShardSteps& steps : plan.remote_steps_) {
+    if (needs_intent(steps)) continue;
+    calls.push_back(leader_.get_service().get_ancestor_validator().validate_steps(steps, age));
   }
   Status status;
   for (const Result<rpc::Empty>& result : co_await wait_for_all(std::move(calls))) {

@@ -23,13 +23,13 @@ class Plan {
   }
   // Leaves a read-only transaction, which proves the state that an error reply describes.
   void discard_effects();
+  // Returns the steps whose locks are held until the commit.
+  [[nodiscard]] std::vector<const ShardSteps*> list_locked_steps() const;
 
  private:
   friend class Coordinator;
 
   ShardSteps& get_steps(ShardId shard);
-  // Removes and returns the steps of the other shards that need no intent; see ValidateRequest.
-  std::vector<ShardSteps> take_validated_steps();
 
   ShardSteps local_steps_;
   std::vector<ShardSteps> remote_steps_;
@@ -51,7 +51,7 @@ class Coordinator {
   // `locks` gives the age. Locks that it holds are kept if they include all that the plan needs
   // here; all are released on return. `on_commit` runs in the commit's step, and its error aborts.
   // After kNotLeader the outcome is unknown; after any other error the attempt has aborted.
-  Task<Result<storage::StepReceipt>> propose_plan(Plan plan, LockHolder& locks,
+  Task<Result<storage::StepReceipt>> propose_plan(const Plan& plan, LockHolder& locks,
                                                   CommitFunction on_commit);
 
   Task<Result<Outcome>> get_outcome(GetOutcomeRequest request);
@@ -59,9 +59,9 @@ class Coordinator {
  private:
   Task<Status> wait_for_participants(const Plan& plan);
   // Appends the intents that were logged to `intents`, also if another participant fails.
-  Task<Status> prepare_intents(std::vector<ShardSteps> remote_steps, AttemptId attempt, Age age,
+  Task<Status> prepare_intents(const Plan& plan, AttemptId attempt, Age age,
                                std::vector<IntentId>& intents);
-  Task<Status> validate_steps(std::vector<ShardSteps> remote_steps, Age age);
+  Task<Status> validate_ancestors(const Plan& plan, Age age);
   Task<> abort_intents(std::vector<IntentId> intents);
   Task<> finish_commit(AttemptId attempt, CommitRecord record, storage::StepReceipt receipt);
   Task<> commit_intent(ResolveRequest request);

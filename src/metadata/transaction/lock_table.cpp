@@ -66,6 +66,12 @@ Task<Status> LockHolder::acquire_locks(LockClaims claims, WaitPolicy policy, Dur
   co_return make_error(ErrorCode::kConflict);
 }
 
+Task<Status> LockHolder::reserve_locks(LockClaims claims, Duration timeout) {
+  const Status status = co_await acquire_locks(std::move(claims), WaitPolicy::kWaitForAny, timeout);
+  is_granted_ = false;
+  co_return status;
+}
+
 void LockHolder::restore_locks(LockClaims claims) {
   register_claims(std::move(claims));
   is_granted_ = true;

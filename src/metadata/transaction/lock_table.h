@@ -110,6 +110,9 @@ class LockHolder {
   // Releases the locks held so far and acquires `claims`. While it waits, it blocks younger claims.
   // Returns kConflict after `timeout`.
   Task<Status> acquire_locks(LockClaims claims, WaitPolicy policy, Duration timeout);
+  // Like acquire_locks with kWaitForAny, but leaves the claims ungranted: until their release they
+  // block younger claims, and no others.
+  Task<Status> reserve_locks(LockClaims claims, Duration timeout);
   // Grants `claims` without a check, for an intent that an earlier leader logged.
   void restore_locks(LockClaims claims);
   // Declares that the locks protect a logged intent. Only such locks delay readers.

@@ -52,6 +52,9 @@ inline TermScopedId parse_term_scoped_id(ShardId shard, std::string_view key) {
   return {shard, Term(Key::parse_integer(key, 0)), Key::parse_integer(key, 1)};
 }
 
+// Bounds the time for which an unavailable participant keeps the locks on the other shards.
+inline constexpr Duration kPrepareTimeout = 500ms;
+
 // Locks, validates and logs the steps. kConflict if a check fails or an older claim conflicts.
 struct PrepareRequest {
   static constexpr MethodId kMethod{400};
@@ -69,6 +72,16 @@ struct ValidateRequest {
 
   Age age;
   ShardSteps steps;
+};
+
+// Replaces the reservation of the operation with `age`; see reservations.h. Succeeds when no
+// conflicting lock is granted and no older operation awaits one. No claims release it.
+struct ReserveLocksRequest {
+  static constexpr MethodId kMethod{404};
+  using Response = rpc::Empty;
+
+  Age age;
+  std::vector<LockClaim> claims;
 };
 
 // Applies or drops an intent. The reply to a commit means that the resolution is durable.

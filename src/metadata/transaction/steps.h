@@ -55,6 +55,8 @@ struct CheckParent {
   // The inode's, from a linearizable read. If it is unchanged, the pointer has been so ever since,
   // which lets ValidateRequest do without an intent.
   std::optional<uint64_t> change_counter;
+
+  friend auto operator<=>(const CheckParent&, const CheckParent&) = default;
 };
 struct CheckEmptiness {
   InodeId directory;

@@ -44,6 +44,17 @@ class TransactionTest : public FileSystemTest {
     return cluster_.get_admin_connection().share_map();
   }
 
+  // Sends `request` from a process that does nothing afterwards.
+  template <typename Request>
+  Result<typename Request::Response> call_as_coordinator(ShardId shard, Request request) {
+    SimulatedProcess& node = simulator_.create_host("coordinator").start_process();
+    auto& endpoint =
+        node.create_object<rpc::Endpoint>(node.get_network(), rpc::Endpoint::Options());
+    auto& map_holder = node.create_object<ClusterMapHolder>(get_cluster_map());
+    auto& router = node.create_object<ShardRouter>(endpoint, map_holder, kNoNode);
+    return simulator_.run_task(node.get_main_loop(), router.call_leader(shard, std::move(request)));
+  }
+
   int name_count_ = 0;
 };
 
@@ -111,11 +122,7 @@ TEST_F(TransactionTest, PrepareOfForgottenAttemptIsAborted) {
   const metadata::PrepareRequest prepare{
       {.attempt = {{kRootShard, Term(1), 1}},
        .steps = {.shard = shard, .effects = {metadata::AddToLinkCount{file, 1}}}}};
-  SimulatedProcess& node = simulator_.create_host("coordinator").start_process();
-  auto& endpoint = node.create_object<rpc::Endpoint>(node.get_network(), rpc::Endpoint::Options());
-  auto& map_holder = node.create_object<ClusterMapHolder>(get_cluster_map());
-  auto& router = node.create_object<ShardRouter>(endpoint, map_holder, kNoNode);
-  ASSERT_TRUE(is_ok(simulator_.run_task(node.get_main_loop(), router.call_leader(shard, prepare))));
+  ASSERT_TRUE(is_ok(call_as_coordinator(shard, prepare)));
   EXPECT_EQ(client_.get_attributes(file).link_count, 1);
   EXPECT_EQ(get_coverage("metadata.abort_learned_by_query"), 1);
 }
@@ -143,6 +150,76 @@ TEST_F(TransactionTest, MoveCompletesAfterCachedAncestorIsRemoved) {
   simulator_.run_for(1s);
   EXPECT_TRUE(move.is_ready());
   EXPECT_TRUE(is_ok(wait_for_value(move)));
+}
+
+TEST_F(TransactionTest, DepthLimitOfMoveIgnoresCachedPointersOfTreeThatShrank) {
+  std::vector<InodeId> levels{kRootInode};
+  while (levels.size() <= 4100) levels.push_back(client_.create_directory(levels.back(), "level"));
+  const auto move_entry = [&](EntryName source, EntryName destination) {
+    return client_.run_task(session_.rename_entry({}, std::move(source), std::move(destination)));
+  };
+  const InodeId shot = client_.create_directory(kRootInode, "shot");
+  EXPECT_TRUE(has_error(move_entry({kRootInode, "shot"}, {levels.back(), "shot"}),
+                        ErrorCode::kNameTooLong));
+
+  // The coordinator of this move caches the pointers of the lowest 100 levels.
+  client_.create_directory(levels[4000], "other");
+  ASSERT_TRUE(is_ok(move_entry({levels[4000], "other"}, {levels.back(), "other"})));
+  ASSERT_TRUE(is_ok(move_entry({levels[4050], "level"}, {levels[4000], "shortcut"})));
+  EXPECT_TRUE(is_ok(move_entry({kRootInode, "shot"}, {levels.back(), "shot"})));
+  EXPECT_EQ(client_.find_inode(levels.back(), "shot"), shot);
+}
+
+TEST_F(TransactionTest, MoveIntoDirectoryThatKeepsMovingDoesNotStarve) {
+  // Recently changed pointers are not cached, so reading these takes longer than a whole move.
+  InodeId deep_parent = kRootInode;
+  for (int level = 0; level < 32; ++level) {
+    deep_parent = client_.create_directory(deep_parent, "level");
+    ASSERT_TRUE(
+        is_ok(client_.run_task(session_.set_attributes({.inode = deep_parent, .mode = 0700}))));
+  }
+  const std::array parents{client_.create_directory(deep_parent, "left"),
+                           client_.create_directory(deep_parent, "right")};
+  const InodeId sequence = client_.create_directory(parents[0], "sequence");
+  const InodeId shot = client_.create_directory(kRootInode, "shot");
+  size_t move_count = 0;
+  bool is_stopped = false;
+  const auto move_repeatedly = [&]() -> Task<Status> {
+    while (!is_stopped) {
+      CO_RETURN_IF_ERROR(
+          co_await session_.rename_entry({}, {parents.at(move_count % 2), "sequence"},
+                                         {parents.at(1 - move_count % 2), "sequence"}));
+      ++move_count;
+    }
+    co_return {};
+  };
+  const Future<Status> repeated_moves = client_.start_task(move_repeatedly());
+  simulator_.run_for(100ms);
+
+  const uint64_t retry_count = get_coverage("metadata.plan_retried");
+  const Future<Status> move =
+      client_.start_task(session_.rename_entry({}, {kRootInode, "shot"}, {sequence, "shot"}));
+  EXPECT_TRUE(simulator_.run_until([&] { return move.is_ready(); }, 1s));
+  EXPECT_GT(get_coverage("metadata.plan_retried"), retry_count);
+  // The repeated moves resume before a reservation could expire.
+  EXPECT_TRUE(simulator_.run_until(
+      [&, previous_count = move_count] { return move_count > previous_count + 2; }, 100ms));
+  is_stopped = true;
+  EXPECT_TRUE(is_ok(wait_for_value(repeated_moves)));
+  EXPECT_TRUE(is_ok(wait_for_value(move)));
+  EXPECT_EQ(client_.find_inode(sequence, "shot"), shot);
+}
+
+TEST_F(TransactionTest, ReservationOfFailedCoordinatorDelaysYoungerChangeUntilItExpires) {
+  const InodeId file = client_.create_file(create_remote_directory(kRootInode), "frame");
+  ASSERT_TRUE(is_ok(call_as_coordinator(
+      get_home_shard(file),
+      metadata::ReserveLocksRequest{.claims = {metadata::make_inode_claim(file)}})));
+  const auto link = client_.start_task(session_.link_inode({}, file, {kRootInode, "link"}));
+  EXPECT_EQ(client_.get_attributes(file).link_count, 1);
+  EXPECT_FALSE(simulator_.run_until([&] { return link.is_ready(); }, 400ms));
+  EXPECT_TRUE(simulator_.run_until([&] { return link.is_ready(); }, 200ms));
+  EXPECT_TRUE(is_ok(wait_for_value(link)));
 }
 
 TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
