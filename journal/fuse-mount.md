@@ -93,8 +93,32 @@ reader came second, no mount could have passed. If it came first, the other read
 signal was sent. Now both have one in every run. The queued lookup is a limit of the kernel, and `docs/guarantees.md`
 states it.
 
-## Open: zeros during concurrent appends
+## Zeros during concurrent appends
 
-`AppendsOfTwoMountsStayWhole` failed once on a loaded machine: two reads returned zeros from a former end of the file
-(offsets 25,000 and 195,000). The final content was right. The probable cause, not confirmed: the last cached page is
-zero-filled past the old end, and the kernel's size grows before that page is invalidated.
+`AppendsOfTwoMountsStayWhole` failed once on a loaded machine: two reads returned zeros at a former end of the file. The
+stored content was right. A reproducer has two mounts append 100 bytes at a time while 5 to 22 threads follow the file
+on one of them, pinned to few cores beside a spinning thread. It showed three separate races:
+
+| Mount | Reads with zeros |
+|---|---|
+| Unchanged | 128 of 8,380 |
+| Invalidates the padded page before a reply that raises the size | 3 of 199,000 |
+| Also waits for preempted readers | 45 of 288,000, on a busier machine |
+| Also raises the size itself, with `FUSE_NOTIFY_STORE` | 0 of 215,000 |
+
+1. `fuse_change_attributes` writes the new size and invalidates the pages afterwards.
+2. `filemap_read` takes its pages and then reads the size. A reader that is preempted in between keeps a page that has
+   been invalidated. Every read that can reach the padding sends a getattr first, so the mount knows those threads, and
+   waits until each has blocked or run for 1 ms. This race was found by reading; the second row does not separate it from
+   the third.
+3. `fuse_change_attributes` also calls `truncate_pagecache` with the new size, which zeroes the rest of a page that a later
+   read had filled. The caller invalidates that page next, but a second reply can raise the size first. The sign was that
+   up to twelve readers saw the same 100 zeros.
+
+A store of the file's last byte raises the size and zeroes nothing, so no reply raises the size of a file that is open for
+reading. The kernel ignores a store of no bytes, which `CounterUnderLockLosesNoIncrement` showed.
+The store also repairs a fault of the first attempt: an invalidation makes the kernel ignore the reply that follows it, so a
+read under a lock could have stopped at the old size.
+
+Not built: `FOPEN_DIRECT_IO` for every file, which gives up the page cache for textures, and shared mappings before
+Linux 6.6.

@@ -4,6 +4,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "fuse/file_growth.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -33,6 +34,9 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   // git and rsync rely on a modification time that does not change again without a new write.
   if (!has_handle) co_await session.flush_inode(inode);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(inode));
+  co_await announce_file_size(request.get_state(), attributes);
+  if (has_handle)
+    request.get_state().nodes.get_node(node).file_size.add_reader(request.get_thread_id());
   request.reply_with_attributes(attributes);
   co_return Status();
 }
@@ -50,8 +54,16 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
                                   std::optional<HandleId> handle) {
   changes.credentials = request.read_credentials();
   changes.inode = request.get_inode(node);
+  const bool truncates = changes.size.has_value();
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await change_attributes(request, std::move(changes), handle));
+  // The kernel blocks write-back during a truncation, so invalidating a dirty page would deadlock.
+  if (truncates) {
+    request.get_state().nodes.get_node(node).file_size.record_truncation(attributes.size);
+  } else {
+    co_await announce_file_size(request.get_state(), attributes);
+  }
+
   request.reply_with_attributes(attributes);
   co_return Status();
 }

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <string>
+#include <vector>
 
 #include "fuse/node_table.h"
 #include "runtime/task.h"
@@ -14,6 +15,13 @@ namespace reelfs::fuse {
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
+
+// True if a signal is terminating the thread's process.
+[[nodiscard]] bool is_thread_killed(pid_t thread_id);
+
+// Waits until each thread has been seen blocked, or has used some CPU time. It has then left any
+// short section of the kernel in which it was preempted.
+Task<> wait_for_thread_progress(std::vector<pid_t> thread_ids);
 
 // The kernel looks up the source of a rename and then its destination. If both give one node, it
 // returns success and sends no request. That is wrong if another client made the same rename

@@ -4,6 +4,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "fuse/file_growth.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -11,6 +12,10 @@ namespace {
 
 PageCacheState& get_page_cache(Request& request, KernelNodeId node) {
   return request.get_state().nodes.get_node(node).page_cache;
+}
+
+KernelFileSize& get_file_size(Request& request, KernelNodeId node) {
+  return request.get_state().nodes.get_node(node).file_size;
 }
 
 // Adds the handle, and fills in the fields of `file_info` that the reply to an open carries.
@@ -29,7 +34,17 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   // Some kernels do not drop the pages for an open that bypasses them.
   if (handle.bypasses_cache) handle.unconfirmed_refresh.reset();
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
-  file_info.fh = request.get_state().files.add_handle(std::move(handle)).value;
+  const HandleId id = request.get_state().files.add_handle(std::move(handle));
+  file_info.fh = id.value;
+  if ((file_info.flags & O_ACCMODE) != O_WRONLY)
+    get_file_size(request, node).add_readable_handle(id);
+  if ((file_info.flags & O_TRUNC) != 0) get_file_size(request, node).record_truncation(0);
+}
+
+std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
+  std::unique_ptr<FileHandle> handle = state.files.take_handle(id);
+  state.nodes.get_node(handle->node).file_size.remove_handle(id);
+  return handle;
 }
 
 Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file_info) {
@@ -44,7 +59,7 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
                       co_await session.open_file(credentials, request.get_inode(node), options));
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
   if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
-    request.get_state().files.take_handle(HandleId(file_info.fh));
+    unregister_handle(request.get_state(), HandleId(file_info.fh));
   }
   co_return Status();
 }
@@ -63,11 +78,12 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   }
   if (!file) co_return make_error(std::move(file.error()));
 
+  co_await announce_file_size(request.get_state(), (*file)->get_opened_attributes());
   const fuse_entry_param entry = request.register_entry(name, (*file)->get_opened_attributes());
   const KernelNodeId node(entry.ino);
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
-    request.get_state().files.take_handle(HandleId(file_info.fh));
+    unregister_handle(request.get_state(), HandleId(file_info.fh));
     request.get_state().nodes.forget_lookups(node, 1);
   }
   co_return Status();
@@ -78,6 +94,7 @@ Task<Status> serve_read(Request& request, KernelNodeId node, HandleId id, uint64
   get_page_cache(request, node).mark_populated();
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   CO_ASSIGN_OR_RETURN(const Bytes data, co_await open->file->read_at(offset, length));
+  if (data.size() < length) get_file_size(request, node).lower_size(offset + data.size());
   request.reply_with_data(data.get_view());
   co_return Status();
 }
@@ -89,6 +106,7 @@ Task<Status> serve_write(Request& request, KernelNodeId node, HandleId id, uint6
   get_page_cache(request, node).mark_modified();
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   CO_RETURN_IF_ERROR(co_await open->file->write_at(offset, std::move(data)));
+  get_file_size(request, node).raise_size(offset + size);
   fuse_reply_write(request.take_handle(), size);
   co_return Status();
 }
@@ -109,8 +127,9 @@ Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint
   const uint64_t first_stale_offset = std::min(offset, kernel_offset);
   // Another handle may have cached the last page, with zeros where the file has now grown.
   if (bypasses_cache && page_cache.may_have_pages()) {
-    co_await state.kernel.invalidate_pages(node, first_stale_offset);
+    co_await retire_pages(state, node, first_stale_offset);
   }
+  get_file_size(request, node).raise_size(kernel_offset + size);
   fuse_reply_write(request.take_handle(), size);
   if (!bypasses_cache && offset != kernel_offset) {
     co_await state.kernel.invalidate_pages(node, first_stale_offset);
@@ -128,7 +147,7 @@ Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
 
 // Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
 Task<Status> serve_release(Request& request, HandleId id) {
-  const std::unique_ptr<FileHandle> handle = request.get_state().files.take_handle(id);
+  const std::unique_ptr<FileHandle> handle = unregister_handle(request.get_state(), id);
   if (handle->unconfirmed_refresh) {
     get_page_cache(request, handle->node).confirm_refresh(*handle->unconfirmed_refresh);
   }

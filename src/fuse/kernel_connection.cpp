@@ -74,19 +74,32 @@ void KernelConnection::start_busy_polling() const {
   RealEventLoop::get_current().start_busy_polling(state_.options.busy_poll_duration);
 }
 
-// The kernel waits for the pages' pending reads and writes, which the event loop must answer.
 Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
+  return run_invalidation([session = session_, node, offset] {
+    fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
+  });
+}
+
+// The kernel ignores a store of no bytes. The stored byte is dropped, because it may be out of
+// date.
+Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size, char last_byte) {
+  const auto offset = static_cast<off_t>(size - 1);
+  return run_invalidation([session = session_, node, offset, last_byte]() mutable {
+    fuse_bufvec data = {.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
+    fuse_lowlevel_notify_store(session, node.value, offset, &data, FUSE_BUF_NO_SPLICE);
+    fuse_lowlevel_notify_inval_inode(session, node.value, offset, 1);
+  });
+}
+
+// The kernel waits for the pages' pending reads and writes, which the event loop must answer.
+Task<> KernelConnection::run_invalidation(Callback notify_kernel) {
   const Future<bool> completion;
   ++pending_invalidation_count_;
-  invalidation_pool_.submit_work(
-      [session = session_, node, offset] {
-        fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
-      },
-      [this, completion] {
-        --pending_invalidation_count_;
-        invalidation_waiters_.notify_all();
-        completion.set_value(true);
-      });
+  invalidation_pool_.submit_work(std::move(notify_kernel), [this, completion] {
+    --pending_invalidation_count_;
+    invalidation_waiters_.notify_all();
+    completion.set_value(true);
+  });
   co_await completion.get_value();
 }
 

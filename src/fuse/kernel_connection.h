@@ -48,11 +48,15 @@ class KernelConnection {
 
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
+  // Raises the kernel's size of the node, and zeroes no part of a page. `last_byte` is the content
+  // at `size` - 1. The kernel then ignores the attributes in the replies to earlier requests.
+  Task<> raise_file_size(KernelNodeId node, uint64_t size, char last_byte);
   Task<> wait_for_invalidations();
 
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
 
+  Task<> run_invalidation(Callback notify_kernel);
   void watch_device();
   void read_requests();
   void record_initialization(size_t request_size);

@@ -3,28 +3,15 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 
-#include <csignal>
 #include <cstring>
-#include <fstream>
 
+#include "fuse/calling_thread.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::fuse {
 namespace {
 
 constexpr Duration kKilledCallerPollInterval = 500ms;
-
-// The kernel makes SIGKILL pending in every thread of a process that a signal terminates.
-bool is_thread_killed(pid_t thread_id) {
-  constexpr std::string_view kLinePrefix = "SigPnd:";
-  std::ifstream status(fmt::format("/proc/{0}/task/{0}/status", thread_id));
-  for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with(kLinePrefix)) continue;
-    const uint64_t pending_signals = std::strtoull(&line[kLinePrefix.size()], nullptr, 16);
-    return (pending_signals & (uint64_t{1} << (SIGKILL - 1))) != 0;
-  }
-  return false;
-}
 
 }  // namespace
 

@@ -15,8 +15,6 @@
 
 namespace reelfs::fuse {
 
-using HandleId = StrongId<struct HandleIdTag, uint64_t>;
-
 struct SessionFile {
   std::shared_ptr<client::Session> session;
   std::unique_ptr<client::OpenFile> file;
@@ -66,7 +64,7 @@ struct MountState {
         sessions(client),
         kernel(*this, invalidation_pool) {
     client.get_proofs().enable_eviction(
-        [this](InodeId inode) { return nodes.contains_file(inode); });
+        [this](InodeId inode) { return nodes.find_file(inode).has_value(); });
   }
 
   const MountOptions options;

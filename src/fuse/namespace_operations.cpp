@@ -3,6 +3,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "fuse/file_growth.h"
 #include "fuse/special_file_access.h"
 #include "protocol/permissions.h"
 
@@ -11,10 +12,12 @@ namespace {
 
 KernelName make_name(fuse_ino_t parent, const char* name) { return {KernelNodeId(parent), name}; }
 
-Status reply_with_found_entry(Request& request, const KernelName& name, Result<Attributes> result) {
-  ASSIGN_OR_RETURN(const Attributes attributes, convert_stale_to_not_found(std::move(result)));
+Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
+                                    Result<Attributes> result) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, convert_stale_to_not_found(std::move(result)));
+  co_await announce_file_size(request.get_state(), attributes);
   request.reply_with_entry(name, attributes);
-  return {};
+  co_return Status();
 }
 
 // The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
@@ -31,14 +34,14 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
       co_return Status();
     }
   }
-  co_return reply_with_found_entry(request, name, std::move(attributes));
+  co_return co_await reply_with_found_entry(request, name, std::move(attributes));
 }
 
 // `mode` includes the file type.
 Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev_t device_number,
                              std::string symlink_target) {
   CO_ASSIGN_OR_RETURN(const FileType type, convert_to_file_type(mode));
-  co_return reply_with_found_entry(
+  co_return co_await reply_with_found_entry(
       request, name,
       co_await request.get_session()->create_entry({.credentials = request.read_credentials(),
                                                     .entry = request.get_entry(name),
@@ -49,7 +52,7 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
 }
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
-  co_return reply_with_found_entry(
+  co_return co_await reply_with_found_entry(
       request, name,
       co_await request.get_session()->link_inode(request.read_credentials(),
                                                  request.get_inode(node), request.get_entry(name)));

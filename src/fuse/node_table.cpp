@@ -58,8 +58,19 @@ void NodeTable::apply_rename(const KernelName& source, const KernelName& destina
 }
 
 KernelNode& NodeTable::get_node(KernelNodeId id) {
+  KernelNode* node = find_node(id);
+  REELFS_CHECK(node != nullptr, "the kernel used the forgotten node id {}", id);
+  return *node;
+}
+
+KernelNode* NodeTable::find_node(KernelNodeId id) {
   const auto position = nodes_.find(id.value);
-  REELFS_CHECK(position != nodes_.end(), "the kernel used the forgotten node id {}", id);
+  return position == nodes_.end() ? nullptr : &position->second;
+}
+
+std::optional<KernelNodeId> NodeTable::find_file(InodeId inode) const {
+  const auto position = ids_by_identity_.find(IdentityKey(KernelNodeId(), inode));
+  if (position == ids_by_identity_.end()) return std::nullopt;
   return position->second;
 }
 

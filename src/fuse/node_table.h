@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/report_tracker.h"
+#include "fuse/kernel_file_size.h"
 #include "fuse/page_cache_state.h"
 #include "protocol/types.h"
 
@@ -36,6 +37,7 @@ struct KernelNode {
   InodeId parent_inode = kRootInode;
   std::optional<LinkObservation> link_observation;
   PageCacheState page_cache;
+  KernelFileSize file_size;
 };
 
 // The inodes that the kernel knows. A file has one node. A directory gets another node when it is
@@ -56,10 +58,9 @@ class NodeTable {
 
   // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
   [[nodiscard]] KernelNode& get_node(KernelNodeId id);
-  // True while the kernel knows `inode`, which is not a directory.
-  [[nodiscard]] bool contains_file(InodeId inode) const {
-    return ids_by_identity_.contains(IdentityKey(KernelNodeId(), inode));
-  }
+  [[nodiscard]] KernelNode* find_node(KernelNodeId id);
+  // Returns the node of `inode`, which is not a directory, while the kernel knows it.
+  [[nodiscard]] std::optional<KernelNodeId> find_file(InodeId inode) const;
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:

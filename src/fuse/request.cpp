@@ -53,7 +53,9 @@ fuse_entry_param Request::register_entry(const KernelName& name,
                                      attributes.type == FileType::kRegular)
                            ? get_cache_seconds()
                            : 0};
-  auto& observation = state_.nodes.get_node(KernelNodeId(entry.ino)).link_observation;
+  KernelNode& node = state_.nodes.get_node(KernelNodeId(entry.ino));
+  if (node.lookup_count == 1) node.file_size.raise_size(attributes.size);
+  auto& observation = node.link_observation;
   if (!observation || observation->session != start_observation_.session ||
       observation->round_count < start_observation_.round_count) {
     observation = start_observation_;

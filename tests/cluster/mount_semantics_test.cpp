@@ -135,6 +135,32 @@ TEST_F(MountSemanticsTest, AppendsOfTwoMountsStayWhole) {
   }
 }
 
+TEST_F(MountSemanticsTest, ReadersOfGrowingFileNeverSeeZeros) {
+  constexpr size_t kRecordCount = 1000;
+  constexpr size_t kRecordSize = 100;
+  constexpr size_t kReaderCount = 6;
+  const FileDescriptor writer = open_file("b/log", O_WRONLY | O_CREAT | O_APPEND);
+  std::atomic<size_t> zero_read_count = 0;
+  const auto follow_file = [&](const std::stop_token& stop) {
+    const FileDescriptor reader = open_file("a/log", O_RDONLY);
+    std::array<char, 2 * kRecordSize> buffer = {};
+    for (off_t offset = 0; !stop.stop_requested();) {
+      const ssize_t size = pread(reader.get_value(), buffer.data(), buffer.size(), offset);
+      ASSERT_GE(size, 0);
+      if (std::string_view(buffer.data(), size).find('\0') != std::string::npos) ++zero_read_count;
+      // Reading the last byte again keeps the last page in the cache.
+      offset += std::max<ssize_t>(size - 1, 0);
+    }
+  };
+  std::vector<std::jthread> readers(kReaderCount);
+  for (std::jthread& reader : readers) reader = std::jthread(follow_file);
+  for (size_t index = 0; index < kRecordCount; ++index) {
+    ASSERT_TRUE(write_file_text(writer, std::string(kRecordSize, 'x')));
+  }
+  readers.clear();
+  EXPECT_EQ(zero_read_count, 0);
+}
+
 TEST_F(MountSemanticsTest, UnlinkedFileStaysUsableWhileUnheldOneIsReclaimed) {
   const std::string content(300'000, 'x');
   const FileDescriptor held = open_file("a/held", O_RDWR | O_CREAT | O_SYNC);

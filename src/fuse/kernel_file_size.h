@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace reelfs::fuse {
+
+using HandleId = StrongId<struct HandleIdTag, uint64_t>;
+
+// What the mount knows about the kernel's size of one file, and about the reads that depend on it;
+// see file_growth.h.
+class KernelFileSize {
+ public:
+  // The kernel's size is at least this, and no page has padding below it.
+  [[nodiscard]] uint64_t get_size() const { return size_; }
+  [[nodiscard]] uint64_t get_shrink_count() const { return shrink_count_; }
+  void raise_size(uint64_t size) { size_ = std::max(size_, size); }
+  void lower_size(uint64_t size) {
+    if (size >= size_) return;
+    size_ = size;
+    ++shrink_count_;
+  }
+  // The kernel takes the size of a truncation unconditionally.
+  void record_truncation(uint64_t size) {
+    size_ = size;
+    ++shrink_count_;
+  }
+
+  // The kernel asks for the attributes before each read that reaches beyond its size.
+  void add_reader(pid_t thread_id) { readers_.insert(thread_id); }
+  [[nodiscard]] std::vector<pid_t> get_readers() const {
+    return {readers_.begin(), readers_.end()};
+  }
+
+  void add_readable_handle(HandleId id) { readable_handles_.insert(id); }
+  void remove_handle(HandleId id) {
+    readable_handles_.erase(id);
+    if (readable_handles_.empty()) readers_.clear();
+  }
+  [[nodiscard]] std::optional<HandleId> find_readable_handle() const {
+    if (readable_handles_.empty()) return std::nullopt;
+    return *readable_handles_.begin();
+  }
+
+ private:
+  uint64_t size_ = 0;
+  uint64_t shrink_count_ = 0;
+  absl::flat_hash_set<pid_t> readers_;
+  absl::flat_hash_set<HandleId> readable_handles_;
+};
+
+}  // namespace reelfs::fuse
