@@ -1,8 +1,9 @@
 #include "bench/nfs_protocol.h"
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <deque>
 #include <mutex>
 
 #include "nfs_client/operations.h"
@@ -16,7 +17,9 @@ class HandleTable {
   void add_handle(InodeId inode, nfs_client::FileHandle handle) {
     Stripe& stripe = get_stripe(inode);
     const std::lock_guard lock(stripe.mutex);
-    stripe.handles.try_emplace(inode, std::move(handle));
+    // Another server may reuse the number of a removed inode.
+    std::string_view& current = stripe.handles[inode];
+    if (current != handle) current = stripe.storage.emplace_back(std::move(handle));
   }
   // The view is valid for the life of the table. It is empty for an unknown inode.
   std::string_view get_handle(InodeId inode) {
@@ -30,7 +33,8 @@ class HandleTable {
   static constexpr size_t kStripeCount = 251;
   struct Stripe {
     std::mutex mutex;
-    absl::node_hash_map<InodeId, nfs_client::FileHandle> handles;
+    std::deque<nfs_client::FileHandle> storage;
+    absl::flat_hash_map<InodeId, std::string_view> handles;
   };
   Stripe& get_stripe(InodeId inode) { return stripes_[inode.value % kStripeCount]; }
 
