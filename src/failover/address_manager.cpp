@@ -186,8 +186,10 @@ Task<> AddressManager::release_addresses() {
     held_addresses_.erase(address);
     get_own_report(address).is_held = false;
     // Normally the connections close silently, after the removal, and the next holder resets them
-    // when it is ready. After a ring change it may not be a neighbor, and not know them.
-    if (std::ranges::count(ring_->list_candidates(address), node_) == 0) {
+    // when it is ready. It may not know them after a ring change, or if it is cut off.
+    if (std::ranges::count(ring_->list_candidates(address), node_) == 0 ||
+        std::ranges::any_of(neighbors_,
+                            [](const auto& entry) { return !entry.second.is_reachable; })) {
       co_await close_connections_(address);
     }
     co_await call_host([address](HostNetwork& host) { return host.remove_address(address); });

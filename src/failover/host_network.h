@@ -30,7 +30,8 @@ class HostNetwork {
  public:
   virtual ~HostNetwork() = default;
 
-  // Adds `address` or renews it. The kernel removes it after `lifetime`.
+  // Adds `address` or renews it. The kernel removes it after `lifetime`. Fails while the link of
+  // the interface is down.
   virtual Status add_address(Ipv4Address address, std::chrono::seconds lifetime) = 0;
   // Succeeds if `address` is absent.
   virtual Status remove_address(Ipv4Address address) = 0;

@@ -93,6 +93,7 @@ class LinuxNetwork final : public HostNetwork {
   }
 
   Status add_address(Ipv4Address address, std::chrono::seconds lifetime) override {
+    RETURN_IF_ERROR(check_link());
     nlmsghdr* const request = begin_request(RTM_NEWADDR, NLM_F_CREATE | NLM_F_REPLACE, address);
     const auto second_count = static_cast<uint32_t>(lifetime.count());
     const ifa_cacheinfo lifetimes{.ifa_prefered = second_count, .ifa_valid = second_count};
@@ -140,6 +141,17 @@ class LinuxNetwork final : public HostNetwork {
     device_ = FileDescriptor(fcntl(device.get_value(), F_DUPFD_CLOEXEC, highest));
     if (!device_.is_open()) return make_system_error("duplicate", "the TUN device's descriptor");
     return {};
+  }
+
+  // The nodes may communicate over another interface, and would not notice the failure of this one.
+  Status check_link() const {
+    ifreq device{};
+    interface_.copy(device.ifr_name, sizeof(device.ifr_name) - 1);
+    if (ioctl(arp_socket_.get_value(), SIOCGIFFLAGS, &device) < 0) {
+      return make_system_error("read the state of", interface_);
+    }
+    if ((device.ifr_flags & IFF_RUNNING) != 0) return {};
+    return make_error(ErrorCode::kUnavailable, "the link of {} is down", interface_);
   }
 
   nlmsghdr* begin_request(uint16_t type, uint16_t flags, Ipv4Address address) {
@@ -204,7 +216,8 @@ Result<std::unique_ptr<HostNetwork>> open_linux_network(const std::string& inter
 Result<Ipv4Address> parse_ipv4_address(const std::string& text) {
   in_addr address{};
   if (inet_pton(AF_INET, text.c_str(), &address) == 1) return Ipv4Address(ntohl(address.s_addr));
-  return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an IPv4 address like 192.0.2.1",
+  return make_error(ErrorCode::kInvalidArgument,
+                    "\"{}\" is not an IPv4 address like 192.0.2.1; only IPv4 addresses can float",
                     text);
 }
 

@@ -1,3 +1,4 @@
+#include <set>
 #include <thread>
 
 #include "admin/maintenance.h"
@@ -16,6 +17,7 @@ struct AddNodeArguments {
   std::string address;
   std::string failure_domain;
   std::string data_directory = "/var/lib/reelfs";
+  std::string floating_interface;
 };
 
 struct NodeArguments {
@@ -23,12 +25,37 @@ struct NodeArguments {
   uint32_t node = 0;
 };
 
+// Returns the floating addresses that the nodes hold, in order.
+std::vector<std::string> collect_floating_addresses(AdminClient& client) {
+  std::set<std::string> addresses;
+  for (const auto& node : client.run_task(admin::collect_status(client.get_connection())).nodes) {
+    if (node) addresses.insert(node->floating_addresses.begin(), node->floating_addresses.end());
+  }
+  return {addresses.begin(), addresses.end()};
+}
+
+void report_floating_addresses(const NodeSettings& settings) {
+  if (settings.floating_addresses.empty()) {
+    fmt::print(
+        "Without --floating-interface, it takes none of the cluster's floating addresses.\n");
+  } else {
+    fmt::print("It shares the floating addresses {}.\n",
+               fmt::join(settings.floating_addresses, " "));
+  }
+}
+
 Status add_cluster_node(const AddNodeArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
   ASSIGN_OR_RETURN(const HostAndPort address, parse_address(arguments.address));
   ASSIGN_OR_RETURN(const auto client,
                    AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
   admin::ClusterConnection& connection = client->get_connection();
+  // Adding the node makes them move.
+  const std::vector<std::string> floating_addresses = collect_floating_addresses(*client);
+  if (floating_addresses.empty() && !arguments.floating_interface.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--floating-interface is given, but no node holds a floating address");
+  }
   ASSIGN_OR_RETURN(const NodeId node,
                    client->run_task(admin::add_node(
                        connection, arguments.address,
@@ -37,9 +64,12 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
     return other.id != node && other.state != NodeState::kRemoved &&
            parse_address(other.address).value_or(HostAndPort()).host == address.host;
   };
-  const NodeSettings settings =
-      choose_node_settings(address, arguments.data_directory,
-                           std::ranges::none_of(connection.get_map().nodes, shares_host));
+  const bool is_first_on_host = std::ranges::none_of(connection.get_map().nodes, shares_host);
+  NodeSettings settings = choose_node_settings(address, arguments.data_directory, is_first_on_host);
+  if (is_first_on_host && !arguments.floating_interface.empty()) {
+    settings.floating_addresses = floating_addresses;
+    settings.floating_interface = arguments.floating_interface;
+  }
   const std::filesystem::path output_directory = directory.get_node_directory(node);
   RETURN_IF_ERROR(
       directory.write_node_files(connection.get_map(), node, settings, output_directory));
@@ -47,6 +77,7 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
       "Added node {}. Move {} to its machine, create the empty directory {}, and run:\n"
       "  reelfs server --config server.toml\n",
       node, output_directory.native(), arguments.data_directory);
+  if (is_first_on_host && !floating_addresses.empty()) report_floating_addresses(settings);
   return {};
 }
 
@@ -114,6 +145,8 @@ void add_node_addition(CLI::App& parent) {
   command.add_option("--failure-domain", arguments->failure_domain, "Its rack");
   command.add_option("--data-directory", arguments->data_directory, "The path on its machine")
       ->capture_default_str();
+  command.add_option("--floating-interface", arguments->floating_interface,
+                     "The network device on which it takes the cluster's floating addresses");
   set_command_action(command, [arguments] { return add_cluster_node(*arguments); });
 }
 

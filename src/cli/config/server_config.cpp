@@ -61,7 +61,6 @@ void read_nfs_options(ConfigReader& reader, server::NodeOptions& node) {
   if (auto address = reader.read_string("nfs_address", Presence::kOptional, validate_address)) {
     node.nfs_addresses.insert(node.nfs_addresses.begin(), std::move(*address));
   }
-  node.create_record_network = [] { return std::make_unique<TcpRecordNetwork>(); };
 }
 
 void read_floating_addresses(ConfigReader& reader, ServerConfig& config) {
@@ -78,6 +77,9 @@ void read_floating_addresses(ConfigReader& reader, ServerConfig& config) {
   if (!addresses.empty() && std::ranges::none_of(config.node.nfs_addresses, is_wildcard)) {
     reader.reject_value("floating_addresses", "they need nfs_address = \"0.0.0.0:PORT\"");
   }
+  config.node.create_record_network = [has_floating_addresses = !addresses.empty()] {
+    return std::make_unique<TcpRecordNetwork>(has_floating_addresses);
+  };
 }
 
 void read_process_options(ConfigReader& reader, const server::NodeOptions& node,

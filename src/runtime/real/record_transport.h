@@ -16,6 +16,7 @@ class RecordTransport final : public Transport {
 
   // `socket` is connected or connecting.
   void attach_socket(FileDescriptor socket);
+  [[nodiscard]] const FileDescriptor& get_socket() const { return descriptor_; }
 
  private:
   void flush_frames() override;

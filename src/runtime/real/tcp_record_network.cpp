@@ -1,10 +1,39 @@
 #include "runtime/real/tcp_record_network.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "runtime/real/real_event_loop.h"
 #include "runtime/real/record_transport.h"
 #include "runtime/real/socket_acceptor.h"
 
 namespace reelfs {
+namespace {
+
+// A holder tells its neighbors of a new connection well within this time.
+constexpr Duration kNewConnectionProbeTime = 1s;
+constexpr int kProbeIntervalSeconds = 1;
+
+// A keep-alive probe has the effect of a tickle ACK. IP_TRANSPARENT allows a source address that is
+// no longer local. Accepted sockets inherit the options.
+void set_probing(const FileDescriptor& socket, bool is_enabled) {
+  const int flag = is_enabled ? 1 : 0;
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    setsockopt(socket.get_value(), IPPROTO_TCP, option, &kProbeIntervalSeconds, sizeof(int));
+  }
+  setsockopt(socket.get_value(), SOL_SOCKET, SO_KEEPALIVE, &flag, sizeof(flag));
+  setsockopt(socket.get_value(), IPPROTO_IP, IP_TRANSPARENT, &flag, sizeof(flag));
+}
+
+// The reset of a killed process would make the client reconnect before the address has moved.
+void end_probing_later(std::weak_ptr<RecordTransport> transport) {
+  get_loop().start_timer(kNewConnectionProbeTime, [transport = std::move(transport)] {
+    const std::shared_ptr<RecordTransport> alive = transport.lock();
+    if (alive && alive->get_socket().is_open()) set_probing(alive->get_socket(), false);
+  });
+}
+
+}  // namespace
 
 std::unique_ptr<Connection> TcpRecordNetwork::connect_to(const std::string& address) {
   auto transport = std::make_shared<RecordTransport>(get_loop(), address);
@@ -26,6 +55,7 @@ Status TcpRecordNetwork::listen_on(const std::string& address) {
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listening_socket(address));
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
   setsockopt(listener.get_value(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(reset_on_close));
+  if (has_floating_addresses_) set_probing(listener, true);
   listeners_.spawn_task(accept_sockets(std::move(listener)));
   return {};
 }
@@ -37,11 +67,12 @@ Task<> TcpRecordNetwork::accept_sockets(FileDescriptor listener) {
 
 void TcpRecordNetwork::deliver_socket(AcceptedSocket accepted) {
   Acceptor& acceptor = acceptors_[accepted_count_++ % acceptors_.size()];
-  acceptor.loop->post_from_any_thread([&acceptor, accepted = std::move(accepted)]() mutable {
+  acceptor.loop->post_from_any_thread([this, &acceptor, accepted = std::move(accepted)]() mutable {
     std::string local_address = get_local_address(accepted.descriptor);
     auto transport =
         std::make_shared<RecordTransport>(get_loop(), std::move(accepted.peer_address));
     transport->attach_socket(std::move(accepted.descriptor));
+    if (has_floating_addresses_) end_probing_later(transport);
     acceptor.handler(Transport::create_connection(std::move(transport)), std::move(local_address));
   });
 }

@@ -14,6 +14,12 @@ namespace reelfs {
 // a TCP reset, so no socket of the server remains in FIN-WAIT or TIME-WAIT.
 class TcpRecordNetwork final : public RecordNetwork {
  public:
+  // With `has_floating_addresses`, the kernel probes each connection and can reset it also after
+  // its local address has moved away, until the connection is old enough for the address's next
+  // holder to know it. That includes the connections that it accepts for a frozen process.
+  explicit TcpRecordNetwork(bool has_floating_addresses = false)
+      : has_floating_addresses_(has_floating_addresses) {}
+
   std::unique_ptr<Connection> connect_to(const std::string& address) override;
   void accept_connections(AcceptHandler handler) override;
   Status listen_on(const std::string& address) override;
@@ -27,6 +33,7 @@ class TcpRecordNetwork final : public RecordNetwork {
   Task<> accept_sockets(FileDescriptor listener);
   void deliver_socket(AcceptedSocket accepted);
 
+  const bool has_floating_addresses_;
   std::mutex mutex_;
   std::deque<Acceptor> acceptors_;
   size_t accepted_count_ = 0;

@@ -23,13 +23,15 @@ create_network() {
   ip link add bridge0 address 02:00:00:00:00:01 up type bridge
   ip address add "$subnet.1/24" dev bridge0
   local node
-  for node in 0 1 2; do
-    ip netns add "node$node"
-    ip link add "port$node" master bridge0 up type veth peer eth0 netns "node$node"
-    ip -n "node$node" address add "$subnet.1$node/24" dev eth0
-    ip -n "node$node" link set lo up
-    ip -n "node$node" link set eth0 up
-  done
+  for node in 0 1 2; do create_node_network "$node"; done
+}
+
+create_node_network() {
+  ip netns add "node$1"
+  ip link add "port$1" master bridge0 up type veth peer eth0 netns "node$1"
+  ip -n "node$1" address add "$subnet.1$1/24" dev eth0
+  ip -n "node$1" link set lo up
+  ip -n "node$1" link set eth0 up
 }
 
 # The arguments are passed to `reelfs init`.
