@@ -7,6 +7,7 @@
 
 #include "nfs/directory_changes.h"
 #include "nfs/export_view.h"
+#include "nfs/leased_reader.h"
 #include "nfs/retry.h"
 #include "nfs/session_cache.h"
 #include "nfs/wire/call.h"
@@ -22,6 +23,7 @@ struct LaneServices {
   UsageReader read_usage;
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};
+  LeasedReader reader{gateway};
 };
 
 // The current or the saved file of a compound.
@@ -60,6 +62,7 @@ class Compound {
   [[nodiscard]] CachedSession& get_session() const { return *claim_->session; }
   [[nodiscard]] SessionId get_client() const { return get_session().get_record().id.client; }
   [[nodiscard]] bool may_be_resend() const { return claim_->may_be_resend; }
+  [[nodiscard]] bool follows_other_lane() const { return claim_->follows_other_lane; }
   // The bytes that the reply may still grow by.
   [[nodiscard]] size_t get_remaining_reply_size() const;
   // Is the same in every execution of the compound. Several mutations of one step have rising
@@ -82,8 +85,9 @@ class Compound {
   template <typename Request>
   Task<Result<typename Request::Response>> call_gateway(Request request) {
     services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
-    return retry_transient_errors([&gateway = services_.gateway, request = std::move(request)] {
-      return gateway.get_meter().measure_call(Request::kMethod, gateway.execute_request(request));
+    return retry_transient_errors([&services = services_, request = std::move(request)] {
+      return services.gateway.get_meter().measure_call(Request::kMethod,
+                                                       services.reader.execute_request(request));
     });
   }
 

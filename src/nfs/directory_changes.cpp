@@ -49,10 +49,12 @@ void DirectoryChanges::suspend_measurement(InodeId directory) {
   get_observation(directory).suspension_end_time = get_loop().get_time() + kSuspensionInterval;
 }
 
-Task<std::optional<uint64_t>> DirectoryChanges::read_counter_before(InodeId directory) {
+Task<std::optional<uint64_t>> DirectoryChanges::read_counter_before(InodeId directory,
+                                                                    bool may_have_changed) {
   const auto position = observations_.find(directory);
   if (position == observations_.end()) co_return co_await read_counter(directory);
   if (get_loop().get_time() < position->second.suspension_end_time) co_return std::nullopt;
+  if (may_have_changed) co_return co_await read_counter(directory);
   co_return position->second.change_counter;
 }
 

@@ -20,7 +20,8 @@ class DirectoryChanges {
 
   void record_attributes(const Attributes& directory);
   // Called before a mutation is first sent. Returns nothing if the change is not worth measuring.
-  Task<std::optional<uint64_t>> read_counter_before(InodeId directory);
+  // `may_have_changed` says that the client may have changed the directory through another lane.
+  Task<std::optional<uint64_t>> read_counter_before(InodeId directory, bool may_have_changed);
   // Called after a mutation that set or removed `own_change_count` entries of `directory`.
   Task<ChangeInfo> describe_change(InodeId directory, std::optional<uint64_t> before,
                                    uint64_t own_change_count);

@@ -13,8 +13,6 @@ constexpr Duration kRenewalValidity = 60s;
 // No slot advances by 2^30 requests in this time, so cached checkpoints are recent enough.
 constexpr Duration kLoadValidity = 10min;
 constexpr uint64_t kCheckpointDistance = uint64_t{1} << 29;
-constexpr Duration kCachedStateLifetime = 10s;
-constexpr size_t kMaximumCachedStateCount = 4096;
 
 uint64_t get_checkpoint(const home::SessionRecord& record, uint32_t slot) {
   return slot < record.slot_checkpoints.size() ? record.slot_checkpoints[slot] : 0;
@@ -34,25 +32,6 @@ Status check_channel_limits(const NfsChannelAttributes& channel, uint32_t slot, 
 uint64_t extend_sequence(uint64_t checkpoint, uint32_t sequence) {
   const auto distance = static_cast<int32_t>(sequence - static_cast<uint32_t>(checkpoint));
   return std::max<int64_t>(static_cast<int64_t>(checkpoint) + distance, 0);
-}
-
-std::optional<uint32_t> CachedSession::find_share_access(const NfsStateId& state) const {
-  const auto position = states_.find({state.inode, state.number});
-  if (position == states_.end()) return std::nullopt;
-  const CachedState& cached = position->second;
-  const bool is_current = state.sequence == 0 || state.sequence == cached.sequence;
-  if (!is_current || get_loop().get_time() >= cached.expiry_time) return std::nullopt;
-  return cached.access;
-}
-
-void CachedSession::record_share_access(const NfsStateId& state, uint32_t access) {
-  if (states_.size() >= kMaximumCachedStateCount) states_.clear();
-  states_[{state.inode, state.number}] = {state.sequence, access,
-                                          get_loop().get_time() + kCachedStateLifetime};
-}
-
-void CachedSession::forget_states(InodeId inode) {
-  states_.erase(states_.lower_bound({inode, 0}), states_.upper_bound({inode, UINT32_MAX}));
 }
 
 SessionCache::SessionCache(ShardRouter& router)
@@ -80,6 +59,7 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation, Re
   if (sequence != slot.sequence + 1 || sequence > checkpoint + kCheckpointDistance) {
     CO_RETURN_IF_ERROR(co_await admit_sequence(session, operation, sequence));
   }
+  claim.follows_other_lane = sequence > slot.sequence + 1;
   // A client resends only after it has lost its connection.
   claim.may_be_resend = std::exchange(slot.connection, connection) != connection;
   if (std::exchange(slot.sequence, sequence) == sequence) {

@@ -37,20 +37,8 @@ class CachedSession {
   [[nodiscard]] bool has_completed_reclaim() const { return loaded_.has_completed_reclaim; }
   void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
 
-  // A short-lived cache of the share access of state ids, so that reads and writes do not ask the
-  // home shard. Another lane may have closed the state meanwhile.
-  [[nodiscard]] std::optional<uint32_t> find_share_access(const NfsStateId& state) const;
-  void record_share_access(const NfsStateId& state, uint32_t access);
-  void forget_states(InodeId inode);
-
  private:
   friend class SessionCache;
-
-  struct CachedState {
-    uint32_t sequence = 0;
-    uint32_t access = 0;
-    TimePoint expiry_time;
-  };
 
   home::LoadSessionResponse loaded_;
   // Both precede the requests that the home shard answered.
@@ -58,7 +46,6 @@ class CachedSession {
   TimePoint renewal_time_;
   bool needs_renewal_ = false;
   std::map<uint32_t, Slot> slots_;
-  absl::btree_map<std::pair<InodeId, uint32_t>, CachedState> states_;
 };
 
 struct RequestSize {
@@ -73,6 +60,8 @@ struct SlotClaim {
   uint32_t slot_index = 0;
   // False if this lane can tell that no copy of the request was sent earlier.
   bool may_be_resend = true;
+  // True if another lane served the slot's previous request, as with several connections.
+  bool follows_other_lane = false;
   Semaphore::Permit permit;
 };
 

@@ -11,6 +11,8 @@ ErrorCode convert_to_error_code(NfsStatus status) {
       return ErrorCode::kNotEmpty;
     case NfsStatus::kStale:
       return ErrorCode::kStaleInode;
+    case NfsStatus::kDelay:
+      return ErrorCode::kConflict;
     case NfsStatus::kDenied:
       return ErrorCode::kLockConflict;
     case NfsStatus::kBadSession:

@@ -35,6 +35,10 @@ Task<Result<std::vector<SessionSummary>>> list_sessions(ShardLeader& leader,
   return get_registry(leader).list_sessions(request.after);
 }
 
+Task<Result<rpc::Empty>> retain_inode(ShardLeader& leader, RetainInodeRequest request) {
+  return leader.get_sessions().get_reclaimer().retain_inode(request.inode);
+}
+
 Task<Result<rpc::Empty>> fence_sessions(ShardLeader& leader, FenceSessionsRequest request) {
   return leader.get_sessions().get_fence().fence_sessions(std::move(request));
 }
@@ -48,6 +52,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&begin_round);
   service.register_handler(&list_held_inodes);
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
+  service.register_handler(&retain_inode);
   service.register_handler(&fence_sessions);
 }
 

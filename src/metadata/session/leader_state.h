@@ -27,6 +27,7 @@ class LeaderState {
 
   SessionRegistry& get_registry() { return registry_; }
   SessionFence& get_fence() { return fence_; }
+  OrphanReclaimer& get_reclaimer() { return reclaimer_; }
 
  private:
   ShardLeader& leader_;

@@ -22,7 +22,8 @@ struct FenceSessionsRequest {
 };
 
 // An NFS open is logged after the inode was seen to be linked. A home shard with NFS clients
-// answers for a round only after this long, so an open that is logged sooner needs no second check.
+// answers for a round only after this long, so an open that is logged sooner needs no
+// RetainInodeRequest.
 inline constexpr Duration kLoggedHoldDelay = 5s;
 
 // Returns a round of the home shard that began after this request was sent.
@@ -39,6 +40,15 @@ struct ListHeldInodesRequest {
 
   ReportRound round;
   ShardId inode_shard;
+};
+
+// To the shard of `inode`, after a hold on it was logged. Fails with kStaleInode if the inode has
+// been reclaimed. Otherwise it is not reclaimed by a cycle that may have missed the hold.
+struct RetainInodeRequest {
+  static constexpr MethodId kMethod{454};
+  using Response = rpc::Empty;
+
+  InodeId inode;
 };
 
 struct SessionSummary {

@@ -22,6 +22,7 @@ Task<Status> OrphanReclaimer::run_cycles() {
     while (!has_orphans_) co_await orphan_waiter_.wait();
     co_await sleep_for(leader_.get_options().sessions.tick_interval);
     has_orphans_ = next_orphan_ != InodeId();
+    retained_inodes_.clear();
     CO_ASSIGN_OR_RETURN(std::vector<InodeId> orphans, co_await list_orphans());
     if (orphans.empty()) continue;
 
@@ -43,6 +44,21 @@ Task<Status> OrphanReclaimer::run_cycles() {
       CO_RETURN_IF_ERROR(co_await reclaim_inodes(std::span(orphans).subspan(begin, count)));
     }
   }
+}
+
+// A linked inode can only be listed by a later cycle, which sees the hold.
+Task<Result<rpc::Empty>> OrphanReclaimer::retain_inode(InodeId inode) {
+  // The inode of a new file may still be an intent.
+  CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents({{{LockScope::kInode, inode}}}));
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<rpc::Empty> {
+        ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
+        if (row.link_count == 0) {
+          retained_inodes_.insert(inode);
+          notify_orphan_added();
+        }
+        return rpc::Empty();
+      });
 }
 
 Task<Result<std::vector<InodeId>>> OrphanReclaimer::list_orphans() {
@@ -91,6 +107,7 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
     const auto reclaim_batch = [&](storage::View& view) -> Result<file::EditOutcome> {
       file::EditOutcome outcome;
       for (const InodeId inode : batch) {
+        if (retained_inodes_.contains(inode)) continue;
         view.erase_row(Key(Table::kOrphan, inode.value));
         Result<InodeRow> row = load_inode(view, inode);
         if (!row || row->link_count > 0) continue;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "rpc/method.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
 
@@ -27,6 +29,8 @@ class OrphanReclaimer {
     has_orphans_ = true;
     orphan_waiter_.notify_all();
   }
+  // See RetainInodeRequest.
+  Task<Result<rpc::Empty>> retain_inode(InodeId inode);
 
  private:
   Task<Result<std::vector<InodeId>>> list_orphans();
@@ -39,6 +43,8 @@ class OrphanReclaimer {
   WaitList orphan_waiter_;
   // Where the next cycle starts, so that a full batch of held orphans cannot hide the others.
   InodeId next_orphan_;
+  // The orphans that the current cycle must keep.
+  std::set<InodeId> retained_inodes_;
 };
 
 }  // namespace reelfs::metadata::session

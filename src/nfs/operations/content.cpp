@@ -12,12 +12,11 @@ bool allows_access(uint32_t granted_access, uint32_t share_access) {
   return share_access == kNfsShareRead || (granted_access & share_access) != 0;
 }
 
+// Asks the home shard for each transfer, because any lane may have closed or downgraded the state.
 Task<Result<uint32_t>> fetch_share_access(Compound& compound, NfsStateId state) {
   CO_ASSIGN_OR_RETURN(const auto accesses, co_await compound.call_home(home::CheckStatesRequest{
                                                compound.get_client(), {state}}));
-  const Result<uint32_t>& access = accesses.at(0);
-  if (access) compound.get_session().record_share_access(state, *access);
-  co_return access;
+  co_return accesses.at(0);
 }
 
 }  // namespace
@@ -26,11 +25,7 @@ Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsSt
                                                        uint32_t share_access) {
   if (state == kAnonymousStateId || state == kBypassStateId) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(state, compound.resolve_file_state(state));
-  Result<uint32_t> access = compound.get_session().find_share_access(state).value_or(0);
-  // Another lane may have upgraded the open.
-  if (*access == 0 || !allows_access(*access, share_access)) {
-    access = co_await fetch_share_access(compound, state);
-  }
+  Result<uint32_t> access = co_await fetch_share_access(compound, state);
   // The compound may go on to close the state.
   if (compound.has_later_mutation()) access = co_await compound.pin_result(std::move(access));
   CO_RETURN_IF_ERROR(access);

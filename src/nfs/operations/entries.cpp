@@ -65,7 +65,8 @@ Task<Result<typename Request::Response>> change_entry(Compound& compound, Reques
 // A counter that is read for a resend may already include the mutation.
 Task<std::optional<uint64_t>> read_counter_before(Compound& compound, InodeId directory) {
   if (compound.may_be_resend()) co_return std::nullopt;
-  co_return co_await compound.get_services().directory_changes.read_counter_before(directory);
+  co_return co_await compound.get_services().directory_changes.read_counter_before(
+      directory, compound.follows_other_lane());
 }
 
 void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& request) {

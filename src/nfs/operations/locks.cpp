@@ -53,11 +53,16 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
                           SetLockRequest{compound.make_request_id(Step::kExecute), inode, lock}));
   if (conflict) co_return report_conflict(compound, *conflict);
   reach_crash_point("nfs.lock_changed");
-  CO_ASSIGN_OR_RETURN(const NfsStateId state, co_await compound.call_home(home::RecordLockRequest{
-                                                  compound.make_request_id(Step::kSettle), inode,
-                                                  target.open_number, lock}));
-  compound.current_file->state = state;
-  compound.get_output().write_values(state);
+  const Result<NfsStateId> state = co_await compound.call_home(home::RecordLockRequest{
+      compound.make_request_id(Step::kSettle), inode, target.open_number, lock});
+  // The open was closed meanwhile, so no state id remains with which the client could unlock.
+  if (!state && find_nfs_status(state.error())) {
+    lock.type = LockType::kUnlock;
+    CO_RETURN_IF_ERROR(co_await compound.call_gateway(
+        SetLockRequest{compound.make_request_id(Step::kFinish), inode, lock}));
+  }
+  CO_ASSIGN_OR_RETURN(compound.current_file->state, state);
+  compound.get_output().write_values(*state);
   co_return Status();
 }
 

@@ -74,16 +74,16 @@ class OpenExecution {
 
     const NfsStateId& state = added.open.id;
     SelectedFile file{{start.export_root, state.inode, FileType::kRegular}, state};
-    // Otherwise the inode may have been reclaimed before the open was logged, and is read again.
-    if (found && found->inode == state.inode &&
-        get_loop().get_time() < start_time + kHoldDeadline) {
-      file.attributes = *found;
+    if (found && found->inode == state.inode) file.attributes = *found;
+    // The recorded reply of a create says nothing about how recently the inode was linked.
+    if (!file.attributes || (operation_.should_create && compound_.may_be_resend()) ||
+        get_loop().get_time() >= start_time + kHoldDeadline) {
+      CO_RETURN_IF_ERROR(co_await retain_inode(state));
     }
     if (has_attribute_changes(changes_)) {
       CO_ASSIGN_OR_RETURN(file.attributes, co_await apply_changes(state.inode));
     }
     compound_.current_file = file;
-    compound_.get_session().record_share_access(state, added.open.mode.access);
     compound_.get_output().write_values(
         OpenOperation::Response{state, co_await change.take_value(), OpenOperation::kHasPosixLocks,
                                 set_attributes_, refuse_delegation(operation_.share_access)});
@@ -220,6 +220,23 @@ class OpenExecution {
     }
     CO_RETURN_IF_ERROR(co_await compound_.call_home(request));
     co_return Status();
+  }
+
+  // For an open that may have been logged after its inode was unlinked. If the inode is already
+  // reclaimed, the open is undone, and NFS4ERR_DELAY makes the client send a new OPEN.
+  Task<Status> retain_inode(NfsStateId state) {
+    const auto retained =
+        co_await call_shard(compound_.get_services().router, get_home_shard(state.inode),
+                            metadata::session::RetainInodeRequest{state.inode});
+    if (metadata::has_transient_error(retained)) co_return make_error(retained.error());
+    // Any other error is from a leader of version 0.1.0, which does not know the request.
+    if (!has_error(retained, ErrorCode::kStaleInode)) co_return Status();
+    record_coverage("nfs.open_undone");
+    state.sequence = 0;
+    const auto closed = co_await compound_.call_home(
+        home::CloseOpenRequest{compound_.make_request_id(Step::kFinish, 1), state});
+    if (metadata::has_transient_error(closed)) co_return make_error(closed.error());
+    co_return make_error(NfsStatus::kDelay);
   }
 
   Task<Result<Attributes>> apply_changes(InodeId inode) {

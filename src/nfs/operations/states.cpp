@@ -30,7 +30,6 @@ Task<Status> execute_operation(Compound& compound, const CloseOperation& operati
   CO_ASSIGN_OR_RETURN(const home::CloseOpenResponse response,
                       co_await compound.call_home(
                           home::CloseOpenRequest{compound.make_request_id(Step::kExecute), state}));
-  compound.get_session().forget_states(state.inode);
   CO_RETURN_IF_ERROR(co_await release_locks(compound, state.inode, response.lock_owners));
   // A mark that remains only makes opens slower, until the client ends.
   if (response.had_reservation) {
@@ -47,7 +46,6 @@ Task<Status> execute_operation(Compound& compound, const DowngradeOpenOperation&
       .mode = {operation.share_access & ~OpenOperation::kDelegationWishMask, operation.share_deny}};
   CO_ASSIGN_OR_RETURN(request.state, compound.resolve_file_state(operation.state));
   CO_ASSIGN_OR_RETURN(const NfsStateId state, co_await compound.call_home(request));
-  compound.get_session().forget_states(state.inode);
   compound.current_file->state = state;
   compound.get_output().write_values(state);
   co_return Status();
@@ -57,7 +55,6 @@ Task<Status> execute_operation(Compound& compound, const FreeStateIdOperation& o
   CO_ASSIGN_OR_RETURN(const NfsStateId state, compound.resolve_state(operation.state));
   CO_RETURN_IF_ERROR(co_await compound.call_home(
       home::FreeStateRequest{compound.make_request_id(Step::kExecute), state}));
-  compound.get_session().forget_states(state.inode);
   co_return Status();
 }
 

@@ -71,6 +71,33 @@ TEST_F(NfsResend, OpenWithoutCreateSucceedsAgainAfterTheNameIsGone) {
   EXPECT_EQ(reply.get_result().state.inode, inode);
 }
 
+// The delays cover every phase of a reclamation cycle.
+TEST_F(NfsResend, DelayedOpenOfARemovedFileIsUsableOrRepeated) {
+  std::set<NfsStatus> statuses;
+  for (Duration delay = 3s; delay < 12s; delay += 1s) {
+    const auto call = nfs_.make_call(PutRootHandleOperation(), NfsClient::make_open("frame"),
+                                     GetHandleOperation());
+    crash_during_call(call, "nfs.open_found_file");
+    ASSERT_TRUE(is_ok(
+        native_.run_task(session_.remove_entry({}, {kRootInode, "frame"}, RemoveKind::kAny))));
+    simulator_.run_for(delay);
+
+    const auto reply = nfs_.send_call(call);
+    statuses.insert(reply.status);
+    restart_dead_nodes();
+    if (reply.status != NfsStatus::kOk) continue;
+    const OpenedFile file{std::string(reply.get_result()), reply.get_result<1>().state};
+    simulator_.run_for(15s);
+    nfs_.write_file(file, 0, "pixels");
+    nfs_.close_file(file);
+  }
+  EXPECT_EQ(statuses, (std::set{NfsStatus::kOk, NfsStatus::kDelay}));
+  // No open is left.
+  nfs_.send_call(nfs_.make_raw_call(DestroySessionOperation{nfs_.session}));
+  EXPECT_EQ(nfs_.send_call(nfs_.make_raw_call(DestroyClientIdOperation{nfs_.client})).status,
+            NfsStatus::kOk);
+}
+
 TEST_F(NfsResend, LookupBeforeAMutationResolvesToTheSameDirectory) {
   const InodeId first = native_.create_directory(kRootInode, "shot");
   native_.create_file(first, "frame");

@@ -84,6 +84,30 @@ TEST_F(NfsState, CloseReleasesLocksAndInvalidatesTheStateIds) {
             NfsStatus::kBadStateId);
 }
 
+TEST_F(NfsState, CloseThroughAnotherNodeInvalidatesTheStateIdAtOnce) {
+  const OpenedFile file = nfs_.open_file("file");
+  nfs_.write_file(file, 0, "data");
+  nfs_.connect_to(NodeId(1));
+  nfs_.close_file(file);
+  nfs_.connect_to(NodeId(0));
+  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{file.handle}, WriteOperation{file.state}).status,
+            NfsStatus::kBadStateId);
+}
+
+TEST_F(NfsState, LockThatRacesWithCloseIsNotLeftBehind) {
+  const OpenedFile file = nfs_.open_file("file");
+  const auto lock =
+      nfs_.make_call(PutHandleOperation{file.handle}, NfsClient::make_first_lock(file, 10, 10));
+  crash_during_call(lock, "nfs.lock_changed");
+  const auto close =
+      nfs_.make_raw_call(SequenceOperation{nfs_.session, 1, /*slot=*/1},
+                         PutHandleOperation{file.handle}, CloseOperation{.state = file.state});
+  ASSERT_EQ(nfs_.send_call(close).status, NfsStatus::kOk);
+
+  EXPECT_EQ(nfs_.send_call(lock).status, NfsStatus::kBadStateId);
+  EXPECT_FALSE(find_lock_natively(file));
+}
+
 TEST_F(NfsState, UpgradeAndDowngradeChangeWhatTheStateIdAllows) {
   const OpenedFile reader = nfs_.open_file("file", kNfsShareRead);
   const auto write_with = [&](const NfsStateId& state) {
@@ -201,6 +225,58 @@ TEST_F(NfsState, ChangeIsAtomicOnlyIfNobodyElseChangedTheDirectory) {
   EXPECT_EQ(first.after, native_.get_attributes(kRootInode).change_counter);
   native_.create_file(kRootInode, "native");
   EXPECT_FALSE(create_directory("second").is_atomic);
+}
+
+TEST_F(NfsState, ChangesStayAtomicOverSeveralConnections) {
+  NfsClient other_connection(cluster_, "127.0.0.10");
+  other_connection.connect_to(NodeId(1));
+  for (int index = 0; index < 8; ++index) {
+    const std::string name = std::to_string(index);
+    const auto call = nfs_.make_call(PutRootHandleOperation(), CreateOperation{.name = name});
+    const auto reply = (index % 2 == 0 ? nfs_ : other_connection).send_call(call);
+    // The first request of a connection may be a resend.
+    EXPECT_EQ(reply.get_result().change.is_atomic, index != 1) << index;
+  }
+}
+
+TEST_F(NfsState, CachedLookupsSeeEveryAcknowledgedChange) {
+  const InodeId directory = native_.create_directory(kRootInode, "tools");
+  native_.create_file(directory, "module");
+  const auto read_size = [&](std::string_view name) -> std::variant<std::string, NfsStatus> {
+    const auto reply =
+        nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"tools"}, LookupOperation{name},
+                          GetAttributesOperation{{Attribute::kSize}});
+    if (reply.status != NfsStatus::kOk) return reply.status;
+    return std::string(reply.get_result().values);
+  };
+  const auto fill_cache = [&] {
+    simulator_.run_for(10s);
+    const uint64_t hit_count = get_coverage("nfs.lookup_from_cache");
+    for (int count = 0; count < 10; ++count) {
+      read_size("module");
+      read_size("renamed");
+    }
+    EXPECT_GT(get_coverage("nfs.lookup_from_cache"), hit_count + 20);
+  };
+  using Outcome = decltype(read_size(""));
+
+  fill_cache();
+  const auto& file = open_natively("/tools/module");
+  ASSERT_TRUE(is_ok(native_.run_task(file->write_at(0, Bytes(std::string("text"))))));
+  ASSERT_TRUE(is_ok(native_.run_task(file->close_file())));
+  EXPECT_EQ(read_size("module"), Outcome(encode_xdr(uint64_t{4})));
+
+  fill_cache();
+  rename_natively({directory, "module"}, {directory, "renamed"});
+  EXPECT_EQ(read_size("module"), Outcome(NfsStatus::kNotFound));
+  EXPECT_EQ(read_size("renamed"), Outcome(encode_xdr(uint64_t{4})));
+
+  const std::string mode = encode_xdr(uint32_t{0700});
+  nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"tools"},
+                    SetAttributesOperation{.attributes = {{Attribute::kMode}, mode}});
+  fill_cache();
+  nfs_.user = 1000;
+  EXPECT_EQ(read_size("renamed"), Outcome(NfsStatus::kAccessDenied));
 }
 
 TEST_F(NfsState, ListingReturnsEachEntryOnceAcrossNodes) {
