@@ -26,3 +26,12 @@ unmount_paths() {
     fi
   done
 }
+
+# Adds node $1, which must be the next id, at another loopback address. Does not start it.
+add_local_node() {
+  local directory=${cluster_directory:?}/node-$1
+  "$reelfs" node add --directory "$cluster_directory" --data-directory data \
+    --address "127.0.0.$1:$(get_node_field 0 'address | split(":")[1]')" >/dev/null
+  sed -i '1i volatile_directory = "volatile"' "$directory/server.toml"
+  mkdir "$directory/data"
+}

@@ -24,6 +24,10 @@ constexpr uint64_t kStripeCount = 6;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kNodeDirectoryRefreshInterval = 60s;
+// The controller moves busy leaders, and a wrong prediction loads the former leader. So a client
+// also refreshes after this many direct requests per shard, which bounds the relative cost.
+constexpr size_t kDirectRequestsPerShardAndRefresh = 128;
+constexpr Duration kMinimumRefreshInterval = 1s;
 
 // Returns a delay between `delay` and 1.5 times `delay`, so that clients do not act in step.
 Duration add_jitter(Duration delay) {
@@ -84,7 +88,11 @@ Task<> Client::fetch_layout(InodeId directory) {
   if (layout) locator_.store_layout(directory, std::move(*layout));
 }
 
-size_t Client::select_first_node(Route& route, CallTraits traits) const {
+size_t Client::select_first_node(Route& route, CallTraits traits) {
+  if (traits.shard && remaining_direct_request_count_ > 0 &&
+      --remaining_direct_request_count_ == 0) {
+    node_directory_due_.notify_all();
+  }
   const std::optional<size_t> leader =
       traits.shard ? locator_.find_leader(*traits.shard) : std::nullopt;
   return leader && !selector_.is_suspected(*leader) ? *leader : selector_.select_first_node(route);
@@ -168,7 +176,10 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
 
 Task<> Client::refresh_node_directory() {
   while (true) {
-    co_await sleep_for(add_jitter(kNodeDirectoryRefreshInterval));
+    co_await sleep_for(kMinimumRefreshInterval);
+    remaining_direct_request_count_ =
+        kDirectRequestsPerShardAndRefresh * locator_.get_shard_count();
+    co_await node_directory_due_.wait_for(add_jitter(kNodeDirectoryRefreshInterval));
     // After a failure the known directory stays in use.
     static_cast<void>(co_await fetch_node_directory(kNodeDirectoryRefreshInterval));
   }

@@ -141,7 +141,7 @@ class Client {
   void count_forwarded_request();
   ShardId locate_entry(const EntryName& entry);
   Task<> fetch_layout(InodeId directory);
-  [[nodiscard]] size_t select_first_node(Route& route, CallTraits traits) const;
+  size_t select_first_node(Route& route, CallTraits traits);
 
   Task<Status> run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                             AttemptFunction attempt);
@@ -170,6 +170,9 @@ class Client {
   size_t window_request_count_ = 0;
   TimePoint window_end_time_;
   bool has_node_directory_ = false;
+  // Until node_directory_due_ is notified.
+  size_t remaining_direct_request_count_ = 0;
+  WaitList node_directory_due_;
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
   size_t cluster_lane_count_ = 1;

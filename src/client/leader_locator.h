@@ -25,6 +25,7 @@ class LeaderLocator {
   void set_directory(const NodeDirectory& directory, const NodeSelector& selector);
   // Returns an index of the selector.
   [[nodiscard]] std::optional<size_t> find_leader(ShardId shard) const;
+  [[nodiscard]] size_t get_shard_count() const { return leader_indexes_.size(); }
   EntryLocation locate_entry(const EntryName& entry);
   void store_layout(InodeId directory, DirectoryLayout layout);
 

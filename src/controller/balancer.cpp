@@ -13,6 +13,21 @@ constexpr size_t kSetsPerRebalancingRound = 256;
 // Loads that differ by less than the mean load divided by this are left alone.
 constexpr uint64_t kLoadToleranceDivisor = 10;
 constexpr uint64_t kNoLoadLimit = std::numeric_limits<uint64_t>::max();
+constexpr int kWeightLimitIterationCount = 4;
+constexpr double kMaximumShareOfNodeLoad = 1.0 / 3;
+
+// The followers of one very busy set have less to do than its leader. The limit keeps such a set
+// from displacing all others from their nodes. It depends on the weights that it lowers.
+void limit_request_weights(const ClusterMap& map, std::vector<ReplicaSet>& sets) {
+  const auto node_count = std::ranges::count(map.nodes, NodeState::kActive, &NodeInfo::state);
+  for (int iteration = 0; iteration < kWeightLimitIterationCount; ++iteration) {
+    double total_weight = 0;
+    for (const ReplicaSet& set : sets) total_weight += (1 + set.request_weight) * map.replica_count;
+    const double limit = kMaximumShareOfNodeLoad * total_weight /
+                         static_cast<double>(std::max<int64_t>(node_count, 1));
+    for (ReplicaSet& set : sets) set.request_weight = std::min(set.request_weight, limit);
+  }
+}
 
 }  // namespace
 
@@ -33,8 +48,10 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   uint64_t total_bytes = 0;
   for (const ReplicaSet& set : sets_) total_bytes += set.byte_count;
   base_weight_ = std::max(kMinimumBaseWeight, total_bytes / sets_.size() / 4);
+  mean_size_weight_ = base_weight_ + total_bytes / sets_.size();
+  limit_request_weights(map, sets_);
   for (const ReplicaSet& set : sets_) {
-    placement_.add_set(*set.members, base_weight_ + set.byte_count);
+    placement_.add_set(*set.members, compute_weight(set));
     if (set.is_movable && !set.leaving->empty()) ++incoming_move_counts_[set.members->back().value];
   }
 }
@@ -71,6 +88,11 @@ size_t Balancer::count_silent_members(const ReplicaSet& set) const {
                                [&](NodeId node) { return !observation_.is_alive(node); });
 }
 
+uint64_t Balancer::compute_weight(const ReplicaSet& set) const {
+  return base_weight_ + set.byte_count +
+         static_cast<uint64_t>(set.request_weight * static_cast<double>(mean_size_weight_));
+}
+
 void Balancer::evacuate_set(ReplicaSet& set) {
   std::optional<NodeId> source;
   for (const NodeId node : *set.members) {
@@ -105,8 +127,8 @@ void Balancer::rebalance_set(ReplicaSet& set) {
     }
   }
   // The margin exceeds the weight, so every move narrows the gap and none is undone.
-  const uint64_t margin =
-      (base_weight_ + set.byte_count) * 3 / 2 + placement_.get_mean_load() / kLoadToleranceDivisor;
+  const uint64_t margin = compute_weight(set) + (base_weight_ + set.byte_count) / 2 +
+                          placement_.get_mean_load() / kLoadToleranceDivisor;
   if (placement_.get_load(source) <= margin) return;
   const std::optional<NodeId> destination =
       choose_replacement(set, source, placement_.get_load(source) - margin);
@@ -129,7 +151,7 @@ void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
   if (incoming_move_counts_[destination.value] >= maximum_moves_per_node_) return;
   record_coverage("controller.start_move");
   ++incoming_move_counts_[destination.value];
-  placement_.move_weight(source, destination, base_weight_ + set.byte_count);
+  placement_.move_weight(source, destination, compute_weight(set));
   std::erase(*set.members, source);
   set.members->push_back(destination);
   std::erase(*set.leaving, destination);

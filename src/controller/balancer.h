@@ -17,6 +17,8 @@ struct ReplicaSet {
   uint64_t byte_count = 0;
   // False while its content could not be copied.
   bool is_movable = false;
+  // See compute_request_weights.
+  double request_weight = 0;
 };
 
 // Replaces members of one kind of replica set, one member of a set at a time.
@@ -38,6 +40,7 @@ class Balancer {
     return map_.nodes[node.value].state == NodeState::kActive;
   }
   [[nodiscard]] size_t count_silent_members(const ReplicaSet& set) const;
+  [[nodiscard]] uint64_t compute_weight(const ReplicaSet& set) const;
   void evacuate_set(ReplicaSet& set);
   void rebalance_set(ReplicaSet& set);
   std::optional<NodeId> choose_replacement(const ReplicaSet& set, NodeId source,
@@ -50,8 +53,10 @@ class Balancer {
   std::vector<ReplicaSet> sets_;
   uint32_t maximum_moves_per_node_;
   Placement placement_;
-  // The weight of an empty set. It stands for the request load, which does not depend on the size.
+  // The weight of an empty, idle set. It stands for the data and the requests that it will get.
   uint64_t base_weight_ = 0;
+  // The mean weight of a set, without its requests.
+  uint64_t mean_size_weight_ = 0;
   // Indexed by NodeId.
   std::vector<uint32_t> incoming_move_counts_;
 };

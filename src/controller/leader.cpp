@@ -11,6 +11,7 @@ namespace reelfs::controller {
 namespace {
 
 constexpr std::string_view kMapKey = "map";
+constexpr std::string_view kPeakRatesKey = "peak_rates";
 constexpr size_t kRecentMapCount = 8;
 // A report counts as recent for this many report intervals, plus the time of a failover.
 constexpr int kRecentReportIntervals = 3;
@@ -63,6 +64,12 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   ReportNodeResponse response{.usage = usage_};
   if (version < get_map().version) response.update = get_update(version);
   co_return response;
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(ReportRequestRatesRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  raise_peak_rates(peak_rates_, request.rates);
+  co_return rpc::Empty{};
 }
 
 Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
@@ -149,8 +156,9 @@ MapUpdate Leader::get_update(MapVersion base_version) {
 }
 
 Task<> Leader::run_planning() {
-  while (!(co_await load_map()).has_value()) co_await sleep_for(options_.report_interval);
+  while (!(co_await load_rows()).has_value()) co_await sleep_for(options_.report_interval);
   tasks_.spawn_task(watch_chunk_moves());
+  tasks_.spawn_task(store_peak_rates());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_heard_from_nodes()) continue;
@@ -164,15 +172,29 @@ Task<> Leader::run_planning() {
   }
 }
 
-// The row is absent until the first change, while every node has the initial map.
-Task<Status> Leader::load_map() {
-  CO_ASSIGN_OR_RETURN(std::optional<ClusterMap> map,
-                      co_await leadership_->execute_step(
-                          [](storage::View& view) -> Result<std::optional<ClusterMap>> {
-                            return view.get_row<ClusterMap>(kMapKey);
-                          }));
+// The map is absent until the first change, while every node has the initial map.
+Task<Status> Leader::load_rows() {
+  std::optional<ClusterMap> map;
+  CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
+    map = view.get_row<ClusterMap>(kMapKey);
+    peak_rates_ = view.get_row<RequestRates>(kPeakRatesKey).value_or(RequestRates());
+    return Status();
+  }));
   publish_map(std::move(map).value_or(router_.get_map()));
   co_return Status();
+}
+
+// Without the rates, the next leader would undo the moves that they have caused.
+Task<> Leader::store_peak_rates() {
+  while (true) {
+    co_await sleep_for(options_.load_interval);
+    if (peak_rates_.empty()) continue;
+    decay_peak_rates(peak_rates_);
+    static_cast<void>(co_await leadership_->execute_step([&](storage::View& view) {
+      view.put_row(kPeakRatesKey, peak_rates_);
+      return Status();
+    }));
+  }
 }
 
 // A forced recovery of the controller shard can lose versions that nodes already use.
@@ -203,7 +225,7 @@ bool Leader::has_heard_from_nodes() const {
 }
 
 Observation Leader::observe_cluster() const {
-  Observation observation;
+  Observation observation{.peak_rates = peak_rates_};
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
     const bool is_recent = node.status && silence < get_report_lifetime(options_);

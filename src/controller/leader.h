@@ -17,8 +17,8 @@
 
 namespace reelfs::controller {
 
-// The controller during one term of kControllerShard. The map is the shard's only row; reports and
-// timers are in memory and start afresh in each term.
+// The controller during one term of kControllerShard. The map and the peak request rates are the
+// shard's rows; reports and timers are in memory and start afresh in each term.
 class Leader {
  public:
   Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& router,
@@ -28,6 +28,7 @@ class Leader {
   void stop_tasks();
 
   Task<Result<ReportNodeResponse>> handle_request(ReportNodeRequest request);
+  Task<Result<rpc::Empty>> handle_request(ReportRequestRatesRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
@@ -50,7 +51,8 @@ class Leader {
   MapUpdate get_update(MapVersion base_version);
 
   Task<> run_planning();
-  Task<Status> load_map();
+  Task<Status> load_rows();
+  Task<> store_peak_rates();
   Task<> adopt_newer_map();
   [[nodiscard]] bool has_heard_from_nodes() const;
   [[nodiscard]] Observation observe_cluster() const;
@@ -73,6 +75,7 @@ class Leader {
   std::optional<FileSystemUsage> usage_;
   // The moving chunk groups that were found complete, with their members at that time.
   std::vector<ChunkGroupInfo> copied_groups_;
+  RequestRates peak_rates_;
   TaskScope tasks_;
 };
 

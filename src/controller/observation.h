@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/node_status.h"
+#include "controller/request_rates.h"
 
 namespace reelfs::controller {
 
@@ -40,6 +41,7 @@ struct Observation {
   std::map<ShardId, const ReplicaStatus*> leaders;
   // The moving chunk groups whose new member has every chunk.
   std::set<ChunkGroupId> copied_groups;
+  RequestRates peak_rates;
 };
 
 }  // namespace reelfs::controller

@@ -13,6 +13,10 @@ struct ControllerOptions {
   Duration dead_node_timeout = 5min;
   // The number of shards, and of chunk groups, that one node may receive at a time.
   uint32_t maximum_moves_per_node = 2;
+  // The period of request rate measurements.
+  Duration load_interval = 10s;
+  // Shard requests per second and node. The weight of requests fades below this mean rate.
+  uint64_t busy_node_request_rate = 2000;
   // A larger shard gets no new directories, and a new shard is added in its stead.
   uint64_t maximum_shard_bytes = uint64_t{16} << 30;
 };

@@ -4,6 +4,7 @@
 
 #include "controller/balancer.h"
 #include "controller/initial_map.h"
+#include "controller/leader_balancer.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::controller {
@@ -54,37 +55,8 @@ size_t count_missing_sets(const ClusterMap& map, const Observation& observation,
   return std::min(target_count - set_count, kMaximumNewSetsPerRound);
 }
 
-// The number of shards that prefer each node, in total and per lane.
-class LeaderCounts {
- public:
-  explicit LeaderCounts(const ClusterMap& map)
-      : map_(map), totals_(map.nodes.size()), by_lane_(map.nodes.size() * map.metadata_lane_count) {
-    for (const ShardInfo& shard : map.shards) add_leader(shard, 1);
-  }
-
-  void add_leader(const ShardInfo& shard, int count) {
-    totals_[shard.replicas.front().value] += count;
-    by_lane_[get_lane_index(shard.id, shard.replicas.front())] += count;
-  }
-  // Moves the least loaded replica to the front. Requires that `shard` is not counted.
-  void choose_leader(ShardInfo& shard) const {
-    const auto leader = std::ranges::min_element(shard.replicas, {}, [&](NodeId node) {
-      return std::pair(totals_[node.value], by_lane_[get_lane_index(shard.id, node)]);
-    });
-    std::iter_swap(shard.replicas.begin(), leader);
-  }
-
- private:
-  [[nodiscard]] size_t get_lane_index(ShardId shard, NodeId node) const {
-    return size_t{node.value} * map_.metadata_lane_count + map_.get_lane(shard).value;
-  }
-
-  const ClusterMap& map_;
-  std::vector<int> totals_;
-  std::vector<int> by_lane_;
-};
-
-void balance_leaders(ClusterMap& map, const Observation& observation, LeaderCounts& counts) {
+void balance_leaders(ClusterMap& map, const Observation& observation,
+                     LeaderBalancer& leader_balancer) {
   const auto is_working = [&](NodeId node) {
     return observation.is_alive(node) && map.nodes[node.value].state == NodeState::kActive;
   };
@@ -93,14 +65,12 @@ void balance_leaders(ClusterMap& map, const Observation& observation, LeaderCoun
         !std::ranges::all_of(shard.replicas, is_working)) {
       continue;
     }
-    counts.add_leader(shard, -1);
-    counts.choose_leader(shard);
-    counts.add_leader(shard, 1);
+    leader_balancer.rebalance_leader(shard);
   }
 }
 
 void add_shards(ClusterMap& map, const Observation& observation, Balancer& balancer,
-                LeaderCounts& leader_counts) {
+                LeaderBalancer& leader_balancer) {
   const size_t open_count = std::ranges::count_if(map.shards, [](const ShardInfo& shard) {
     return shard.accepts_directories || !shard.initial_disks.empty();
   });
@@ -110,8 +80,7 @@ void add_shards(ClusterMap& map, const Observation& observation, Balancer& balan
     if (!replicas) return;
     record_coverage("controller.add_shard");
     ShardInfo shard{ShardId(map.shards.size()), std::move(*replicas), false};
-    leader_counts.choose_leader(shard);
-    leader_counts.add_leader(shard, 1);
+    leader_balancer.place_leader(shard);
     for (const NodeId node : shard.replicas) {
       shard.initial_disks.push_back(observation.nodes[node.value].status->disk);
     }
@@ -125,17 +94,20 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
   const size_t shard_count = map.shards.size();
   // The balancer points into the vector.
   map.shards.reserve(shard_count + kMaximumNewSetsPerRound);
+  const std::vector<double> request_weights =
+      compute_request_weights(map, observation.peak_rates, options.busy_node_request_rate);
   std::vector<ReplicaSet> sets;
   for (ShardInfo* shard : list_all_shards(map)) {
     const ReplicaStatus* leader = observation.find_leader(shard->id);
     sets.push_back({&shard->replicas, &shard->leaving_replicas,
-                    leader == nullptr ? 0 : leader->byte_count, leader != nullptr});
+                    leader == nullptr ? 0 : leader->byte_count, leader != nullptr,
+                    shard->id == kControllerShard ? 0 : request_weights[shard->id.value]});
   }
   Balancer balancer(map, observation, std::move(sets), Placement::Layout::kCopysets,
                     options.maximum_moves_per_node);
-  LeaderCounts leader_counts(map);
-  balance_leaders(map, observation, leader_counts);
-  add_shards(map, observation, balancer, leader_counts);
+  LeaderBalancer leader_balancer(map, request_weights);
+  balance_leaders(map, observation, leader_balancer);
+  add_shards(map, observation, balancer, leader_balancer);
   balancer.evacuate_nodes();
   if (map.shards.size() == shard_count) balancer.rebalance_sets(round);
 }

@@ -7,6 +7,7 @@
 
 #include "controller/map_update.h"
 #include "controller/node_status.h"
+#include "controller/request_rates.h"
 #include "protocol/inode_operations.h"
 #include "rpc/method.h"
 
@@ -27,6 +28,14 @@ struct ReportNodeRequest {
 
   ClusterId cluster;
   NodeStatus status;
+};
+
+// From a lane to the controller shard, for the shards that the lane leads.
+struct ReportRequestRatesRequest {
+  static constexpr MethodId kMethod{115};
+  using Response = rpc::Empty;
+
+  RequestRates rates;
 };
 
 // From an administrator to the controller shard. Returns the existing id if `address` is in the

@@ -81,6 +81,12 @@ MetadataService::MetadataService(storage::ReplicaSet& replicas, ShardRouter& rou
        .on_lost = [this](const auto& leadership) { stop_leader(leadership->get_shard_id()); }});
 }
 
+std::map<ShardId, uint64_t> MetadataService::take_request_counts() {
+  std::map<ShardId, uint64_t> counts;
+  for (const auto& [shard, led] : led_shards_) counts[shard] = led.leader->take_request_count();
+  return counts;
+}
+
 std::shared_ptr<ShardLeader> MetadataService::find_recovered_leader(ShardId shard) const {
   const auto iterator = led_shards_.find(shard);
   if (iterator == led_shards_.end() || !iterator->second.recovery.is_ready()) return nullptr;

@@ -34,6 +34,9 @@ class MetadataService {
         });
   }
 
+  // Returns the number of requests that each led shard has received since the last call.
+  std::map<ShardId, uint64_t> take_request_counts();
+
   [[nodiscard]] ShardRouter& get_router() const { return router_; }
   [[nodiscard]] DirectoryRouter& get_directory_router() const { return directory_router_; }
   [[nodiscard]] chunk::ChunkClient& get_chunk_client() const { return chunk_client_; }
@@ -56,6 +59,7 @@ class MetadataService {
     if (!leader) {
       CO_ASSIGN_OR_RETURN(leader, co_await wait_for_leader(request.shard));
     }
+    leader->count_request();
     co_return co_await handler(*leader, std::move(request.request));
   }
 

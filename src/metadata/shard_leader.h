@@ -94,6 +94,9 @@ class ShardLeader {
     if (leadership_->is_active()) tasks_.spawn_task(std::move(task));
   }
 
+  void count_request() { ++request_count_; }
+  uint64_t take_request_count() { return std::exchange(request_count_, 0); }
+
   // The hybrid logical clock.
   [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_hybrid_time(); }
   [[nodiscard]] Age make_age() const { return {get_time(), get_loop().generate_random()}; }
@@ -125,6 +128,7 @@ class ShardLeader {
   std::shared_ptr<storage::Leadership> leadership_;
   ShardId shard_;
   uint64_t last_issued_counter_ = 0;
+  uint64_t request_count_ = 0;
   LockTable locks_;
   ReservationTable reservations_{*this};
   LeaseTable leases_{*this};

@@ -1,5 +1,6 @@
 #include "server/lane.h"
 
+#include "controller/load_reporter.h"
 #include "gateway/native_front_end.h"
 
 namespace reelfs::server {
@@ -114,6 +115,8 @@ void Lane::start_metadata_services() {
   replica_service_.emplace(router_, replicas);
   replica_supervisor_.emplace(options, index_, context_.storage->get_disk_id(), router_, replicas);
   replica_supervisor_->bootstrap_shards();
+  tasks_.spawn_task(controller::report_request_rates_forever(
+      router_, options.controller, [this] { return metadata_service_->take_request_counts(); }));
 }
 
 void Lane::start_data_services() {

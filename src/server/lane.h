@@ -65,6 +65,7 @@ class Lane {
   std::optional<chunk::ChunkMaintenance> chunk_maintenance_;
   gateway::Gateway gateway_;
   std::optional<nfs::Server> nfs_server_;
+  TaskScope tasks_;
 };
 
 // A lane with its loop. `lane` is set on that loop, before the node listens.

@@ -68,6 +68,8 @@ ClusterOptions generate_cluster_options(Random& random) {
   generate_chunk_options(random, options.node.chunks);
   generate_metadata_options(random, options.node.metadata);
   if (random.generate_bool(0.25)) shorten_collection_delays(options.node);
+  options.node.controller.load_interval = random.choose_value<Duration>({500ms, 10s});
+  options.node.controller.busy_node_request_rate = random.choose_value<uint64_t>({1, 2000});
   return options;
 }
 

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
+#include "runtime/simulated/random.h"
 #include "unit/controller/map_fixtures.h"
 
 namespace reelfs::controller {
@@ -37,7 +40,7 @@ class PlannerTest : public testing::Test {
     statuses_.assign(map_.nodes.size(), {});
     report_leader(map_.controller);
     for (const ShardInfo& shard : map_.shards) report_leader(shard);
-    Observation observation;
+    Observation observation{.peak_rates = peak_rates_};
     for (const ChunkGroupInfo& group : map_.chunk_groups) {
       if (finishes_chunk_moves_) observation.copied_groups.insert(group.id);
       for (const NodeId node : group.members)
@@ -69,11 +72,22 @@ class PlannerTest : public testing::Test {
     return set_node_state(map_, observe_cluster(), NodeId(node), state);
   }
 
+  // Returns the request rate that the busiest node leads, as a multiple of the mean.
+  double compute_leader_imbalance() {
+    std::vector<double> rates(map_.nodes.size());
+    for (const auto& [shard, rate] : peak_rates_) {
+      rates[map_.shards[shard.value].replicas.front().value] += static_cast<double>(rate);
+    }
+    return std::ranges::max(rates) * static_cast<double>(rates.size()) /
+           std::reduce(rates.begin(), rates.end());
+  }
+
   ClusterMap map_;
   ControllerOptions options_;
   std::map<NodeId, Duration> silences_;
   std::map<ShardId, uint64_t> shard_sizes_;
   std::map<ChunkGroupId, uint64_t> group_sizes_;
+  RequestRates peak_rates_;
   bool finishes_chunk_moves_ = true;
   std::vector<NodeStatus> statuses_;
   uint64_t round_ = 0;
@@ -194,6 +208,60 @@ TEST_F(PlannerTest, GrowthSpreadsExistingFileData) {
     for (const NodeId node : map_.chunk_groups[index].members) ++full_group_counts[node.value];
   }
   EXPECT_THAT(full_group_counts, Each(AllOf(Ge(4), Le(8))));
+}
+
+TEST_F(PlannerTest, GrowthSpreadsBusyShardsAndTheirLeaders) {
+  for (const size_t step : {1, 9}) {
+    peak_rates_.clear();
+    create_map(3);
+    for (const ShardInfo& shard : map_.shards) peak_rates_[shard.id] = 5000 + 200 * shard.id.value;
+    while (map_.nodes.size() < 12) {
+      add_nodes(step);
+      plan_until_stable();
+    }
+    std::vector<int> busy_replica_counts(12);
+    for (size_t index = 0; index < 24; ++index) {
+      for (const NodeId node : map_.shards[index].replicas) ++busy_replica_counts[node.value];
+    }
+    EXPECT_THAT(busy_replica_counts, Each(AllOf(Ge(4), Le(8))));
+    EXPECT_LT(compute_leader_imbalance(), 1.4);
+  }
+}
+
+TEST_F(PlannerTest, SeparatesBusyLeadersAndIgnoresALightLoad) {
+  create_map(3);
+  const ClusterMap original = map_;
+  const auto load_first_node = [&](uint64_t rate) {
+    for (const ShardInfo& shard : original.shards) {
+      if (shard.replicas.front() == NodeId(0)) peak_rates_[shard.id] = rate;
+    }
+    plan_until_stable();
+  };
+  load_first_node(3);
+  EXPECT_TRUE(map_ == original);
+  load_first_node(5000);
+  EXPECT_LT(compute_leader_imbalance(), 1.2);
+}
+
+TEST_F(PlannerTest, ANoisyLoadThatAlternatesBetweenShardsStopsChangingTheMap) {
+  create_map(3);
+  add_nodes(9);
+  Random random(1);
+  int late_change_count = 0;
+  for (uint32_t interval = 0; interval < 200; ++interval) {
+    RequestRates rates;
+    for (uint32_t shard = interval / 6 % 2; shard < 24; shard += 2) {
+      rates[ShardId(shard)] = random.generate_between(80'000, 120'000) / (shard / 2 + 4);
+    }
+    raise_peak_rates(peak_rates_, rates);
+    decay_peak_rates(peak_rates_);
+    const ClusterMap previous = map_;
+    plan_until_stable();
+    for (size_t index = 0; index < 24 && interval >= 24; ++index) {
+      if (map_.shards[index] != previous.shards[index]) ++late_change_count;
+    }
+  }
+  EXPECT_EQ(late_change_count, 0);
 }
 
 TEST_F(PlannerTest, AThirdRackGetsACopyOfEverything) {

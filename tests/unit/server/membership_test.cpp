@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "admin/maintenance.h"
 #include "support/cluster_test.h"
 
@@ -76,6 +78,60 @@ TEST_F(MembershipTest, GrowsFromThreeToEightNodesUnderLoad) {
            ShardId(6);
   };
   EXPECT_TRUE(std::ranges::any_of(published_files_, is_on_new_shard));
+}
+
+// Keeps the shards of `directories` busy, and creates nothing on other shards.
+Task<> read_attributes_forever(client::Client& client, std::vector<InodeId> directories) {
+  client::Route route;
+  while (true) {
+    for (const InodeId directory : directories) {
+      static_cast<void>(co_await client.call(route, GetAttributesRequest{.inode = directory}));
+    }
+  }
+}
+
+TEST_F(MembershipTest, GrowthSpreadsAnExistingWorkingSetOnceAndClientsFollowIt) {
+  simulation::ClusterOptions options = make_options(3);
+  options.specification.shards_per_node = 4;
+  options.node.controller.load_interval = 1s;
+  options.node.controller.busy_node_request_rate = 10;
+  start_cluster(options);
+  std::map<ShardId, InodeId> directories;
+  for (int index = 0; directories.size() < 12; ++index) {
+    const InodeId directory =
+        run_client(client::create_directories(*session_, {}, fmt::format("/{}", index))).value();
+    directories[get_home_shard(directory)] = directory;
+  }
+  const auto inodes = std::views::values(directories);
+  const simulation::SimulatedClient reader = cluster_->start_client({.direct_routing_rate = 1});
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(reader.process.get_main_loop(), reader.client.discover_nodes())));
+  start_on_loop(reader.process.get_main_loop(),
+                read_attributes_forever(reader.client, {inodes.begin(), inodes.end()}));
+  simulator_.run_for(5s);
+  while (cluster_->get_node_count() < 6) ASSERT_TRUE(is_ok(cluster_->add_node()));
+  simulator_.run_for(40s);
+
+  const admin::ClusterStatus before = collect_status();
+  simulator_.run_for(5s);
+  const admin::ClusterStatus after = collect_status();
+  for (const auto counter :
+       {&controller::NodeStatus::request_count, &controller::NodeStatus::shard_request_count}) {
+    std::vector<uint64_t> counts;
+    for (size_t node = 0; node < 6; ++node) {
+      counts.push_back(*after.nodes[node].*counter - *before.nodes[node].*counter);
+    }
+    EXPECT_GT(std::ranges::min(counts) * 7 / 2, std::ranges::max(counts))
+        << testing::PrintToString(counts);
+  }
+
+  // The next leader of the controller shard has the rates, and so finds nothing to move.
+  const NodeId controller_node = after.map->controller.replicas.front();
+  cluster_->get_host(controller_node).kill_process();
+  simulator_.run_for(2s);
+  cluster_->start_node(controller_node);
+  simulator_.run_for(30s);
+  EXPECT_EQ(collect_status().map->version, before.map->version);
 }
 
 TEST_F(MembershipTest, EveryFoundingNodeIsReplacedUnderLoad) {

@@ -1,0 +1,47 @@
+#include "controller/load_reporter.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "controller/requests.h"
+
+namespace reelfs::controller {
+namespace {
+
+constexpr size_t kSustainedIntervalCount = 3;
+
+RequestRates find_sustained_rates(const std::deque<RequestRates>& recent_rates) {
+  RequestRates sustained_rates;
+  for (auto [shard, lowest_rate] : recent_rates.back()) {
+    for (const RequestRates& rates : recent_rates) {
+      lowest_rate = rates.contains(shard) ? std::min(lowest_rate, rates.at(shard)) : 0;
+    }
+    if (lowest_rate > 0) sustained_rates[shard] = lowest_rate;
+  }
+  return sustained_rates;
+}
+
+}  // namespace
+
+Task<> report_request_rates_forever(ShardRouter& router, ControllerOptions options,
+                                    TakeRequestCounts take_request_counts) {
+  std::deque<RequestRates> recent_rates(kSustainedIntervalCount);
+  TimePoint start_time = get_loop().get_time();
+  while (true) {
+    co_await sleep_for(options.load_interval);
+    const TimePoint now = get_loop().get_time();
+    const Duration interval = now - std::exchange(start_time, now);
+    recent_rates.pop_front();
+    RequestRates& rates = recent_rates.emplace_back();
+    for (const auto& [shard, count] : take_request_counts()) {
+      rates[shard] = Duration(1s) * count / interval;
+    }
+    ReportRequestRatesRequest request{find_sustained_rates(recent_rates)};
+    if (request.rates.empty()) continue;
+    // The next report replaces a lost one. A controller of release 0.1.0 refuses the method.
+    static_cast<void>(
+        co_await router.call_leader(kControllerShard, std::move(request), options.report_interval));
+  }
+}
+
+}  // namespace reelfs::controller
