@@ -50,6 +50,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_issue_credentials_command(app);
   add_renew_credentials_command(app);
   add_revoke_credentials_command(app);
+  add_authority_command(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

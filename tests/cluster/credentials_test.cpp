@@ -60,5 +60,49 @@ TEST_F(CredentialsTest, NodeIsRenewedByARestart) {
                              1, "not signed by the authority"));
 }
 
+TEST_F(CredentialsTest, AuthorityIsReplacedWhileAClientKeepsItsFileOpen) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(run_script(R"sh(
+    for name in worker forgotten; do
+      reelfs issue-credentials --directory cluster --name $name --role administrator --output-directory $name
+    done
+    reelfs authority add --directory cluster
+    cp cluster/authority.crt forgotten
+  )sh"));
+  EXPECT_TRUE(expect_failure("reelfs authority add --directory cluster", 1, "already being"));
+  EXPECT_TRUE(expect_failure("reelfs authority retire --directory cluster", 1, "renew every"));
+  EXPECT_TRUE(run_script(R"sh(
+    renew_certificate() {
+      reelfs renew-credentials --directory cluster --certificate $1 --output-directory renewed
+      mv renewed/* $(dirname $1)
+    }
+    restart_nodes() {
+      for node in 0 1 2; do
+        cp cluster/authority.crt cluster/node-$node
+        pid=$(jq ".nodes[$node].pid" cluster/cluster.json)
+        kill $pid
+        while [ -e /proc/$pid/fd/2 ]; do sleep 0.05; done
+        reelfs cluster start-node --directory cluster --node $node
+        until reelfs status --config cluster/client.toml; do sleep 0.1; done
+      done
+    }
+    restart_nodes
+    renew_certificate worker/administrator.crt
+    renew_certificate cluster/administrator.crt
+    mkdir mount
+    reelfs mount --config worker/client.toml mount
+    trap 'fusermount3 -u -z mount' EXIT
+    exec 3>mount/file
+    for node in 0 1 2; do renew_certificate cluster/node-$node/node.crt; done
+    restart_nodes
+    reelfs status --config forgotten/client.toml
+    reelfs authority retire --directory cluster
+    restart_nodes
+    echo written >&3
+    sync mount/file
+  )sh"));
+  EXPECT_TRUE(expect_failure("reelfs status --config forgotten/client.toml", 1, "unknown ca"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

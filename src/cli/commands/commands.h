@@ -21,6 +21,7 @@ void add_issue_credentials_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
+void add_authority_command(CLI::App& app);
 void add_renew_credentials_command(CLI::App& app);
 void add_revoke_credentials_command(CLI::App& app);
 void add_server_command(CLI::App& app);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "cli/config/client_config.h"
 #include "cli/config/common_keys.h"
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
@@ -91,10 +92,7 @@ Result<ClusterMap> ClusterDirectory::create_cluster(
 
   ASSIGN_OR_RETURN(const CertificateAuthority authority, create_certificate_authority());
   RETURN_IF_ERROR(ensure_directory(path_));
-  RETURN_IF_ERROR(
-      write_whole_file(path_ / kAuthorityKeyName, authority.private_key, kSecretFileMode));
-  RETURN_IF_ERROR(
-      write_whole_file(path_ / kAuthorityCertificateName, authority.certificate, kPublicFileMode));
+  RETURN_IF_ERROR(write_authority(authority));
   RETURN_IF_ERROR(write_client_files({PeerRole::kAdministrator, "administrator"},
                                      list_seed_addresses(map, NodeId(0)), path_));
   const std::string encoded_map = encode_value(map);
@@ -138,6 +136,26 @@ Result<PeerIdentity> ClusterDirectory::renew_credentials(
   return identity;
 }
 
+Status ClusterDirectory::add_authority() const {
+  ASSIGN_OR_RETURN(const CertificateAuthority old_authority, read_authority());
+  ASSIGN_OR_RETURN(const CertificateAuthority authority, add_certificate_authority(old_authority));
+  return write_authority(authority);
+}
+
+Status ClusterDirectory::retire_authority() const {
+  ASSIGN_OR_RETURN(CertificateAuthority authority, read_authority());
+  ASSIGN_OR_RETURN(authority.certificate, find_issuing_certificate(authority));
+  const std::filesystem::path config_path = path_ / kClientConfigName;
+  ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));
+  if (!verify_certificate(authority.certificate, config.credentials.certificate)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the certificate of {} is from the old authority; renew every credential first",
+        config_path.native());
+  }
+  return write_authority(authority);
+}
+
 Status ClusterDirectory::remove_files(size_t node_count) const {
   std::vector<std::filesystem::path> paths;
   for (const char* name : {kAuthorityCertificateName, kAuthorityKeyName, kClientConfigName,
@@ -155,11 +173,23 @@ std::filesystem::path ClusterDirectory::get_node_directory(NodeId node) const {
   return path_ / fmt::format("node-{}", node);
 }
 
-Result<std::string> ClusterDirectory::write_credentials(
-    const PeerIdentity& identity, const std::filesystem::path& output_directory) const {
+Result<CertificateAuthority> ClusterDirectory::read_authority() const {
   CertificateAuthority authority;
   ASSIGN_OR_RETURN(authority.certificate, read_whole_file(path_ / kAuthorityCertificateName));
   ASSIGN_OR_RETURN(authority.private_key, read_whole_file(path_ / kAuthorityKeyName));
+  return authority;
+}
+
+// The certificates come first, so that the stored key has its certificate after an interruption.
+Status ClusterDirectory::write_authority(const CertificateAuthority& authority) const {
+  RETURN_IF_ERROR(
+      write_whole_file(path_ / kAuthorityCertificateName, authority.certificate, kPublicFileMode));
+  return write_whole_file(path_ / kAuthorityKeyName, authority.private_key, kSecretFileMode);
+}
+
+Result<std::string> ClusterDirectory::write_credentials(
+    const PeerIdentity& identity, const std::filesystem::path& output_directory) const {
+  ASSIGN_OR_RETURN(const CertificateAuthority authority, read_authority());
   ASSIGN_OR_RETURN(const TlsCredentials credentials, issue_credentials(authority, identity));
   const std::string certificate_name = fmt::format("{}.crt", get_role_name(identity.role));
   const std::string key_name = fmt::format("{}.key", get_role_name(identity.role));

@@ -56,6 +56,10 @@ class ClusterDirectory {
   [[nodiscard]] Result<PeerIdentity> renew_credentials(
       const std::filesystem::path& certificate_path,
       const std::filesystem::path& output_directory) const;
+  // Replaces the authority's key, and adds its certificate to the trusted one.
+  Status add_authority() const;
+  // Removes the certificate that does not belong to the authority's key.
+  Status retire_authority() const;
   // Removes what create_cluster wrote and everything in the nodes' subdirectories.
   Status remove_files(size_t node_count) const;
 
@@ -63,6 +67,8 @@ class ClusterDirectory {
   [[nodiscard]] std::filesystem::path get_node_directory(NodeId node) const;
 
  private:
+  [[nodiscard]] Result<CertificateAuthority> read_authority() const;
+  Status write_authority(const CertificateAuthority& authority) const;
   // Returns the table "tls" that names the written files.
   [[nodiscard]] Result<std::string> write_credentials(
       const PeerIdentity& identity, const std::filesystem::path& output_directory) const;

@@ -1,9 +1,11 @@
 #include "runtime/real/credentials.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 
 #include "runtime/real/openssl_support.h"
@@ -97,8 +99,14 @@ Result<KeyAndCertificate> parse_key_and_certificate(const std::string& key_pem,
 }  // namespace
 
 Result<CertificateAuthority> create_certificate_authority() {
+  // OpenSSL finds an issuer by its name, so two authorities that are trusted together need two
+  // names.
+  uint64_t suffix = 0;
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(&suffix), sizeof(suffix)) != 1)
+    return make_issuing_error();
   ASSIGN_OR_RETURN(const KeyAndCertificate authority,
-                   create_unsigned_certificate("authority", "reelfs", kAuthorityValidityDays));
+                   create_unsigned_certificate("authority", fmt::format("reelfs {:016x}", suffix),
+                                               kAuthorityValidityDays));
   X509& certificate = *authority.certificate;
   if (!add_certificate_extension(certificate, NID_basic_constraints,
                                  "critical,CA:TRUE,pathlen:0") ||
@@ -109,10 +117,33 @@ Result<CertificateAuthority> create_certificate_authority() {
   return CertificateAuthority{format_certificate(certificate), format_private_key(*authority.key)};
 }
 
+Result<CertificateAuthority> add_certificate_authority(const CertificateAuthority& authority) {
+  ASSIGN_OR_RETURN(const auto certificates, parse_authority_certificates(authority.certificate));
+  if (certificates.size() > 1) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the authority is already being replaced; retire the old one first");
+  }
+  ASSIGN_OR_RETURN(CertificateAuthority result, create_certificate_authority());
+  result.certificate.insert(0, format_certificate(*certificates.front()));
+  return result;
+}
+
+Result<std::string> find_issuing_certificate(const CertificateAuthority& authority) {
+  ASSIGN_OR_RETURN(const auto key, parse_private_key(authority.private_key));
+  ASSIGN_OR_RETURN(const auto certificates, parse_authority_certificates(authority.certificate));
+  for (const OpenSslPointer<X509>& certificate : certificates) {
+    if (EVP_PKEY_eq(X509_get0_pubkey(certificate.get()), key.get()) == 1)
+      return format_certificate(*certificate);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the authority's private key does not match its certificate");
+}
+
 Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
                                          const PeerIdentity& identity) {
+  ASSIGN_OR_RETURN(const std::string issuer_pem, find_issuing_certificate(authority));
   ASSIGN_OR_RETURN(const KeyAndCertificate issuer,
-                   parse_key_and_certificate(authority.private_key, authority.certificate));
+                   parse_key_and_certificate(authority.private_key, issuer_pem));
   ASSIGN_OR_RETURN(const KeyAndCertificate subject,
                    create_unsigned_certificate(get_role_name(identity.role), identity.name,
                                                kCredentialValidityDays));
@@ -129,13 +160,15 @@ Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
 
 Result<PeerIdentity> verify_certificate(const std::string& authority_pem,
                                         const std::string& certificate_pem) {
-  ASSIGN_OR_RETURN(const auto authority,
-                   parse_certificate(authority_pem, "the authority certificate"));
+  ASSIGN_OR_RETURN(const auto authorities, parse_authority_certificates(authority_pem));
   ASSIGN_OR_RETURN(const auto certificate, parse_certificate(certificate_pem, "the certificate"));
-  if (X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
+  const bool is_signed = std::ranges::any_of(authorities, [&](const auto& authority) {
+    return X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
+  });
+  ERR_clear_error();
+  if (!is_signed) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the certificate is not signed by the authority certificate: {}",
-                      take_openssl_error());
+                      "the certificate is not signed by the authority certificate");
   }
   return read_certificate_identity(*certificate);
 }

@@ -10,6 +10,7 @@
 namespace reelfs {
 
 struct CertificateAuthority {
+  // The old and the new certificate while the authority is being replaced.
   std::string certificate;
   std::string private_key;
 };
@@ -22,6 +23,10 @@ struct TlsCredentials {
 };
 
 Result<CertificateAuthority> create_certificate_authority();
+// Returns a new authority whose `certificate` also has that of `authority`.
+Result<CertificateAuthority> add_certificate_authority(const CertificateAuthority& authority);
+// Returns the one certificate that belongs to the private key.
+Result<std::string> find_issuing_certificate(const CertificateAuthority& authority);
 // `identity.name` has 1 to 64 characters. The serial number is chosen here.
 Result<TlsCredentials> issue_credentials(const CertificateAuthority& authority,
                                          const PeerIdentity& identity);

@@ -48,6 +48,18 @@ Result<OpenSslPointer<X509>> parse_certificate(const std::string& pem, std::stri
                     take_openssl_error());
 }
 
+Result<std::vector<OpenSslPointer<X509>>> parse_authority_certificates(const std::string& pem,
+                                                                       OSSL_LIB_CTX* library) {
+  constexpr std::string_view kHeader = "-----BEGIN CERTIFICATE-----";
+  std::vector<OpenSslPointer<X509>> certificates;
+  for (size_t offset = 0; offset != std::string::npos;) {
+    ASSIGN_OR_RETURN(certificates.emplace_back(),
+                     parse_certificate(pem.substr(offset), "the authority certificate", library));
+    offset = pem.find(kHeader, pem.find(kHeader, offset) + 1);
+  }
+  return certificates;
+}
+
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(const std::string& pem, OSSL_LIB_CTX* library) {
   OpenSslPointer<EVP_PKEY> key(PEM_read_bio_PrivateKey_ex(
       open_pem_reader(pem).get(), nullptr, refuse_passphrase, nullptr, library, nullptr));

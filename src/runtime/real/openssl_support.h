@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/network.h"
@@ -27,6 +28,9 @@ std::string take_openssl_error();
 // `description` names the input in the error message. A null `library` is OpenSSL's default.
 Result<OpenSslPointer<X509>> parse_certificate(const std::string& pem, std::string_view description,
                                                OSSL_LIB_CTX* library = nullptr);
+// Returns every certificate in `pem`, which holds two while the authority is being replaced.
+Result<std::vector<OpenSslPointer<X509>>> parse_authority_certificates(
+    const std::string& pem, OSSL_LIB_CTX* library = nullptr);
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(const std::string& pem,
                                                    OSSL_LIB_CTX* library = nullptr);
 // The subject's organizational unit is the role, and its common name is the name.

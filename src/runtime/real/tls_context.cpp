@@ -1,5 +1,6 @@
 #include "runtime/real/tls_context.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/check.h"
@@ -40,8 +41,8 @@ Result<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
   TlsContext result;
   OSSL_LIB_CTX* const library = result.library_.get();
   ASSIGN_OR_RETURN(result.own_identity_, verify_credentials(credentials));
-  ASSIGN_OR_RETURN(const auto authority, parse_certificate(credentials.authority_certificate,
-                                                           "the authority certificate", library));
+  ASSIGN_OR_RETURN(const auto authorities,
+                   parse_authority_certificates(credentials.authority_certificate, library));
   ASSIGN_OR_RETURN(const auto certificate,
                    parse_certificate(credentials.certificate, "the certificate", library));
   ASSIGN_OR_RETURN(const auto key, parse_private_key(credentials.private_key, library));
@@ -55,7 +56,9 @@ Result<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
       SSL_CTX_set_num_tickets(context, 0) == 1 &&
       SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
       SSL_CTX_use_PrivateKey(context, key.get()) == 1 &&
-      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1;
+      std::ranges::all_of(authorities, [&](const OpenSslPointer<X509>& authority) {
+        return X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1;
+      });
   if (!is_configured) {
     return make_error(ErrorCode::kInvalidArgument, "cannot configure TLS: {}",
                       take_openssl_error());
