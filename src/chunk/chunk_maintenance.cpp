@@ -41,6 +41,7 @@ struct ChunkMaintenance::Components {
     tasks.spawn_task(anti_entropy.run_rounds_forever());
     tasks.spawn_task(repairer.repair_suspects_forever());
     tasks.spawn_task(collector.check_candidates_forever());
+    tasks.spawn_task(collector.add_newest_chunks());
     tasks.spawn_task(collector.sweep_forever());
     tasks.spawn_task(scrub_forever(context));
     tasks.spawn_task(compact_forever(context.store, context.options));

@@ -135,7 +135,7 @@ Task<CopyState> ChunkStore::verify_chunk(ChunkReference chunk) {
 
 Task<Status> ChunkStore::delete_chunks(std::vector<ChunkReference> chunks) {
   return run_blocking(components_->maintenance_pool, [this, chunks = std::move(chunks)] {
-    return components_->index.erase_chunks(chunks);
+    return components_->reclaimer->delete_chunks(chunks);
   });
 }
 
@@ -195,6 +195,17 @@ uint64_t ChunkStore::get_available_bytes() { return components_->space.get_avail
 Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
   return run_blocking(components_->maintenance_pool,
                       [this] { return components_->reclaimer->reclaim_segments(); });
+}
+
+std::vector<SegmentId> ChunkStore::list_newest_segments(uint64_t chunk_count) {
+  const std::map<SegmentId, SegmentSummary> summaries = components_->index.get_segments();
+  std::vector<SegmentId> segments;
+  for (auto entry = summaries.rbegin(); entry != summaries.rend() && chunk_count > 0; ++entry) {
+    if (!entry->second.is_sealed) continue;
+    segments.push_back(entry->first);
+    chunk_count -= std::min(chunk_count, entry->second.chunk_count);
+  }
+  return segments;
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::list_segment_chunks(SegmentId segment) {

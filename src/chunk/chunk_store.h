@@ -30,7 +30,7 @@ class ChunkStore {
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
   Task<CopyState> verify_chunk(ChunkReference chunk);
-  // A crash can undo a recent deletion.
+  // A crash can undo a deletion until the next reclaim_segments.
   Task<Status> delete_chunks(std::vector<ChunkReference> chunks);
 
   Task<Result<std::vector<ChunkReference>>> list_chunks(ChunkRange range, size_t limit);
@@ -53,6 +53,8 @@ class ChunkStore {
   // Removes the segments without live chunks, and flushes the index if a checkpoint is due. Returns
   // the segments that are worth compacting, the sparsest first.
   Task<Result<std::vector<SegmentId>>> reclaim_segments();
+  // Returns the fewest sealed segments that have the newest `chunk_count` chunks, the newest first.
+  [[nodiscard]] std::vector<SegmentId> list_newest_segments(uint64_t chunk_count);
   // Returns the live chunks of a sealed segment.
   Task<Result<std::vector<ChunkReference>>> list_segment_chunks(SegmentId segment);
   // Moves a chunk to the end of an open segment, unless it is deleted meanwhile.

@@ -33,6 +33,7 @@ enum class Table : uint8_t {
   kFileLocks = 37,           // inode: LockList
   kLockedInode = 38,         // session, inode: rpc::Empty
   kExtendedAttributes = 39,  // inode: ExtendedAttributeMap
+  kReleasedChunk = 40,       // as kChunkUse: ChunkReference
   kSessionCounter = 64,      // none: uint64_t
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet

@@ -36,6 +36,7 @@ void generate_metadata_options(Random& random, metadata::Options& options) {
   options.files.maximum_extent_count = 4 * options.files.compaction_extent_count;
   options.files.erasure_block_count = random.choose_value<size_t>({1, 16});
   options.files.epoch_grace_period = random.choose_value<Duration>({100ms, 8s});
+  options.files.release_audit_period = random.choose_value<Duration>({1s, 20s});
   options.sessions.keep_alive_interval = random.choose_value<Duration>({300ms, 1s, 3s});
   options.sessions.tick_interval = random.choose_value<Duration>({100ms, 1s});
   options.sessions.orphan_batch_size = random.choose_value<size_t>({4, 1 << 20});

@@ -44,6 +44,15 @@ Task<> GarbageCollector::check_candidates_forever() {
   }
 }
 
+Task<> GarbageCollector::add_newest_chunks() {
+  const MaintenanceOptions& options = context_.options;
+  for (const SegmentId segment :
+       context_.store.list_newest_segments(options.restart_check_chunk_count)) {
+    Result<ChunkList> chunks = co_await context_.store.list_segment_chunks(segment);
+    if (chunks) add_candidates(std::move(*chunks), options.abandoned_write_delay);
+  }
+}
+
 Task<> GarbageCollector::sweep_forever() {
   co_await sleep_for(context_.options.abandoned_write_delay);
   while (true) {

@@ -8,8 +8,9 @@
 namespace reelfs::chunk {
 
 // Deletes the local chunks that their shards declare unreferenced for ever. Hinted chunks are
-// checked at once and new chunks after a delay. Both lists are only in memory; a slow sweep over
-// the index finds what they lose.
+// checked at once and new chunks after a delay. Both lists are only in memory: the shards
+// repeat lost hints, and a start takes the newest chunks for new. A slow sweep over the index finds
+// what remains.
 class GarbageCollector {
  public:
   explicit GarbageCollector(const MaintenanceContext& context)
@@ -17,6 +18,7 @@ class GarbageCollector {
 
   void add_candidates(ChunkList chunks, Duration delay);
   Task<> check_candidates_forever();
+  Task<> add_newest_chunks();
   Task<> sweep_forever();
 
  private:

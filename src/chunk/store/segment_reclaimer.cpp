@@ -21,6 +21,11 @@ bool SegmentReclaimer::is_sparse(const SegmentSummary& summary) const {
   return summary.live_bytes * 100 <= summary.size * live_percent;
 }
 
+Status SegmentReclaimer::delete_chunks(std::span<const ChunkReference> chunks) {
+  has_unflushed_deletions_ |= !chunks.empty();
+  return index_.erase_chunks(chunks);
+}
+
 Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
   writer_.seal_idle_segments([this](const SegmentSummary& summary) { return is_sparse(summary); });
   std::vector<SegmentId> empty_segments;
@@ -35,12 +40,13 @@ Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
     }
   }
 
-  if (!empty_segments.empty() ||
+  if (!empty_segments.empty() || has_unflushed_deletions_ ||
       index_.get_unflushed_chunk_count() >= options_.checkpoint_chunk_count) {
     // The flush keeps recovery from finding locations in removed files. On a full disk they are
     // removed regardless: recovery then forgets those locations and replays the relocated copies.
     Status status = index_.flush_to_disk();
     if (!status && !has_error(status, ErrorCode::kNoSpace)) return make_error(status.error());
+    if (status) has_unflushed_deletions_ = false;
   }
   if (!empty_segments.empty()) {
     record_coverage("chunk.segment_removed");
@@ -56,6 +62,7 @@ Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
 }
 
 Result<std::vector<ChunkReference>> SegmentReclaimer::list_segment_chunks(SegmentId segment) {
+  if (index_.get_segment(segment).chunk_count == 0) return {};
   Result<std::vector<ChunkReference>> chunks = list_chunks_from_headers(segment);
   if (chunks && chunks->size() >= index_.get_segment(segment).chunk_count) return chunks;
   record_coverage("chunk.damaged_batch_header");

@@ -14,6 +14,7 @@ class SegmentReclaimer {
       : files_(files), index_(index), space_(space), writer_(writer), options_(options) {}
 
   // These implement the methods of ChunkStore that have the same names.
+  Status delete_chunks(std::span<const ChunkReference> chunks);
   Result<std::vector<SegmentId>> reclaim_segments();
   Result<std::vector<ChunkReference>> list_segment_chunks(SegmentId segment);
 
@@ -26,6 +27,7 @@ class SegmentReclaimer {
   DiskSpace& space_;
   BatchWriter& writer_;
   const StoreOptions options_;
+  bool has_unflushed_deletions_ = false;
 };
 
 }  // namespace reelfs::chunk

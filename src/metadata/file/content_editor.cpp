@@ -61,6 +61,7 @@ void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
   for (const chunk::ChunkReference& chunk : old_chunks) {
     if (std::ranges::binary_search(new_chunks, chunk)) continue;
     view_.erase_row(make_chunk_use_key(chunk.id, index));
+    view_.put_row(make_chunk_use_key(chunk.id, index, Table::kReleasedChunk), chunk);
     outcome_.released_chunks.push_back(chunk);
   }
   for (const chunk::ChunkReference& chunk : new_chunks) {

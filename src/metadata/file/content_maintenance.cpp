@@ -1,5 +1,6 @@
 #include "metadata/file/content_maintenance.h"
 
+#include "metadata/file/leader_state.h"
 #include "metadata/file/range_reader.h"
 #include "metadata/file/write_epochs.h"
 #include "metadata/service.h"
@@ -23,6 +24,7 @@ struct CompactionPlan {
 void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
   if (!outcome.is_blocked && !outcome.released_chunks.empty()) {
     leader_.get_service().get_chunk_client().send_garbage_hints(outcome.released_chunks);
+    leader_.get_files().get_auditor().schedule_audit();
   }
   if (outcome.has_started_erasure) {
     has_erasures_ = true;

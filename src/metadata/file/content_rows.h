@@ -39,8 +39,9 @@ inline Key make_block_key(InodeId inode, uint64_t index) {
 inline Key make_erasure_key(InodeId inode) { return {Table::kPendingErasure, inode.value}; }
 // The row exists while the block uses the chunk. Adjacent blocks have separate rows, so that each
 // maintains its own without a read.
-inline Key make_chunk_use_key(const chunk::ChunkId& chunk, uint64_t block_index) {
-  return {Table::kChunkUse, chunk.inode.value, (chunk.nonce & ~uint64_t{1}) | (block_index & 1)};
+inline Key make_chunk_use_key(const chunk::ChunkId& chunk, uint64_t block_index,
+                              Table table = Table::kChunkUse) {
+  return {table, chunk.inode.value, (chunk.nonce & ~uint64_t{1}) | (block_index & 1)};
 }
 
 // Returns kIsDirectory or kInvalidArgument for an inode that is not a regular file.

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "metadata/file/content_maintenance.h"
+#include "metadata/file/release_auditor.h"
 #include "metadata/file/write_epochs.h"
 
 namespace reelfs::metadata::file {
@@ -22,12 +23,13 @@ struct LockSignal {
 class LeaderState {
  public:
   explicit LeaderState(ShardLeader& leader)
-      : leader_(leader), maintenance_(leader), classifier_(leader) {}
+      : leader_(leader), maintenance_(leader), classifier_(leader), auditor_(leader) {}
 
   Task<Status> recover_state();
 
   ContentMaintenance& get_maintenance() { return maintenance_; }
   ChunkClassifier& get_classifier() { return classifier_; }
+  ReleaseAuditor& get_auditor() { return auditor_; }
   LockSignal& get_lock_signal(InodeId inode) {
     return lock_signals_[inode.value % lock_signals_.size()];
   }
@@ -36,6 +38,7 @@ class LeaderState {
   ShardLeader& leader_;
   ContentMaintenance maintenance_;
   ChunkClassifier classifier_;
+  ReleaseAuditor auditor_;
   std::array<LockSignal, 64> lock_signals_;
 };
 

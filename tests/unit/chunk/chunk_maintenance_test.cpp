@@ -170,6 +170,18 @@ TEST_F(ChunkMaintenanceTest, AbandonedWritesAreFreedWithinTwoMinutes) {
   EXPECT_FALSE(shard_->commit_chunk(chunk));
 }
 
+TEST_F(ChunkMaintenanceTest, WritesThatAPowerCutAbandonedAreFreedWithoutTheSweep) {
+  options_.maintenance.page_chunk_count = 8;
+  options_.maintenance.sweep_chunks_per_second = 1;
+  start_cluster(3);
+  for (int index = 0; index < 600; ++index)
+    ASSERT_TRUE(is_ok(run_on_node(0, write_content(0, 100))));
+  for (SimulatedHost* host : hosts_) host->cut_power();
+  for (uint32_t index = 0; index < 3; ++index) start_node(index);
+  simulator_.run_for(2min);
+  EXPECT_EQ(sum_segment_bytes(), 0);
+}
+
 TEST_F(ChunkMaintenanceTest, HintsFreeReleasedChunksAndSpareReferencedOnes) {
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 100);

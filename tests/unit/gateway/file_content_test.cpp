@@ -206,6 +206,8 @@ CO_TEST_F(FileContentTest, ReclaimingRemovesEveryRowAndChunk) {
     EXPECT_EQ(co_await count_rows(table), 0) << static_cast<int>(table);
   }
   EXPECT_EQ(co_await get_copy_state(chunk), chunk::CopyState::kMissing);
+  co_await sleep_for(45s);
+  EXPECT_EQ(co_await count_rows(Table::kReleasedChunk), 0);
 }
 
 CO_TEST_F(FileContentTest, OverwrittenChunkIsCollectedAndWritersAreNotDisturbed) {

@@ -28,6 +28,36 @@ TEST_F(NodeTest, OneNodeServesAndSurvivesAPowerCut) {
   expect_intact_files();
 }
 
+TEST_F(NodeTest, SpaceReturnsWithoutTheSweepAfterPowerCutsLoseHintsAndDeletions) {
+  simulation::ClusterOptions options = make_options(3);
+  options.node.chunks.maintenance.page_chunk_count = 8;
+  options.node.chunks.maintenance.sweep_chunks_per_second = 1;
+  options.node.chunks.maintenance.restart_check_chunk_count = 0;
+  start_cluster(options);
+  for (const Duration delay : {0s, 18s, 30s, 45s}) {
+    // The files that stay keep the segments from becoming empty, which would flush the index.
+    for (int index = 0; index < 200; ++index) {
+      ASSERT_TRUE(is_ok(
+          run_client(publish_file(fmt::format("/{}/{}", delay / 1s, index), kChunkedFileSize))));
+    }
+    simulator_.run_for(40s);
+    for (int index = 0; index < 200; index += 4) {
+      const std::string path = fmt::format("/{}/{}", delay / 1s, index);
+      const auto file = run_client(client::resolve_path(*session_, {}, path));
+      ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = file->inode, .size = 0}))));
+      published_files_.erase(path);
+    }
+    simulator_.run_for(delay);
+    for (const uint32_t node : {0, 1, 2}) cluster_->get_host(NodeId(node)).cut_power();
+    for (const uint32_t node : {0, 1, 2}) cluster_->start_node(NodeId(node));
+    simulator_.run_for(90s);
+    for (const auto& node : collect_status().nodes) {
+      EXPECT_EQ(node->disk_usage.chunk_count, published_files_.size()) << delay / 1s;
+    }
+  }
+  expect_intact_files();
+}
+
 TEST_F(NodeTest, LeadershipsReturnToARestartedNode) {
   start_cluster(make_options(3));
   EXPECT_TRUE(has_preferred_leaders(collect_status()));
