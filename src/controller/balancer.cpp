@@ -142,13 +142,23 @@ std::optional<NodeId> Balancer::choose_replacement(const ReplicaSet& set, NodeId
   std::vector<NodeId> others = *set.members;
   std::erase(others, source);
   const bool was_candidate = placement_.set_candidate(source, false);
-  const std::optional<NodeId> destination = placement_.choose_node(others, load_limit);
+  std::optional<NodeId> destination = placement_.choose_node(others, load_limit);
+  if (destination && !has_move_capacity(*destination)) {
+    // A node that is as safe, and not above the mean load, is better than a wait for the best one.
+    const std::optional<NodeId> alternative =
+        placement_.choose_node(others, std::min(load_limit, placement_.get_mean_load() + 1),
+                               [this](NodeId node) { return has_move_capacity(node); });
+    if (alternative && placement_.count_domain_conflicts(*alternative, others) ==
+                           placement_.count_domain_conflicts(*destination, others)) {
+      destination = alternative;
+    }
+  }
   placement_.set_candidate(source, was_candidate);
   return destination;
 }
 
 void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
-  if (incoming_move_counts_[destination.value] >= maximum_moves_per_node_) return;
+  if (!has_move_capacity(destination)) return;
   record_coverage("controller.start_move");
   ++incoming_move_counts_[destination.value];
   placement_.move_weight(source, destination, compute_weight(set));

@@ -39,6 +39,9 @@ class Balancer {
   [[nodiscard]] bool is_active(NodeId node) const {
     return map_.nodes[node.value].state == NodeState::kActive;
   }
+  [[nodiscard]] bool has_move_capacity(NodeId node) const {
+    return incoming_move_counts_[node.value] < maximum_moves_per_node_;
+  }
   [[nodiscard]] size_t count_silent_members(const ReplicaSet& set) const;
   [[nodiscard]] uint64_t compute_weight(const ReplicaSet& set) const;
   void evacuate_set(ReplicaSet& set);

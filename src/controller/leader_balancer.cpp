@@ -8,7 +8,7 @@ namespace {
 
 // The requests of any other node count this much more than those of the preferred leader. Every
 // change that requests cause thus has a gain that exceeds the noise of the rates.
-constexpr double kLeaderChangePenalty = 1.1;
+constexpr double kLeaderChangePenalty = 1.2;
 
 }  // namespace
 

@@ -57,7 +57,8 @@ void Placement::move_weight(NodeId source, NodeId destination, uint64_t weight) 
   nodes_[destination.value].load += weight;
 }
 
-std::optional<NodeId> Placement::choose_node(std::span<const NodeId> members, uint64_t load_limit) {
+std::optional<NodeId> Placement::choose_node(std::span<const NodeId> members, uint64_t load_limit,
+                                             const std::function<bool(NodeId)>& is_allowed) {
   std::vector<int> shared_set_counts(nodes_.size());
   for (const NodeId member : members) {
     for (const NodeId peer : nodes_[member.value].peers) ++shared_set_counts[peer.value];
@@ -69,7 +70,8 @@ std::optional<NodeId> Placement::choose_node(std::span<const NodeId> members, ui
   for (NodeId node; node.value < nodes_.size(); node = node.get_next()) {
     const NodeLoad& entry = nodes_[node.value];
     if (!entry.is_candidate || entry.load >= load_limit) continue;
-    if (std::ranges::find(members, node) != members.end()) continue;
+    if (std::ranges::find(members, node) != members.end() || (is_allowed && !is_allowed(node)))
+      continue;
     const bool is_above_mean = entry.load > mean_load;
     const std::tuple cost(count_domain_conflicts(node, members), is_above_mean,
                           is_above_mean ? 0 : -shared_set_counts[node.value], entry.load,

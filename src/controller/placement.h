@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <span>
@@ -33,9 +34,11 @@ class Placement {
   void add_set(std::span<const NodeId> members, uint64_t weight);
   void move_weight(NodeId source, NodeId destination, uint64_t weight);
 
-  // Returns the best candidate that is not among `members` and has a load below `load_limit`.
+  // Returns the best candidate that is not among `members` and has a load below `load_limit`, and
+  // that `is_allowed`, if given, accepts.
   [[nodiscard]] std::optional<NodeId> choose_node(
-      std::span<const NodeId> members, uint64_t load_limit = std::numeric_limits<uint64_t>::max());
+      std::span<const NodeId> members, uint64_t load_limit = std::numeric_limits<uint64_t>::max(),
+      const std::function<bool(NodeId)>& is_allowed = {});
   // Chooses and adds a set. Returns nullopt if there are too few candidates.
   std::optional<std::vector<NodeId>> place_new_set(size_t member_count, uint64_t weight);
 

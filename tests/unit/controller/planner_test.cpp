@@ -228,6 +228,19 @@ TEST_F(PlannerTest, GrowthSpreadsBusyShardsAndTheirLeaders) {
   }
 }
 
+TEST_F(PlannerTest, AllNewNodesReceiveBusyShardsAtOnce) {
+  create_map(3);
+  add_nodes(9);
+  plan_until_stable();
+  for (ShardId shard; shard.value < 24; shard = shard.get_next()) peak_rates_[shard] = 5000;
+  plan_round();
+  std::set<NodeId> destinations;
+  for (const ShardInfo& shard : map_.shards) {
+    if (!shard.leaving_replicas.empty()) destinations.insert(shard.replicas.back());
+  }
+  EXPECT_EQ(destinations.size(), 9);
+}
+
 TEST_F(PlannerTest, SeparatesBusyLeadersAndIgnoresALightLoad) {
   create_map(3);
   const ClusterMap original = map_;
