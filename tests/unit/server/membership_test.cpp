@@ -81,11 +81,12 @@ TEST_F(MembershipTest, GrowsFromThreeToEightNodesUnderLoad) {
 }
 
 // Keeps the shards of `directories` busy, and creates nothing on other shards.
-Task<> read_attributes_forever(client::Client& client, std::vector<InodeId> directories) {
+Task<> look_up_names_forever(client::Client& client, std::vector<InodeId> directories) {
   client::Route route;
-  while (true) {
+  for (uint64_t round = 0;; ++round) {
     for (const InodeId directory : directories) {
-      static_cast<void>(co_await client.call(route, GetAttributesRequest{.inode = directory}));
+      static_cast<void>(
+          co_await client.call(route, LookupRequest{.entry = {directory, std::to_string(round)}}));
     }
   }
 }
@@ -107,7 +108,7 @@ TEST_F(MembershipTest, GrowthSpreadsAnExistingWorkingSetOnceAndClientsFollowIt) 
   ASSERT_TRUE(
       is_ok(simulator_.run_task(reader.process.get_main_loop(), reader.client.discover_nodes())));
   start_on_loop(reader.process.get_main_loop(),
-                read_attributes_forever(reader.client, {inodes.begin(), inodes.end()}));
+                look_up_names_forever(reader.client, {inodes.begin(), inodes.end()}));
   simulator_.run_for(5s);
   while (cluster_->get_node_count() < 6) ASSERT_TRUE(is_ok(cluster_->add_node()));
   simulator_.run_for(40s);
