@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kCacheEntryOverhead = 256;
 // Bounds the memory of the history to a sixteenth of the capacity.
 constexpr size_t kMinimumHistoryCharge = 16 * kCacheEntryOverhead;
+// Smaller content may be a slice of a much larger buffer, which the cache must not keep allocated.
+constexpr size_t kMinimumSharedSize = size_t{256} << 10;
 
 }  // namespace
 
@@ -55,7 +57,9 @@ ChunkCache::Lookup ChunkCache::look_up_chunk(const ChunkReference& chunk, uint32
 void ChunkCache::insert_chunk(const ChunkId& id, const Bytes& content) {
   Entry entry{.id = id,
               .charge = content.size() + kCacheEntryOverhead,
-              .content = Bytes::copy_from(content.get_view())};
+              .content = content.size() >= kMinimumSharedSize
+                             ? content
+                             : Bytes::copy_from(content.get_view())};
   const std::lock_guard lock(mutex_);
   cached_.insert_entry(std::move(entry), capacity_bytes_);
 }

@@ -12,10 +12,8 @@ struct StoreOptions {
   uint64_t segment_bytes = uint64_t{256} << 20;
   // At most writer_count batches are unsynced at a time. Their total size bounds the delay that
   // file data adds to an fdatasync of the metadata log; see journal/chunk-store.md.
-  size_t batch_bytes = size_t{2} << 20;
+  size_t batch_bytes = size_t{1} << 20;
   size_t writer_count = 3;
-  // A batch of at least this size bypasses the page cache.
-  size_t uncached_batch_bytes = size_t{512} << 10;
   size_t reader_count = 8;
   // Writes beyond this backlog get kUnavailable.
   size_t queue_bytes = size_t{256} << 20;

@@ -124,9 +124,7 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
   const std::string encoded_header = encode_batch_header(header);
   buffers.front() = encoded_header;
   const StoredBatch batch = locate_chunks(std::move(header), encoded_header.size());
-  RETURN_IF_ERROR(batch.end_offset - segment.size >= options_.uncached_batch_bytes
-                      ? segment.file->write_uncached_at(segment.size, buffers)
-                      : segment.file->write_at(segment.size, buffers));
+  RETURN_IF_ERROR(segment.file->write_at(segment.size, buffers));
 
   if (!is_bug_planted("chunk.acknowledge_before_sync")) {
     if (Status status = segment.file->sync_data(); !status) {
