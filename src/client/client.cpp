@@ -76,8 +76,9 @@ void Client::count_forwarded_request() {
                        should_force_path("client.route_directly");
 }
 
-ShardId Client::locate_entry(const EntryName& entry) {
-  const auto [shard, is_layout_due] = locator_.locate_entry(entry);
+ShardId Client::locate_entry(const EntryName& entry, bool is_mutation) {
+  const auto [shard, is_layout_due] =
+      locator_.locate_entry(entry, is_mutation, get_loop().get_time());
   if (is_layout_due) scope_.spawn_task(fetch_layout(entry.directory));
   return shard;
 }

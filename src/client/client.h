@@ -139,7 +139,7 @@ class Client {
   static void plant_new_identity(RequestId& id);
 
   void count_forwarded_request();
-  ShardId locate_entry(const EntryName& entry);
+  ShardId locate_entry(const EntryName& entry, bool is_mutation);
   Task<> fetch_layout(InodeId directory);
   size_t select_first_node(Route& route, CallTraits traits);
 
@@ -210,7 +210,10 @@ std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& re
   const std::optional<uint32_t> read_hash = hash_mergeable_read(request);
   if (read_hash && hot_reads_.count_read(*read_hash, cluster_lane_count_)) return std::nullopt;
   if constexpr (requires { request.entry; }) {
-    return locate_entry(request.entry);
+    return locate_entry(request.entry, Mutation<Request>);
+  } else if constexpr (std::is_same_v<Request, GetDirectoryLayoutRequest>) {
+    // On the direct connection it would wait behind the requests that it is meant to redirect.
+    return std::nullopt;
   } else if constexpr (requires { request.inode; }) {
     return get_home_shard(request.inode);
   } else if constexpr (requires { request.directory; }) {

@@ -23,17 +23,23 @@ std::optional<size_t> LeaderLocator::find_leader(ShardId shard) const {
   return shard.value < leader_indexes_.size() ? leader_indexes_[shard.value] : std::nullopt;
 }
 
-LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry) {
+LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry, bool is_mutation,
+                                                         TimePoint now) {
   if (directories_.size() >= kDirectoryCapacity) directories_.clear();
   TrackedDirectory& tracked = directories_[entry.directory];
   EntryLocation location{get_home_shard(entry.directory)};
   if (tracked.layout.size() > 1) {
     location.shard = find_owner(tracked.layout, compute_name_hash(name_hash_key_, entry.name));
   }
-  if (++tracked.request_count >= tracked.fetch_interval ||
+  if (tracked.request_count++ == 0) tracked.first_request_time = now;
+  if (is_mutation) ++tracked.mutation_count;
+  const bool is_split_likely =
+      tracked.layout.size() <= 1 && tracked.mutation_count == kMinimumFetchInterval &&
+      now - tracked.first_request_time < kMinimumFetchInterval * kBusyMutationInterval;
+  if (tracked.request_count >= tracked.fetch_interval || is_split_likely ||
       should_force_path("client.fetch_layout")) {
     location.is_layout_due = true;
-    tracked.request_count = 0;
+    tracked.request_count = tracked.mutation_count = 0;
     tracked.fetch_interval = std::min(2 * tracked.fetch_interval, kMaximumFetchInterval);
   }
   return location;

@@ -26,7 +26,7 @@ class LeaderLocator {
   // Returns an index of the selector.
   [[nodiscard]] std::optional<size_t> find_leader(ShardId shard) const;
   [[nodiscard]] size_t get_shard_count() const { return leader_indexes_.size(); }
-  EntryLocation locate_entry(const EntryName& entry);
+  EntryLocation locate_entry(const EntryName& entry, bool is_mutation, TimePoint now);
   void store_layout(InodeId directory, DirectoryLayout layout);
 
  private:
@@ -34,12 +34,17 @@ class LeaderLocator {
   // layout changes, so a directory that is used little or never splits causes few fetches.
   static constexpr uint32_t kMinimumFetchInterval = 32;
   static constexpr uint32_t kMaximumFetchInterval = 256;
+  // An unsplit directory that this client changes this often may split at any time, and every
+  // request sent to its home shard afterwards delays the others. Its interval stays at the minimum.
+  static constexpr Duration kBusyMutationInterval = 2ms;
   static constexpr size_t kDirectoryCapacity = 8192;
 
   struct TrackedDirectory {
     DirectoryLayout layout;
     uint32_t request_count = 0;
     uint32_t fetch_interval = kMinimumFetchInterval;
+    uint32_t mutation_count = 0;
+    TimePoint first_request_time;
   };
 
   HashKey name_hash_key_{};

@@ -15,8 +15,8 @@ struct SplitOptions {
   // A partition splits when it has this many entries,
   uint32_t entry_threshold = 8192;
   // or this many changes within rate_window.
-  uint32_t change_threshold = 2000;
-  Duration rate_window = 250ms;
+  uint32_t change_threshold = 512;
+  Duration rate_window = 64ms;
   // A partition without changes for this long stores its counters at the directory's home shard.
   Duration idle_timeout = 10s;
 };

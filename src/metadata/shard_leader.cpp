@@ -48,6 +48,7 @@ void ShardLeader::stop_tasks() {
   tasks_.cancel_tasks();
   participant_->release_intents();
   leases_.wake_waiters();
+  partitions_->wake_waiters();
 }
 
 const Options& ShardLeader::get_options() const { return service_.get_options(); }

@@ -81,11 +81,21 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
   leader_.spawn_task(run_split(entry.directory, std::move(hot_hashes)));
 }
 
+Task<> PartitionManager::wait_for_split(InodeId directory) {
+  const auto split = running_splits_.find(directory);
+  if (split != running_splits_.end()) co_await split->second.wait_for(kLockTimeout);
+}
+
+void PartitionManager::wake_waiters() {
+  for (auto& [directory, waiters] : std::exchange(running_splits_, {})) waiters.notify_all();
+}
+
 Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_hashes) {
   // Leaves the step that called record_change.
   co_await sleep_for(Duration());
   const TimePoint start_time = get_loop().get_time();
   const Status status = co_await split_partition(directory, hot_hashes);
+  if (auto split = running_splits_.extract(directory)) split.mapped().notify_all();
   if (!has_error(status, ErrorCode::kNoSpace)) {
     spdlog::info("split of directory {} on shard {} took {} ms: {}", directory,
                  leader_.get_shard_id(), (get_loop().get_time() - start_time) / 1ms,
@@ -118,6 +128,7 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   if (home_shard == own_shard) claims.push_back(make_inode_claim(directory, LockMode::kExclusive));
   LockHolder locks(leader_.get_locks(), age);
   CO_RETURN_IF_ERROR(co_await locks.acquire_locks(claims, WaitPolicy::kWaitForAny, kLockTimeout));
+  running_splits_.try_emplace(directory);
   const size_t bucket_limit = kSplittableSizeFactor * options.entry_threshold;
   CO_ASSIGN_OR_RETURN(const PartitionState state, co_await read_partition(directory, bucket_limit));
   if (state.counters.entry_count > bucket_limit) co_return make_error(ErrorCode::kNoSpace);
@@ -128,7 +139,7 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
     for (const storage::Row& row : state.buckets) samples.push_back(parse_bucket_hash(row.key));
   }
   const std::vector<NameHash> points =
-      choose_split_points(std::move(samples), state.row.start, shards.size());
+      choose_split_points(std::move(samples), state.row.start, state.row.end, shards.size());
   if (points.empty()) co_return make_error(ErrorCode::kNoSpace);
 
   Plan plan(own_shard);

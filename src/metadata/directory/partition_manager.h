@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
 #include <vector>
 
 #include "metadata/messages.h"
@@ -19,6 +20,10 @@ class PartitionManager {
   // Notes a change of `entry`, after which its partition has `entry_count` entries. May be called
   // inside a step.
   void record_change(const HashedName& entry, uint64_t entry_count);
+  // Waits while a split holds the locks of the partition, for at most kLockTimeout.
+  Task<> wait_for_split(InodeId directory);
+  // Ends every wait_for_split after a step-down.
+  void wake_waiters();
   // Runs until the step-down.
   Task<> monitor_idle_partitions();
 
@@ -41,6 +46,7 @@ class PartitionManager {
   absl::flat_hash_map<InodeId, std::vector<NameHash>> changes_in_window_;
   // The directories whose split is running or has just been attempted.
   absl::flat_hash_set<InodeId> splitting_directories_;
+  std::map<InodeId, WaitList> running_splits_;
 };
 
 }  // namespace reelfs::metadata

@@ -1,20 +1,45 @@
 #include "metadata/directory/split_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <tuple>
 
 namespace reelfs::metadata {
+namespace {
+
+constexpr size_t kMinimumUniformSampleCount = 256;
+// The Kolmogorov-Smirnov statistic that uniform samples exceed with a probability of 0.001.
+constexpr double kCriticalDeviation = 1.95;
+
+bool is_uniform(const std::vector<NameHash>& sorted_samples, NameHash start, NameHash end) {
+  if (sorted_samples.size() < kMinimumUniformSampleCount) return false;
+  const auto sample_count = static_cast<double>(sorted_samples.size());
+  double deviation = 0;
+  for (size_t index = 0; index < sorted_samples.size(); ++index) {
+    const double position = static_cast<double>(sorted_samples[index].value - start.value) /
+                            static_cast<double>(end.value - start.value);
+    deviation =
+        std::max(deviation, std::abs(position - (static_cast<double>(index) / sample_count)));
+  }
+  return deviation * std::sqrt(sample_count) < kCriticalDeviation;
+}
+
+}  // namespace
 
 std::vector<NameHash> choose_split_points(std::vector<NameHash> samples, NameHash start,
-                                          size_t count) {
+                                          NameHash end, size_t count) {
   std::ranges::sort(samples);
   samples.erase(std::ranges::unique(samples).begin(), samples.end());
   std::vector<NameHash> points;
   // A few names that change often gain nothing from more partitions than there are names.
   const size_t part_count = std::min(count + 1, samples.size());
+  // Quantiles of a few samples per part would give the busiest part twice the mean load.
+  const bool divides_evenly = is_uniform(samples, start, end);
   for (size_t part = 1; part < part_count; ++part) {
-    const NameHash point = samples[part * samples.size() / part_count];
+    const NameHash point =
+        divides_evenly ? NameHash(start.value + ((end.value - start.value) / part_count * part))
+                       : samples[part * samples.size() / part_count];
     if (point > start) points.push_back(point);
   }
   return points;

@@ -8,9 +8,10 @@
 
 namespace reelfs::metadata {
 
-// Returns up to `count` increasing hashes above `start` that divide `samples` into equal parts.
+// Returns up to `count` increasing hashes above `start` that divide `samples` into equal parts. If
+// the samples are uniform from `start` to `end`, the points divide that range evenly instead.
 [[nodiscard]] std::vector<NameHash> choose_split_points(std::vector<NameHash> samples,
-                                                        NameHash start, size_t count);
+                                                        NameHash start, NameHash end, size_t count);
 
 // Returns up to `count` reachable shards that are not in `used_shards`, spread over the nodes and
 // lanes that lead the fewest partitions of the directory.

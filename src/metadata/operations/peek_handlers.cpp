@@ -1,6 +1,7 @@
 #include "metadata/operations/peek_handlers.h"
 
 #include "metadata/directory/entry_reads.h"
+#include "metadata/directory/partition_manager.h"
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
@@ -57,6 +58,8 @@ Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest req
 Task<Result<DirectoryLayout>> read_directory_layout(ShardLeader& leader,
                                                     GetDirectoryLayoutRequest request) {
   const InodeId directory = request.inode;
+  // The caller then learns the new layout as soon as it exists.
+  co_await leader.get_partitions().wait_for_split(directory);
   CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents({make_inode_claim(directory)}));
   co_return co_await leader.get_leadership().execute_step(
       [directory](storage::View& view) -> Result<DirectoryLayout> {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/directory/entry_reads.h"
+#include "metadata/directory/partition_manager.h"
 #include "metadata/service.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -156,6 +157,8 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
                                         PlanFunction plan_function) {
   const Age age = leader.make_age();
   const TimePoint deadline = get_loop().get_time() + kMutationTimeout;
+  // A plan that is made during a split is almost always wasted, on a lane that is saturated.
+  co_await leader.get_partitions().wait_for_split(queue_key.inode);
   LockHolder queue_position(leader.get_locks(), age);
   CO_RETURN_IF_ERROR(co_await queue_position.acquire_locks({{queue_key, LockMode::kExclusive}},
                                                            WaitPolicy::kWaitForAny, kLockTimeout));

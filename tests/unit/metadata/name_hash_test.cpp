@@ -51,7 +51,7 @@ TEST(SplitPoints, NamesWithOneStemSpreadOverAllPartitions) {
   std::vector<NameHash> samples;
   samples.reserve(2000);
   for (int index = 0; index < 2000; ++index) samples.push_back(hash_name(index));
-  const std::vector<NameHash> points = choose_split_points(samples, NameHash(), 7);
+  const std::vector<NameHash> points = choose_split_points(samples, NameHash(), kNameHashEnd, 7);
   ASSERT_EQ(points.size(), 7);
   std::array<int, 8> counts{};
   for (int index = 2000; index < 10000; ++index) {
@@ -60,8 +60,22 @@ TEST(SplitPoints, NamesWithOneStemSpreadOverAllPartitions) {
   EXPECT_GT(std::ranges::min(counts), 700);
 }
 
+TEST(SplitPoints, FewUniformSamplesGiveEqualRanges) {
+  std::vector<NameHash> samples;
+  samples.reserve(512);
+  for (int index = 0; index < 512; ++index) {
+    samples.push_back(compute_name_hash(kNameKey, fmt::format("frame{}.exr", index)));
+  }
+  const std::vector<NameHash> points = choose_split_points(samples, NameHash(), kNameHashEnd, 63);
+  ASSERT_EQ(points.size(), 63);
+  for (size_t index = 0; index < points.size(); ++index) {
+    EXPECT_EQ(points[index].value, kNameHashEnd.value / 64 * (index + 1));
+  }
+}
+
 TEST(SplitPoints, OneHotNameDoesNotSplit) {
-  EXPECT_TRUE(choose_split_points(std::vector(100, NameHash(5)), NameHash(), 7).empty());
+  EXPECT_TRUE(
+      choose_split_points(std::vector(100, NameHash(5)), NameHash(), kNameHashEnd, 7).empty());
 }
 
 }  // namespace
