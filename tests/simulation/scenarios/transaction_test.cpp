@@ -178,17 +178,19 @@ TEST_F(TransactionTest, MoveIntoDirectoryThatKeepsMovingDoesNotStarve) {
     ASSERT_TRUE(
         is_ok(client_.run_task(session_.set_attributes({.inode = deep_parent, .mode = 0700}))));
   }
-  const std::array parents{client_.create_directory(deep_parent, "left"),
-                           client_.create_directory(deep_parent, "right")};
+  // No parent is used twice while the test waits, so a pointer that has changed stays stale.
+  std::vector<InodeId> parents;
+  while (parents.size() < 512) {
+    parents.push_back(client_.create_directory(deep_parent, std::to_string(parents.size())));
+  }
   const InodeId sequence = client_.create_directory(parents[0], "sequence");
   const InodeId shot = client_.create_directory(kRootInode, "shot");
   size_t move_count = 0;
   bool is_stopped = false;
   const auto move_repeatedly = [&]() -> Task<Status> {
     while (!is_stopped) {
-      CO_RETURN_IF_ERROR(
-          co_await session_.rename_entry({}, {parents.at(move_count % 2), "sequence"},
-                                         {parents.at(1 - move_count % 2), "sequence"}));
+      CO_RETURN_IF_ERROR(co_await session_.rename_entry({}, {parents.at(move_count), "sequence"},
+                                                        {parents.at(move_count + 1), "sequence"}));
       ++move_count;
     }
     co_return {};
