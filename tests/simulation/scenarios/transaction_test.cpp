@@ -230,7 +230,8 @@ TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
   const auto count_queries = [&](size_t direct_routing_rate) {
     TestClient client(cluster_,
                       {.direct_routing_rate = direct_routing_rate, .metadata_cache_bytes = 0});
-    for (int index = 0; index < 64; ++index) client.find_inode(directory, "absent");
+    // Lookups of one name would count as a hot read, which is not routed by the layout.
+    for (int index = 0; index < 64; ++index) client.find_inode(directory, std::to_string(index));
     const uint64_t query_count = get_coverage("metadata.previous_owners_consulted");
     for (int index = 0; index < 8; ++index) {
       client.create_file(directory, fmt::format("frame{}.{}", direct_routing_rate, index));
