@@ -11,6 +11,8 @@ constexpr Duration kLeaseRenewalMargin = kLeaseDuration / 4;
 constexpr Duration kRecallPollRetryDelay = 50ms;
 // Directories, entries and inodes together, at about 200 bytes each.
 constexpr size_t kMaximumCachedValueCount = 1 << 16;
+constexpr size_t kMaximumCachedFileSize = size_t{64} << 10;
+constexpr size_t kMaximumCachedContentSize = size_t{16} << 20;
 
 InodeId get_covering_directory(const Attributes& attributes) {
   return attributes.type == FileType::kDirectory ? attributes.inode : attributes.parent;
@@ -35,11 +37,25 @@ Task<Result<Attributes>> LeasedReader::execute_request(LookupRequest request) {
 }
 
 Task<Result<Attributes>> LeasedReader::execute_request(GetAttributesRequest request) {
-  const Attributes* const cached = find_attributes(request.inode);
-  if (cached != nullptr && !cached->has_partial_times) co_return *cached;
+  const CachedInode* const cached = find_inode(request.inode);
+  if (cached != nullptr && !cached->attributes.has_partial_times) co_return cached->attributes;
   const Tick tick = tick_;
   Result<Attributes> reply = co_await gateway_.execute_request(request);
   if (reply) store_attributes(*reply, tick);
+  co_return reply;
+}
+
+// Without a token, the gateway checks the file's mode.
+Task<Result<ReadResponse>> LeasedReader::execute_request(ReadRequest request) {
+  const CachedInode* const cached = request.token ? find_inode(request.inode) : nullptr;
+  if (cached != nullptr && cached->content && request.offset == 0 &&
+      request.length >= cached->content->size()) {
+    record_coverage("nfs.content_from_cache");
+    co_return ReadResponse{*cached->content, cached->attributes.size,
+                           cached->attributes.change_counter};
+  }
+  Result<ReadResponse> reply = co_await gateway_.execute_request(request);
+  if (reply) store_content(request.inode, *reply);
   co_return reply;
 }
 
@@ -54,14 +70,15 @@ std::optional<Result<Attributes>> LeasedReader::find_entry(const LookupRequest& 
     return make_error(ErrorCode::kAccessDenied);
   }
   if (entry->second == InodeId()) return make_error(ErrorCode::kNotFound);
-  const Attributes* const attributes = find_attributes(entry->second);
-  if (attributes == nullptr) return std::nullopt;
-  return *attributes;
+  const CachedInode* const cached = find_inode(entry->second);
+  if (cached == nullptr) return std::nullopt;
+  return cached->attributes;
 }
 
-const Attributes* LeasedReader::find_attributes(InodeId inode) {
+LeasedReader::CachedInode* LeasedReader::find_inode(InodeId inode) {
   const auto cached = inodes_.find(inode);
-  if (cached == inodes_.end() || use_lease(get_covering_directory(cached->second)) == nullptr) {
+  if (cached == inodes_.end() ||
+      use_lease(get_covering_directory(cached->second.attributes)) == nullptr) {
     return nullptr;
   }
   return &cached->second;
@@ -92,17 +109,25 @@ void LeasedReader::store_attributes(const Attributes& attributes, Tick tick) {
                          &LeaseEpoch::shard) == 0) {
     return;
   }
-  const auto [cached, is_new] = inodes_.try_emplace(attributes.inode, attributes);
+  const auto [cached, is_new] = inodes_.try_emplace(attributes.inode, CachedInode{attributes});
   if (is_new) directory->inodes.push_back(attributes.inode);
-  if (!attributes.has_partial_times) cached->second = attributes;
+  if (!attributes.has_partial_times) cached->second.attributes = attributes;
+}
+
+void LeasedReader::store_content(InodeId inode, const ReadResponse& reply) {
+  if (reply.data.size() != reply.file_size || reply.file_size > kMaximumCachedFileSize) return;
+  clear_if_full();
+  CachedInode* const cached = find_inode(inode);
+  if (cached == nullptr || cached->content ||
+      cached->attributes.change_counter != reply.change_counter) {
+    return;
+  }
+  cached->content = Bytes::copy_from(reply.data.get_view());
+  content_size_ += reply.file_size;
 }
 
 LeasedReader::Directory* LeasedReader::record_miss(InodeId directory, Tick tick) {
-  if (directories_.size() + inodes_.size() + entry_count_ >= kMaximumCachedValueCount) {
-    directories_.clear();
-    inodes_.clear();
-    entry_count_ = 0;
-  }
+  clear_if_full();
   Directory& state = directories_[directory];
   const TimePoint now = get_loop().get_time();
   if (now >= state.miss_window_end) {
@@ -113,6 +138,16 @@ LeasedReader::Directory* LeasedReader::record_miss(InodeId directory, Tick tick)
     start_acquisition(directory, state);
   }
   return state.grant && state.first_tick <= tick ? &state : nullptr;
+}
+
+void LeasedReader::clear_if_full() {
+  if (directories_.size() + inodes_.size() + entry_count_ < kMaximumCachedValueCount &&
+      content_size_ < kMaximumCachedContentSize) {
+    return;
+  }
+  directories_.clear();
+  inodes_.clear();
+  entry_count_ = content_size_ = 0;
 }
 
 void LeasedReader::start_acquisition(InodeId directory, Directory& state) {
@@ -147,7 +182,9 @@ Task<> LeasedReader::acquire_lease(InodeId directory, Tick tick) {
 }
 
 void LeasedReader::discard_values(Directory& state) {
-  for (const InodeId inode : std::exchange(state.inodes, {})) inodes_.erase(inode);
+  for (const InodeId inode : std::exchange(state.inodes, {})) {
+    content_size_ -= inodes_.extract(inode).mapped().content.value_or(Bytes()).size();
+  }
   entry_count_ -= std::exchange(state.entries, {}).size();
 }
 

@@ -10,15 +10,16 @@
 
 namespace reelfs::nfs {
 
-// Answers the lookups and attribute reads of one lane's NFS clients from memory, under the leases
-// of protocol/lease_operations.h. A directory is leased while the lane reads it often. No read
-// waits for a lease.
+// Answers the lookups, attribute reads and reads of small files of one lane's NFS clients from
+// memory, under the leases of protocol/lease_operations.h. A directory is leased while the lane
+// reads it often. No read waits for a lease.
 class LeasedReader {
  public:
   explicit LeasedReader(gateway::Gateway& gateway);
 
   Task<Result<Attributes>> execute_request(LookupRequest request);
   Task<Result<Attributes>> execute_request(GetAttributesRequest request);
+  Task<Result<ReadResponse>> execute_request(ReadRequest request);
   template <typename Request>
   Task<Result<typename Request::Response>> execute_request(Request request) {
     return gateway_.execute_request(std::move(request));
@@ -44,15 +45,24 @@ class LeasedReader {
     std::vector<InodeId> inodes;
   };
 
+  struct CachedInode {
+    Attributes attributes;
+    // All of a small file.
+    std::optional<Bytes> content;
+  };
+
   // These return nothing unless a valid lease covers the answer.
   std::optional<Result<Attributes>> find_entry(const LookupRequest& request);
-  const Attributes* find_attributes(InodeId inode);
+  CachedInode* find_inode(InodeId inode);
   // Also starts the renewal of a lease that ends soon.
   const Directory* use_lease(InodeId directory);
 
   // These take the reply to a read that started at `tick`.
   void store_entry(EntryName entry, InodeId inode, Tick tick);
   void store_attributes(const Attributes& attributes, Tick tick);
+  // The change counter tells whether `reply` is of the cached version.
+  void store_content(InodeId inode, const ReadResponse& reply);
+  void clear_if_full();
   // Counts a miss. Returns the directory's state if its grant covers a read that started at `tick`.
   Directory* record_miss(InodeId directory, Tick tick);
 
@@ -65,8 +75,9 @@ class LeasedReader {
   LeaseHolderId holder_;
   Tick tick_;
   absl::flat_hash_map<InodeId, Directory> directories_;
-  absl::flat_hash_map<InodeId, Attributes> inodes_;
+  absl::flat_hash_map<InodeId, CachedInode> inodes_;
   size_t entry_count_ = 0;
+  size_t content_size_ = 0;
   // When the last lease that was requested ends.
   TimePoint poll_end_time_;
   WaitList acquisitions_;

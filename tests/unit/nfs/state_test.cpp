@@ -279,6 +279,22 @@ TEST_F(NfsState, CachedLookupsSeeEveryAcknowledgedChange) {
   EXPECT_EQ(read_size("renamed"), Outcome(NfsStatus::kAccessDenied));
 }
 
+TEST_F(NfsState, CachedContentIsReplacedByAWriteThroughAnotherNode) {
+  write_natively("texture", "first");
+  simulator_.run_for(1s);
+  const OpenedFile file = nfs_.open_file("texture");
+  simulator_.run_for(1s);
+  for (int count = 0; count < 10; ++count) {
+    nfs_.run_compound(PutHandleOperation{file.handle}, GetAttributesOperation{{Attribute::kSize}});
+    EXPECT_EQ(nfs_.read_file(file), "first");
+  }
+  EXPECT_GT(get_coverage("nfs.content_from_cache"), 0);
+  nfs_.connect_to(NodeId(1));
+  nfs_.write_file(file, 0, "other");
+  nfs_.connect_to(NodeId(0));
+  EXPECT_EQ(nfs_.read_file(file), "other");
+}
+
 TEST_F(NfsState, ListingReturnsEachEntryOnceAcrossNodes) {
   std::multiset<std::string> expected;
   for (int index = 0; index < 40; ++index) {
