@@ -11,6 +11,9 @@ TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
     dpkg-deb --extract "$("$SOURCE_DIRECTORY/scripts/package" "$(command -v reelfs)" .)" root
     dpkg-deb --field reelfs_*.deb Depends | grep libfuse3
     zgrep '^.SS reelfs node drain' root/usr/share/man/man1/reelfs.1.gz
+    grep -rPo '\]\(\K[^)#:]+(?=[)#])' --include '*.md' root/usr/share/doc | while IFS=: read -r page target; do
+      ls -d "$(dirname "$page")/$target" >/dev/null
+    done
     root/usr/bin/reelfs cluster start --directory cluster --nodes 3
     root/usr/bin/reelfs bench render --config cluster/client.toml --sessions 2 --duration 1
   )sh"));
