@@ -27,6 +27,20 @@ unmount_paths() {
   done
 }
 
+# Starts $1 nodes with the fewest threads, and creates the cluster if necessary.
+start_cluster() {
+  "$reelfs" cluster start --directory "${cluster_directory:?}" --nodes "$1" \
+    --metadata-lanes 1 --data-lanes 1 >/dev/null
+}
+
+# Creates a cluster of $1 nodes, which rebuilds a node after $2 seconds of silence.
+start_cluster_with_dead_node_timeout() {
+  start_cluster "$1"
+  "$reelfs" cluster stop --directory "$cluster_directory"
+  sed -i "1i dead_node_timeout_seconds = $2" "$cluster_directory"/node-*/server.toml
+  start_cluster "$1"
+}
+
 # Adds node $1, which must be the next id, at another loopback address. Does not start it.
 add_local_node() {
   local directory=${cluster_directory:?}/node-$1

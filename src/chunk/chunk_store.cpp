@@ -1,5 +1,6 @@
 #include "chunk/chunk_store.h"
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <numeric>
@@ -81,6 +82,7 @@ struct ChunkStore::Components {
   std::unique_ptr<BatchWriter> writer;
   std::unique_ptr<SegmentReclaimer> reclaimer;
 
+  std::atomic<uint64_t> write_count = 0;
   BoundedChunkList new_chunks;
   BoundedChunkList damaged_chunks;
 };
@@ -104,6 +106,7 @@ ChunkStore::ChunkStore(std::unique_ptr<Components> components)
 ChunkStore::~ChunkStore() = default;
 
 Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
+  ++components_->write_count;
   CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
   if (data.size() != chunk.size) {
     co_return make_error(ErrorCode::kInvalidArgument, "chunk.size={} differs from data size {}",
@@ -189,6 +192,8 @@ ChunkUsage ChunkStore::get_usage() {
           .live_bytes = std::min(totals.live_bytes, totals.size),
           .chunk_count = totals.chunk_count};
 }
+
+uint64_t ChunkStore::get_write_count() { return components_->write_count; }
 
 uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
 

@@ -49,6 +49,8 @@ class ChunkStore {
   // The disk figures are those of the last write or reclaim_segments.
   [[nodiscard]] ChunkUsage get_usage();
   [[nodiscard]] uint64_t get_available_bytes();
+  // The number of write_chunk calls so far.
+  [[nodiscard]] uint64_t get_write_count();
 
   // Removes the segments without live chunks, and flushes the index if a checkpoint is due. Returns
   // the segments that are worth compacting, the sparsest first.

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaximumSuspectCount = 1U << 16;
 // Nobody waits for a repair, so a slow member is not a reason to read twice.
 constexpr Duration kRepairHedgeDelay = 1s;
+// Repair runs at its full rate when the node has stored nothing else for this long.
+constexpr Duration kClientWriteLifetime = 1s;
 
 }  // namespace
 
@@ -18,7 +20,15 @@ CopyRepairer::CopyRepairer(const MaintenanceContext& context)
       reader_(context.peers,
               {.call_timeout = context.options.call_timeout, .hedge_delay = kRepairHedgeDelay},
               ReplicaReader::RepairHints::kOmit),
-      throttle_(context.options.repair_bytes_per_second) {}
+      throttle_(context.options.repair_bytes_per_second,
+                [this] { return has_recent_client_writes(); }) {}
+
+bool CopyRepairer::has_recent_client_writes() {
+  const TimePoint now = get_loop().get_time();
+  const uint64_t count = context_.store.get_write_count() - own_write_count_;
+  if (std::exchange(client_write_count_, count) != count) quiet_time_ = now + kClientWriteLifetime;
+  return now < quiet_time_;
+}
 
 Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks) {
   return throttle_.process_chunks(chunks,
@@ -28,6 +38,7 @@ Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks
 Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
   CO_ASSIGN_OR_RETURN(Bytes data, co_await reader_.read_range(chunk, 0, chunk.size));
   record_coverage("chunk.copy_restored");
+  ++own_write_count_;
   CO_RETURN_IF_ERROR(co_await context_.store.write_chunk(chunk, std::move(data)));
   ++context_.counters.restored_chunk_count;
   context_.counters.restored_bytes += chunk.size;

@@ -24,6 +24,7 @@ class CopyRepairer {
   [[nodiscard]] bool has_unrepaired_copy(ChunkGroupId group) const;
 
  private:
+  bool has_recent_client_writes();
   Task<Status> restore_chunk(ChunkReference chunk);
   Task<Status> restore_if_available(ChunkReference chunk);
   Task<Status> examine_suspect(ChunkReference chunk);
@@ -33,6 +34,9 @@ class CopyRepairer {
   const MaintenanceContext& context_;
   ReplicaReader reader_;
   Throttle throttle_;
+  uint64_t own_write_count_ = 0;
+  uint64_t client_write_count_ = 0;
+  TimePoint quiet_time_ = TimePoint::min();
   // The time of the next attempt; none before the first.
   std::map<ChunkReference, std::optional<TimePoint>> suspects_;
 };

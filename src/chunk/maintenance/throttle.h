@@ -13,7 +13,9 @@ namespace reelfs::chunk {
 // Limits the average rate of background work. Idle time earns no credit.
 class Throttle {
  public:
-  explicit Throttle(uint64_t units_per_second) : units_per_second_(units_per_second) {}
+  // While `should_yield` returns true, process_chunks leaves most of the time to other requests.
+  explicit Throttle(uint64_t units_per_second, std::function<bool()> should_yield = {})
+      : units_per_second_(units_per_second), should_yield_(std::move(should_yield)) {}
 
   // Waits until the earlier units are paid for.
   Task<> consume_units(uint64_t unit_count) {
@@ -30,12 +32,20 @@ class Throttle {
     while (!chunks.empty()) {
       std::vector<Task<Status>> tasks;
       uint64_t byte_count = 0;
-      for (; !chunks.empty() && byte_count < kConcurrentBytes; chunks = chunks.subspan(1)) {
+      const bool yields = should_yield_ && should_yield_();
+      const uint64_t byte_limit = yields ? kYieldingConcurrentBytes : kConcurrentBytes;
+      for (; !chunks.empty() && byte_count < byte_limit; chunks = chunks.subspan(1)) {
         byte_count += std::max(chunks.front().size, kMinimumChargedBytes);
         tasks.push_back(process_chunk(chunks.front()));
       }
       co_await consume_units(byte_count);
+      const TimePoint start_time = get_loop().get_time();
       const std::vector<Status> statuses = co_await wait_for_all(std::move(tasks));
+      if (yields) {
+        const TimePoint now = get_loop().get_time();
+        const Duration pause = std::min(kPauseFactor * (now - start_time), kMaximumPause);
+        next_start_time_ = std::max(next_start_time_, now + pause);
+      }
       for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
     }
     co_return Status();
@@ -43,10 +53,17 @@ class Throttle {
 
  private:
   static constexpr uint64_t kConcurrentBytes = 4U << 20;
+  // A request waits for at most one batch, so the batch's size determines the tail latency. The
+  // pause is a multiple of the batch's duration, so it follows the speed and the load of the disks
+  // and the network. See journal/chunk-repair.md.
+  static constexpr uint64_t kYieldingConcurrentBytes = 512U << 10;
+  static constexpr int kPauseFactor = 2;
+  static constexpr Duration kMaximumPause = 200ms;
   // A tiny chunk still costs a disk access and an index update.
   static constexpr uint32_t kMinimumChargedBytes = 32U << 10;
 
   const uint64_t units_per_second_;
+  std::function<bool()> should_yield_;
   TimePoint next_start_time_ = TimePoint::min();
 };
 

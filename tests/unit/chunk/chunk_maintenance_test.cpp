@@ -34,6 +34,31 @@ TEST_F(ChunkMaintenanceTest, EmptyDiskIsRefilledAtTheConfiguredRate) {
   EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 300);
 }
 
+TEST_F(ChunkMaintenanceTest, RepairYieldsOnlyWhileClientsWrite) {
+  options_.maintenance.repair_bytes_per_second = uint64_t{1} << 40;
+  start_cluster(3);
+  const ChunkReference chunk = commit_chunks(0, 201, 100'000).front();
+  const auto measure_repair = [&](bool has_writer) {
+    restart_with_disk(1, {});
+    const auto count_restored = [&] {
+      return nodes_[1]->maintenance.get_counters().restored_chunk_count;
+    };
+    Duration duration{};
+    while (count_restored() < 200) {
+      const Duration start_time = simulator_.get_time();
+      if (has_writer) {
+        EXPECT_TRUE(
+            is_ok(run_on_node(1, nodes_[1]->store->write_chunk(chunk, contents_[chunk.id]))));
+      }
+      simulator_.run_for(5ms);
+      if (count_restored() > 0) duration += simulator_.get_time() - start_time;
+    }
+    return duration;
+  };
+  const Duration idle_duration = measure_repair(false);
+  EXPECT_GT(measure_repair(true), 2 * idle_duration);
+}
+
 TEST_F(ChunkMaintenanceTest, EmptyDiskIsRefilledWhileTheShardIsUnreachable) {
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 10);
