@@ -18,7 +18,8 @@ using controller::ReplicaStatus;
 constexpr uint64_t kCurrentReplicaLag = 4096;
 constexpr Duration kChunkComparisonTimeout = 10s;
 constexpr Duration kReconnectDelay = 150ms;
-constexpr int kMapRefreshLimit = 3;
+constexpr Duration kLeadershipTransferTime = 150ms;
+constexpr int kStatusAttemptLimit = 3;
 
 // Returns nullptr unless `node` answered and has a replica of `shard`.
 const ReplicaStatus* find_replica(const ClusterStatus& status, NodeId node, ShardId shard) {
@@ -113,6 +114,18 @@ Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId
   co_return co_await channel.call(request, kNodeCallTimeout);
 }
 
+// A shard has no leader for a moment while its leadership is transferred.
+bool may_be_transferring_leadership(const ClusterMap& map,
+                                    const std::vector<Result<NodeStatus>>& nodes) {
+  controller::Observation observation;
+  for (const Result<NodeStatus>& node : nodes) observation.add_node(node ? &*node : nullptr, {});
+  return std::ranges::any_of(map.shards, [&](const ShardInfo& shard) {
+    return observation.find_leader(shard.id) == nullptr &&
+           std::ranges::all_of(shard.replicas,
+                               [&](NodeId node) { return observation.is_alive(node); });
+  });
+}
+
 }  // namespace
 
 ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
@@ -147,7 +160,11 @@ ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
 Task<ClusterStatus> collect_status(ClusterConnection& connection) {
   std::shared_ptr<const ClusterMap> map;
   std::vector<Result<NodeStatus>> nodes;
-  for (int attempt = 0; attempt < kMapRefreshLimit && map != connection.share_map(); ++attempt) {
+  for (int attempt = 0; attempt < kStatusAttemptLimit; ++attempt) {
+    if (map == connection.share_map()) {
+      if (!may_be_transferring_leadership(*map, nodes)) break;
+      co_await sleep_for(kLeadershipTransferTime);
+    }
     map = connection.share_map();
     std::vector<Task<Result<NodeStatus>>> calls;
     for (const NodeInfo& node : map->nodes) calls.push_back(fetch_node_status(connection, node.id));
