@@ -27,6 +27,7 @@ TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
     {0} b -n -o ro
     {0} b -n -o ro
     [[ $(grep -c " $PWD/b " /proc/mounts) == 1 ]]
+    [[ $(findmnt --noheadings --output SOURCE b) == cluster/client.toml ]]
     echo content >a/file
     cat b/file
     ! rm b/file

@@ -13,6 +13,7 @@ namespace {
 struct MountArguments {
   std::string config_path;
   std::string server_address;
+  std::string source;
   // Lets the kernel cache leased names and attributes for 50 ms, which saves most requests of a
   // stat. It is off because a thread that stalls for 50 ms in the kernel can leave a stale entry,
   // and each recall takes 100 ms. Use it for a mount that only reads. See journal/mount-speed.md.
@@ -26,6 +27,15 @@ std::string make_default_client_name(const std::string& mount_point) {
   return fmt::format("{}:{}", host.data(), std::filesystem::absolute(mount_point).native());
 }
 
+std::string escape_mount_option(const std::string& text) {
+  std::string escaped_text;
+  for (const char character : text) {
+    if (character == ',' || character == '\\') escaped_text += '\\';
+    escaped_text += character;
+  }
+  return escaped_text;
+}
+
 Status mount_file_system(MountArguments arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(arguments.config_path));
   arguments.options.client = config.client;
@@ -34,6 +44,9 @@ Status mount_file_system(MountArguments arguments) {
     arguments.options.client.name = make_default_client_name(arguments.options.mount_point);
   }
   if (arguments.uses_kernel_cache) arguments.options.client.recall_delay = 100ms;
+  if (!arguments.source.empty()) {
+    arguments.options.kernel_flags.push_back("fsname=" + escape_mount_option(arguments.source));
+  }
   return fuse::run_mount(arguments.options, [&] { return create_client_process(config); });
 }
 
@@ -50,6 +63,7 @@ void add_mount_command(CLI::App& app) {
   command.add_option("--flag", arguments->options.kernel_flags, "A mount flag; repeat it for each")
       ->allow_extra_args(false)
       ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "suid", "nosuid", "dev", "nodev"}));
+  command.add_option("--source", arguments->source, "The source that the mount table shows");
   command.add_flag("--foreground", arguments->options.runs_in_foreground,
                    "Return after the unmount, and log to standard error");
   command
