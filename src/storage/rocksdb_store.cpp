@@ -23,8 +23,8 @@ constexpr double kBloomBitsPerKey = 10;
 constexpr uint64_t kMinimumBlobSize = 4096;
 // A cache-only scan that meets more tombstones than this is repeated on a worker.
 constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
-// Incremental write-out keeps the Raft log's fdatasync from waiting behind a whole table file.
-constexpr uint64_t kBytesPerSync = uint64_t{1} << 20;
+// A table file has at most this much in the disk's queue, where it delays the Raft log's fdatasync.
+constexpr uint64_t kBytesPerSync = uint64_t{256} << 10;
 
 // A table file with this many tombstones in a window of rows, or in this proportion overall, is
 // compacted at once, so that deleted rows return their space and stop slowing down scans.
@@ -92,6 +92,8 @@ rocksdb::Options make_database_options(const CacheSizes& sizes) {
                                                     kTombstoneFileRatio));
   options.max_background_jobs = 4;
   options.bytes_per_sync = kBytesPerSync;
+  options.strict_bytes_per_sync = true;
+  options.writable_file_max_buffer_size = kBytesPerSync;
   options.enable_blob_files = true;
   options.min_blob_size = kMinimumBlobSize;
   options.enable_blob_garbage_collection = true;

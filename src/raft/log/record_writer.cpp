@@ -71,18 +71,36 @@ Result<std::vector<LogWrite>> RecordWriter::copy_stalled_groups(
   return copies;
 }
 
-// The padding completes the last page, which the kernel would otherwise read from the disk first.
-// The next record overwrites it.
+// Whole pages bypass the page cache, whose allocation and write-back would delay the sync. So the
+// write repeats the start of its first page, and pads its last page with zeros that the next record
+// overwrites.
 Status RecordWriter::write_record(const PlacedRecord& placed) {
-  const uint64_t end = placed.offset + placed.record.content.size();
+  const std::shared_ptr<File> file = segments_.find_file(placed.segment);
+  const uint64_t page_offset = placed.offset % kLogPageSize;
+  const uint64_t start = placed.offset - page_offset;
+  if (page_offset == 0) {
+    partial_page_.clear();
+  } else if (partial_page_.empty()) {
+    ASSIGN_OR_RETURN(const Bytes recovered, file->read_at(start, page_offset));
+    partial_page_ = recovered.get_view();
+  }
+  REELFS_CHECK(partial_page_.size() == page_offset, "the log's last page has {} bytes, expected {}",
+               partial_page_.size(), page_offset);
+  const std::string_view content = placed.record.content.get_view();
+  const uint64_t end = placed.offset + content.size();
   const uint64_t page_end = (end + kLogPageSize - 1) / kLogPageSize * kLogPageSize;
   const uint64_t padded_end = std::max(end, std::min(page_end, segment_bytes_));
-  const std::array<std::string_view, 2> buffers{placed.record.content.get_view(),
-                                                {kZeroPage.data(), padded_end - end}};
-  const std::shared_ptr<File> file = segments_.find_file(placed.segment);
-  RETURN_IF_ERROR(file->write_at(placed.offset, buffers));
+  const std::array<std::string_view, 3> buffers{
+      partial_page_, content, {kZeroPage.data(), padded_end - end}};
+  RETURN_IF_ERROR(file->write_uncached_at(start, buffers));
   reach_crash_point("raft.log.before_sync");
-  return sync_log_file(*file);
+  RETURN_IF_ERROR(sync_log_file(*file));
+  if (const uint64_t end_offset = end % kLogPageSize; end_offset <= content.size()) {
+    partial_page_ = content.substr(content.size() - end_offset);
+  } else {
+    partial_page_ += content;
+  }
+  return {};
 }
 
 }  // namespace reelfs::raft

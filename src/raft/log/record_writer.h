@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "raft/log/log_recovery.h"
@@ -43,6 +44,8 @@ class RecordWriter {
   SegmentSet& segments_;
   EntryDirectory& directory_;
   LogTail tail_;
+  // The bytes from the start of the last page to tail_.offset. Empty until the first write.
+  std::string partial_page_;
   // A retry writes the same bytes to the same offset, so a sequence never names two records.
   std::optional<PlacedRecord> unfinished_record_;
 };

@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view kSegmentNamePrefix = "segment-";
 constexpr size_t kMaximumFreeSegmentCount = 4;
 // Zeros are synced in pieces, so that a concurrent sync of a record never waits for many of them.
-constexpr uint64_t kZeroFillBytes = uint64_t{1} << 20;
+constexpr uint64_t kZeroFillBytes = uint64_t{128} << 10;
 // One read covers neighboring entries, although those of other groups lie between them.
 constexpr uint32_t kMaximumEntryGap = uint32_t{32} << 10;
 constexpr uint32_t kMaximumReadSpan = uint32_t{1} << 20;
@@ -183,7 +183,7 @@ Status SegmentSet::fill_with_zeros(File& file) const {
   const std::string zeros(std::min(kZeroFillBytes, segment_bytes_), '\0');
   for (uint64_t offset = 0; offset < segment_bytes_; offset += zeros.size()) {
     const std::string_view buffer = std::string_view(zeros).substr(0, segment_bytes_ - offset);
-    RETURN_IF_ERROR(file.write_at(offset, {&buffer, 1}));
+    RETURN_IF_ERROR(file.write_uncached_at(offset, {&buffer, 1}));
     RETURN_IF_ERROR(sync_log_file(file));
   }
   return {};
