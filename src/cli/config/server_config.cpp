@@ -15,6 +15,9 @@ namespace {
 constexpr int64_t kMinimumCacheMebibytes = 16;
 constexpr int64_t kMinimumReserveMebibytes = 32;
 constexpr int64_t kMaximumHandshakeThreadCount = 64;
+// Longer than a sync of the log, or a round trip within a data center.
+constexpr int64_t kDefaultBusyPollMicroseconds = 500;
+constexpr int64_t kMaximumBusyPollMicroseconds = 10000;
 
 ClusterId read_cluster_id(ConfigReader& reader) {
   constexpr int kHexadecimalBase = 16;
@@ -91,6 +94,9 @@ void read_process_options(ConfigReader& reader, const server::NodeOptions& node,
           .read_integer("handshake_thread_count", Presence::kOptional, 1,
                         kMaximumHandshakeThreadCount)
           .value_or(0);
+  process.busy_poll_limit = std::chrono::microseconds(
+      reader.read_integer("busy_poll_us", Presence::kOptional, 0, kMaximumBusyPollMicroseconds)
+          .value_or(kDefaultBusyPollMicroseconds));
   process.data_directory = reader.read_path("data_directory", Presence::kRequired).value_or("");
   process.volatile_directory =
       reader.read_path("volatile_directory", Presence::kOptional)

@@ -16,8 +16,11 @@ constexpr Duration kLongestRealTimerDelay = std::chrono::years(10);
 
 }  // namespace
 
-RealEventLoop::RealEventLoop(const std::string& name, uint64_t random_seed)
-    : random_generator_(random_seed), thread_(start_named_thread(name, [this] {
+RealEventLoop::RealEventLoop(const std::string& name, uint64_t random_seed,
+                             Duration busy_poll_limit)
+    : random_generator_(random_seed),
+      busy_poll_policy_(busy_poll_limit),
+      thread_(start_named_thread(name, [this] {
         current_event_loop = this;
         while (!is_stopping_) run_iteration();
       })) {}
@@ -60,8 +63,7 @@ void RealEventLoop::stop_thread() {
 
 bool RealEventLoop::discard_callbacks() {
   EventLoop* const previous_loop = std::exchange(current_event_loop, this);
-  poller_.poll_events();
-  collect_remote_callbacks();
+  poll_events();
   const bool has_callbacks = !ready_callbacks_.empty() || !deferred_callbacks_.empty() ||
                              timers_.get_next_deadline().has_value();
   std::exchange(ready_callbacks_, {});
@@ -87,24 +89,42 @@ void RealEventLoop::run_iteration() {
 }
 
 void RealEventLoop::collect_events() {
-  const std::optional<TimePoint> deadline = timers_.get_next_deadline();
-  bool is_idle = ready_callbacks_.empty() && deferred_callbacks_.empty();
-  if (is_idle) {
-    const TimePoint now = get_time();
-    // Polling must not delay a thread that is ready to run on this core.
-    if (now < busy_poll_end_) std::this_thread::yield();
-    is_idle = now >= busy_poll_end_ && (!deadline || *deadline > now);
-  }
-  if (is_idle) {
-    const std::scoped_lock lock(remote_mutex_);
-    is_idle = remote_callbacks_.empty();
-    is_waiting_ = is_idle;
-  }
-  if (is_idle) {
-    poller_.wait_for_events(deadline);
+  if (ready_callbacks_.empty() && deferred_callbacks_.empty()) {
+    wait_for_events(get_time());
+    busy_poll_policy_.end_wait(get_time());
   } else {
-    poller_.poll_events();
+    poll_events();
   }
+}
+
+void RealEventLoop::wait_for_events(TimePoint now) {
+  const std::optional<TimePoint> deadline = timers_.get_next_deadline();
+  const TimePoint poll_end = std::min(std::max(busy_poll_end_, busy_poll_policy_.begin_wait(now)),
+                                      deadline.value_or(TimePoint::max()));
+  while (now < poll_end) {
+    poll_events();
+    if (!ready_callbacks_.empty()) return;
+    // Polling must not delay a thread that is ready to run on this core.
+    std::this_thread::yield();
+    const TimePoint start_time = std::exchange(now, get_time());
+    busy_poll_policy_.record_poll(now, now - start_time);
+  }
+  bool sleeps = !deadline || *deadline > now;
+  if (sleeps) {
+    const std::scoped_lock lock(remote_mutex_);
+    sleeps = remote_callbacks_.empty();
+    is_waiting_ = sleeps;
+  }
+  if (sleeps) {
+    poller_.wait_for_events(deadline);
+    collect_remote_callbacks();
+  } else {
+    poll_events();
+  }
+}
+
+void RealEventLoop::poll_events() {
+  poller_.poll_events();
   collect_remote_callbacks();
 }
 

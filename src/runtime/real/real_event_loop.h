@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "runtime/real/busy_poll_policy.h"
 #include "runtime/real/poller.h"
 #include "runtime/real/timer_queue.h"
 
@@ -16,7 +17,7 @@ namespace reelfs {
 // expired timers and deferred callbacks.
 class RealEventLoop final : public EventLoop {
  public:
-  RealEventLoop(const std::string& name, uint64_t random_seed);
+  RealEventLoop(const std::string& name, uint64_t random_seed, Duration busy_poll_limit = {});
   ~RealEventLoop() override;
 
   // Returns the loop that runs on the calling thread.
@@ -43,6 +44,8 @@ class RealEventLoop final : public EventLoop {
  private:
   void run_iteration();
   void collect_events();
+  void wait_for_events(TimePoint now);
+  void poll_events();
   void collect_remote_callbacks();
   void run_ready_callbacks();
   void run_callbacks(std::vector<Callback>& callbacks);
@@ -53,6 +56,7 @@ class RealEventLoop final : public EventLoop {
   std::vector<Callback> ready_callbacks_;
   std::vector<Callback> deferred_callbacks_;
   std::vector<Callback> running_callbacks_;
+  BusyPollPolicy busy_poll_policy_;
   TimePoint busy_poll_end_;
   bool is_stopping_ = false;
 

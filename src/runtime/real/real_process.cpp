@@ -42,12 +42,12 @@ T* get_element_under_lock(std::mutex& mutex, const std::vector<std::unique_ptr<T
 
 }  // namespace
 
-RealProcess::RealProcess() = default;
+RealProcess::RealProcess(Duration busy_poll_limit) : busy_poll_limit_(busy_poll_limit) {}
 
 Result<std::unique_ptr<RealProcess>> RealProcess::create(const RealProcessOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_open_file_limit();
-  std::unique_ptr<RealProcess> process(new RealProcess());
+  std::unique_ptr<RealProcess> process(new RealProcess(options.busy_poll_limit));
   if (options.credentials) {
     process->network_ = std::make_unique<TlsNetwork>(*process, options.network);
     RETURN_IF_ERROR(process->network_->start_handshake_loops(*options.credentials));
@@ -75,7 +75,7 @@ RealProcess::~RealProcess() {
 EventLoop& RealProcess::create_loop(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   return *loops_.emplace_back(
-      std::make_unique<RealEventLoop>(name, generate_secure_random<uint64_t>()));
+      std::make_unique<RealEventLoop>(name, generate_secure_random<uint64_t>(), busy_poll_limit_));
 }
 
 WorkerPool& RealProcess::create_worker_pool(const std::string& name, size_t thread_count) {

@@ -32,6 +32,8 @@ struct RealProcessOptions {
   // Existing directories, required by get_data_disk and get_volatile_disk.
   std::filesystem::path data_directory;
   std::filesystem::path volatile_directory;
+  // The longest time for which a thread polls before it sleeps. See BusyPollPolicy.
+  Duration busy_poll_limit{};
 };
 
 // To shut down, call stop_threads, destroy the objects that use the process, then destroy it.
@@ -54,8 +56,9 @@ class RealProcess final : public Process {
   void stop_threads();
 
  private:
-  RealProcess();
+  explicit RealProcess(Duration busy_poll_limit);
 
+  Duration busy_poll_limit_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<RealEventLoop>> loops_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;

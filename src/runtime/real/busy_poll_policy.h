@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace reelfs {
+
+// Decides whether a thread that has run out of work polls before it sleeps. Polling spares the next
+// event a wake-up, which is most of the latency of a lone request. It is useless if that event is
+// far off, unnecessary if the thread is mostly busy, and harmful if other threads need the core.
+class BusyPollPolicy {
+ public:
+  // A wait polls for at most `limit`. Zero disables polling.
+  explicit BusyPollPolicy(Duration limit) : limit_(limit), recent_wait_(2 * limit) {}
+
+  // Returns the time until which the thread polls.
+  TimePoint begin_wait(TimePoint now) {
+    add_sample(average_work_, now - last_change_time_, kLoadWeight);
+    last_change_time_ = now;
+    const bool polls =
+        recent_wait_ < limit_ && average_work_ < average_wait_ && now >= contention_end_time_;
+    return polls ? now + limit_ : now;
+  }
+
+  void end_wait(TimePoint now) {
+    add_sample(recent_wait_, now - last_change_time_, kRecentWeight);
+    add_sample(average_wait_, now - last_change_time_, kLoadWeight);
+    last_change_time_ = now;
+  }
+
+  // Called after a poll that ended at `now` and took `duration`, including a yield of the core.
+  void record_poll(TimePoint now, Duration duration) {
+    if (duration >= kContendedPollDuration) contention_end_time_ = now + kContentionBackoff;
+  }
+
+ private:
+  static constexpr int kRecentWeight = 2;
+  static constexpr int kLoadWeight = 32;
+  // Longer than a poll or a short job of another thread, and shorter than a time slice.
+  static constexpr Duration kContendedPollDuration = 500us;
+  static constexpr Duration kContentionBackoff = 250ms;
+
+  // The bound lets an average recover quickly from one long sample.
+  void add_sample(Duration& average, Duration sample, int weight) const {
+    average += (std::min(sample, 2 * limit_) - average) / weight;
+  }
+
+  Duration limit_;
+  Duration recent_wait_;
+  Duration average_wait_{};
+  Duration average_work_{};
+  TimePoint last_change_time_;
+  TimePoint contention_end_time_;
+};
+
+}  // namespace reelfs
