@@ -12,6 +12,24 @@ namespace {
 constexpr int kChecksPerReturnDelay = 10;
 constexpr int kReportIntervalsPerStorageCheck = 3;
 
+bool is_reachable(const raft::GroupStatus& status, NodeId node) {
+  return std::ranges::any_of(status.followers, [&](const raft::FollowerStatus& follower) {
+    return follower.member.node == node && follower.is_reachable;
+  });
+}
+
+// Returns the replica that should lead `shard` while its first replica is down. Elections leave
+// some lanes with twice their load, so the shards of one node and lane alternate between the
+// others.
+NodeId choose_fallback_leader(const ClusterMap& map, const ShardInfo& shard) {
+  const LaneIndex lane = map.get_lane(shard.id);
+  const size_t rank = std::ranges::count_if(map.shards, [&](const ShardInfo& other) {
+    return other.id < shard.id && map.get_lane(other.id) == lane &&
+           other.replicas.front() == shard.replicas.front();
+  });
+  return shard.replicas[1 + ((lane.value + rank) % (shard.replicas.size() - 1))];
+}
+
 }  // namespace
 
 ReplicaSupervisor::ReplicaSupervisor(const NodeOptions& options, LaneIndex lane, DiskId disk,
@@ -83,18 +101,32 @@ Task<> ReplicaSupervisor::supervise_leaderships() {
   while (true) {
     co_await sleep_for(options_.leadership_return_delay / kChecksPerReturnDelay);
     for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
-      const ShardInfo* shard = router_.get_map().find_shard(status.shard);
-      if (status.role == raft::Role::kLeader && shard != nullptr &&
-          shard->replicas.front() != options_.node) {
-        return_leadership(status, shard->replicas.front());
-      } else {
-        preferred_replicas_.erase(status.shard);
-      }
+      supervise_leadership(status);
     }
   }
 }
 
-void ReplicaSupervisor::return_leadership(const raft::GroupStatus& status, NodeId preferred_node) {
+void ReplicaSupervisor::supervise_leadership(const raft::GroupStatus& status) {
+  const ShardInfo* shard = router_.get_map().find_shard(status.shard);
+  NodeId preferred_node = options_.node;
+  Duration delay = options_.leadership_return_delay;
+  if (status.role == raft::Role::kLeader && shard != nullptr) {
+    preferred_node = shard->replicas.front();
+    if (preferred_node != options_.node && !is_reachable(status, preferred_node) &&
+        shard->replicas.size() > 1) {
+      preferred_node = choose_fallback_leader(router_.get_map(), *shard);
+      delay /= kChecksPerReturnDelay;
+    }
+  }
+  if (preferred_node == options_.node) {
+    preferred_replicas_.erase(status.shard);
+  } else {
+    return_leadership(status, preferred_node, delay);
+  }
+}
+
+void ReplicaSupervisor::return_leadership(const raft::GroupStatus& status, NodeId preferred_node,
+                                          Duration delay) {
   PreferredReplica& preferred = preferred_replicas_[status.shard];
   const bool is_current =
       std::ranges::any_of(status.followers, [&](const raft::FollowerStatus& follower) {
@@ -103,10 +135,13 @@ void ReplicaSupervisor::return_leadership(const raft::GroupStatus& status, NodeI
                status.configuration.has_voter(follower.member);
       });
   const TimePoint now = get_loop().get_time();
-  if (!is_current || preferred.term != status.term) preferred.current_since = now;
+  if (!is_current || preferred.term != status.term || preferred.node != preferred_node) {
+    preferred.current_since = now;
+  }
+  preferred.node = preferred_node;
   preferred.term = status.term;
   preferred.previous_commit_index = status.commit_index;
-  if (now - preferred.current_since < options_.leadership_return_delay) return;
+  if (now - preferred.current_since < delay) return;
   record_coverage("server.return_leadership");
   // A failed attempt is repeated after another delay.
   preferred.current_since = now;

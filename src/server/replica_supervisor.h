@@ -29,6 +29,7 @@ class ReplicaSupervisor {
  private:
   // The progress of the preferred replica, as its leader sees it.
   struct PreferredReplica {
+    NodeId node;
     Term term;
     LogIndex previous_commit_index;
     TimePoint current_since;
@@ -36,7 +37,8 @@ class ReplicaSupervisor {
 
   Task<> fetch_first_new_shard();
   Task<> supervise_leaderships();
-  void return_leadership(const raft::GroupStatus& status, NodeId preferred_node);
+  void supervise_leadership(const raft::GroupStatus& status);
+  void return_leadership(const raft::GroupStatus& status, NodeId preferred_node, Duration delay);
   Task<> supervise_storage();
   Task<> remove_abandoned_replica(raft::GroupStatus status);
 

@@ -72,6 +72,22 @@ TEST_F(NodeTest, LeadershipsReturnToARestartedNode) {
   expect_intact_files();
 }
 
+TEST_F(NodeTest, TheShardsOfADeadNodeAreSpreadOverTheOtherNodesOfEachLane) {
+  simulation::ClusterOptions options = make_options(3);
+  options.specification.metadata_lane_count = 2;
+  options.specification.shards_per_node = 8;
+  start_cluster(options);
+  cluster_->get_host(NodeId(0)).kill_process();
+  simulator_.run_for(3s);
+  const admin::ClusterStatus status = collect_status();
+  std::map<std::pair<NodeId, LaneIndex>, size_t> shard_counts;
+  for (const admin::ShardHealth& shard : status.shards) {
+    if (shard.shard == kControllerShard) continue;
+    ++shard_counts[{shard.leader.value(), status.map->get_lane(shard.shard)}];
+  }
+  EXPECT_THAT(shard_counts, testing::Each(testing::Pair(testing::_, 6)));
+}
+
 TEST_F(NodeTest, AnEmptiedNodeFetchesTheMapAndRejoins) {
   start_cluster(make_options(3));
   start_load();
