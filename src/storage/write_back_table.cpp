@@ -1,7 +1,9 @@
 #include "storage/write_back_table.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
+#include <span>
 
 namespace reelfs::storage {
 
@@ -27,26 +29,27 @@ std::optional<Bytes> WriteBackTable::Record::copy_value() const {
   return Bytes::copy_from({value_data, value_size});
 }
 
-WriteBackTable::IndexEntry::IndexEntry(Record* indexed_record) : record(indexed_record) {
+WriteBackTable::IndexEntry::IndexEntry(const Record* indexed_record) : record(indexed_record) {
   std::array<uint64_t, 2> words{};
   record->key.copy(reinterpret_cast<char*>(words.data()), sizeof(words));
   high_bytes = boost::endian::big_to_native(words[0]);
   low_bytes = boost::endian::big_to_native(words[1]);
 }
 
+WriteBackTable::Slot::Slot(Record* hashed_record)
+    : hash(absl::HashOf(absl::string_view(hashed_record->key.data(), hashed_record->key.size()))),
+      record(hashed_record) {}
+
 void WriteBackTable::apply_write(const RowWrite& write) {
   Record probe{write.key};
-  const auto [position, is_inserted] = index_.insert(IndexEntry(&probe));
+  const auto [slot, is_inserted] = slots_.insert(Slot(&probe));
   if (is_inserted) {
-    position->record = allocate_record(write.key);
-    position->record->is_new = write.kind == WriteKind::kInsert;
+    slot->record = allocate_record(write.key);
+    slot->record->is_new = write.kind == WriteKind::kInsert;
+    entries_.emplace_back(slot->record);
   }
-  Record& record = *position->record;
+  Record& record = *slot->record;
   record.is_erased = write.kind == WriteKind::kErase;
-  if (record.is_erased && record.is_new) {
-    index_.erase(position);
-    return;
-  }
   if (write.value.size() > record.value_size) {
     record.value_data = allocate_bytes(write.value.size(), 1);
   }
@@ -55,18 +58,27 @@ void WriteBackTable::apply_write(const RowWrite& write) {
 
 const WriteBackTable::Record* WriteBackTable::find_record(std::string_view key) const {
   Record probe{key};
-  const auto position = index_.find(IndexEntry(&probe));
-  return position == index_.end() ? nullptr : position->record;
+  const auto slot = slots_.find(Slot(&probe));
+  return slot == slots_.end() ? nullptr : slot->record;
 }
 
 std::unique_ptr<RowCursor> WriteBackTable::create_cursor(std::string_view begin) const {
-  Record probe{begin};
-  return std::make_unique<Cursor>(index_.lower_bound(IndexEntry(&probe)), index_.end());
+  for (const IndexEntry& entry : std::span(entries_).subspan(sorted_entries_.size())) {
+    sorted_entries_.insert(entry);
+  }
+  const Record probe{begin};
+  const Index& index = sorted_entries_;
+  return std::make_unique<Cursor>(index.lower_bound(IndexEntry(&probe)), index.end());
 }
 
 void WriteBackTable::copy_to_batch(std::string_view key_prefix, KeyValueBatch& batch) const {
+  std::vector<IndexEntry> entries = entries_;
+  std::erase_if(entries, [](const IndexEntry& entry) {
+    return entry.record->is_erased && entry.record->is_new;
+  });
+  std::ranges::sort(entries, std::less());
   std::string stored_key(key_prefix);
-  for (const IndexEntry& entry : index_) {
+  for (const IndexEntry& entry : entries) {
     const Record& record = *entry.record;
     stored_key.resize(key_prefix.size());
     stored_key.append(record.key);
@@ -82,7 +94,8 @@ WriteBackTable::Record* WriteBackTable::allocate_record(std::string_view key) {
   char* const memory = allocate_bytes(sizeof(Record) + key.size(), alignof(Record));
   char* const key_data = memory + sizeof(Record);
   key.copy(key_data, key.size());
-  byte_count_ += 2 * sizeof(IndexEntry);  // B-tree nodes are at least half full.
+  // Each container is about two thirds full.
+  byte_count_ += (sizeof(Slot) + (2 * sizeof(IndexEntry))) * 3 / 2;
   return new (memory) Record{{key_data, key.size()}};
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <memory>
 #include <memory_resource>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "storage/key_value_store.h"
 #include "storage/row_command.h"
@@ -14,9 +16,10 @@
 
 namespace reelfs::storage {
 
-// The net effect of consecutive applied log entries, ordered by key. A rewritten row occupies one
-// record, and a row that is inserted and then erased occupies none. Concurrent readers are safe
-// once the last write has been applied.
+// The net effect of consecutive applied log entries. A rewritten row occupies one record, and a row
+// that is inserted and then erased never reaches the store. Only scans need the records in order,
+// so scans sort them, and followers never do so on the event loop. Once the last write has been
+// applied, another thread may call copy_to_batch.
 class WriteBackTable {
  public:
   struct Record {
@@ -37,7 +40,7 @@ class WriteBackTable {
   [[nodiscard]] std::unique_ptr<RowCursor> create_cursor(std::string_view begin) const;
   void copy_to_batch(std::string_view key_prefix, KeyValueBatch& batch) const;
 
-  [[nodiscard]] size_t get_record_count() const { return index_.size(); }
+  [[nodiscard]] size_t get_record_count() const { return entries_.size(); }
   // Allocated memory, including that of replaced and erased rows.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
@@ -49,7 +52,7 @@ class WriteBackTable {
 
   // Holds the first 16 bytes of the key, so that most comparisons do not load the record.
   struct IndexEntry {
-    explicit IndexEntry(Record* indexed_record);
+    explicit IndexEntry(const Record* indexed_record);
     bool operator<(const IndexEntry& other) const {
       if (high_bytes != other.high_bytes) return high_bytes < other.high_bytes;
       if (low_bytes != other.low_bytes) return low_bytes < other.low_bytes;
@@ -58,16 +61,34 @@ class WriteBackTable {
 
     uint64_t high_bytes;
     uint64_t low_bytes;
+    const Record* record;
+  };
+  using Index = absl::btree_set<IndexEntry>;
+
+  // Holds the hash, so that growing the table does not load its records.
+  struct Slot {
+    explicit Slot(Record* hashed_record);
+    bool operator==(const Slot& other) const {
+      return hash == other.hash && record->key == other.record->key;
+    }
+
+    size_t hash;
     // Assigned after insertion, to a record with the same key.
     mutable Record* record;
   };
-  using Index = absl::btree_set<IndexEntry>;
+  struct SlotHash {
+    size_t operator()(const Slot& slot) const { return slot.hash; }
+  };
 
   Record* allocate_record(std::string_view key);
   char* allocate_bytes(size_t size, size_t alignment);
 
   std::pmr::monotonic_buffer_resource arena_;
-  Index index_;
+  absl::flat_hash_set<Slot, SlotHash> slots_;
+  // In the order of their insertion.
+  std::vector<IndexEntry> entries_;
+  // A prefix of entries_. Only the event loop uses it.
+  mutable Index sorted_entries_;
   size_t byte_count_ = 0;
 };
 
