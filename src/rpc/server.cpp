@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "rpc/duplicate_filter.h"
+#include "rpc/request_scheduler.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::rpc {
@@ -60,15 +61,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     if (!connection_) return;
     send_frame({FrameKind::kResponse, call.header.method, call.header.call}, std::move(response));
     update_flow_control();
-  }
-
-  // Returns whether further requests wait. Those of a closed connection are dropped.
-  bool start_waiting_request() {
-    if (!connection_) return false;
-    const auto [header, frame] = std::move(waiting_requests_.front());
-    waiting_requests_.pop_front();
-    dispatch_call(header, frame);
-    return !waiting_requests_.empty();
   }
 
  private:
@@ -147,13 +139,16 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   }
 
   void start_or_queue_request(const FrameHeader& header, const Bytes& frame) {
-    if (server_.remaining_batch_size_ > 0) {
-      --server_.remaining_batch_size_;
+    if (server_.scheduler_->try_join_batch()) {
       dispatch_call(header, frame);
       return;
     }
-    if (waiting_requests_.empty()) server_.schedule_connection(shared_from_this());
-    waiting_requests_.emplace_back(header, frame);
+    // Unknown methods share one turn, so that a peer cannot invent more.
+    const bool is_known = server_.find_handler(header.method, header.kind) != nullptr;
+    server_.scheduler_->queue_request(is_known ? header.method : MethodId(), this,
+                                      [self = shared_from_this(), header, frame] {
+                                        if (self->connection_) self->dispatch_call(header, frame);
+                                      });
   }
 
   void dispatch_call(const FrameHeader& header, const Bytes& frame) {
@@ -219,8 +214,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // Null after the connection has closed.
   std::unique_ptr<Connection> connection_;
   DuplicateFilter duplicate_filter_;
-  // An empty list, unlike a deque, allocates nothing for an idle connection.
-  std::list<std::pair<FrameHeader, Bytes>> waiting_requests_;
   // Includes the waiting requests.
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
@@ -264,31 +257,15 @@ void IncomingCall::reject_malformed_payload() const {
 }
 
 Server::Server(HybridClock& clock, const ConnectionLimits& limits, Duration heartbeat_interval)
-    : loop_(get_loop()), clock_(clock), limits_(limits), heartbeat_interval_(heartbeat_interval) {}
+    : loop_(get_loop()),
+      clock_(clock),
+      limits_(limits),
+      heartbeat_interval_(heartbeat_interval),
+      scheduler_(std::make_unique<RequestScheduler>()) {}
 
 Server::~Server() {
-  loop_.cancel_timer(batch_timer_);
   handler_scope_.cancel_tasks();
   while (!connections_.empty()) connections_.front()->close_connection();
-}
-
-void Server::schedule_connection(std::shared_ptr<ServerConnection> connection) {
-  if (waiting_connections_.empty()) schedule_next_batch();
-  waiting_connections_.push_back(std::move(connection));
-}
-
-void Server::schedule_next_batch() {
-  batch_timer_ = loop_.start_timer(Duration(), [this] { start_next_batch(); });
-}
-
-void Server::start_next_batch() {
-  remaining_batch_size_ = kRequestBatchSize;
-  for (; remaining_batch_size_ > 0 && !waiting_connections_.empty(); --remaining_batch_size_) {
-    std::shared_ptr<ServerConnection> connection = std::move(waiting_connections_.front());
-    waiting_connections_.pop_front();
-    if (connection->start_waiting_request()) waiting_connections_.push_back(std::move(connection));
-  }
-  if (!waiting_connections_.empty()) schedule_next_batch();
 }
 
 void Server::add_handler(MethodId method, std::unique_ptr<Handler> handler) {

@@ -1,7 +1,6 @@
 // The serving half of an endpoint.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -28,6 +27,8 @@ struct ConnectionLimits {
 
 // Returns the error with which the requests of a peer are refused, if any.
 using AdmissionCheck = std::function<Status(const PeerIdentity&)>;
+
+class RequestScheduler;
 
 class Server {
  public:
@@ -57,15 +58,6 @@ class Server {
     size_t byte_count = 0;
   };
 
-  // Handlers start in batches of at most this many requests, between which the loop sends its
-  // output and runs its timers. Without the limit, a burst keeps a leader silent until it is
-  // replaced, and then does the same to its successor. See journal/directory-splits.md.
-  static constexpr size_t kRequestBatchSize = 512;
-
-  void schedule_connection(std::shared_ptr<ServerConnection> connection);
-  void schedule_next_batch();
-  void start_next_batch();
-
   EventLoop& loop_;
   HybridClock& clock_;
   ConnectionLimits limits_;
@@ -76,11 +68,7 @@ class Server {
   AdmissionCheck admission_check_;
   std::map<std::string, ClientUsage> client_usages_;
   size_t client_connection_count_ = 0;
-  // Zero while a connection has waiting requests.
-  size_t remaining_batch_size_ = kRequestBatchSize;
-  // The connections with waiting requests. They take turns, so a burst delays the others little.
-  std::deque<std::shared_ptr<ServerConnection>> waiting_connections_;
-  TimerId batch_timer_;
+  std::unique_ptr<RequestScheduler> scheduler_;
   TaskScope handler_scope_;
 };
 

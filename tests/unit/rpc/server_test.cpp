@@ -16,11 +16,10 @@ struct NumberedRequest {
 // Delivers any number of frames in one iteration of the loop, as a socket does after a burst.
 class BurstConnection final : public Connection {
  public:
-  void deliver_requests(uint64_t begin, uint64_t end) {
+  void deliver_requests(uint64_t begin, uint64_t end, MethodId method = NumberedRequest::kMethod) {
     for (uint64_t number = begin; number < end; ++number) {
       std::string frame = encode_frame(NumberedRequest{number});
-      write_frame_header({FrameKind::kRequest, NumberedRequest::kMethod, CallId(number + 1)},
-                         frame);
+      write_frame_header({FrameKind::kRequest, method, CallId(number + 1)}, frame);
       handlers.on_frame(Bytes(std::move(frame)));
     }
   }
@@ -43,13 +42,14 @@ class RequestBurstTest : public SimulatedTest {
  protected:
   static constexpr uint64_t kBurstSize = 10'000;
 
-  RequestBurstTest() {
-    server_.add_handler(NumberedRequest::kMethod,
-                        std::make_unique<RequestHandler<NumberedRequest>>(
-                            PeerRole::kNode, [this](NumberedRequest request, CallContext) {
-                              started_numbers_.push_back(request.number);
-                              return make_reply();
-                            }));
+  RequestBurstTest() { add_handler(NumberedRequest::kMethod); }
+
+  void add_handler(MethodId method) {
+    server_.add_handler(method, std::make_unique<RequestHandler<NumberedRequest>>(
+                                    PeerRole::kNode, [this](NumberedRequest request, CallContext) {
+                                      started_numbers_.push_back(request.number);
+                                      return make_reply();
+                                    }));
   }
 
   static Task<Result<Empty>> make_reply() { co_return Empty(); }
@@ -77,6 +77,22 @@ CO_TEST_F(RequestBurstTest, BurstYieldsToTheLoopAndToOtherConnections) {
             kBurstSize / 10);
   std::erase(started_numbers_, kBurstSize);
   EXPECT_TRUE(std::ranges::is_sorted(started_numbers_));
+}
+
+CO_TEST_F(RequestBurstTest, RareMethodOvertakesABurstOfManyConnections) {
+  constexpr MethodId kRareMethod{901};
+  constexpr uint64_t kRequestsPerConnection = 10;
+  add_handler(kRareMethod);
+  BurstConnection* connection = nullptr;
+  for (uint64_t number = 0; number < kBurstSize; number += kRequestsPerConnection) {
+    connection = &add_connection();
+    connection->deliver_requests(number, number + kRequestsPerConnection);
+  }
+  connection->deliver_requests(kBurstSize, kBurstSize + 1, kRareMethod);
+  const size_t started_count = started_numbers_.size();
+
+  co_await sleep_for(1s);
+  EXPECT_EQ(started_numbers_.at(started_count + 1), kBurstSize);
 }
 
 CO_TEST_F(RequestBurstTest, WaitingRequestsOfClosedConnectionAreDropped) {
