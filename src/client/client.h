@@ -178,6 +178,8 @@ class Client {
   size_t cluster_lane_count_ = 1;
   // Moving averages, indexed by CallTraits::is_bulk.
   std::array<Duration, 2> average_latencies_{};
+  // By node index and shard, for the requests that are routed directly.
+  absl::flat_hash_map<std::pair<size_t, ShardId>, TimePoint> last_reply_times_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
   MemoryBudget read_ahead_budget_;

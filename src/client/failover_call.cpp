@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the connections that a request to an unavailable shard opens in a large cluster.
 constexpr size_t kMaximumTriedNodes = 8;
+constexpr size_t kMaximumPostponements = 3;
 constexpr size_t kImmediateRetryCount = 2;
 constexpr Duration kInitialBackoff = 4ms;
 constexpr size_t kMaximumBackoffDoublings = 6;
@@ -28,7 +29,7 @@ Duration Client::FailoverCall::start_due_attempt(TimePoint now) {
   const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
   next_attempt_time_ = now + (hedges_early ? Duration(100us) : client_.get_hedge_delay(traits_));
   if (const std::optional<size_t> node_index = select_next_node();
-      node_index && !would_hedge_wait(*node_index)) {
+      node_index && !would_hedge_wait(*node_index) && !try_postpone_hedge(now)) {
     if (!pending_nodes_.empty()) record_coverage("client.hedged_request");
     tried_nodes_.push_back(*node_index);
     pending_nodes_.push_back(*node_index);
@@ -62,12 +63,28 @@ bool Client::FailoverCall::would_hedge_wait(size_t node_index) {
          client_.transfer_limiter_.is_window_full(get_channel(node_index));
 }
 
+// A shard that is answering other requests through the same node has a backlog, which a hedge would
+// join and so double.
+bool Client::FailoverCall::try_postpone_hedge(TimePoint now) {
+  if (!traits_.shard || pending_nodes_.size() != 1 || postponement_count_ == kMaximumPostponements)
+    return false;
+  const auto reply_time = client_.last_reply_times_.find({pending_nodes_.front(), *traits_.shard});
+  if (reply_time == client_.last_reply_times_.end() ||
+      now - reply_time->second > client_.options_.minimum_hedge_delay / 2) {
+    return false;
+  }
+  ++postponement_count_;
+  return true;
+}
+
 Task<> Client::FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
   rpc::Channel& channel = get_channel(node_index);
   Status status = co_await attempt_(channel, attempt_count_++ > 0);
   pending_nodes_.erase(std::ranges::find(pending_nodes_, node_index));
   if (status) {
-    handle_final_reply(node_index, get_loop().get_time() - start_time);
+    const TimePoint now = get_loop().get_time();
+    if (traits_.shard) client_.last_reply_times_[{node_index, *traits_.shard}] = now;
+    handle_final_reply(node_index, now - start_time);
   } else {
     if (!channel.is_healthy()) client_.suspect_node(node_index);
     handle_failure(std::move(status.error()));

@@ -28,6 +28,7 @@ class Client::FailoverCall {
   std::optional<size_t> select_next_node();
   rpc::Channel& get_channel(size_t node_index);
   bool would_hedge_wait(size_t node_index);
+  bool try_postpone_hedge(TimePoint now);
   Task<> run_attempt(size_t node_index, TimePoint start_time);
   void handle_final_reply(size_t node_index, Duration latency);
   void handle_failure(Error error);
@@ -41,6 +42,7 @@ class Client::FailoverCall {
   NodeIndexes pending_nodes_;
   size_t attempt_count_ = 0;
   size_t failure_count_ = 0;
+  size_t postponement_count_ = 0;
   TimePoint next_attempt_time_ = TimePoint::min();
   std::optional<Error> last_error_;
   bool has_final_reply_ = false;

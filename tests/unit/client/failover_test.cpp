@@ -105,6 +105,22 @@ CO_TEST_F(FailoverTest, SendsReadsToLeaderExceptHotOnes) {
   }
 }
 
+CO_TEST_F(FailoverTest, DoesNotHedgeBehindTheBacklogOfAShardThatAnswers) {
+  state.directory.leader_indexes = {0};
+  state.mutation_delay = 600ms;
+  Client client(simulator_.get_test_process().get_network(),
+                {.addresses = {"node0:1"}, .direct_routing_rate = 0});
+  CO_ASSERT_OK(co_await client.discover_nodes());
+  Route route;
+  const RemoveRequest request{.entry = {InodeId(1), "frame"}};
+  const Future<Result<rpc::Empty>> reply =
+      start_on_loop(simulator_.get_test_process().get_main_loop(), client.call(route, request));
+  while (!co_await reply.wait_for(50ms)) {
+    CO_ASSERT_OK(co_await client.call(route, GetAttributesRequest{InodeId(1)}));
+  }
+  EXPECT_EQ(state.remove_ids.size(), 1);
+}
+
 TEST(NodeSelectorTest, SpreadsSessionsOfSuspectedNodeAndMovesNoOthers) {
   const std::vector<std::string> addresses = {"a:1", "b:1", "c:1", "d:1"};
   NodeSelector selector(addresses, "");
