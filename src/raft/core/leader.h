@@ -48,6 +48,8 @@ class Leader {
   void confirm_follower(Member member);
   // Answers a FetchRequest. `entries` is empty if the read failed.
   void send_fetched_entries(Member member, std::vector<Entry> entries);
+  // The follower has stored one more part of a snapshot, so the log keeps the entries that follow.
+  void record_snapshot_progress(Member member);
   void record_snapshot_sent(Member member, LogIndex index);
 
   // Returns a round whose requests have not been sent yet.

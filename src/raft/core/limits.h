@@ -20,7 +20,8 @@ inline constexpr TickCount kElectionJitterTicks = 3;
 inline constexpr TickCount kCheckQuorumTicks = 18;
 inline constexpr TickCount kTransferTicks = 20;
 inline constexpr TickCount kMembershipQueryTicks = 20;
-// How long a follower that needs a snapshot may postpone the compaction of the leader's log.
+// How long a follower that needs a snapshot may postpone the compaction of the leader's log
+// without progress in the transfer.
 inline constexpr TickCount kCompactionHoldTicks = 6000;
 
 // Each limit on bytes may be exceeded by one entry.

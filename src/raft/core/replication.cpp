@@ -73,6 +73,11 @@ void Leader::handle_rejection(Progress& follower, const AppendRejection& rejecti
   follower.needs_snapshot = true;
 }
 
+void Leader::record_snapshot_progress(Member member) {
+  Progress* follower = find_mutable_follower(member);
+  if (follower != nullptr) follower->compaction_hold_ticks = kCompactionHoldTicks;
+}
+
 void Leader::record_snapshot_sent(Member member, LogIndex index) {
   Progress* follower = find_mutable_follower(member);
   if (follower == nullptr || !follower->needs_snapshot) return;

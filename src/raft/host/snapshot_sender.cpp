@@ -76,6 +76,8 @@ Task<Result<LogIndex>> SnapshotSender::send_snapshot() {
     CO_ASSIGN_OR_RETURN(chunk.content, co_await reader->read_chunk());
     CO_RETURN_IF_ERROR(co_await send_chunk(chunk));
     if (!chunk.content) co_return index;
+    if (is_snapshot_needed(follower_, term_))
+      core_.get_leader()->record_snapshot_progress(follower_);
   }
 }
 

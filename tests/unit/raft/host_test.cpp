@@ -189,6 +189,19 @@ TEST_F(HostTest, FollowerThatCrashesAfterInstallingASnapshotRecovers) {
   EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), 1);
 }
 
+TEST_F(HostTest, LogIsNotCompactedDuringASnapshotTransferOfSevenMinutes) {
+  cluster_.get_machine(2).kill_process();
+  outgrow_log();
+  cluster_.find_replica(0, kShard)->set_snapshot_chunk_delay(25s);
+  cluster_.start_node(2);
+  for (int second = 0; second < 440; ++second) {
+    cluster_.propose_payload(0, kShard, std::string(200, 'x'));
+    run_for(1s);
+  }
+  EXPECT_TRUE(wait_for_convergence());
+  EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), 1);
+}
+
 TEST_F(HostTest, GroupMovesAwayAndBackAndRemovedReplicasDisappear) {
   outgrow_log();
   ASSERT_TRUE(cluster_.set_target_nodes(0, kShard, {2, 3, 4}));

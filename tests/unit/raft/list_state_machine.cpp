@@ -24,13 +24,13 @@ Status replace_list_file(Disk& disk, const std::string& path, std::string_view c
 
 class ListReader final : public SnapshotReader {
  public:
-  explicit ListReader(const std::vector<std::string>& payloads)
-      : index_(payloads.size()), content_(encode_value(payloads)) {}
+  ListReader(const std::vector<std::string>& payloads, Duration chunk_delay)
+      : index_(payloads.size()), content_(encode_value(payloads)), chunk_delay_(chunk_delay) {}
 
   [[nodiscard]] LogIndex get_index() const override { return index_; }
   Task<Result<std::optional<Bytes>>> read_chunk() override {
-    constexpr size_t kChunkCount = 4;
-    co_await sleep_for(kListOperationDelay);
+    constexpr size_t kChunkCount = 16;
+    co_await sleep_for(chunk_delay_);
     if (offset_ == content_.size()) co_return std::nullopt;
     const Bytes chunk = content_.get_slice(offset_, (content_.size() / kChunkCount) + 1);
     offset_ += chunk.size();
@@ -40,6 +40,7 @@ class ListReader final : public SnapshotReader {
  private:
   LogIndex index_;
   Bytes content_;
+  Duration chunk_delay_;
   size_t offset_ = 0;
 };
 
@@ -136,7 +137,7 @@ void ListStateMachine::on_commit(LogIndex index) {
 
 Task<Result<std::unique_ptr<SnapshotReader>>> ListStateMachine::open_snapshot() {
   co_await sleep_for(kListOperationDelay);
-  co_return std::make_unique<ListReader>(state_.payloads);
+  co_return std::make_unique<ListReader>(state_.payloads, snapshot_chunk_delay_);
 }
 
 Task<Result<std::unique_ptr<SnapshotWriter>>> ListStateMachine::begin_snapshot() {

@@ -38,6 +38,7 @@ class ListStateMachine final : public StateMachine {
 
   Group& get_group() { return group_; }
   [[nodiscard]] const std::vector<std::string>& get_payloads() const { return state_.payloads; }
+  void set_snapshot_chunk_delay(Duration delay) { snapshot_chunk_delay_ = delay; }
   void set_apply_blocked(bool is_blocked) { is_apply_blocked_ = is_blocked; }
   // Requires get_group().is_leader().
   LogIndex propose_payload(std::string payload);
@@ -69,6 +70,7 @@ class ListStateMachine final : public StateMachine {
   Term leadership_term_;
   std::map<LogIndex, std::string> proposals_;
   bool is_apply_blocked_ = false;
+  Duration snapshot_chunk_delay_ = 500us;
 };
 
 class ListFactory final : public StateMachineFactory {
