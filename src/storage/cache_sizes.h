@@ -9,11 +9,15 @@ namespace reelfs::storage {
 struct CacheSizes {
   // On a full disk, the log's space reserve must suffice to flush all memtables.
   static constexpr size_t kMaximumMemtableBytes = size_t{192} << 20;
+  // Left for the index of the Raft log's entries, and for the buffers of compactions and requests.
+  static constexpr size_t kMaximumOverheadBytes = size_t{128} << 20;
 
   static constexpr CacheSizes divide_cache(size_t cache_bytes) {
     const size_t memtable_bytes = std::min(cache_bytes / 4, kMaximumMemtableBytes);
     const size_t eighth = cache_bytes / 8;
-    return {cache_bytes - memtable_bytes - 2 * eighth, memtable_bytes, eighth, eighth};
+    const size_t overhead_bytes = std::min(eighth, kMaximumOverheadBytes);
+    return {cache_bytes - overhead_bytes - memtable_bytes - 2 * eighth, memtable_bytes, eighth,
+            eighth};
   }
 
   size_t block_cache_bytes = 0;

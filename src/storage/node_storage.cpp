@@ -5,7 +5,8 @@
 namespace reelfs::storage {
 namespace {
 
-constexpr size_t kReaderThreadCount = 4;
+// Each thread has one disk read outstanding. With 4, lookups queued after a restart on a large store.
+constexpr size_t kReaderThreadCount = 16;
 
 // Rows without a group belong to a log that was deleted or replaced by an older copy.
 Status erase_shards_without_log(KeyValueStore& store, const std::vector<ShardId>& logged_shards,
