@@ -4,7 +4,7 @@
 
 #include "controller/requests.h"
 #include "protocol/namespace_operations.h"
-#include "runtime/wait_for_all.h"
+#include "runtime/concurrency_limit.h"
 
 namespace reelfs::admin {
 namespace {
@@ -59,7 +59,7 @@ Task<Status> change_exports(ClusterConnection& connection,
     if (node.state == NodeState::kRemoved || node.state == NodeState::kDead) continue;
     waits.push_back(wait_for_map_version(connection.get_channel(node.id), version));
   }
-  co_await wait_for_all(std::move(waits));
+  co_await wait_for_all_with_limit(std::move(waits), kNodeCallConcurrency);
   co_return co_await connection.refresh_map();
 }
 

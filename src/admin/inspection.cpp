@@ -3,7 +3,7 @@
 #include "admin/path_resolver.h"
 #include "admin/row_scan.h"
 #include "metadata/file/lock_list.h"
-#include "runtime/wait_for_all.h"
+#include "runtime/concurrency_limit.h"
 
 namespace reelfs::admin {
 namespace {
@@ -79,7 +79,8 @@ Task<Result<std::vector<LockSummary>>> list_locks(ClusterConnection& connection)
     scans.push_back(list_shard_locks(connection, shard.id));
   }
   std::vector<LockSummary> locks;
-  for (Result<std::vector<LockSummary>>& scan : co_await wait_for_all(std::move(scans))) {
+  for (Result<std::vector<LockSummary>>& scan :
+       co_await wait_for_all_with_limit(std::move(scans), kNodeCallConcurrency)) {
     CO_ASSIGN_OR_RETURN(std::vector<LockSummary> shard_locks, std::move(scan));
     std::ranges::move(shard_locks, std::back_inserter(locks));
   }
@@ -102,7 +103,7 @@ Task<ClusterActivity> collect_activity(ClusterConnection& connection, PathResolv
     if (node.state == NodeState::kRemoved) continue;
     calls.push_back(add_node_activity(connection, node.id, activity));
   }
-  co_await wait_for_all(std::move(calls));
+  co_await wait_for_all_with_limit(std::move(calls), kNodeCallConcurrency);
   gateway::Activity total;
   for (const auto& [id, node] : activity.nodes) total.merge_activity(node.requests);
   for (const auto& [directory, rate] : gateway::rank_rates(total.directory_rates, row_limit)) {

@@ -5,7 +5,7 @@
 
 #include "admin/diagnosis.h"
 #include "controller/observation.h"
-#include "runtime/wait_for_all.h"
+#include "runtime/concurrency_limit.h"
 #include "server/requests.h"
 
 namespace reelfs::admin {
@@ -168,7 +168,7 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection) {
     map = connection.share_map();
     std::vector<Task<Result<NodeStatus>>> calls;
     for (const NodeInfo& node : map->nodes) calls.push_back(fetch_node_status(connection, node.id));
-    nodes = co_await wait_for_all(std::move(calls));
+    nodes = co_await wait_for_all_with_limit(std::move(calls), kNodeCallConcurrency);
     const Result<NodeStatus>& newest = *std::ranges::max_element(
         nodes, {},
         [](const Result<NodeStatus>& node) { return node ? node->map_version : MapVersion(); });

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "chunk/peers.h"
-#include "runtime/wait_for_all.h"
+#include "runtime/concurrency_limit.h"
 
 namespace reelfs::chunk {
 namespace {
@@ -84,7 +84,7 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
   for (auto& [node, check] : checks) {
     probes.push_back(probe_node(get_maintenance_channel(endpoint, map, node), timeout, check));
   }
-  co_await wait_for_all(std::move(probes));
+  co_await wait_for_all_with_limit(std::move(probes), kNodeCallConcurrency);
 
   std::vector<NodeId> unreachable_nodes;
   for (const auto& [node, check] : checks) {
@@ -96,7 +96,7 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
     comparisons.push_back(check_node(get_maintenance_channel(endpoint, map, node), timeout,
                                      unreachable_nodes, check));
   }
-  co_await wait_for_all(std::move(comparisons));
+  co_await wait_for_all_with_limit(std::move(comparisons), kNodeCallConcurrency);
   co_return list_degraded_groups(map, checks);
 }
 

@@ -13,6 +13,9 @@ namespace {
 constexpr std::string_view kMapKey = "map";
 constexpr std::string_view kPeakRatesKey = "peak_rates";
 constexpr size_t kRecentMapCount = 8;
+// The sender of a held report probes the connection seven times per second. A larger cluster
+// therefore polls for the map, which also spreads the nodes' updates over a report interval.
+constexpr size_t kMaximumHeldReportCount = 128;
 // A report counts as recent for this many report intervals, plus the time of a failover.
 constexpr int kRecentReportIntervals = 3;
 constexpr Duration kFailoverAllowance = 1s;
@@ -59,7 +62,10 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
                          node, request.cluster, get_map().cluster_id);
   }
   nodes_[node.value] = {std::move(request.status), get_loop().get_time()};
-  if (version >= get_map().version) co_await map_changed_.wait_for(options_.report_interval);
+  if (version >= get_map().version && nodes_.size() <= kMaximumHeldReportCount &&
+      !should_force_path("controller.answer_report_at_once")) {
+    co_await map_changed_.wait_for(options_.report_interval);
+  }
   if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
   ReportNodeResponse response{.usage = usage_};
   if (version < get_map().version) response.update = get_update(version);

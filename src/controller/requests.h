@@ -21,7 +21,8 @@ struct ReportNodeResponse {
 };
 
 // From a node to the controller shard. The controller answers when it has a map that is newer than
-// status.map_version, or after one report interval, so that a new map spreads without delay.
+// status.map_version, or after one report interval, so that a new map spreads without delay. In a
+// large cluster it answers at once.
 struct ReportNodeRequest {
   static constexpr MethodId kMethod{110};
   using Response = ReportNodeResponse;

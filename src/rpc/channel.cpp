@@ -18,6 +18,9 @@ constexpr Duration kMaximumReconnectDelay = 100ms;
 // One-way messages have no responses that would prove that their connection works.
 constexpr Duration kMessageProbeInterval = 1s;
 constexpr Duration kBackgroundProbeDuration = 2s;
+// A connection that carries nothing for a whole period is closed. Otherwise every node would in
+// time be connected to every lane of the cluster.
+constexpr Duration kIdleCheckPeriod = 1min;
 
 }  // namespace
 
@@ -29,7 +32,10 @@ Channel::Channel(const ChannelEnvironment& environment, std::string address, Lan
       local_server_(local_server),
       calls_(environment.loop) {}
 
-Channel::~Channel() { environment_.loop.cancel_timer(tick_timer_); }
+Channel::~Channel() {
+  environment_.loop.cancel_timer(tick_timer_);
+  environment_.loop.cancel_timer(idle_timer_);
+}
 
 bool Channel::is_healthy() {
   if (!failure_) return true;
@@ -82,7 +88,9 @@ Status Channel::send_frame(FrameHeader header, std::string frame) {
     connection_->start_receiving(
         {.on_frame = [this](const Bytes& received) { receive_frame(received); },
          .on_close = [this](const Error& cause) { handle_close(cause); }});
+    if (idle_timer_ == TimerId()) schedule_idle_check();
   }
+  has_sent_since_idle_check_ = true;
   if (connection_->get_unsent_byte_count() >= environment_.maximum_unsent_bytes) {
     return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
   }
@@ -134,6 +142,17 @@ void Channel::drop_connection(const Error& error) {
   if (local_server_ != nullptr) return;
   failure_ = error;
   calls_.fail_calls(error);
+}
+
+void Channel::schedule_idle_check() {
+  idle_timer_ = environment_.loop.start_timer(kIdleCheckPeriod, [this] {
+    idle_timer_ = TimerId();
+    if (!std::exchange(has_sent_since_idle_check_, false) && calls_.is_empty()) {
+      connection_.reset();
+      received_byte_count_ = 0;
+    }
+    if (connection_) schedule_idle_check();
+  });
 }
 
 void Channel::expect_answer() {

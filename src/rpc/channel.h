@@ -21,7 +21,8 @@ struct ChannelEnvironment {
 
 // A lazily connected, automatically reconnected path to one lane of one node. While calls are
 // outstanding it probes the peer, and fails them with kUnavailable when the connection closes or
-// stays silent for the endpoint's silence timeout. A slow handler is therefore not a failure.
+// stays silent for the endpoint's silence timeout. A slow handler is therefore not a failure. An
+// unused connection is closed after one to two minutes.
 class Channel {
  public:
   // `local_server` is set if the destination is the endpoint's own lane.
@@ -116,6 +117,7 @@ class Channel {
   void receive_frame(const Bytes& frame);
   void handle_close(const Error& cause);
   void drop_connection(const Error& error);
+  void schedule_idle_check();
   void expect_answer();
   void start_monitoring();
   void schedule_tick();
@@ -135,6 +137,8 @@ class Channel {
   std::optional<Error> failure_;
   Duration reconnect_delay_{};
   TimePoint next_connect_time_;
+  TimerId idle_timer_;
+  bool has_sent_since_idle_check_ = false;
 
   TimerId tick_timer_;
   TimePoint tick_due_time_;

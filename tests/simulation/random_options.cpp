@@ -39,6 +39,7 @@ void generate_metadata_options(Random& random, metadata::Options& options) {
   options.files.release_audit_period = random.choose_value<Duration>({1s, 20s});
   options.sessions.keep_alive_interval = random.choose_value<Duration>({300ms, 1s, 3s});
   options.sessions.tick_interval = random.choose_value<Duration>({100ms, 1s});
+  options.sessions.shard_calls_per_tick = random.choose_value<size_t>({4, 512});
   options.sessions.orphan_batch_size = random.choose_value<size_t>({4, 1 << 20});
 }
 

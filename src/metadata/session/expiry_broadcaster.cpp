@@ -5,12 +5,17 @@
 namespace reelfs::metadata::session {
 
 Task<> ExpiryBroadcaster::run_broadcasts() {
+  // A random start spreads the home shards' calls, and lets short terms reach every shard in time.
+  uint64_t next_position = get_loop().generate_random() % UINT32_MAX;
   while (true) {
     co_await sleep_for(leader_.get_options().sessions.tick_interval);
     const uint64_t version = registry_.get_expiry_version();
     recipients_.resize(std::max(recipients_.size(), leader_.get_router().get_map().shards.size()));
     std::shared_ptr<const FenceSessionsRequest> request;
-    for (uint32_t index = 0; index < recipients_.size(); ++index) {
+    const size_t count =
+        std::min(recipients_.size(), leader_.get_options().sessions.shard_calls_per_tick);
+    for (size_t step = 0; step < count; ++step) {
+      const auto index = static_cast<uint32_t>(next_position++ % recipients_.size());
       Recipient& recipient = recipients_[index];
       if (recipient.is_sending || recipient.acknowledged_version == version) continue;
       if (!request) {

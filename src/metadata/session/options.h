@@ -18,6 +18,9 @@ struct Options {
   Duration nfs_expiry_timeout = 120s;
   // The resolution of expiry, and the shortest time between two broadcasts of expired sessions.
   Duration tick_interval = 1s;
+  // The most shards that a home shard tells of expired sessions in one tick, and the most that poll
+  // it for held inodes. In a cluster with more shards, both take several ticks.
+  size_t shard_calls_per_tick = 512;
   size_t session_limit_per_shard = 1'000'000;
   size_t held_inode_limit = kMaximumHeldInodeCount;
   // What the sessions of one credential name with the role kClient may have on one home shard.

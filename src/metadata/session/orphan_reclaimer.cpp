@@ -15,12 +15,20 @@ constexpr size_t kOrphanPageSize = 2048;
 constexpr size_t kOrphansPerStep = 4;
 constexpr size_t kOrphansPerCommit = 256;
 
+// Every shard with orphans polls every home shard, so the interval grows with the number of shards.
+Duration get_poll_interval(const ShardLeader& leader) {
+  const Options& options = leader.get_options().sessions;
+  const size_t shard_count = leader.get_router().get_map().shards.size();
+  return options.tick_interval *
+         static_cast<int64_t>(1 + (shard_count - 1) / options.shard_calls_per_tick);
+}
+
 }  // namespace
 
 Task<Status> OrphanReclaimer::run_cycles() {
   while (true) {
     while (!has_orphans_) co_await orphan_waiter_.wait();
-    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+    co_await sleep_for(get_poll_interval(leader_));
     has_orphans_ = next_orphan_ != InodeId();
     retained_inodes_.clear();
     CO_ASSIGN_OR_RETURN(std::vector<InodeId> orphans, co_await list_orphans());
@@ -93,7 +101,7 @@ Task<std::vector<InodeId>> OrphanReclaimer::fetch_held_inodes(ShardId home_shard
           home_shard, ListHeldInodesRequest{*round, leader_.get_shard_id()});
       if (held && *held) co_return std::move(**held);
     }
-    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+    co_await sleep_for(get_poll_interval(leader_));
   }
 }
 

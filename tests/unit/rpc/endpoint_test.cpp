@@ -206,6 +206,16 @@ CO_TEST_F(EndpointTest, ClosedConnectionIsReportedAtOnce) {
   EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
 }
 
+CO_TEST_F(EndpointTest, UnusedConnectionIsClosedWithoutFailure) {
+  EXPECT_TRUE(is_ok(co_await call_echo(3min, 4min)));
+  co_await sleep_for(55s);
+  EXPECT_EQ(server_->endpoint.get_accepted_connection_count(), 1);
+  co_await sleep_for(70s);
+  EXPECT_EQ(server_->endpoint.get_accepted_connection_count(), 0);
+  EXPECT_TRUE(channel_.is_healthy());
+  EXPECT_TRUE(is_ok(co_await call_echo()));
+}
+
 CO_TEST_F(EndpointTest, PausedCallerDoesNotBlameThePeer) {
   auto [process, endpoint] = start_client();
   const auto result = start_on_loop(

@@ -1,5 +1,6 @@
 #include "runtime/semaphore.h"
 
+#include "runtime/concurrency_limit.h"
 #include "support/simulated_test.h"
 
 namespace reelfs {
@@ -34,6 +35,20 @@ CO_TEST_F(SemaphoreTest, CancelledWaiterKeepsNoUnits) {
   EXPECT_EQ(semaphore.get_available_count(), 0);
   scope.cancel_tasks();
   EXPECT_EQ(semaphore.get_available_count(), 2);
+}
+
+CO_TEST_F(SemaphoreTest, WaitForAllWithLimitStartsTasksInRounds) {
+  const auto get_start_time = []() -> Task<TimePoint> {
+    const TimePoint start_time = get_loop().get_time();
+    co_await sleep_for(1s);
+    co_return start_time;
+  };
+  std::vector<Task<TimePoint>> tasks;
+  while (tasks.size() < 5) tasks.push_back(get_start_time());
+  const std::vector<TimePoint> times = co_await wait_for_all_with_limit(std::move(tasks), 2);
+  for (size_t index = 0; index < times.size(); ++index) {
+    EXPECT_EQ((times[index] - times.front()) / 1s, index / 2);
+  }
 }
 
 }  // namespace
