@@ -19,15 +19,22 @@ constexpr Duration kReleaseTimeout = 250ms;
 
 }  // namespace
 
-LeaseSet::LeaseSet(Client& client, Route& route, std::function<void(InodeId)> on_invalidated)
+LeaseSet::LeaseSet(Client& client, Route& route, LeaseScope scope,
+                   std::function<void(InodeId)> on_invalidated)
     : client_(client),
       route_(route),
+      scope_(scope),
       on_invalidated_(std::move(on_invalidated)),
       holder_(get_loop().generate_random()) {}
 
 const LeaseSet::Lease* LeaseSet::find_lease(InodeId directory) const {
   const auto state = directories_.find(directory);
   return state != directories_.end() && state->second.lease ? &*state->second.lease : nullptr;
+}
+
+bool LeaseSet::covers_read(InodeId directory, LeaseTick tick) const {
+  const Lease* lease = find_lease(directory);
+  return lease != nullptr && lease->first_tick <= tick;
 }
 
 const LeaseSet::Lease* LeaseSet::use_lease(InodeId directory) {
@@ -100,8 +107,11 @@ Task<> LeaseSet::run_acquisition(InodeId directory, LeaseTick tick, Future<rpc::
   if (poll_end_times_.insert_or_assign(address, request_time + kLeaseExpiryWait).second) {
     tasks_.spawn_task(poll_recalls(address));
   }
-  Result<std::optional<LeaseGrant>> grant =
-      co_await client_.call_node(address, AcquireLeaseRequest{holder_, directory}, kLeaseDuration);
+  const auto send_request = [&]<LeaseScope kScope> {
+    return client_.call_node(address, AcquireScopedLeaseRequest<kScope>{holder_, directory},
+                             kLeaseDuration);
+  };
+  Result<std::optional<LeaseGrant>> grant = co_await visit_lease_scope(scope_, send_request);
   completion.set_value({});
   const auto iterator = directories_.find(directory);
   if (iterator == directories_.end() || !iterator->second.acquisition ||

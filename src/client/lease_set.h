@@ -16,7 +16,7 @@ namespace reelfs::client {
 // Orders the start of a read against the arrival of grants.
 using LeaseTick = StrongId<struct LeaseTickTag, uint64_t>;
 
-// The directory leases of one session: their acquisition, renewal and recall.
+// The directory leases of one session and one scope: their acquisition, renewal and recall.
 class LeaseSet {
  public:
   struct Lease {
@@ -27,11 +27,14 @@ class LeaseSet {
   };
 
   // `on_invalidated` is called when what was read under a directory's lease may be out of date.
-  LeaseSet(Client& client, Route& route, std::function<void(InodeId)> on_invalidated);
+  LeaseSet(Client& client, Route& route, LeaseScope scope,
+           std::function<void(InodeId)> on_invalidated);
 
   [[nodiscard]] LeaseTick get_tick() const { return tick_; }
   // Returns the last grant unless it was recalled. It may have expired, and may yet be renewed.
   [[nodiscard]] const Lease* find_lease(InodeId directory) const;
+  // True if the last grant covers the reply to a read that started at `tick`.
+  [[nodiscard]] bool covers_read(InodeId directory, LeaseTick tick) const;
   // Returns the lease if it is valid for ClientOptions::recall_delay.
   [[nodiscard]] const Lease* find_lasting_lease(InodeId directory) const;
   // Returns the lease if it is valid now, and renews it in the background if it ends soon.
@@ -69,6 +72,7 @@ class LeaseSet {
 
   Client& client_;
   Route& route_;
+  LeaseScope scope_;
   std::function<void(InodeId)> on_invalidated_;
   LeaseHolderId holder_;
   LeaseTick tick_;

@@ -5,6 +5,9 @@
 
 namespace reelfs::client {
 
+// Hash tables keep spare slots.
+inline constexpr size_t kTableOverheadFactor = 2;
+
 // Counts the bytes of one kind of buffer. Users consult is_exhausted before they buffer more.
 class MemoryBudget {
  public:

@@ -9,15 +9,21 @@ namespace reelfs::client {
 namespace {
 
 constexpr size_t kMaximumTrackedDirectoryCount = 65536;
-// Hash tables keep spare slots.
-constexpr size_t kTableOverheadFactor = 2;
 // A prefetch costs a lease and a page, so it does not pay for a smaller page or for one lookup.
 constexpr size_t kMinimumPrefetchEntryCount = 3;
 constexpr uint32_t kMissesPerPrefetch = 2;
 constexpr size_t kMaximumListedPageCount = 128;
+constexpr uint64_t kListingKeyHash = 0;
 
 InodeId get_covering_directory(const Attributes& attributes) {
-  return attributes.type == FileType::kDirectory ? attributes.inode : attributes.parent;
+  return get_lease_directory(attributes.inode, attributes.type, attributes.parent);
+}
+
+Result<Attributes> answer_lookup(const Credentials& credentials, const CachedLookup& cached) {
+  RETURN_IF_ERROR(
+      check_access(credentials, cached.permissions, FileType::kDirectory, kAccessExecute));
+  if (cached.attributes == nullptr) return make_error(ErrorCode::kNotFound);
+  return *cached.attributes;
 }
 
 Status check_inode_access(const Credentials& credentials, const Attributes& attributes,
@@ -32,25 +38,24 @@ MetadataCache::MetadataCache(Client& client, Route& route)
       route_(route),
       is_enabled_(client.get_options().metadata_cache_bytes > 0),
       reservation_(client.get_metadata_budget()),
-      leases_(client, route, [this](InodeId directory) { erase_directory(directory); }) {}
+      leases_(client, route, LeaseScope::kContent,
+              [this](InodeId directory) { erase_directory(directory); }),
+      paths_(client, route) {}
 
 Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, LookupDetail detail) {
   if (!is_enabled_) co_return co_await client_.call(route_, std::move(request));
   const InodeId directory = request.entry.directory;
-  if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
-  if (const CachedEntry* entry = find_cached_entry(request.entry)) {
-    const InodeId inode = needs_inode(*entry, detail) ? entry->inode : InodeId();
-    co_await leases_.acquire_lease(directory);
-    co_await revalidate_inode(inode);
-    if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
-  } else if (auto page = take_page_to_prefetch(directory)) {
-    co_await prefetch_page(std::move(*page));
-    if (auto reply = find_entry(request, detail)) co_return std::move(*reply);
-  } else if (leases_.record_miss(directory, compute_crc32c(request.entry.name))) {
-    co_await leases_.acquire_lease(directory);
+  std::optional<CachedLookup> cached = find_entry(request.entry, detail);
+  if (!cached) {
+    co_await prepare_lookup(request.entry, detail);
+    cached = find_entry(request.entry, detail);
   }
+  if (cached) co_return answer_lookup(request.credentials, *cached);
   const LeaseTick tick = begin_read();
+  const LeaseTick path_tick = paths_.get_leases().get_tick();
   Result<Attributes> reply = co_await client_.call(route_, request);
+  if (detail == LookupDetail::kDirectoryIdentity)
+    paths_.store_entry(request.entry, reply, path_tick);
   if (reply.has_value() || has_error(reply, ErrorCode::kNotFound)) {
     store_entry(request.entry, reply.has_value() ? &*reply : nullptr, tick);
   }
@@ -59,6 +64,28 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
     leases_.record_miss(get_covering_directory(*reply), reply->inode.value);
   }
   co_return reply;
+}
+
+Task<> MetadataCache::prepare_lookup(const EntryName& name, LookupDetail detail) {
+  if (const CachedEntry* entry = find_cached_entry(name)) {
+    const InodeId inode = needs_inode(*entry, detail) ? entry->inode : InodeId();
+    co_await leases_.acquire_lease(name.directory);
+    co_await revalidate_inode(inode);
+  } else if (auto page = take_page_to_prefetch(name.directory)) {
+    co_await prefetch_page(std::move(*page));
+  } else if (detail == LookupDetail::kDirectoryIdentity && paths_.contains_entry(name)) {
+    co_await paths_.get_leases().acquire_lease(name.directory);
+  } else if (leases_.record_miss(name.directory, compute_crc32c(name.name))) {
+    co_await leases_.acquire_lease(name.directory);
+  }
+}
+
+std::optional<Result<Attributes>> MetadataCache::find_entry_without_groups(
+    const LookupRequest& request) {
+  const auto cached = find_entry(request.entry, LookupDetail::kDirectoryIdentity);
+  if (!cached || depends_on_groups(request.credentials, cached->permissions, kAccessExecute))
+    return std::nullopt;
+  return answer_lookup(request.credentials, *cached);
 }
 
 Task<Result<Attributes>> MetadataCache::get_attributes(InodeId inode) {
@@ -74,10 +101,18 @@ Task<Result<Attributes>> MetadataCache::get_attributes(InodeId inode) {
 }
 
 Task<Result<rpc::Empty>> MetadataCache::check_access(CheckAccessRequest request) {
-  const CachedInode* cached = find_inode(request.inode);
-  if (cached == nullptr) co_return co_await client_.call(route_, std::move(request));
-  CO_RETURN_IF_ERROR(
-      check_inode_access(request.credentials, cached->attributes, request.access_mask));
+  // Only the cluster knows whether the export is read-only.
+  if ((request.access_mask & kAccessWrite) != 0)
+    co_return co_await client_.call(route_, std::move(request));
+  if (const CachedInode* cached = find_inode(request.inode)) {
+    CO_RETURN_IF_ERROR(
+        check_inode_access(request.credentials, cached->attributes, request.access_mask));
+  } else if (const auto permissions = find_directory_permissions(request.inode)) {
+    CO_RETURN_IF_ERROR(reelfs::check_access(request.credentials, *permissions, FileType::kDirectory,
+                                            request.access_mask));
+  } else {
+    co_return co_await client_.call(route_, std::move(request));
+  }
   co_return rpc::Empty();
 }
 
@@ -124,11 +159,56 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryR
     co_await leases_.acquire_lease(request.directory);
     co_return co_await read_and_store_page(std::move(request));
   }
-  Result<ReadDirectoryResponse> page = co_await client_.call(route_, request);
+  Result<ReadDirectoryResponse> page = co_await read_names(request);
   if (page.has_value() && page->entries.size() >= kMinimumPrefetchEntryCount) {
     record_listed_page(std::move(request));
   }
   co_return page;
+}
+
+Task<> MetadataCache::release_leases() {
+  co_await leases_.release_leases();
+  co_await paths_.get_leases().release_leases();
+}
+
+Task<Result<ReadDirectoryResponse>> MetadataCache::read_names(ReadDirectoryRequest request) {
+  const InodeId directory = request.directory;
+  const bool is_first_page = request.cookie == DirectoryCookie();
+  if (find_cached_page(request) != nullptr ||
+      (is_first_page && leases_.record_miss(directory, kListingKeyHash))) {
+    co_await leases_.acquire_lease(directory);
+  }
+  if (const ReadDirectoryResponse* page = find_cached_page(request)) {
+    if (const LeaseSet::Lease* lease = leases_.use_lease(directory);
+        lease != nullptr && lease->grant.permissions) {
+      record_coverage("lease.listing_from_cache");
+      CO_RETURN_IF_ERROR(reelfs::check_access(request.credentials, *lease->grant.permissions,
+                                              FileType::kDirectory, kAccessRead));
+      co_return *page;
+    }
+  }
+  const LeaseTick tick = begin_read();
+  Result<ReadDirectoryResponse> page = co_await client_.call(route_, request);
+  if (page.has_value()) store_page(request, *page, tick);
+  co_return page;
+}
+
+const ReadDirectoryResponse* MetadataCache::find_cached_page(
+    const ReadDirectoryRequest& request) const {
+  const auto directory = directories_.find(request.directory);
+  if (directory == directories_.end()) return nullptr;
+  const auto page = directory->second.pages.find({request.cookie, request.entry_limit});
+  return page == directory->second.pages.end() ? nullptr : &page->second;
+}
+
+void MetadataCache::store_page(const ReadDirectoryRequest& request,
+                               const ReadDirectoryResponse& page, LeaseTick tick) {
+  if (!leases_.covers_read(request.directory, tick)) return;
+  CachedDirectory& directory = directories_[request.directory];
+  if (!directory.pages.try_emplace({request.cookie, request.entry_limit}, page).second) return;
+  size_t byte_count = kTableOverheadFactor * sizeof(page);
+  for (const DirectoryEntry& entry : page.entries) byte_count += sizeof(entry) + entry.name.size();
+  add_bytes(directory, byte_count);
 }
 
 void MetadataCache::record_listed_page(ReadDirectoryRequest request) {
@@ -173,9 +253,11 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_and_store_page(
 bool MetadataCache::is_entry_stable(const EntryName& name, InodeId inode) const {
   constexpr uint16_t kSearchBits = 0111;
   const CachedEntry* entry = find_cached_entry(name);
-  const LeaseSet::Lease* lease = leases_.find_lasting_lease(name.directory);
-  return entry != nullptr && entry->inode == inode && lease != nullptr &&
-         lease->grant.permissions && (lease->grant.permissions->mode & kSearchBits) == kSearchBits;
+  const LeaseSet::Lease* lease = entry != nullptr && entry->inode == inode
+                                     ? leases_.find_lasting_lease(name.directory)
+                                     : paths_.find_lasting_lease(name, inode);
+  return lease != nullptr && lease->grant.permissions &&
+         (lease->grant.permissions->mode & kSearchBits) == kSearchBits;
 }
 
 const Attributes* MetadataCache::find_stable_attributes(InodeId inode) const {
@@ -197,22 +279,30 @@ const MetadataCache::CachedEntry* MetadataCache::find_cached_entry(const EntryNa
   return entry == directory->second.entries.end() ? nullptr : &entry->second;
 }
 
-std::optional<Result<Attributes>> MetadataCache::find_entry(const LookupRequest& request,
-                                                            LookupDetail detail) {
-  const CachedEntry* entry = find_cached_entry(request.entry);
+std::optional<CachedLookup> MetadataCache::find_entry(const EntryName& name, LookupDetail detail) {
+  std::optional<CachedLookup> cached = find_content_entry(name, detail);
+  return cached || detail == LookupDetail::kCurrentAttributes ? cached : paths_.find_entry(name);
+}
+
+std::optional<CachedLookup> MetadataCache::find_content_entry(const EntryName& name,
+                                                              LookupDetail detail) {
+  const CachedEntry* entry = find_cached_entry(name);
   if (entry == nullptr) return std::nullopt;
-  const LeaseSet::Lease* lease = leases_.use_lease(request.entry.directory);
+  const LeaseSet::Lease* lease = leases_.use_lease(name.directory);
   if (lease == nullptr || !lease->grant.permissions) return std::nullopt;
   record_coverage("lease.lookup_from_cache");
-  if (!reelfs::check_access(request.credentials, *lease->grant.permissions, FileType::kDirectory,
-                            kAccessExecute)) {
-    return make_error(ErrorCode::kAccessDenied);
-  }
-  if (entry->inode == InodeId()) return make_error(ErrorCode::kNotFound);
-  if (!needs_inode(*entry, detail)) return *entry->directory_attributes;
+  const Permissions permissions = *lease->grant.permissions;
+  if (entry->inode == InodeId()) return CachedLookup{permissions};
+  if (!needs_inode(*entry, detail))
+    return CachedLookup{permissions, entry->directory_attributes.get()};
   const CachedInode* cached = find_inode(entry->inode);
   if (cached == nullptr) return std::nullopt;
-  return cached->attributes;
+  return CachedLookup{permissions, &cached->attributes};
+}
+
+std::optional<Permissions> MetadataCache::find_directory_permissions(InodeId directory) {
+  const LeaseSet::Lease* lease = leases_.use_lease(directory);
+  return lease != nullptr ? lease->grant.permissions : paths_.find_permissions(directory);
 }
 
 const MetadataCache::CachedInode* MetadataCache::find_inode(InodeId inode) {
@@ -235,8 +325,7 @@ Task<const MetadataCache::CachedInode*> MetadataCache::revalidate_inode(InodeId 
 void MetadataCache::store_entry(const EntryName& entry, const Attributes* attributes,
                                 LeaseTick tick) {
   if (attributes != nullptr) store_inode(*attributes, tick);
-  const LeaseSet::Lease* lease = leases_.find_lease(entry.directory);
-  if (lease == nullptr || lease->first_tick > tick) return;
+  if (!leases_.covers_read(entry.directory, tick)) return;
   CachedDirectory& directory = directories_[entry.directory];
   const auto [iterator, is_new] = directory.entries.try_emplace(entry.name);
   if (!is_new) return;
@@ -293,6 +382,7 @@ LeaseTick MetadataCache::begin_read() {
   if (client_.get_metadata_budget().is_exhausted() ||
       leases_.get_directory_count() > kMaximumTrackedDirectoryCount) {
     leases_.clear_leases();
+    paths_.clear_entries();
   }
   return leases_.get_tick();
 }

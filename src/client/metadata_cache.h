@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/lease_set.h"
+#include "client/path_cache.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
@@ -25,14 +26,17 @@ class MetadataCache {
   MetadataCache(Client& client, Route& route);
 
   Task<Result<Attributes>> lookup_entry(LookupRequest request, LookupDetail detail);
+  // Answers a lookup with kDirectoryIdentity if that needs neither the cluster nor the
+  // supplementary groups, which `request` may omit.
+  std::optional<Result<Attributes>> find_entry_without_groups(const LookupRequest& request);
   Task<Result<Attributes>> get_attributes(InodeId inode);
   Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
   Task<Result<std::string>> read_symlink(InodeId inode);
   Task<Result<OpenResponse>> open_file(OpenRequest request);
-  // Always asks the cluster. A page with attributes is cached for the lookups that usually follow;
-  // one without them is read again with attributes if such lookups do follow.
+  // A page with attributes comes from the cluster, and is cached for the lookups that usually
+  // follow. One without them is read again with attributes if such lookups do follow.
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
-  Task<> release_leases() { return leases_.release_leases(); }
+  Task<> release_leases();
 
   // These describe what cannot change within ClientOptions::recall_delay.
   // True if `name` refers to `inode`, and every user may look it up.
@@ -49,6 +53,8 @@ class MetadataCache {
 
   struct CachedDirectory {
     absl::flat_hash_map<std::string, CachedEntry> entries;
+    // Pages without attributes, by their first cookie and entry limit.
+    absl::flat_hash_map<std::pair<DirectoryCookie, uint32_t>, ReadDirectoryResponse> pages;
     // The keys of inodes_ that the directory's lease covers.
     std::vector<InodeId> inodes;
     size_t byte_count = 0;
@@ -68,6 +74,14 @@ class MetadataCache {
     uint32_t miss_count = 0;
   };
 
+  // Acquires or renews the lease under which a repeated lookup would be cached.
+  Task<> prepare_lookup(const EntryName& name, LookupDetail detail);
+  Task<Result<ReadDirectoryResponse>> read_names(ReadDirectoryRequest request);
+  [[nodiscard]] const ReadDirectoryResponse* find_cached_page(
+      const ReadDirectoryRequest& request) const;
+  void store_page(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
+                  LeaseTick tick);
+
   void record_listed_page(ReadDirectoryRequest request);
   // Counts a miss in `directory`. Returns a page of it whose attributes are now worth fetching.
   std::optional<ReadDirectoryRequest> take_page_to_prefetch(InodeId directory);
@@ -80,7 +94,9 @@ class MetadataCache {
   [[nodiscard]] const CachedEntry* find_cached_entry(const EntryName& name) const;
 
   // These return nothing unless a valid lease covers the answer.
-  std::optional<Result<Attributes>> find_entry(const LookupRequest& request, LookupDetail detail);
+  std::optional<CachedLookup> find_entry(const EntryName& name, LookupDetail detail);
+  std::optional<CachedLookup> find_content_entry(const EntryName& name, LookupDetail detail);
+  std::optional<Permissions> find_directory_permissions(InodeId directory);
   const CachedInode* find_inode(InodeId inode);
   // Renews the expired lease that covers the cached `inode`, which may make it valid again.
   Task<const CachedInode*> revalidate_inode(InodeId inode);
@@ -105,6 +121,7 @@ class MetadataCache {
   size_t byte_count_ = 0;
   MemoryBudget::Reservation reservation_;
   LeaseSet leases_;
+  PathCache paths_;
 };
 
 }  // namespace reelfs::client

@@ -56,6 +56,15 @@ Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryNam
       co_await cache_.lookup_entry({std::move(credentials), std::move(entry)}, detail));
 }
 
+std::optional<Result<Attributes>> Session::find_entry_without_groups(Credentials credentials,
+                                                                     EntryName entry) {
+  if (has_ended_) return std::nullopt;
+  if (squashes_root_) squash_root(credentials);
+  auto reply = cache_.find_entry_without_groups({std::move(credentials), std::move(entry)});
+  if (!reply) return std::nullopt;
+  return merge_local_state(std::move(*reply));
+}
+
 Task<Status> Session::check_access(Credentials credentials, InodeId inode, uint8_t access_mask) {
   CO_RETURN_IF_ERROR(check_not_ended());
   if (squashes_root_) squash_root(credentials);
@@ -65,6 +74,7 @@ Task<Status> Session::check_access(Credentials credentials, InodeId inode, uint8
 
 Task<Result<ReadDirectoryResponse>> Session::read_directory(ReadDirectoryRequest request) {
   CO_RETURN_IF_ERROR(check_not_ended());
+  if (squashes_root_) squash_root(request.credentials);
   co_return co_await cache_.read_directory(std::move(request));
 }
 

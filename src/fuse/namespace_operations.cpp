@@ -22,12 +22,19 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
 
 // The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
 Task<Status> serve_lookup(Request& request, KernelName name) {
-  const Credentials credentials = request.read_credentials();
-  auto attributes = co_await request.get_session()->lookup_entry(
-      credentials, request.get_entry(name), client::LookupDetail::kDirectoryIdentity);
+  client::Session& session = *request.get_session();
+  auto reply =
+      session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name));
+  if (!reply) {
+    reply = co_await session.lookup_entry(request.read_credentials(), request.get_entry(name),
+                                          client::LookupDetail::kDirectoryIdentity);
+  }
+  Result<Attributes>& attributes = *reply;
   if (attributes) {
-    CO_RETURN_IF_ERROR(
-        co_await check_special_file_access(request.get_thread_id(), credentials, *attributes));
+    if (attributes->type == FileType::kFifo || attributes->type == FileType::kSocket) {
+      CO_RETURN_IF_ERROR(co_await check_special_file_access(
+          request.get_thread_id(), request.read_credentials(), *attributes));
+    }
     if (co_await request.get_state().rename_races.record_lookup(request.get_thread_id(), name,
                                                                 attributes->inode)) {
       request.reply_with_alias(name, *attributes);

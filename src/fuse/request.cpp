@@ -12,12 +12,16 @@ void Request::set_session(std::shared_ptr<client::Session> session) {
   start_observation_ = {session_->get_id(), session_->get_round_count()};
 }
 
-Credentials Request::read_credentials() const {
+Credentials Request::get_primary_credentials() const {
   const fuse_ctx& caller = *fuse_req_ctx(handle_);
-  Credentials credentials{UserId(caller.uid), GroupId(caller.gid)};
+  return {UserId(caller.uid), GroupId(caller.gid)};
+}
+
+Credentials Request::read_credentials() const {
+  Credentials credentials = get_primary_credentials();
   // No check of root depends on its groups.
   if (credentials.user != kRootUser) {
-    credentials.supplementary_groups = state_.groups.read_groups(caller.pid);
+    credentials.supplementary_groups = state_.groups.read_groups(get_thread_id());
   }
   return credentials;
 }

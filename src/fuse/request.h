@@ -24,6 +24,8 @@ class Request {
   [[nodiscard]] const std::shared_ptr<client::Session>& get_session() const { return session_; }
   void set_session(std::shared_ptr<client::Session> session);
 
+  // Omits the supplementary groups, whose reading costs more than a cached lookup.
+  [[nodiscard]] Credentials get_primary_credentials() const;
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
   [[nodiscard]] InodeId get_inode(KernelNodeId node) const {

@@ -16,10 +16,7 @@ Task<Status> check_special_file_access(pid_t thread_id, const Credentials& crede
   const auto check_rights = [&](uint8_t access_mask) {
     return check_access(credentials, get_permissions(attributes), attributes.type, access_mask);
   };
-  if ((attributes.type != FileType::kFifo && attributes.type != FileType::kSocket) ||
-      check_rights(kAccessRead | kAccessWrite)) {
-    co_return Status();
-  }
+  if (check_rights(kAccessRead | kAccessWrite)) co_return Status();
   const auto access_mask =
       parse_required_access(co_await read_system_call(thread_id), attributes.type);
   co_return access_mask ? check_rights(*access_mask) : Status();

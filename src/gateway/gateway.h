@@ -39,8 +39,10 @@ class Gateway {
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
-  Task<Result<std::optional<LeaseGrant>>> execute_request(AcquireLeaseRequest request) {
-    return lease_broker_.acquire_lease(request);
+  template <LeaseScope kScope>
+  Task<Result<std::optional<LeaseGrant>>> execute_request(
+      AcquireScopedLeaseRequest<kScope> request) {
+    return lease_broker_.acquire_lease(request.holder, {request.directory, kScope});
   }
   Task<Result<std::vector<LeaseRecall>>> execute_request(PollRecallsRequest request) {
     return lease_broker_.poll_recalls(std::move(request));

@@ -20,39 +20,52 @@ LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
       lease_limit_(options.lease_limit),
       address_{router.get_own_node(), router.get_endpoint().get_lane().value(),
                get_loop().generate_random()},
-      grants_([this](InodeId directory) { return fetch_grant(directory); }),
-      recalls_([this](InodeId directory) { return recall_from_holders(directory); }) {
-  router.get_endpoint().register_handler<metadata::RecallLeaseRequest>(
-      PeerRole::kNode, [this](metadata::RecallLeaseRequest request, rpc::CallContext) {
-        return recall_lease(request);
-      });
+      grants_([this](LeaseKey key) { return fetch_grant(key); }),
+      recalls_([this](LeaseKey key) { return recall_from_holders(key); }) {
+  register_recall_handler<LeaseScope::kContent>();
+  register_recall_handler<LeaseScope::kPath>();
   tasks_.spawn_task(remove_expired_state());
 }
 
-Task<Result<std::optional<LeaseGrant>>> LeaseBroker::acquire_lease(AcquireLeaseRequest request) {
-  CO_RETURN_IF_ERROR(check_holder_limit(request.holder));
+template <LeaseScope kScope>
+void LeaseBroker::register_recall_handler() {
+  using Request = metadata::RecallLeaseRequest<kScope>;
+  router_.get_endpoint().register_handler<Request>(
+      PeerRole::kNode, [this](Request request, rpc::CallContext) {
+        return recall_lease({request.directory, kScope}, request.incarnation);
+      });
+}
+
+Task<Result<std::optional<LeaseGrant>>> LeaseBroker::acquire_lease(LeaseHolderId holder,
+                                                                   LeaseKey key) {
+  CO_RETURN_IF_ERROR(check_holder_limit(holder));
   if (lease_count_ >= lease_limit_) {
     co_return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} leases",
                          lease_limit_);
   }
   // The client is noted first, because a recall can overtake the shard's reply.
   const TimePoint expiry = get_loop().get_time() + kLeaseExpiryWait;
-  find_or_add_holder(request.holder)->expiry = expiry;
-  if (expiries_[request.directory].insert_or_assign(request.holder, expiry).second) ++lease_count_;
-  co_return co_await grants_.read_value(request.directory);
+  find_or_add_holder(holder)->expiry = expiry;
+  if (expiries_[key].insert_or_assign(holder, expiry).second) ++lease_count_;
+  co_return co_await grants_.read_value(key);
 }
 
-Task<Result<std::optional<LeaseGrant>>> LeaseBroker::fetch_grant(InodeId directory) {
-  const metadata::LeasePartitionRequest request{directory, address_};
-  CO_ASSIGN_OR_RETURN(
-      const std::optional<metadata::PartitionLease> home,
-      co_await router_.call_leader(get_home_shard(directory), request, kGrantTimeout));
+Task<Result<std::optional<metadata::PartitionLease>>> LeaseBroker::lease_partition(LeaseKey key,
+                                                                                   ShardId shard) {
+  return visit_lease_scope(key.scope, [&]<LeaseScope kScope> {
+    return router_.call_leader(
+        shard, metadata::LeasePartitionRequest<kScope>{key.directory, address_}, kGrantTimeout);
+  });
+}
+
+Task<Result<std::optional<LeaseGrant>>> LeaseBroker::fetch_grant(LeaseKey key) {
+  CO_ASSIGN_OR_RETURN(const std::optional<metadata::PartitionLease> home,
+                      co_await lease_partition(key, get_home_shard(key.directory)));
   if (!home) co_return std::nullopt;
   LeaseGrant grant{{home->epoch}, home->permissions};
   std::vector<Task<Result<std::optional<metadata::PartitionLease>>>> calls;
   calls.reserve(home->other_shards.size());
-  for (const ShardId shard : home->other_shards)
-    calls.push_back(router_.call_leader(shard, request, kGrantTimeout));
+  for (const ShardId shard : home->other_shards) calls.push_back(lease_partition(key, shard));
   for (const auto& lease : co_await wait_for_all(std::move(calls))) {
     if (!lease.has_value() || !*lease) co_return std::nullopt;
     grant.epochs.push_back((*lease)->epoch);
@@ -83,19 +96,19 @@ Task<Result<std::vector<LeaseRecall>>> LeaseBroker::poll_recalls(PollRecallsRequ
   co_return recalls;
 }
 
-Task<Result<rpc::Empty>> LeaseBroker::recall_lease(metadata::RecallLeaseRequest request) {
-  if (request.incarnation != address_.incarnation) {
+Task<Result<rpc::Empty>> LeaseBroker::recall_lease(LeaseKey key, uint64_t incarnation) {
+  if (incarnation != address_.incarnation) {
     co_return make_error(ErrorCode::kUnavailable, "the gateway has restarted since the grant");
   }
-  co_return co_await recalls_.read_value(request.directory);
+  co_return co_await recalls_.read_value(key);
 }
 
-Task<rpc::Empty> LeaseBroker::recall_from_holders(InodeId directory) {
-  const auto node = expiries_.extract(directory);
+Task<rpc::Empty> LeaseBroker::recall_from_holders(LeaseKey key) {
+  const auto node = expiries_.extract(key);
   if (!node) co_return rpc::Empty();
   lease_count_ -= node.mapped().size();
   const TimePoint now = get_loop().get_time();
-  const LeaseRecall recall{RecallId(get_loop().generate_random()), directory};
+  const LeaseRecall recall{RecallId(get_loop().generate_random()), key.directory};
   const auto progress = std::make_shared<RecallProgress>();
   TimePoint last_expiry = now;
   for (const auto& [id, expiry] : node.mapped()) {
@@ -143,7 +156,7 @@ Task<> LeaseBroker::remove_expired_state() {
         return pending.expiry + kBrokerCleanupInterval < now;
       });
     }
-    for (auto& [directory, expiries] : expiries_) {
+    for (auto& [key, expiries] : expiries_) {
       lease_count_ -=
           absl::erase_if(expiries, [now](const auto& expiry) { return expiry.second < now; });
     }

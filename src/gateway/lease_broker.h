@@ -21,7 +21,7 @@ class LeaseBroker {
   LeaseBroker(ShardRouter& router, const metadata::Options& options);
 
   // At a limit, both fail with kUnavailable, and the client reads without its cache.
-  Task<Result<std::optional<LeaseGrant>>> acquire_lease(AcquireLeaseRequest request);
+  Task<Result<std::optional<LeaseGrant>>> acquire_lease(LeaseHolderId holder, LeaseKey key);
   Task<Result<std::vector<LeaseRecall>>> poll_recalls(PollRecallsRequest request);
 
  private:
@@ -46,9 +46,13 @@ class LeaseBroker {
     WaitList polls;
   };
 
-  Task<Result<std::optional<LeaseGrant>>> fetch_grant(InodeId directory);
-  Task<Result<rpc::Empty>> recall_lease(metadata::RecallLeaseRequest request);
-  Task<rpc::Empty> recall_from_holders(InodeId directory);
+  template <LeaseScope kScope>
+  void register_recall_handler();
+  Task<Result<std::optional<metadata::PartitionLease>>> lease_partition(LeaseKey key,
+                                                                        ShardId shard);
+  Task<Result<std::optional<LeaseGrant>>> fetch_grant(LeaseKey key);
+  Task<Result<rpc::Empty>> recall_lease(LeaseKey key, uint64_t incarnation);
+  Task<rpc::Empty> recall_from_holders(LeaseKey key);
   [[nodiscard]] Status check_holder_limit(LeaseHolderId id) const;
   std::shared_ptr<Holder> find_or_add_holder(LeaseHolderId id);
   Task<> remove_expired_state();
@@ -61,10 +65,10 @@ class LeaseBroker {
   metadata::LeaseBrokerAddress address_;
   absl::flat_hash_map<LeaseHolderId, std::shared_ptr<Holder>> holders_;
   // The end of each client's lease on a directory, whether or not the shards have granted it yet.
-  absl::flat_hash_map<InodeId, absl::btree_map<LeaseHolderId, TimePoint>> expiries_;
-  ReadCoalescer<InodeId, Result<std::optional<LeaseGrant>>> grants_;
+  absl::flat_hash_map<LeaseKey, absl::btree_map<LeaseHolderId, TimePoint>> expiries_;
+  ReadCoalescer<LeaseKey, Result<std::optional<LeaseGrant>>> grants_;
   // The partitions of a directory recall separately. Each waits for the recalls that precede it.
-  ReadCoalescer<InodeId, rpc::Empty> recalls_;
+  ReadCoalescer<LeaseKey, rpc::Empty> recalls_;
   WaitList cleanup_;
   TaskScope tasks_;
 };

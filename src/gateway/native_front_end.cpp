@@ -75,7 +75,8 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
       SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, AllocateRequest,
       SeekRequest, SetLockRequest, TestLockRequest, CreateSessionRequest, KeepAliveRequest,
-      CloseSessionRequest, AcquireLeaseRequest, PollRecallsRequest>(router, gateway);
+      CloseSessionRequest, AcquireLeaseRequest, AcquirePathLeaseRequest, PollRecallsRequest>(
+      router, gateway);
 }
 
 }  // namespace reelfs::gateway

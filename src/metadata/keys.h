@@ -23,7 +23,7 @@ enum class Table : uint8_t {
   kAdoptionCounter = 10,   // none: AdoptionNumber
   kActivePartition = 11,   // directory: rpc::Empty
   kOrphan = 12,            // inode: rpc::Empty
-  kLeasedDirectory = 13,   // directory: rpc::Empty
+  kLeasedDirectory = 13,   // directory, and 1 for LeaseScope::kPath: rpc::Empty
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.
   kInlineData = 32,          // inode: the bytes, not encoded
   kBlock = 33,               // inode, block index: ExtentList

@@ -41,15 +41,19 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler(find_reply);
 }
 
+template <LeaseScope kScope>
+Task<Result<std::optional<PartitionLease>>> grant_partition_lease(
+    ShardLeader& leader, LeasePartitionRequest<kScope> request) {
+  return leader.get_leases().grant_lease({request.directory, kScope}, request.broker);
+}
+
 void register_namespace_handlers(MetadataService& service) {
   service.register_handler<GetAttributesRequest>(
       [](ShardLeader& leader, GetAttributesRequest request) {
         return leader.get_directory_reader().read_complete_attributes(request.inode);
       });
-  service.register_handler<LeasePartitionRequest>(
-      [](ShardLeader& leader, LeasePartitionRequest request) {
-        return leader.get_leases().grant_lease(request);
-      });
+  service.register_handler(grant_partition_lease<LeaseScope::kContent>);
+  service.register_handler(grant_partition_lease<LeaseScope::kPath>);
   service.register_handler(read_counters);
   service.register_handler(read_entry);
   service.register_handler(read_inodes);

@@ -60,11 +60,6 @@ Task<Result<std::vector<storage::Row>>> ShardLeader::scan_table(Table table) {
       });
 }
 
-Status ShardLeader::admit_inode_change(storage::View& view, InodeId inode) {
-  const Result<InodeRow> row = load_inode(view, inode);
-  return row.has_value() ? leases_.admit_change({get_lease_directory(inode, *row)}) : Status();
-}
-
 // The first leader of the root's shard creates the root directory.
 Task<Status> ShardLeader::initialize_shard() {
   return leadership_->evaluate_step([this](storage::View& view) -> Status {

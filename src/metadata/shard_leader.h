@@ -66,7 +66,7 @@ class ShardLeader {
       if (const auto recorded = load_request_history(*this, view, id).reply) {
         return Result<Reply>(tl::in_place, decode_reply<typename Reply::value_type>(*recorded));
       }
-      is_leased = !admit_inode_change(view, inode);
+      is_leased = !leases_.admit_change(list_changed_leases(view, inode));
       if (is_leased) return make_error(ErrorCode::kConflict);
       const AdoptionNumber adoption = load_adoption_counter(view);
       Reply new_reply = body(view);
@@ -121,7 +121,6 @@ class ShardLeader {
 
  private:
   Task<Status> initialize_shard();
-  Status admit_inode_change(storage::View& view, InodeId inode);
 
   MetadataService& service_;
   ShardRouter& router_;

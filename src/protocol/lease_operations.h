@@ -1,9 +1,7 @@
 // Leases let a client cache what it reads and stay linearizable.
 //
-// A lease on a directory covers its names, misses, permissions and attributes, and the attributes
-// and content of the files that were created in it (Attributes::parent) on the granting shards.
-// None of these changes until every holder has acknowledged a recall or its lease has expired. A
-// client may cache the reply to any read that it sends after it has received a grant.
+// Nothing that a lease covers changes until every holder has acknowledged a recall or its lease has
+// expired. A client may cache the reply to any read that it sends after it has received a grant.
 #pragma once
 
 #include <optional>
@@ -18,6 +16,39 @@ namespace reelfs {
 inline constexpr Duration kLeaseDuration = 1s;
 // How long grantors wait for a silent holder. The margin allows for clock rates that differ by 10%.
 inline constexpr Duration kLeaseExpiryWait = kLeaseDuration * 11 / 10;
+
+// What a lease on a directory covers.
+enum class LeaseScope : uint8_t {
+  // Its names, misses, permissions and attributes, and the attributes and content of the files that
+  // were created in it (Attributes::parent) on the granting shards.
+  kContent,
+  // Its permissions, and the names of the subdirectories that exist.
+  kPath,
+};
+
+// Returns `function.operator()<scope>()`, which selects the message types of that scope.
+template <typename Function>
+auto visit_lease_scope(LeaseScope scope, Function function) {
+  return scope == LeaseScope::kContent ? function.template operator()<LeaseScope::kContent>()
+                                       : function.template operator()<LeaseScope::kPath>();
+}
+
+struct LeaseKey {
+  InodeId directory;
+  LeaseScope scope = LeaseScope::kContent;
+
+  friend auto operator<=>(const LeaseKey&, const LeaseKey&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash,
+                            const LeaseKey& key) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), key.directory, key.scope);
+  }
+};
+
+// Returns the directory whose content lease covers an inode. `parent` is Attributes::parent.
+constexpr InodeId get_lease_directory(InodeId inode, FileType type, InodeId parent) {
+  return type == FileType::kDirectory ? inode : parent;
+}
 
 // Random identities.
 using LeaseHolderId = StrongId<struct LeaseHolderIdTag, uint64_t>;
@@ -41,14 +72,18 @@ struct LeaseGrant {
 
 // The response is empty if the directory has changed recently. The holder must poll the same lane
 // for kLeaseDuration, and discard a grant if a recall of the directory arrives before it.
-struct AcquireLeaseRequest {
-  static constexpr MethodId kMethod{350};
+// A recall names no scope, so a client uses one holder id per scope.
+template <LeaseScope kScope>
+struct AcquireScopedLeaseRequest {
+  static constexpr MethodId kMethod{kScope == LeaseScope::kContent ? 350 : 352};
   using Response = std::optional<LeaseGrant>;
 
   LeaseHolderId holder;
   InodeId directory;
   RequestProofs proofs;
 };
+using AcquireLeaseRequest = AcquireScopedLeaseRequest<LeaseScope::kContent>;
+using AcquirePathLeaseRequest = AcquireScopedLeaseRequest<LeaseScope::kPath>;
 
 struct LeaseRecall {
   RecallId id;

@@ -29,6 +29,13 @@ Status check_access(const Credentials& credentials, const Permissions& permissio
   return {};
 }
 
+bool depends_on_groups(const Credentials& credentials, const Permissions& permissions,
+                       uint8_t access_mask) {
+  return !has_owner_rights(credentials, permissions.user) &&
+         !is_group_member(credentials, permissions.group) &&
+         ((permissions.mode ^ (permissions.mode >> 3)) & access_mask) != 0;
+}
+
 void squash_root(Credentials& credentials) {
   if (credentials.user == kRootUser) credentials.user = UserId(kAnonymousId);
   if (credentials.group == GroupId()) credentials.group = GroupId(kAnonymousId);

@@ -33,6 +33,9 @@ inline Permissions get_permissions(const Attributes& attributes) {
 // Returns kAccessDenied unless `credentials` have every right in `access_mask`.
 Status check_access(const Credentials& credentials, const Permissions& permissions, FileType type,
                     uint8_t access_mask);
+// True if check_access could give another result with more supplementary groups.
+[[nodiscard]] bool depends_on_groups(const Credentials& credentials, const Permissions& permissions,
+                                     uint8_t access_mask);
 // Replaces user and group 0 by kAnonymousId.
 void squash_root(Credentials& credentials);
 // Accepts any 1 to 255 bytes without '/' and NUL, other than "." and "..".

@@ -15,7 +15,7 @@ using ClientRequest =
                  SetExtendedAttributeRequest, GetUsageRequest, OpenRequest, ReadRequest,
                  WriteRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
                  CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, ListNodesRequest,
-                 AcquireLeaseRequest, PollRecallsRequest>;
+                 AcquireLeaseRequest, PollRecallsRequest, AcquirePathLeaseRequest>;
 
 struct RequestScript {
   // Otherwise an administrator sends the requests, which the access checks do not filter.

@@ -36,6 +36,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"lease.change_skips_recall", {"lease"}, {"isolate_client"}},
       {"lease.client_ignores_expiry", {"lease"}, {"isolate_client"}},
       {"lease.gateway_skips_wait", {"lease"}, {"isolate_client"}},
+      {"lease.move_keeps_path", {"path_lease"}, {"isolate_client"}},
       {"lease.new_leader_skips_wait", {"lease"}, {"kill_all_nodes"}},
       {"metadata.drop_request_record", {"append"}, {"block_client_links"}},
       {"metadata.participant_aborts_on_timeout", {"move"}, {"isolate_node", "pause_node"}},

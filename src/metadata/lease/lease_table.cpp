@@ -19,46 +19,28 @@ constexpr Duration kPenaltyResetAge = kLeaseDuration;
 constexpr Duration kLeaseRetention = 60s;
 constexpr size_t kMaximumLeasedDirectoryCount = 16384;
 
-Key make_lease_key(InodeId directory) { return {Table::kLeasedDirectory, directory.value}; }
+// Release 0.1.0 reads a path lease's row as that of a content lease, which covers more.
+Key make_lease_row_key(LeaseKey key) {
+  if (key.scope == LeaseScope::kContent) return {Table::kLeasedDirectory, key.directory.value};
+  return {Table::kLeasedDirectory, key.directory.value, static_cast<uint64_t>(key.scope)};
+}
 
-struct ChangedDirectoryCollector {
-  void operator()(const SetEntry& effect) const { directories.push_back(effect.entry.directory); }
-  void operator()(const AddToLinkCount& effect) const {
-    if (const Result<InodeRow> row = load_inode(view, effect.inode)) {
-      directories.push_back(get_lease_directory(effect.inode, *row));
-    }
-  }
-  // These change nothing that a client can have read.
-  void operator()(const CreateInode& /*effect*/) const {}
-  void operator()(const MarkPartitionIdle& /*effect*/) const {}
-  void operator()(const SetIdleCounters& /*effect*/) const {}
-  void operator()(const auto& effect) const { directories.push_back(effect.directory); }
-
-  storage::View& view;
-  DirectoryList& directories;
-};
+LeaseKey parse_lease_row_key(std::string_view row_key) {
+  const LeaseKey content_key{InodeId(Key::parse_integer(row_key, 0)), LeaseScope::kContent};
+  if (row_key == std::string_view(make_lease_row_key(content_key))) return content_key;
+  return {content_key.directory, LeaseScope::kPath};
+}
 
 }  // namespace
 
-InodeId get_lease_directory(InodeId inode, const InodeRow& row) {
-  return row.type == FileType::kDirectory ? inode : row.parent;
-}
-
-DirectoryList list_changed_directories(storage::View& view, const ShardSteps& steps) {
-  DirectoryList directories;
-  for (const Effect& effect : steps.effects)
-    std::visit(ChangedDirectoryCollector{view, directories}, effect);
-  return directories;
-}
-
-LeaseTable::PendingChange::PendingChange(LeaseTable& table, DirectoryList directories)
-    : table_(table), directories_(std::move(directories)) {
-  for (const InodeId directory : directories_) ++table_.pending_change_counts_[directory];
+LeaseTable::PendingChange::PendingChange(LeaseTable& table, LeaseKeyList keys)
+    : table_(table), keys_(std::move(keys)) {
+  for (const LeaseKey key : keys_) ++table_.pending_change_counts_[key];
 }
 
 LeaseTable::PendingChange::~PendingChange() {
-  for (const InodeId directory : directories_) {
-    const auto count = table_.pending_change_counts_.find(directory);
+  for (const LeaseKey key : keys_) {
+    const auto count = table_.pending_change_counts_.find(key);
     if (--count->second == 0) table_.pending_change_counts_.erase(count);
   }
 }
@@ -69,62 +51,63 @@ Task<Status> LeaseTable::recover_state() {
   const TimePoint expiry = get_loop().get_time() + kLeaseExpiryWait;
   for (const storage::Row& row : rows) {
     record_coverage("lease.inherited");
-    LeasedDirectory& state = add_directory(InodeId(Key::parse_integer(row.key, 0)));
+    LeasedDirectory& state = add_directory(parse_lease_row_key(row.key));
     if (!is_bug_planted("lease.new_leader_skips_wait")) state.inherited_expiry = expiry;
   }
   leader_.spawn_task(remove_unused_state());
   co_return {};
 }
 
-Task<Result<std::optional<PartitionLease>>> LeaseTable::grant_lease(LeasePartitionRequest request) {
-  const InodeId directory = request.directory;
-  const bool is_home = leader_.get_shard_id() == get_home_shard(directory);
+Task<Result<std::optional<PartitionLease>>> LeaseTable::grant_lease(LeaseKey key,
+                                                                    LeaseBrokerAddress broker) {
+  const bool is_home = leader_.get_shard_id() == get_home_shard(key.directory);
   // The inode of a new directory may still be an intent.
-  CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents({make_inode_claim(directory)}));
+  CO_RETURN_IF_ERROR(
+      co_await leader_.get_locks().wait_for_intents({make_inode_claim(key.directory)}));
   // A refusal is always safe, so it needs no confirmation.
-  if (!is_leasable(directory)) co_return std::nullopt;
+  if (!is_leasable(key)) co_return std::nullopt;
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<std::optional<PartitionLease>> {
         PartitionLease lease;
-        if (const auto partition = view.get_row<PartitionRow>(make_partition_key(directory))) {
+        if (const auto partition = view.get_row<PartitionRow>(make_partition_key(key.directory))) {
           lease.permissions = partition->permissions;
         }
-        for (const LayoutEntry& entry : is_home ? load_layout(view, directory) : LayoutRow()) {
+        for (const LayoutEntry& entry : is_home ? load_layout(view, key.directory) : LayoutRow()) {
           if (entry.shard != leader_.get_shard_id()) lease.other_shards.push_back(entry.shard);
         }
-        const bool is_marked = view.get_value(make_lease_key(directory)).has_value();
-        if (!is_leasable(directory)) return std::nullopt;
-        if (!is_marked) view.put_row(make_lease_key(directory), rpc::Empty());
-        LeasedDirectory& state = add_directory(directory);
+        const bool is_marked = view.get_value(make_lease_row_key(key)).has_value();
+        if (!is_leasable(key)) return std::nullopt;
+        if (!is_marked) view.put_row(make_lease_row_key(key), rpc::Empty());
+        LeasedDirectory& state = add_directory(key);
         state.last_grant_time = get_loop().get_time();
-        state.brokers[request.broker] = state.last_grant_time + kLeaseExpiryWait;
+        state.brokers[broker] = state.last_grant_time + kLeaseExpiryWait;
         lease.epoch = state.epoch;
         return lease;
       });
 }
 
-Status LeaseTable::admit_change(const DirectoryList& directories) {
+Status LeaseTable::admit_change(const LeaseKeyList& keys) {
   Status status;
   expire_recent_changes(get_loop().get_time());
-  for (const InodeId directory : directories) {
-    current_changes_.insert(directory);
-    if (!leased_directories_.contains(directory)) continue;
-    start_recall(directory);
+  for (const LeaseKey key : keys) {
+    current_changes_.insert(key);
+    if (!leased_directories_.contains(key)) continue;
+    start_recall(key);
     if (!is_bug_planted("lease.change_skips_recall")) status = make_error(ErrorCode::kConflict);
   }
   return status;
 }
 
-bool LeaseTable::is_leasable(InodeId directory) {
-  if (const auto state = leased_directories_.find(directory); state != leased_directories_.end()) {
-    return !state->second.is_recalling && !pending_change_counts_.contains(directory);
+bool LeaseTable::is_leasable(LeaseKey key) {
+  if (const auto state = leased_directories_.find(key); state != leased_directories_.end()) {
+    return !state->second.is_recalling && !pending_change_counts_.contains(key);
   }
   const TimePoint now = get_loop().get_time();
   expire_recent_changes(now);
-  const auto penalty = penalties_.find(directory);
+  const auto penalty = penalties_.find(key);
   return leased_directories_.size() < kMaximumLeasedDirectoryCount &&
-         !pending_change_counts_.contains(directory) && !current_changes_.contains(directory) &&
-         !previous_changes_.contains(directory) &&
+         !pending_change_counts_.contains(key) && !current_changes_.contains(key) &&
+         !previous_changes_.contains(key) &&
          (penalty == penalties_.end() || penalty->second.end_time <= now);
 }
 
@@ -136,8 +119,8 @@ void LeaseTable::expire_recent_changes(TimePoint now) {
   window_end_ = now + kStabilityWindow;
 }
 
-LeaseTable::LeasedDirectory& LeaseTable::add_directory(InodeId directory) {
-  const auto [state, is_new] = leased_directories_.try_emplace(directory);
+LeaseTable::LeasedDirectory& LeaseTable::add_directory(LeaseKey key) {
+  const auto [state, is_new] = leased_directories_.try_emplace(key);
   if (is_new) {
     const auto [shard, term, counter] = leader_.issue_id();
     state->second.epoch = {shard, term, counter};
@@ -147,20 +130,20 @@ LeaseTable::LeasedDirectory& LeaseTable::add_directory(InodeId directory) {
   return state->second;
 }
 
-void LeaseTable::start_recall(InodeId directory) {
-  if (!std::exchange(leased_directories_.at(directory).is_recalling, true)) {
-    leader_.spawn_task(run_recall(directory));
+void LeaseTable::start_recall(LeaseKey key) {
+  if (!std::exchange(leased_directories_.at(key).is_recalling, true)) {
+    leader_.spawn_task(run_recall(key));
   }
 }
 
-Task<> LeaseTable::run_recall(InodeId directory) {
+Task<> LeaseTable::run_recall(LeaseKey key) {
   // Leaves the step that called admit_change.
   co_await sleep_for(Duration());
   const TimePoint start_time = get_loop().get_time();
-  const LeasedDirectory state = leased_directories_.at(directory);
+  const LeasedDirectory state = leased_directories_.at(key);
   std::vector<Task<>> recalls;
   for (const auto& [broker, expiry] : state.brokers) {
-    if (expiry > start_time) recalls.push_back(recall_from_broker(directory, broker, expiry));
+    if (expiry > start_time) recalls.push_back(recall_from_broker(key, broker, expiry));
   }
   const bool was_in_use = !recalls.empty();
   co_await wait_for_all(std::move(recalls));
@@ -170,12 +153,12 @@ Task<> LeaseTable::run_recall(InodeId directory) {
   }
   static_cast<void>(
       co_await leader_.get_leadership().evaluate_step([&](storage::View& view) -> Status {
-        view.erase_row(make_lease_key(directory));
+        view.erase_row(make_lease_row_key(key));
         return {};
       }));
-  leased_directories_.erase(directory);
+  leased_directories_.erase(key);
   if (was_in_use) {
-    Penalty& penalty = penalties_[directory];
+    Penalty& penalty = penalties_[key];
     if (start_time - state.first_grant_time >= kPenaltyResetAge) penalty.duration = {};
     penalty.duration = std::clamp(2 * penalty.duration, kFirstPenalty, kMaximumPenalty);
     penalty.end_time = get_loop().get_time() + penalty.duration;
@@ -183,15 +166,17 @@ Task<> LeaseTable::run_recall(InodeId directory) {
   wake_waiters();
 }
 
-Task<> LeaseTable::recall_from_broker(InodeId directory, LeaseBrokerAddress broker,
-                                      TimePoint expiry) {
+Task<> LeaseTable::recall_from_broker(LeaseKey key, LeaseBrokerAddress broker, TimePoint expiry) {
   const ShardRouter& router = leader_.get_router();
   if (broker.node.value < router.get_map().nodes.size()) {
     rpc::Channel& channel =
         router.get_endpoint().get_channel(router.get_map().nodes[broker.node.value].address,
                                           broker.lane, rpc::TrafficClass::kMetadata);
-    if (co_await channel.call(RecallLeaseRequest{directory, broker.incarnation},
-                              expiry - get_loop().get_time())) {
+    const auto send_recall = [&]<LeaseScope kScope> {
+      return channel.call(RecallLeaseRequest<kScope>{key.directory, broker.incarnation},
+                          expiry - get_loop().get_time());
+    };
+    if (co_await visit_lease_scope(key.scope, send_recall)) {
       record_coverage("lease.recalled");
       co_return;
     }
@@ -208,13 +193,13 @@ Task<> LeaseTable::remove_unused_state() {
     absl::erase_if(penalties_, [now](const auto& penalty) {
       return penalty.second.end_time + 4 * penalty.second.duration < now;
     });
-    std::vector<InodeId> unused_directories;
-    for (auto& [directory, state] : leased_directories_) {
+    std::vector<LeaseKey> unused_keys;
+    for (auto& [key, state] : leased_directories_) {
       std::erase_if(state.brokers, [now](const auto& broker) { return broker.second < now; });
-      if (state.last_grant_time + kLeaseRetention < now) unused_directories.push_back(directory);
+      if (state.last_grant_time + kLeaseRetention < now) unused_keys.push_back(key);
     }
-    std::ranges::sort(unused_directories);
-    for (const InodeId directory : unused_directories) start_recall(directory);
+    std::ranges::sort(unused_keys);
+    for (const LeaseKey key : unused_keys) start_recall(key);
   }
 }
 

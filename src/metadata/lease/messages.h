@@ -24,8 +24,9 @@ struct PartitionLease {
   std::vector<ShardId> other_shards;
 };
 
+template <LeaseScope kScope>
 struct LeasePartitionRequest {
-  static constexpr MethodId kMethod{420};
+  static constexpr MethodId kMethod{kScope == LeaseScope::kContent ? 420 : 422};
   using Response = std::optional<PartitionLease>;
 
   InodeId directory;
@@ -33,8 +34,9 @@ struct LeasePartitionRequest {
 };
 
 // Succeeds when no client of the gateway uses a lease on `directory` that it requested earlier.
+template <LeaseScope kScope>
 struct RecallLeaseRequest {
-  static constexpr MethodId kMethod{421};
+  static constexpr MethodId kMethod{kScope == LeaseScope::kContent ? 421 : 423};
   using Response = rpc::Empty;
 
   InodeId directory;

@@ -93,7 +93,7 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(const Plan& plan, L
         [&](storage::View& view) -> Status {
           RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
           RETURN_IF_ERROR(
-              leader_.get_leases().admit_change(list_changed_directories(view, plan.local_steps_)));
+              leader_.get_leases().admit_change(list_changed_leases(view, plan.local_steps_)));
           RETURN_IF_ERROR(on_commit(view));
           RETURN_IF_ERROR(apply_effects(leader_, view, plan.local_steps_, record.commit_time));
           if (is_distributed) view.insert_row(make_commit_key(attempt), record);

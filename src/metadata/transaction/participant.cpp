@@ -18,13 +18,12 @@ Task<Status> Participant::recover_state() {
   for (const storage::Row& row : rows) {
     record_coverage("metadata.intent_recovered");
     const auto intent = storage::decode_row<IntentRow>(row.value);
-    CO_ASSIGN_OR_RETURN(
-        DirectoryList directories,
-        co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
-          return Result<DirectoryList>(list_changed_directories(view, intent.steps));
-        }));
+    CO_ASSIGN_OR_RETURN(LeaseKeyList lease_keys,
+                        co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
+                          return Result<LeaseKeyList>(list_changed_leases(view, intent.steps));
+                        }));
     auto change =
-        std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(), std::move(directories));
+        std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(), std::move(lease_keys));
     auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
     locks->restore_locks(list_claims(intent.steps));
     register_intent({parse_term_scoped_id(leader_.get_shard_id(), row.key)},
@@ -43,10 +42,10 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<IntentId> {
         RETURN_IF_ERROR(validate_checks(view, intent.steps));
-        DirectoryList directories = list_changed_directories(view, intent.steps);
-        RETURN_IF_ERROR(leader_.get_leases().admit_change(directories));
+        LeaseKeyList lease_keys = list_changed_leases(view, intent.steps);
+        RETURN_IF_ERROR(leader_.get_leases().admit_change(lease_keys));
         auto change = std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(),
-                                                                  std::move(directories));
+                                                                  std::move(lease_keys));
         view.insert_row(make_intent_key(id), intent);
         register_intent(id, {std::move(locks), std::move(change), intent.attempt,
                              get_loop().get_time() + kOutcomeQueryDelay});

@@ -128,6 +128,68 @@ TEST_F(LeaseTest, DirectoryThatChangesRarelyIsSoonLeasedAgain) {
   }
 }
 
+TEST_F(LeaseTest, RepeatedListingIsCachedAndRecalled) {
+  const auto count_entries = [&] {
+    return reader_.run_task(reader_.get_session().read_directory({.directory = directory_}))
+        .value()
+        .entries.size();
+  };
+  simulator_.run_for(2s);
+  for (int round = 0; round < 2; ++round) count_entries();
+  const Duration start = simulator_.get_time();
+  EXPECT_EQ(count_entries(), 1);
+  EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+  create_override();
+  EXPECT_EQ(count_entries(), 2);
+}
+
+class PathLeaseTest : public LeaseTest {
+ protected:
+  Task<Result<Attributes>> walk_into_shot(Credentials credentials = {}) {
+    return reader_.get_session().lookup_entry(std::move(credentials), {directory_, "shot"},
+                                              client::LookupDetail::kDirectoryIdentity);
+  }
+  void SetUp() override {
+    simulator_.run_for(2s);
+    for (int round = 0; round < 2; ++round) ASSERT_TRUE(is_ok(reader_.run_task(walk_into_shot())));
+  }
+
+  InodeId shot_ = client_.create_directory(directory_, "shot");
+};
+
+TEST_F(PathLeaseTest, CreatesNeitherRecallNorWaitForThePath) {
+  simulator_.get_network().isolate_host(reader_.get_process().get_host());
+  EXPECT_LT(create_override(), kLeaseDuration / 10);
+  client_.create_directory(directory_, "other_shot");
+  const Duration start = simulator_.get_time();
+  EXPECT_EQ(reader_.run_task(walk_into_shot()).value().inode, shot_);
+  EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+}
+
+TEST_F(PathLeaseTest, MoveRecallsThePath) {
+  ASSERT_TRUE(is_ok(
+      client_.run_task(session_.rename_entry({}, {directory_, "shot"}, {kRootInode, "shot"}))));
+  EXPECT_TRUE(has_error(reader_.run_task(walk_into_shot()), ErrorCode::kNotFound));
+}
+
+TEST_F(PathLeaseTest, GroupsAreNeededOnlyWhereTheyDecide) {
+  const auto find_without_groups = [&] {
+    return reader_.run_task([&]() -> Task<bool> {
+      co_return reader_.get_session()
+          .find_entry_without_groups({UserId(7), GroupId(7)}, {directory_, "shot"})
+          .has_value();
+    }());
+  };
+  EXPECT_TRUE(find_without_groups());
+  ASSERT_TRUE(
+      is_ok(client_.run_task(session_.set_attributes({.inode = directory_, .mode = 0750}))));
+  simulator_.run_for(2s);
+  EXPECT_TRUE(has_error(reader_.run_task(walk_into_shot({UserId(7), GroupId(7)})),
+                        ErrorCode::kAccessDenied));
+  EXPECT_TRUE(is_ok(reader_.run_task(walk_into_shot({UserId(7), GroupId(7), {GroupId(0)}}))));
+  EXPECT_FALSE(find_without_groups());
+}
+
 TEST_F(LeaseTest, ClosedSessionDelaysNoChange) {
   warm_cache();
   ASSERT_TRUE(is_ok(reader_.run_task(reader_.get_session().close_session())));

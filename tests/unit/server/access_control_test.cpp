@@ -222,7 +222,8 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
                      SetExtendedAttributeRequest{id, {}, inode}, OpenRequest{session, {}, inode},
                      ReadRequest{{}, inode}, WriteRequest{id, {}, inode},
                      AllocateRequest{id, {}, inode}, SeekRequest{inode}, SetLockRequest{id, inode},
-                     TestLockRequest{inode}, AcquireLeaseRequest{{}, inode}));
+                     TestLockRequest{inode}, AcquireLeaseRequest{{}, inode},
+                     AcquirePathLeaseRequest{{}, inode}));
     }
   }
   EXPECT_EQ(get_error_code(worker.send_raw(LookupRequest{{}, {kRootInode, ".."}})),

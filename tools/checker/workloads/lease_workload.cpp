@@ -7,10 +7,11 @@ namespace {
 
 // Several directories that are read all the time and changed in turn, so that at any instant some
 // are leased and one is being recalled. Reads overlap: a client that is cut off keeps reading its
-// cache although some of its reads are blocked.
+// cache although some of its reads are blocked. Each has one name, for an entry of `entry_type`.
 class LeaseWorkload final : public Workload {
  public:
-  LeaseWorkload() : Workload("cached reads (P2)", ScopeKind::kNamespace) {}
+  explicit LeaseWorkload(FileType entry_type)
+      : Workload("cached reads (P2)", ScopeKind::kNamespace), entry_type_(entry_type) {}
 
   Task<> read_final_state(Worker& worker) override {
     return record_tree_walk(worker, get_scope(), get_root());
@@ -20,6 +21,7 @@ class LeaseWorkload final : public Workload {
   static constexpr size_t kDirectoryCount = 6;
   static constexpr size_t kMaximumReadCount = 40;
   static constexpr double kMutationProbability = 0.06;
+  static constexpr double kListingProbability = 0.1;
 
   Task<Status> create_files(Worker& worker) override {
     for (size_t index = 0; index < kDirectoryCount; ++index) {
@@ -45,6 +47,9 @@ class LeaseWorkload final : public Workload {
 
   Task<> read_directory(Worker& worker, Semaphore::Permit /*slot*/) {
     const EntryName entry = choose_entry(worker.get_random());
+    if (worker.get_random().generate_bool(kListingProbability)) {
+      co_await record_namespace_call(worker, get_scope(), ListCall{entry.directory});
+    }
     const Outcome outcome = co_await record_namespace_call(worker, get_scope(), LookupCall{entry});
     co_await record_namespace_call(
         worker, get_scope(),
@@ -55,8 +60,14 @@ class LeaseWorkload final : public Workload {
     Random& random = worker.get_random();
     const EntryName entry = choose_entry(random);
     const Outcome outcome = co_await record_namespace_call(worker, get_scope(), LookupCall{entry});
-    Call call = CreateCall{entry, FileType::kRegular, 0644};
-    if (outcome.inode) {
+    Call call = CreateCall{entry, entry_type_, 0644};
+    if (outcome.inode && entry_type_ == FileType::kDirectory) {
+      call = random.choose_value<Call>({RemoveCall{entry, RemoveKind::kDirectory},
+                                        RenameCall{entry, choose_entry(random)},
+                                        ChangeModeCall{entry.directory, 0644}});
+    } else if (outcome.error && outcome.error->code == ErrorCode::kAccessDenied) {
+      call = ChangeModeCall{entry.directory, 0755};
+    } else if (outcome.inode) {
       const InodeId inode = outcome.inode->inode;
       call = random.choose_value<Call>(
           {RemoveCall{entry}, RenameCall{entry, choose_entry(random)},
@@ -70,13 +81,18 @@ class LeaseWorkload final : public Workload {
     return {random.choose_element(directories_), "texture"};
   }
 
+  FileType entry_type_;
   std::vector<InodeId> directories_;
 };
 
 }  // namespace
 
 std::unique_ptr<Workload> create_lease_workload(Random& /*random*/) {
-  return std::make_unique<LeaseWorkload>();
+  return std::make_unique<LeaseWorkload>(FileType::kRegular);
+}
+
+std::unique_ptr<Workload> create_path_lease_workload(Random& /*random*/) {
+  return std::make_unique<LeaseWorkload>(FileType::kDirectory);
 }
 
 }  // namespace reelfs::checker

@@ -23,7 +23,10 @@ class NamespaceCaller {
     REELFS_CHECK(false, "{} is not a namespace call", call.kName);
   }
   Task<Outcome> perform_call(const LookupCall& call) {
-    co_return observe_inode(co_await session_.lookup_entry(credentials_, call.entry));
+    const auto detail = get_loop().generate_random() % 2 == 0
+                            ? client::LookupDetail::kCurrentAttributes
+                            : client::LookupDetail::kDirectoryIdentity;
+    co_return observe_inode(co_await session_.lookup_entry(credentials_, call.entry, detail));
   }
   Task<Outcome> perform_call(const CreateCall& call) {
     const auto response = co_await session_.call(CreateRequest{.credentials = credentials_,

@@ -53,6 +53,7 @@ std::span<const WorkloadFactory> get_workload_factories() {
       {"move", create_move_workload},
       {"hot_directory", create_hot_directory_workload},
       {"lease", create_lease_workload},
+      {"path_lease", create_path_lease_workload},
       {"content", create_content_workload, false},
       {"append", create_append_workload},
       {"lock", create_lock_workload},

@@ -56,6 +56,7 @@ std::unique_ptr<Workload> create_move_workload(Random& random);
 std::unique_ptr<Workload> create_hot_directory_workload(Random& random);
 // Reads that clients answer from their caches, against occasional changes.
 std::unique_ptr<Workload> create_lease_workload(Random& random);
+std::unique_ptr<Workload> create_path_lease_workload(Random& random);
 // Racing writes, truncations, holes and reads in one file.
 std::unique_ptr<Workload> create_content_workload(Random& random);
 // Racing O_APPEND records.
