@@ -9,10 +9,6 @@ namespace reelfs::client {
 namespace {
 
 constexpr size_t kMaximumTrackedDirectoryCount = 65536;
-// A prefetch costs a lease and a page, so it does not pay for a smaller page or for one lookup.
-constexpr size_t kMinimumPrefetchEntryCount = 3;
-constexpr uint32_t kMissesPerPrefetch = 2;
-constexpr size_t kMaximumListedPageCount = 128;
 constexpr uint64_t kListingKeyHash = 0;
 
 InodeId get_covering_directory(const Attributes& attributes) {
@@ -47,7 +43,7 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   const InodeId directory = request.entry.directory;
   std::optional<CachedLookup> cached = find_entry(request.entry, detail);
   if (!cached) {
-    co_await prepare_lookup(request.entry, detail);
+    co_await prepare_lookup(request, detail);
     cached = find_entry(request.entry, detail);
   }
   if (cached) co_return answer_lookup(request.credentials, *cached);
@@ -66,15 +62,17 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   co_return reply;
 }
 
-Task<> MetadataCache::prepare_lookup(const EntryName& name, LookupDetail detail) {
+Task<> MetadataCache::prepare_lookup(const LookupRequest& request, LookupDetail detail) {
+  const EntryName& name = request.entry;
   if (const CachedEntry* entry = find_cached_entry(name)) {
     const InodeId inode = needs_inode(*entry, detail) ? entry->inode : InodeId();
     co_await leases_.acquire_lease(name.directory);
     co_await revalidate_inode(inode);
-  } else if (auto page = take_page_to_prefetch(name.directory)) {
-    co_await prefetch_page(std::move(*page));
   } else if (detail == LookupDetail::kDirectoryIdentity && paths_.contains_entry(name)) {
     co_await paths_.get_leases().acquire_lease(name.directory);
+  } else if (auto page =
+                 prefetches_.record_miss(request, leases_.find_lease(name.directory) != nullptr)) {
+    co_await prefetch_page(std::move(*page));
   } else if (leases_.record_miss(name.directory, compute_crc32c(name.name))) {
     co_await leases_.acquire_lease(name.directory);
   }
@@ -160,9 +158,7 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryR
     co_return co_await read_and_store_page(std::move(request));
   }
   Result<ReadDirectoryResponse> page = co_await read_names(request);
-  if (page.has_value() && page->entries.size() >= kMinimumPrefetchEntryCount) {
-    record_listed_page(std::move(request));
-  }
+  if (page.has_value()) prefetches_.record_listed_page(std::move(request), page->entries.size());
   co_return page;
 }
 
@@ -211,28 +207,10 @@ void MetadataCache::store_page(const ReadDirectoryRequest& request,
   add_bytes(directory, byte_count);
 }
 
-void MetadataCache::record_listed_page(ReadDirectoryRequest request) {
-  std::erase_if(listed_pages_, [&](const ListedPage& page) {
-    return page.request.directory == request.directory && page.request.cookie == request.cookie;
-  });
-  if (listed_pages_.size() == kMaximumListedPageCount) listed_pages_.pop_front();
-  request.with_attributes = true;
-  listed_pages_.push_back({std::move(request)});
-}
-
-std::optional<ReadDirectoryRequest> MetadataCache::take_page_to_prefetch(InodeId directory) {
-  const auto page = std::ranges::find_if(listed_pages_, [&](const ListedPage& listed) {
-    return listed.request.directory == directory;
-  });
-  if (page == listed_pages_.end() || ++page->miss_count < kMissesPerPrefetch) return std::nullopt;
-  ReadDirectoryRequest request = std::move(page->request);
-  listed_pages_.erase(page);
-  return request;
-}
-
 Task<> MetadataCache::prefetch_page(ReadDirectoryRequest request) {
   co_await leases_.acquire_lease(request.directory);
-  if (leases_.use_lease(request.directory) == nullptr) co_return;
+  if (leases_.use_lease(request.directory) == nullptr || !prefetches_.begin_prefetch(request))
+    co_return;
   record_coverage("lease.listing_prefetched");
   // After a failure, the lookups go to the cluster.
   static_cast<void>(co_await read_and_store_page(std::move(request)));
@@ -241,12 +219,15 @@ Task<> MetadataCache::prefetch_page(ReadDirectoryRequest request) {
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_and_store_page(
     ReadDirectoryRequest request) {
   const InodeId directory = request.directory;
+  bool is_complete = request.cookie == DirectoryCookie();
   const LeaseTick tick = begin_read();
   Result<ReadDirectoryResponse> page = co_await client_.call(route_, std::move(request));
-  if (!page.has_value() || leases_.find_lease(directory) == nullptr) co_return page;
+  if (!page.has_value() || !leases_.covers_read(directory, tick)) co_return page;
   for (const DirectoryEntry& entry : page->entries) {
     if (entry.attributes) store_entry({directory, entry.name}, &*entry.attributes, tick);
+    is_complete &= entry.attributes.has_value();
   }
+  if (is_complete && page->is_last_page) directories_[directory].has_all_entries = true;
   co_return page;
 }
 
@@ -276,7 +257,9 @@ const MetadataCache::CachedEntry* MetadataCache::find_cached_entry(const EntryNa
   const auto directory = directories_.find(name.directory);
   if (directory == directories_.end()) return nullptr;
   const auto entry = directory->second.entries.find(name.name);
-  return entry == directory->second.entries.end() ? nullptr : &entry->second;
+  if (entry != directory->second.entries.end()) return &entry->second;
+  static const CachedEntry kAbsentEntry;
+  return directory->second.has_all_entries && check_name(name.name) ? &kAbsentEntry : nullptr;
 }
 
 std::optional<CachedLookup> MetadataCache::find_entry(const EntryName& name, LookupDetail detail) {
@@ -371,6 +354,7 @@ void MetadataCache::add_bytes(CachedDirectory& directory, size_t byte_count) {
 }
 
 void MetadataCache::erase_directory(InodeId directory) {
+  prefetches_.forget_lease(directory);
   const auto node = directories_.extract(directory);
   if (!node) return;
   for (const InodeId inode : node.mapped().inodes) inodes_.erase(inode);

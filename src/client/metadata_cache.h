@@ -2,13 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "client/lease_set.h"
 #include "client/path_cache.h"
+#include "client/prefetch_planner.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
@@ -53,6 +53,8 @@ class MetadataCache {
 
   struct CachedDirectory {
     absl::flat_hash_map<std::string, CachedEntry> entries;
+    // Every name that is not in `entries` is absent.
+    bool has_all_entries = false;
     // Pages without attributes, by their first cookie and entry limit.
     absl::flat_hash_map<std::pair<DirectoryCookie, uint32_t>, ReadDirectoryResponse> pages;
     // The keys of inodes_ that the directory's lease covers.
@@ -67,24 +69,14 @@ class MetadataCache {
     std::optional<OpenToken> token;
   };
 
-  // A page that was listed without attributes.
-  struct ListedPage {
-    ReadDirectoryRequest request;
-    // The lookups in its directory that the cache could not answer since.
-    uint32_t miss_count = 0;
-  };
-
   // Acquires or renews the lease under which a repeated lookup would be cached.
-  Task<> prepare_lookup(const EntryName& name, LookupDetail detail);
+  Task<> prepare_lookup(const LookupRequest& request, LookupDetail detail);
   Task<Result<ReadDirectoryResponse>> read_names(ReadDirectoryRequest request);
   [[nodiscard]] const ReadDirectoryResponse* find_cached_page(
       const ReadDirectoryRequest& request) const;
   void store_page(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
                   LeaseTick tick);
 
-  void record_listed_page(ReadDirectoryRequest request);
-  // Counts a miss in `directory`. Returns a page of it whose attributes are now worth fetching.
-  std::optional<ReadDirectoryRequest> take_page_to_prefetch(InodeId directory);
   Task<> prefetch_page(ReadDirectoryRequest request);
   Task<Result<ReadDirectoryResponse>> read_and_store_page(ReadDirectoryRequest request);
 
@@ -116,8 +108,7 @@ class MetadataCache {
   bool is_enabled_;
   absl::flat_hash_map<InodeId, CachedDirectory> directories_;
   absl::flat_hash_map<InodeId, CachedInode> inodes_;
-  // The oldest is first.
-  std::deque<ListedPage> listed_pages_;
+  PrefetchPlanner prefetches_;
   size_t byte_count_ = 0;
   MemoryBudget::Reservation reservation_;
   LeaseSet leases_;

@@ -143,6 +143,21 @@ TEST_F(LeaseTest, RepeatedListingIsCachedAndRecalled) {
   EXPECT_EQ(count_entries(), 2);
 }
 
+TEST_F(LeaseTest, ManyMissesCacheTheWholeDirectory) {
+  const InodeId unread = client_.create_file(directory_, "unread");
+  warm_cache();
+  for (int index = 0; index < 10; ++index) reader_.find_inode(directory_, std::to_string(index));
+  const Duration start = simulator_.get_time();
+  EXPECT_EQ(reader_.find_inode(directory_, "unread"), unread);
+  EXPECT_EQ(reader_.find_inode(directory_, "late"), InodeId());
+  EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+  EXPECT_TRUE(has_error(
+      reader_.run_task(reader_.get_session().lookup_entry({}, {directory_, std::string(256, 'x')})),
+      ErrorCode::kNameTooLong));
+  const InodeId late = client_.create_file(directory_, "late");
+  EXPECT_EQ(reader_.find_inode(directory_, "late"), late);
+}
+
 class PathLeaseTest : public LeaseTest {
  protected:
   Task<Result<Attributes>> walk_into_shot(Credentials credentials = {}) {

@@ -126,7 +126,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       320, 321, 322, 323, 324,                 // Content
       330, 331,                                // Locks
       340, 341, 342, 343,                      // Sessions
-      350, 351};                               // Leases
+      350, 351, 352};                          // Leases
   std::set<uint16_t> administrator_methods = client_methods;
   administrator_methods.insert(
       {100,  1101, 114,  120,  160,  // Leaders, the cluster map, status and activity
