@@ -28,6 +28,12 @@ class File {
   virtual Status allocate_space(uint64_t size) = 0;
   virtual Status set_size(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
+  // Like write_at, but bypasses the page cache where possible, which costs less CPU for large
+  // writes. The data is durable only after sync_data. The calling thread keeps a buffer of its
+  // size.
+  virtual Status write_uncached_at(uint64_t offset, std::span<const std::string_view> buffers) {
+    return write_at(offset, buffers);
+  }
 };
 
 struct DiskUsage {

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <mutex>
 
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/io_vectors.h"
@@ -32,6 +33,25 @@ Status check_disk_call(int result, std::string_view action, std::string_view pat
   return {};
 }
 
+// O_DIRECT requires aligned offsets, lengths and addresses. Whole pages also keep direct and cached
+// writes from sharing one.
+constexpr size_t kDirectAlignment = 4096;
+
+// Returns the concatenation of `buffers` at an address that is congruent to `offset` modulo
+// kDirectAlignment. It is valid until the thread's next call.
+std::string_view gather_for_direct_write(uint64_t offset,
+                                         std::span<const std::string_view> buffers) {
+  thread_local std::vector<char> storage;
+  size_t size = 0;
+  for (const std::string_view buffer : buffers) size += buffer.size();
+  storage.resize(std::max(storage.size(), size + kDirectAlignment));
+  char* const begin =
+      storage.data() + (offset - reinterpret_cast<uintptr_t>(storage.data())) % kDirectAlignment;
+  char* position = begin;
+  for (const std::string_view buffer : buffers) position += buffer.copy(position, buffer.size());
+  return {begin, size};
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(FileDescriptor descriptor, std::string path)
@@ -53,21 +73,25 @@ class PosixFile final : public File {
   }
 
   Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
-    absl::InlinedVector<iovec, 16> vectors;
-    for (const std::string_view buffer : buffers) {
-      vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
-    }
-    std::span<iovec> remaining(vectors);
-    while (!remaining.empty()) {
-      const auto vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
-      const ssize_t count = pwritev(descriptor_.get_value(), remaining.data(), vector_count,
-                                    static_cast<off_t>(offset));
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return make_disk_error("write", path_);
-      offset += count;
-      remaining = skip_written_bytes(remaining, count);
-    }
-    return {};
+    return write_buffers(descriptor_, offset, buffers);
+  }
+
+  Status write_uncached_at(uint64_t offset, std::span<const std::string_view> buffers) override {
+    std::call_once(direct_open_flag_, [this] {
+      const std::string link = fmt::format("/proc/self/fd/{}", descriptor_.get_value());
+      direct_descriptor_ = FileDescriptor(open(link.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
+    });
+    // Some file systems do not support O_DIRECT.
+    if (!direct_descriptor_.is_open()) return write_at(offset, buffers);
+
+    const std::string_view content = gather_for_direct_write(offset, buffers);
+    const std::string_view head = content.substr(0, (0 - offset) % kDirectAlignment);
+    const size_t page_count = (content.size() - head.size()) / kDirectAlignment;
+    const std::string_view pages = content.substr(head.size(), page_count * kDirectAlignment);
+    const std::string_view tail = content.substr(head.size() + pages.size());
+    RETURN_IF_ERROR(write_at(offset, {&head, 1}));
+    RETURN_IF_ERROR(write_buffers(direct_descriptor_, offset + head.size(), {&pages, 1}));
+    return write_at(offset + head.size() + pages.size(), {&tail, 1});
   }
 
   Status sync_data() override {
@@ -96,7 +120,28 @@ class PosixFile final : public File {
   }
 
  private:
+  Status write_buffers(const FileDescriptor& descriptor, uint64_t offset,
+                       std::span<const std::string_view> buffers) {
+    absl::InlinedVector<iovec, 16> vectors;
+    for (const std::string_view buffer : buffers) {
+      vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+    }
+    std::span<iovec> remaining(vectors);
+    while (!remaining.empty()) {
+      const auto vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
+      const ssize_t count = pwritev(descriptor.get_value(), remaining.data(), vector_count,
+                                    static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_disk_error("write", path_);
+      offset += count;
+      remaining = skip_written_bytes(remaining, count);
+    }
+    return {};
+  }
+
   FileDescriptor descriptor_;
+  std::once_flag direct_open_flag_;
+  FileDescriptor direct_descriptor_;
   std::string path_;
 };
 
