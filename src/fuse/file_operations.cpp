@@ -10,6 +10,9 @@
 namespace reelfs::fuse {
 namespace {
 
+// The kernel takes longer to copy this than another thread takes to wake.
+constexpr size_t kMinimumBackgroundReplySize = size_t{128} << 10;
+
 PageCacheState& get_page_cache(Request& request, KernelNodeId node) {
   return request.get_state().nodes.get_node(node).page_cache;
 }
@@ -95,7 +98,12 @@ Task<Status> serve_read(Request& request, KernelNodeId node, HandleId id, uint64
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   CO_ASSIGN_OR_RETURN(const Bytes data, co_await open->file->read_at(offset, length));
   if (data.size() < length) get_file_size(request, node).lower_size(offset + data.size());
-  request.reply_with_data(data.get_view());
+  // A short read changes the kernel's size of the file, so it stays in order with other replies.
+  if (data.size() == length && length >= kMinimumBackgroundReplySize) {
+    request.get_state().kernel.reply_in_background(request.take_handle(), data);
+  } else {
+    request.reply_with_data(data.get_view());
+  }
   co_return Status();
 }
 

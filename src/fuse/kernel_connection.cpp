@@ -94,17 +94,28 @@ Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size, char 
 // The kernel waits for the pages' pending reads and writes, which the event loop must answer.
 Task<> KernelConnection::run_invalidation(Callback notify_kernel) {
   const Future<bool> completion;
-  ++pending_invalidation_count_;
+  ++pending_work_count_;
   invalidation_pool_.submit_work(std::move(notify_kernel), [this, completion] {
-    --pending_invalidation_count_;
-    invalidation_waiters_.notify_all();
+    finish_work();
     completion.set_value(true);
   });
   co_await completion.get_value();
 }
 
-Task<> KernelConnection::wait_for_invalidations() {
-  while (pending_invalidation_count_ > 0) co_await invalidation_waiters_.wait();
+void KernelConnection::reply_in_background(fuse_req_t handle, Bytes data) {
+  ++pending_work_count_;
+  reply_pool_.submit_work(
+      [handle, data = std::move(data)] { fuse_reply_buf(handle, data.data(), data.size()); },
+      [this] { finish_work(); });
+}
+
+void KernelConnection::finish_work() {
+  --pending_work_count_;
+  work_waiters_.notify_all();
+}
+
+Task<> KernelConnection::wait_for_workers() {
+  while (pending_work_count_ > 0) co_await work_waiters_.wait();
 }
 
 ssize_t KernelConnection::write_reply(int descriptor, iovec* buffers, int buffer_count,

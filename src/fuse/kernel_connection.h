@@ -19,15 +19,17 @@ namespace reelfs::fuse {
 struct MountState;
 
 // A mounted FUSE device, served on the calling event loop: a request is read, sent to the cluster
-// and answered without a handoff between threads. Destroying it unmounts.
+// and, unless it is a large read, answered without a handoff between threads. Destroying it
+// unmounts.
 class KernelConnection {
  public:
-  // `invalidation_pool` runs the calls that block in the kernel.
-  KernelConnection(MountState& state, WorkerPool& invalidation_pool)
-      : state_(state), invalidation_pool_(invalidation_pool) {}
+  // `invalidation_pool` runs the calls that block in the kernel. They wait for replies to reads, so
+  // `reply_pool` must be another pool.
+  KernelConnection(MountState& state, WorkerPool& invalidation_pool, WorkerPool& reply_pool)
+      : state_(state), invalidation_pool_(invalidation_pool), reply_pool_(reply_pool) {}
   KernelConnection(const KernelConnection&) = delete;
   KernelConnection& operator=(const KernelConnection&) = delete;
-  // Requires that every request is answered and wait_for_invalidations has returned.
+  // Requires that every request is answered and wait_for_workers has returned.
   ~KernelConnection();
 
   // `on_unmount` is called when the kernel ends the connection.
@@ -51,26 +53,30 @@ class KernelConnection {
   // Raises the kernel's size of the node, and zeroes no part of a page. `last_byte` is the content
   // at `size` - 1. The kernel then ignores the attributes in the replies to earlier requests.
   Task<> raise_file_size(KernelNodeId node, uint64_t size, char last_byte);
-  Task<> wait_for_invalidations();
+  // Answers a read from another thread, because the kernel copies `data` within the call.
+  void reply_in_background(fuse_req_t handle, Bytes data);
+  Task<> wait_for_workers();
 
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
 
   Task<> run_invalidation(Callback notify_kernel);
+  void finish_work();
   void watch_device();
   void read_requests();
   void record_initialization(size_t request_size);
 
   MountState& state_;
   WorkerPool& invalidation_pool_;
+  WorkerPool& reply_pool_;
   fuse_session* session_ = nullptr;
   std::optional<DescriptorWatcher> watcher_;
   Callback on_unmount_;
   std::shared_ptr<char[]> buffer_;
   uint64_t initialization_request_id_ = 0;
   uint32_t offered_flags_ = 0;
-  size_t pending_invalidation_count_ = 0;
-  WaitList invalidation_waiters_;
+  size_t pending_work_count_ = 0;
+  WaitList work_waiters_;
 };
 
 }  // namespace reelfs::fuse

@@ -19,6 +19,7 @@ namespace reelfs::fuse {
 namespace {
 
 constexpr size_t kInvalidationThreadCount = 4;
+constexpr size_t kReplyThreadCount = 2;
 // Bounds the kernel's concurrent read-ahead, write-back and release requests.
 constexpr unsigned kMaximumBackgroundRequests = 256;
 constexpr Duration kCloseTimeout = 30s;
@@ -75,7 +76,7 @@ Task<Status> stop_serving(MountState& state) {
     status = co_await close_with_timeout(std::move(session));
   }
   state.requests.cancel_tasks();
-  co_await state.kernel.wait_for_invalidations();
+  co_await state.kernel.wait_for_workers();
   co_return status;
 }
 
@@ -95,8 +96,10 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
   ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
   EventLoop& loop = process->create_loop("mount");
   WorkerPool& pool = process->create_worker_pool("invalidate", kInvalidationThreadCount);
-  std::unique_ptr<MountState> state = run_on_loop(
-      loop, [&] { return std::make_unique<MountState>(options, process->get_network(), pool); });
+  WorkerPool& reply_pool = process->create_worker_pool("read-reply", kReplyThreadCount);
+  std::unique_ptr<MountState> state = run_on_loop(loop, [&] {
+    return std::make_unique<MountState>(options, process->get_network(), pool, reply_pool);
+  });
 
   const Status start_status = run_task_on_loop(loop, start_serving(*state, pthread_self()));
   if (start_status) {

@@ -58,11 +58,12 @@ class HandleTable {
 
 // Everything that the operations of one mount share. It belongs to one event loop.
 struct MountState {
-  MountState(MountOptions mount_options, Network& network, WorkerPool& invalidation_pool)
+  MountState(MountOptions mount_options, Network& network, WorkerPool& invalidation_pool,
+             WorkerPool& reply_pool)
       : options(std::move(mount_options)),
         client(network, options.client),
         sessions(client),
-        kernel(*this, invalidation_pool) {
+        kernel(*this, invalidation_pool, reply_pool) {
     client.get_proofs().enable_eviction(
         [this](InodeId inode) { return nodes.find_file(inode).has_value(); });
   }
