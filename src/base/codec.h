@@ -26,6 +26,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/spliced_string.h"
 
 namespace reelfs {
 namespace codec_detail {
@@ -46,6 +47,8 @@ inline constexpr bool kIsArray<std::array<Element, kSize>> = true;
 class Encoder {
  public:
   explicit Encoder(std::string& output) : output_(output) {}
+  // The first large Bytes value is spliced in, not copied.
+  explicit Encoder(SplicedString& output) : output_(output.text), splice_target_(&output) {}
 
   void write_varint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<char>(value | 0x80));
@@ -80,7 +83,7 @@ class Encoder {
     } else if constexpr (std::is_same_v<T, std::string>) {
       write_string(value);
     } else if constexpr (std::is_same_v<T, Bytes>) {
-      write_string(value.get_view());
+      write_bytes(value);
     } else if constexpr (codec_detail::kIsArray<T>) {
       for (const auto& element : value) write_value(element);
     } else if constexpr (kIsInstance<T, std::vector> || kIsInstance<T, std::map>) {
@@ -110,8 +113,20 @@ class Encoder {
 
  private:
   static constexpr size_t kSpareBytes = 128;
+  static constexpr size_t kMinimumSplicedSize = size_t{32} << 10;
+
+  void write_bytes(const Bytes& value) {
+    if (splice_target_ == nullptr || value.size() < kMinimumSplicedSize) {
+      write_string(value.get_view());
+      return;
+    }
+    write_varint(value.size());
+    splice_target_->splice_offset = output_.size();
+    std::exchange(splice_target_, nullptr)->spliced = value;
+  }
 
   std::string& output_;
+  SplicedString* splice_target_ = nullptr;
 };
 
 // Reads encoded values from untrusted input. After a failure, is_valid() is false and further

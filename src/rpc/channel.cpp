@@ -44,7 +44,7 @@ bool Channel::is_healthy() {
   return false;
 }
 
-Task<Result<Bytes>> Channel::call_encoded(MethodId method, std::string frame, Duration timeout) {
+Task<Result<Bytes>> Channel::call_encoded(MethodId method, SplicedString frame, Duration timeout) {
   PendingCall call(calls_, timeout);
   if (Status status = send_request(method, call.get_id(), std::move(frame)); !status) {
     // Suspending keeps a caller that retries from monopolizing the event loop.
@@ -56,19 +56,20 @@ Task<Result<Bytes>> Channel::call_encoded(MethodId method, std::string frame, Du
 }
 
 Task<Result<Bytes>> Channel::relay_encoded(const Channel& target, MethodId method,
-                                           std::string frame, Duration timeout) {
-  return call(RelayRequest{target.address_, method,
-                           Bytes(std::move(frame)).get_slice(kFrameHeaderSize), timeout},
-              timeout);
+                                           SplicedString frame, Duration timeout) {
+  return call(
+      RelayRequest{target.address_, method,
+                   Bytes(std::move(frame.flatten_text())).get_slice(kFrameHeaderSize), timeout},
+      timeout);
 }
 
-Status Channel::send_request(MethodId method, CallId call, std::string frame) {
+Status Channel::send_request(MethodId method, CallId call, SplicedString frame) {
   RETURN_IF_ERROR(send_frame({FrameKind::kRequest, method, call}, std::move(frame)));
   expect_answer();
   return {};
 }
 
-void Channel::send_message_frame(MethodId method, std::string frame) {
+void Channel::send_message_frame(MethodId method, SplicedString frame) {
   static_cast<void>(send_frame({FrameKind::kMessage, method}, std::move(frame)));
   const TimePoint now = environment_.loop.get_time();
   if (!connection_ || local_server_ != nullptr || now < next_message_probe_time_) return;
@@ -76,7 +77,7 @@ void Channel::send_message_frame(MethodId method, std::string frame) {
   expect_answer();
 }
 
-Status Channel::send_frame(FrameHeader header, std::string frame) {
+Status Channel::send_frame(FrameHeader header, SplicedString frame) {
   if (frame.size() > kMaximumFrameSize) {
     return make_error(ErrorCode::kValueTooLarge,
                       "the request for method {} has {} bytes; the limit is {}", header.method,
@@ -95,7 +96,7 @@ Status Channel::send_frame(FrameHeader header, std::string frame) {
     return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
   }
   header.hybrid_time = environment_.clock.get_time();
-  write_frame_header(header, frame);
+  write_frame_header(header, frame.text);
   connection_->send_frame(std::move(frame));
   return {};
 }

@@ -50,7 +50,7 @@ class Channel {
                                                    &target);
   }
   // Sends the request that `frame` holds to another lane, and returns its encoded result.
-  Task<Result<Bytes>> call_encoded(MethodId method, std::string frame, Duration timeout);
+  Task<Result<Bytes>> call_encoded(MethodId method, SplicedString frame, Duration timeout);
   // Sends a one-way message, or drops it if the send buffer is full. The handler must tolerate
   // loss, duplication and reordering.
   template <typename Message>
@@ -72,7 +72,7 @@ class Channel {
   };
 
   template <typename Response>
-  Task<Result<Response>> call_remote(MethodId method, std::string frame, Duration timeout,
+  Task<Result<Response>> call_remote(MethodId method, SplicedString frame, Duration timeout,
                                      const Channel* relay_target) {
     CO_ASSIGN_OR_RETURN(
         const Bytes payload,
@@ -109,11 +109,11 @@ class Channel {
 
   static constexpr Duration kRejectionDelay = 1ms;
 
-  Task<Result<Bytes>> relay_encoded(const Channel& target, MethodId method, std::string frame,
+  Task<Result<Bytes>> relay_encoded(const Channel& target, MethodId method, SplicedString frame,
                                     Duration timeout);
-  Status send_request(MethodId method, CallId call, std::string frame);
-  void send_message_frame(MethodId method, std::string frame);
-  Status send_frame(FrameHeader header, std::string frame);
+  Status send_request(MethodId method, CallId call, SplicedString frame);
+  void send_message_frame(MethodId method, SplicedString frame);
+  Status send_frame(FrameHeader header, SplicedString frame);
   void receive_frame(const Bytes& frame);
   void handle_close(const Error& cause);
   void drop_connection(const Error& error);

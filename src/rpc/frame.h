@@ -34,8 +34,8 @@ Result<FrameHeader> read_frame_header(std::string_view frame);
 
 // Returns a frame whose header is still to be written.
 template <typename Payload>
-std::string encode_frame(const Payload& payload) {
-  std::string frame = allocate_frame();
+SplicedString encode_frame(const Payload& payload) {
+  SplicedString frame = allocate_frame();
   Encoder(frame).write_value(payload);
   return frame;
 }

@@ -27,7 +27,7 @@ class ServerConnection;
 struct IncomingCall {
   [[nodiscard]] CallContext get_context() const;
   // One of these is called exactly once for a request. They have no effect for a message.
-  void send_response(std::string frame) const;
+  void send_response(SplicedString frame) const;
   void send_error(Error error) const;
   void reject_malformed_payload() const;
   // Counts a response against the connection's limits while it is being produced.

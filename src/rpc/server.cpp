@@ -55,7 +55,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     return byte_count;
   }
 
-  void finish_request(const IncomingCall& call, std::string response) {
+  void finish_request(const IncomingCall& call, SplicedString response) {
     --request_count_;
     request_bytes_ -= call.charged_bytes;
     if (!connection_) return;
@@ -169,9 +169,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     }
   }
 
-  void send_frame(FrameHeader header, std::string frame) {
+  void send_frame(FrameHeader header, SplicedString frame) {
     header.hybrid_time = server_.clock_.get_time();
-    write_frame_header(header, frame);
+    write_frame_header(header, frame.text);
     connection_->send_frame(std::move(frame));
     silence_start_time_.reset();
   }
@@ -235,7 +235,7 @@ void IncomingCall::reserve_response_bytes(size_t byte_count) {
   charged_bytes += connection->reserve_response_bytes(byte_count);
 }
 
-void IncomingCall::send_response(std::string frame) const {
+void IncomingCall::send_response(SplicedString frame) const {
   if (header.kind != FrameKind::kRequest) return;
   if (frame.size() > kMaximumFrameSize) {
     frame = encode_frame(Status(make_error(

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/spliced_string.h"
 
 namespace reelfs {
 
@@ -42,7 +43,7 @@ class Connection {
 
   virtual void start_receiving(Handlers handlers) = 0;
   // Queues `frame`, also while connecting. Frames queued in one loop iteration share a write call.
-  virtual void send_frame(std::string frame) = 0;
+  virtual void send_frame(SplicedString frame) = 0;
   [[nodiscard]] virtual size_t get_unsent_byte_count() const = 0;
   // Increases with every received byte, so that a slow frame is distinguishable from silence.
   [[nodiscard]] virtual uint64_t get_received_byte_count() const = 0;

@@ -195,7 +195,7 @@ std::vector<std::string> make_rpc_frame_seeds() {
   for (const std::vector<ClientRequest>& requests : FuzzedNode().make_request_groups()) {
     std::vector<std::string> frames;
     const auto add_frame = [&]<typename Request>(const Request& request) {
-      std::string& frame = frames.emplace_back(rpc::encode_frame(request));
+      std::string& frame = frames.emplace_back(rpc::encode_frame(request).flatten_text());
       rpc::write_frame_header(
           {rpc::FrameKind::kRequest, Request::kMethod, rpc::CallId(frames.size())}, frame);
     };

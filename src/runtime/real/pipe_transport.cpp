@@ -39,7 +39,8 @@ void PipeTransport::receive_frames(std::vector<Bytes> frames) {
 void PipeTransport::flush_frames() {
   std::vector<Bytes> frames;
   frames.reserve(outgoing_frames_.size());
-  for (std::string& frame : outgoing_frames_) frames.emplace_back(std::move(frame));
+  for (SplicedString& frame : outgoing_frames_)
+    frames.emplace_back(std::move(frame.flatten_text()));
   outgoing_frames_.clear();
   *undelivered_byte_count_ += std::exchange(outgoing_byte_count_, 0);
   peer_loop_->post_from_any_thread([weak_peer = peer_, frames = std::move(frames)]() mutable {

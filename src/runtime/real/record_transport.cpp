@@ -62,7 +62,7 @@ Status RecordTransport::send_output() {
   std::array<iovec, 2 * kRecordsPerWrite> buffers;
   const size_t record_count = std::min(outgoing_frames_.size(), kRecordsPerWrite);
   for (size_t index = 0; index < record_count; ++index) {
-    std::string& record = outgoing_frames_[index];
+    std::string& record = outgoing_frames_[index].flatten_text();
     marks[index] = encode_record_mark(record.size());
     buffers[2 * index] = {marks[index].data(), sizeof(RecordMark)};
     buffers[(2 * index) + 1] = {record.data(), record.size()};

@@ -175,22 +175,25 @@ Status TlsTransport::encrypt_frames() {
 
 std::string_view TlsTransport::take_plaintext() {
   // A record in the middle of a large frame is encrypted without a copy.
-  if (frame_offset_ && outgoing_frames_.front().size() - *frame_offset_ > kTlsRecordSize) {
-    const std::string_view frame = outgoing_frames_.front();
-    outgoing_byte_count_ -= kTlsRecordSize;
-    return frame.substr(std::exchange(*frame_offset_, *frame_offset_ + kTlsRecordSize),
-                        kTlsRecordSize);
+  if (frame_offset_) {
+    const std::string_view run = outgoing_frames_.front().get_run(*frame_offset_);
+    if (run.size() > kTlsRecordSize) {
+      outgoing_byte_count_ -= kTlsRecordSize;
+      *frame_offset_ += kTlsRecordSize;
+      return run.substr(0, kTlsRecordSize);
+    }
   }
   std::string& plaintext = get_tls_thread_buffers().plaintext;
   plaintext.clear();
   while (!outgoing_frames_.empty() && plaintext.size() + sizeof(FrameHeader) < kTlsRecordSize) {
-    const std::string_view frame = outgoing_frames_.front();
+    const SplicedString& frame = outgoing_frames_.front();
     if (!frame_offset_) {
       const FrameHeader header = encode_frame_header(frame.size());
       plaintext.append(header.data(), header.size());
       frame_offset_ = 0;
     }
-    const std::string_view part = frame.substr(*frame_offset_, kTlsRecordSize - plaintext.size());
+    const std::string_view part =
+        frame.get_run(*frame_offset_).substr(0, kTlsRecordSize - plaintext.size());
     plaintext.append(part);
     outgoing_byte_count_ -= part.size();
     *frame_offset_ += part.size();

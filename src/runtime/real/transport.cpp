@@ -20,7 +20,7 @@ class Transport::Handle final : public Connection {
     transport_->handlers_ = std::move(handlers);
     transport_->schedule_delivery();
   }
-  void send_frame(std::string frame) override { transport_->queue_frame(std::move(frame)); }
+  void send_frame(SplicedString frame) override { transport_->queue_frame(std::move(frame)); }
   [[nodiscard]] size_t get_unsent_byte_count() const override {
     return transport_->get_unsent_byte_count();
   }
@@ -80,7 +80,7 @@ void Transport::deliver_frames() {
   if (!is_closed_) request_frames();
 }
 
-void Transport::queue_frame(std::string frame) {
+void Transport::queue_frame(SplicedString frame) {
   if (is_closed_) return;
   if (frame.size() > kMaximumFrameSize) {
     close_with_error({.message = fmt::format("cannot send a frame of {} bytes; the limit is {}",

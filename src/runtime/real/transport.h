@@ -39,7 +39,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   EventLoop& loop_;
   PeerIdentity peer_identity_;
-  std::deque<std::string> outgoing_frames_;
+  std::deque<SplicedString> outgoing_frames_;
   size_t outgoing_byte_count_ = 0;
   std::deque<Bytes> incoming_frames_;
   uint64_t received_byte_count_ = 0;
@@ -47,7 +47,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
  private:
   class Handle;
 
-  void queue_frame(std::string frame);
+  void queue_frame(SplicedString frame);
   void schedule_delivery();
   void defer_delivery();
   void close_transport();

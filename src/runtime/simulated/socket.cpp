@@ -17,7 +17,9 @@ class SimulatedSocket::Handle final : public Connection {
     socket_->handlers_ = std::move(handlers);
     socket_->schedule_delivery();
   }
-  void send_frame(std::string frame) override { socket_->send_frame(std::move(frame)); }
+  void send_frame(SplicedString frame) override {
+    socket_->send_frame(std::move(frame.flatten_text()));
+  }
   [[nodiscard]] size_t get_unsent_byte_count() const override {
     const size_t unread_count = socket_->peer_ ? socket_->peer_->unread_byte_count_ : 0;
     return unread_count - std::min(unread_count, kSocketBufferSize);

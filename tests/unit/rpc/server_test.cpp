@@ -18,14 +18,14 @@ class BurstConnection final : public Connection {
  public:
   void deliver_requests(uint64_t begin, uint64_t end, MethodId method = NumberedRequest::kMethod) {
     for (uint64_t number = begin; number < end; ++number) {
-      std::string frame = encode_frame(NumberedRequest{number});
+      std::string frame = encode_frame(NumberedRequest{number}).text;
       write_frame_header({FrameKind::kRequest, method, CallId(number + 1)}, frame);
       handlers.on_frame(Bytes(std::move(frame)));
     }
   }
 
   void start_receiving(Handlers new_handlers) override { handlers = std::move(new_handlers); }
-  void send_frame(std::string /*frame*/) override {}
+  void send_frame(SplicedString /*frame*/) override {}
   [[nodiscard]] size_t get_unsent_byte_count() const override { return 0; }
   [[nodiscard]] uint64_t get_received_byte_count() const override { return 0; }
   void set_receiving_paused(bool /*is_paused*/) override {}

@@ -119,7 +119,14 @@ TEST_P(TransportTest, FramesOfEverySizeArriveInOrderInBothDirections) {
     for (const std::string& frame : expected) sending_end_.connection->send_frame(frame);
   });
   server_.run_function([&] {
-    for (const std::string& frame : expected) receiving_end_.connection->send_frame(frame);
+    for (const std::string& frame : expected) {
+      // The same bytes, with the middle third spliced in.
+      const size_t third = frame.size() / 3;
+      SplicedString spliced = std::string(frame).erase(third, third);
+      spliced.spliced = Bytes(frame.substr(third, third));
+      spliced.splice_offset = third;
+      receiving_end_.connection->send_frame(std::move(spliced));
+    }
   });
 
   EXPECT_TRUE(server_.wait_for_condition([&] { return receiving_end_.frames == expected; }));
