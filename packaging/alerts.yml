@@ -55,6 +55,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} returned damaged data."
+      - alert: ReelfsDivergentReplicas
+        expr: reelfs_divergent_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas of a shard differ; reelfs status names the node."
       - alert: ReelfsRequestsFailing
         expr: >-
           sum(rate(reelfs_operation_failures_total[2m]))

@@ -67,6 +67,15 @@ class Diagnosis {
     }
   }
 
+  void examine_divergent_replica(const server::DivergentReplica& replica) {
+    get_problem(
+        Health::kDegraded,
+        fmt::format("the metadata on node {} differs from the other replicas", replica.node),
+        "if this is the only such node, start it on an empty data directory; then run 'reelfs "
+        "fsck'")
+        .shards.push_back(replica.shard);
+  }
+
   std::vector<Problem> take_problems() {
     std::vector<Problem> problems;
     for (const Health severity : {Health::kUnavailable, Health::kDegraded, Health::kHealthy}) {
@@ -157,6 +166,8 @@ std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   for (const ShardHealth& shard : status.shards) diagnosis.examine_shard(shard);
   for (const ChunkGroupHealth& group : status.chunk_groups) diagnosis.examine_chunk_group(group);
   for (const NodeInfo& node : status.map->nodes) diagnosis.examine_node(node);
+  for (const auto& replica : status.divergent_replicas)
+    diagnosis.examine_divergent_replica(replica);
   return diagnosis.take_problems();
 }
 

@@ -114,6 +114,22 @@ Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId
   co_return co_await channel.call(request, kNodeCallTimeout);
 }
 
+// A node of release 0.1.0 refuses the request, and has found none.
+Task<std::vector<server::DivergentReplica>> fetch_divergent_replicas(
+    ClusterConnection& connection, const std::vector<Result<NodeStatus>>& nodes) {
+  std::vector<Task<Result<std::vector<server::DivergentReplica>>>> calls;
+  for (const Result<NodeStatus>& node : nodes) {
+    if (!node) continue;
+    calls.push_back(connection.get_channel(node->node)
+                        .call(server::ListDivergentReplicasRequest{}, kNodeCallTimeout));
+  }
+  std::vector<server::DivergentReplica> replicas;
+  for (const auto& answer : co_await wait_for_all(std::move(calls))) {
+    if (answer) replicas.insert(replicas.end(), answer->begin(), answer->end());
+  }
+  co_return replicas;
+}
+
 // A shard has no leader for a moment while its leadership is transferred.
 bool may_be_transferring_leadership(const ClusterMap& map,
                                     const std::vector<Result<NodeStatus>>& nodes) {
@@ -130,8 +146,11 @@ bool may_be_transferring_leadership(const ClusterMap& map,
 
 ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
                               std::vector<Result<NodeStatus>> nodes,
-                              const std::vector<chunk::DegradedGroup>& degraded_groups) {
-  ClusterStatus status{.map = std::move(map), .nodes = std::move(nodes)};
+                              const std::vector<chunk::DegradedGroup>& degraded_groups,
+                              std::vector<server::DivergentReplica> divergent_replicas) {
+  ClusterStatus status{.map = std::move(map),
+                       .nodes = std::move(nodes),
+                       .divergent_replicas = std::move(divergent_replicas)};
   controller::Observation observation;
   for (const Result<NodeStatus>& node : status.nodes)
     observation.add_node(node ? &*node : nullptr, {});
@@ -178,7 +197,9 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection) {
   }
   const std::vector<chunk::DegradedGroup> degraded_groups = co_await chunk::find_degraded_groups(
       connection.get_router().get_endpoint(), *map, kChunkComparisonTimeout);
-  co_return evaluate_status(std::move(map), std::move(nodes), degraded_groups);
+  auto divergent_replicas = co_await fetch_divergent_replicas(connection, nodes);
+  co_return evaluate_status(std::move(map), std::move(nodes), degraded_groups,
+                            std::move(divergent_replicas));
 }
 
 }  // namespace reelfs::admin

@@ -9,6 +9,7 @@
 #include "admin/cluster_connection.h"
 #include "chunk/inspection.h"
 #include "controller/node_status.h"
+#include "server/requests.h"
 
 namespace reelfs::admin {
 
@@ -59,6 +60,7 @@ struct ClusterStatus {
   // Indexed by ShardId, and followed by the controller shard.
   std::vector<ShardHealth> shards;
   std::vector<ChunkGroupHealth> chunk_groups;
+  std::vector<server::DivergentReplica> divergent_replicas;
 };
 
 // Asks every node, in parallel.
@@ -66,7 +68,8 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection);
 // The part of collect_status that has no I/O.
 [[nodiscard]] ClusterStatus evaluate_status(
     std::shared_ptr<const ClusterMap> map, std::vector<Result<controller::NodeStatus>> nodes,
-    const std::vector<chunk::DegradedGroup>& degraded_groups);
+    const std::vector<chunk::DegradedGroup>& degraded_groups,
+    std::vector<server::DivergentReplica> divergent_replicas = {});
 
 [[nodiscard]] std::string_view get_health_name(Health health);
 // Each result ends with a newline.

@@ -83,6 +83,11 @@ NodeActivity Lane::get_activity() {
   return activity;
 }
 
+std::vector<DivergentReplica> Lane::list_divergent_replicas() const {
+  return replica_scrubber_ ? replica_scrubber_->list_divergent_replicas()
+                           : std::vector<DivergentReplica>();
+}
+
 size_t Lane::transfer_leaderships() {
   return replica_supervisor_ ? replica_supervisor_->transfer_leaderships() : 0;
 }
@@ -115,6 +120,7 @@ void Lane::start_metadata_services() {
   replica_service_.emplace(router_, replicas);
   replica_supervisor_.emplace(options, index_, context_.storage->get_disk_id(), router_, replicas);
   replica_supervisor_->bootstrap_shards();
+  replica_scrubber_.emplace(router_, replicas, options.chunks.maintenance.scrub_period);
   tasks_.spawn_task(controller::report_request_rates_forever(
       router_, options.controller, [this] { return metadata_service_->take_request_counts(); }));
 }

@@ -18,6 +18,7 @@
 #include "server/call_on_loop.h"
 #include "server/node_activity.h"
 #include "server/node_context.h"
+#include "server/replica_scrubber.h"
 #include "server/replica_service.h"
 #include "server/replica_supervisor.h"
 
@@ -37,6 +38,7 @@ class Lane {
   [[nodiscard]] controller::NodeStatus get_status() const;
   // Returns the lane's part of the node's activity.
   [[nodiscard]] NodeActivity get_activity();
+  [[nodiscard]] std::vector<DivergentReplica> list_divergent_replicas() const;
   // See ReplicaSupervisor::transfer_leaderships.
   size_t transfer_leaderships();
 
@@ -59,6 +61,7 @@ class Lane {
   metadata::DirectoryRouter directory_router_;
   std::optional<ReplicaService> replica_service_;
   std::optional<ReplicaSupervisor> replica_supervisor_;
+  std::optional<ReplicaScrubber> replica_scrubber_;
   std::optional<metadata::MetadataService> metadata_service_;
   std::optional<controller::Controller> controller_;
   std::optional<chunk::ChunkService> chunk_service_;

@@ -63,6 +63,9 @@ class AssembledNode final : public Node {
   [[nodiscard]] controller::NodeStatus get_statistics() const override {
     return context_.statistics.get_value();
   }
+  [[nodiscard]] size_t get_divergent_replica_count() const override {
+    return context_.divergent_replica_count;
+  }
   [[nodiscard]] std::shared_ptr<const ClusterMap> get_map() const override {
     return context_.map.get_value();
   }

@@ -30,6 +30,7 @@ class Node {
   [[nodiscard]] virtual bool can_serve_nfs() const = 0;
   // At most one report interval old.
   [[nodiscard]] virtual controller::NodeStatus get_statistics() const = 0;
+  [[nodiscard]] virtual size_t get_divergent_replica_count() const = 0;
   // Returns nullptr until a node with an empty data directory has fetched the map.
   [[nodiscard]] virtual std::shared_ptr<const ClusterMap> get_map() const = 0;
   // Reads the counters of every lane, and calls `on_result` from one of the node's loops. Requires

@@ -38,6 +38,9 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
   router_.get_endpoint().register_handler<GetNodeActivityRequest>(
       PeerRole::kAdministrator,
       [this](GetNodeActivityRequest, rpc::CallContext) { return collect_activity(); });
+  router_.get_endpoint().register_handler<ListDivergentReplicasRequest>(
+      PeerRole::kAdministrator,
+      [this](ListDivergentReplicasRequest, rpc::CallContext) { return list_divergent_replicas(); });
   tasks_.spawn_task(refresh_statistics());
   tasks_.spawn_task(run_reports());
 }
@@ -106,11 +109,21 @@ Task<Result<std::optional<ClusterMap>>> NodeAgent::get_map(MapVersion known_vers
   co_return map;
 }
 
+Task<Result<std::vector<DivergentReplica>>> NodeAgent::list_divergent_replicas() {
+  std::vector<DivergentReplica> replicas;
+  for (const auto& part :
+       co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.list_divergent_replicas(); })) {
+    replicas.insert(replicas.end(), part.begin(), part.end());
+  }
+  co_return replicas;
+}
+
 // Reports refresh the statistics too, but they pause while the controller is down.
 Task<> NodeAgent::refresh_statistics() {
   while (true) {
     co_await sleep_for(context_.options.controller.report_interval);
     co_await collect_status();
+    context_.divergent_replica_count = (co_await list_divergent_replicas())->size();
   }
 }
 

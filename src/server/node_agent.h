@@ -25,6 +25,7 @@ class NodeAgent {
   Task<Result<controller::NodeStatus>> get_status(GetNodeStatusRequest request);
   Task<Result<std::optional<ClusterMap>>> get_map(MapVersion known_version, PeerRole role);
 
+  Task<Result<std::vector<DivergentReplica>>> list_divergent_replicas();
   Task<> refresh_statistics();
   Task<> run_reports();
   // Returns the newer map that the controller, or else another node, has.

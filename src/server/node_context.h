@@ -46,6 +46,7 @@ struct NodeContext {
   std::unique_ptr<RecordNetwork> record_network;
   SharedValue<std::shared_ptr<const ClusterMap>> map;
   SharedValue<controller::NodeStatus> statistics;
+  std::atomic<size_t> divergent_replica_count = 0;
   // These two are set by NfsSupervisor.
   std::atomic<bool> has_quorum = false;
   SharedValue<std::vector<std::string>> floating_addresses;

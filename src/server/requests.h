@@ -68,6 +68,18 @@ struct GetDigestRequest {
   Duration wait_time{};
 };
 
+// A replica whose rows differed from those of the majority when they were last compared.
+struct DivergentReplica {
+  ShardId shard;
+  NodeId node;
+};
+
+// To lane 0. Returns what the node has found, which may concern any node.
+struct ListDivergentReplicasRequest {
+  static constexpr MethodId kMethod{127};
+  using Response = std::vector<DivergentReplica>;
+};
+
 // To the shard's lane of the replica that is to survive. See raft::Group::force_recovery.
 struct ForceRecoveryRequest {
   static constexpr MethodId kMethod{125};

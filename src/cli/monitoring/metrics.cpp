@@ -127,7 +127,8 @@ void add_activity_metrics(const server::NodeActivity& activity, MetricSamples& s
 }  // namespace
 
 std::string format_metrics(const controller::NodeStatus& status,
-                           const std::optional<server::NodeActivity>& activity) {
+                           const std::optional<server::NodeActivity>& activity,
+                           size_t divergent_replica_count) {
   MetricSamples samples;
   samples.add_gauge("responsive", "1 if the node has started and every event loop answers.",
                     activity.has_value());
@@ -140,6 +141,8 @@ std::string format_metrics(const controller::NodeStatus& status,
                       status.request_count);
   samples.add_counter("shard_requests_total", "Requests to shards that the node leads.",
                       status.shard_request_count);
+  samples.add_gauge("divergent_replicas", "Shard replicas that the node found to differ.",
+                    divergent_replica_count);
   add_disk_metrics(status, samples);
   for (const controller::ReplicaStatus& replica : status.replicas) {
     add_replica_metrics(replica, samples);

@@ -10,6 +10,7 @@ namespace reelfs::cli {
 
 // Returns the Prometheus text format.
 [[nodiscard]] std::string format_metrics(const controller::NodeStatus& status,
-                                         const std::optional<server::NodeActivity>& activity);
+                                         const std::optional<server::NodeActivity>& activity,
+                                         size_t divergent_replica_count);
 
 }  // namespace reelfs::cli

@@ -114,7 +114,7 @@ std::string MonitoringServer::collect_metrics() const {
         [promise](server::NodeActivity result) { promise->set_value(std::move(result)); });
     if (future.wait_for(kCounterTimeout) == std::future_status::ready) activity = future.get();
   }
-  return format_metrics(node_.get_statistics(), activity);
+  return format_metrics(node_.get_statistics(), activity, node_.get_divergent_replica_count());
 }
 
 }  // namespace reelfs::cli

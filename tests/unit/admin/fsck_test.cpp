@@ -178,6 +178,21 @@ TEST_F(FsckTest, DetectsADivergentFollower) {
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kDivergentReplica));
 }
 
+TEST_F(FsckTest, TheScrubberFindsADivergentFollowerAndStatusNamesItUntilItIsRebuilt) {
+  store_row(NodeId(2), kRootShard, metadata::make_inode_key(InodeId(777'777)), "other");
+  simulator_.run_for(10min);
+  const ClusterStatus status = collect_status();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  ASSERT_EQ(status.problems.size(), 1);
+  EXPECT_THAT(status.problems.front().cause, testing::HasSubstr("metadata on node 2 differs"));
+  EXPECT_THAT(status.problems.front().shards, ElementsAre(kRootShard));
+
+  cluster_->get_host(NodeId(2)).cut_power();
+  cluster_->get_host(NodeId(2)).get_data_disk().wipe_content();
+  cluster_->start_node(NodeId(2));
+  EXPECT_TRUE(is_ok(cluster_->wait_until_healthy()));
+}
+
 TEST_F(FsckTest, DetectsAChunkWithoutAnIntactCopy) {
   for (const NodeInfo& node : connection_->get_map().nodes) {
     SimulatedDisk& disk = cluster_->get_host(node.id).get_data_disk();

@@ -1,0 +1,66 @@
+#include "server/replica_scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+#include "server/replica_digests.h"
+
+namespace reelfs::server {
+namespace {
+
+// Recovery and repair have the disk first after a restart.
+constexpr Duration kMaximumFirstComparisonDelay = 10min;
+
+}  // namespace
+
+ReplicaScrubber::ReplicaScrubber(ShardRouter& router, storage::ReplicaSet& replicas,
+                                 Duration period)
+    : router_(router), replicas_(replicas) {
+  tasks_.spawn_task(scrub_forever(period));
+}
+
+std::vector<DivergentReplica> ReplicaScrubber::list_divergent_replicas() const {
+  std::vector<DivergentReplica> divergent_replicas;
+  for (const auto& [shard, voters] : divergent_voters_) {
+    const raft::Group* group = replicas_.get_host().find_group(shard);
+    for (const raft::Member& voter : voters) {
+      if (group != nullptr && group->get_status().configuration.has_voter(voter)) {
+        divergent_replicas.push_back({shard, voter.node});
+      }
+    }
+  }
+  return divergent_replicas;
+}
+
+Task<> ReplicaScrubber::scrub_forever(Duration period) {
+  co_await sleep_for(std::min(period, kMaximumFirstComparisonDelay));
+  while (true) {
+    for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
+      if (status.role == raft::Role::kLeader || divergent_voters_.contains(status.shard)) {
+        co_await compare_replicas(status.shard);
+      }
+    }
+    co_await sleep_for(period);
+  }
+}
+
+// An incomplete comparison cannot tell which replicas are the majority, and changes nothing.
+Task<> ReplicaScrubber::compare_replicas(ShardId shard) {
+  const auto replicas = co_await fetch_replica_digests(router_, shard);
+  const auto has_digest = [](const ReplicaDigest& replica) { return replica.digest.has_value(); };
+  if (!replicas || !std::ranges::all_of(*replicas, has_digest)) co_return;
+  record_coverage("server.replicas_compared");
+  divergent_voters_.erase(shard);
+  for (const ReplicaDigest& replica : *replicas) {
+    const auto equal_count = std::ranges::count_if(
+        *replicas, [&](const ReplicaDigest& other) { return *other.digest == *replica.digest; });
+    if (2 * equal_count > std::ssize(*replicas)) continue;
+    spdlog::error("the replica of shard {} on node {} differs from the others", shard,
+                  replica.voter.node);
+    divergent_voters_[shard].push_back(replica.voter);
+  }
+}
+
+}  // namespace reelfs::server
