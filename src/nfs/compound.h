@@ -21,9 +21,9 @@ struct LaneServices {
   gateway::Gateway& gateway;
   ShardRouter& router;
   UsageReader read_usage;
+  LeasedReader reader;
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};
-  LeasedReader reader{gateway};
 };
 
 // The current or the saved file of a compound.

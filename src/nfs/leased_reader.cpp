@@ -9,10 +9,9 @@ namespace {
 constexpr uint32_t kMissesPerAcquisition = 3;
 constexpr Duration kLeaseRenewalMargin = kLeaseDuration / 4;
 constexpr Duration kRecallPollRetryDelay = 50ms;
-// Directories, entries and inodes together, at about 200 bytes each.
-constexpr size_t kMaximumCachedValueCount = 1 << 16;
+// The approximate memory of a directory, an entry or an inode.
+constexpr size_t kCachedValueSize = 256;
 constexpr size_t kMaximumCachedFileSize = size_t{64} << 10;
-constexpr size_t kMaximumCachedContentSize = size_t{16} << 20;
 
 InodeId get_covering_directory(const Attributes& attributes) {
   return attributes.type == FileType::kDirectory ? attributes.inode : attributes.parent;
@@ -20,8 +19,8 @@ InodeId get_covering_directory(const Attributes& attributes) {
 
 }  // namespace
 
-LeasedReader::LeasedReader(gateway::Gateway& gateway)
-    : gateway_(gateway), holder_(get_loop().generate_random()) {
+LeasedReader::LeasedReader(gateway::Gateway& gateway, size_t size_limit)
+    : gateway_(gateway), size_limit_(size_limit), holder_(get_loop().generate_random()) {
   tasks_.spawn_task(poll_recalls());
 }
 
@@ -127,6 +126,7 @@ void LeasedReader::store_content(InodeId inode, const ReadResponse& reply) {
 }
 
 LeasedReader::Directory* LeasedReader::record_miss(InodeId directory, Tick tick) {
+  if (size_limit_ == 0) return nullptr;
   clear_if_full();
   Directory& state = directories_[directory];
   const TimePoint now = get_loop().get_time();
@@ -141,10 +141,8 @@ LeasedReader::Directory* LeasedReader::record_miss(InodeId directory, Tick tick)
 }
 
 void LeasedReader::clear_if_full() {
-  if (directories_.size() + inodes_.size() + entry_count_ < kMaximumCachedValueCount &&
-      content_size_ < kMaximumCachedContentSize) {
-    return;
-  }
+  const size_t value_count = directories_.size() + inodes_.size() + entry_count_;
+  if ((value_count * kCachedValueSize) + content_size_ < size_limit_) return;
   directories_.clear();
   inodes_.clear();
   entry_count_ = content_size_ = 0;

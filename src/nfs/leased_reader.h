@@ -15,7 +15,8 @@ namespace reelfs::nfs {
 // reads it often. No read waits for a lease.
 class LeasedReader {
  public:
-  explicit LeasedReader(gateway::Gateway& gateway);
+  // A `size_limit` of 0 bytes disables the cache.
+  LeasedReader(gateway::Gateway& gateway, size_t size_limit);
 
   Task<Result<Attributes>> execute_request(LookupRequest request);
   Task<Result<Attributes>> execute_request(GetAttributesRequest request);
@@ -72,6 +73,7 @@ class LeasedReader {
   Task<> poll_recalls();
 
   gateway::Gateway& gateway_;
+  size_t size_limit_;
   LeaseHolderId holder_;
   Tick tick_;
   absl::flat_hash_map<InodeId, Directory> directories_;

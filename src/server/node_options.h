@@ -45,6 +45,8 @@ struct NodeOptions {
   // Where the node listens for NFS clients. Unless it is empty, create_record_network is required.
   std::vector<std::string> nfs_addresses;
   std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
+  // Of each lane.
+  size_t nfs_cache_bytes = size_t{32} << 20;
   failover::Options failover;
 };
 
