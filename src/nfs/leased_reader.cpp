@@ -14,7 +14,7 @@ constexpr size_t kCachedValueSize = 256;
 constexpr size_t kMaximumCachedFileSize = size_t{64} << 10;
 
 InodeId get_covering_directory(const Attributes& attributes) {
-  return attributes.type == FileType::kDirectory ? attributes.inode : attributes.parent;
+  return get_lease_directory(attributes.inode, attributes.type, attributes.parent);
 }
 
 }  // namespace
