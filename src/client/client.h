@@ -209,13 +209,12 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
 template <typename Request>
 std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& request) {
   if (!is_routing_direct_ || should_force_path("client.forward_request")) return std::nullopt;
+  // On the direct connection it would wait behind the requests that it is meant to redirect.
+  if (std::is_same_v<Request, GetDirectoryLayoutRequest>) return std::nullopt;
   const std::optional<uint32_t> read_hash = hash_mergeable_read(request);
   if (read_hash && hot_reads_.count_read(*read_hash, cluster_lane_count_)) return std::nullopt;
   if constexpr (requires { request.entry; }) {
     return locate_entry(request.entry, Mutation<Request>);
-  } else if constexpr (std::is_same_v<Request, GetDirectoryLayoutRequest>) {
-    // On the direct connection it would wait behind the requests that it is meant to redirect.
-    return std::nullopt;
   } else if constexpr (requires { request.inode; }) {
     return get_home_shard(request.inode);
   } else if constexpr (requires { request.directory; }) {

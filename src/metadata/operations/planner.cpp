@@ -15,8 +15,6 @@ namespace {
 constexpr Duration kMutationTimeout = 10s;
 constexpr Duration kFirstRetryDelay = 200us;
 constexpr Duration kMaximumRetryDelay = 20ms;
-// Most conflicts are over after one retry, which is cheaper than a reservation.
-constexpr int kUnreservedAttemptCount = 2;
 
 struct OwnEntryState {
   Result<EntryState> state;
@@ -166,16 +164,13 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   ReservationSet reservations(leader, age);
   Result<ProposedReply> proposal =
       co_await attempt_mutation(leader, id, age, plan_function, failed_plan);
-  Duration delay = kFirstRetryDelay;
-  for (int attempt_count = 1;
+  for (Duration delay = kFirstRetryDelay;
        has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline;
-       ++attempt_count, delay = std::min(delay * 2, kMaximumRetryDelay)) {
+       delay = std::min(delay * 2, kMaximumRetryDelay)) {
     record_coverage("metadata.plan_retried");
     leader.get_service().get_parent_cache().erase(InodeId(proposal.error().detail));
     co_await sleep_for(Duration(get_loop().generate_random() % delay.count()));
-    if (failed_plan && attempt_count >= kUnreservedAttemptCount) {
-      co_await reservations.reserve_plan(*failed_plan);
-    }
+    if (failed_plan) co_await reservations.reserve_plan(*failed_plan);
     proposal = co_await attempt_mutation(leader, id, age, plan_function, failed_plan);
   }
   reservations.release_reservations();

@@ -1,5 +1,5 @@
 // Priority between the attempts of an operation. A plan reads without locks, so younger operations
-// could invalidate it for ever. An operation that keeps failing therefore reserves the locks of its
+// could invalidate it for ever. An operation that has failed therefore reserves the locks of its
 // last plan before it reads again. A reservation blocks only younger operations, so it cannot
 // deadlock. It is volatile and expires, which is safe because the plan's checks still decide.
 #pragma once
