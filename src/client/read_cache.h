@@ -23,7 +23,7 @@ class ReadCache {
   using FetchFunction = std::function<Task<Result<ReadResponse>>(uint64_t offset, uint32_t length)>;
 
   static constexpr uint64_t kBlockSize = kMaximumTransferSize;
-  static constexpr uint64_t kMaximumReadAheadBlocks = 8;
+  static constexpr uint64_t kMaximumReadAheadBlocks = 16;
 
   ReadCache(MemoryBudget& budget, FetchFunction fetch_range, ContentGeneration generation,
             std::optional<Bytes> whole_content);

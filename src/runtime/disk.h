@@ -28,6 +28,8 @@ class File {
   virtual Status allocate_space(uint64_t size) = 0;
   virtual Status set_size(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
+  // Makes read_at load only the requested range from the device.
+  virtual void disable_read_ahead() {}
   // Like write_at, but bypasses the page cache where possible, which costs less CPU for large
   // writes. The data is durable only after sync_data. The calling thread keeps a buffer of its
   // size.

@@ -44,6 +44,9 @@ void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
       reader.read_mebibytes("cache_size_mib", kMinimumCacheMebibytes).value_or(node.cache_bytes);
   node.log.reserve_bytes = reader.read_mebibytes("log_reserve_mib", kMinimumReserveMebibytes)
                                .value_or(node.log.reserve_bytes);
+  size_t& writer_count = node.chunks.store.writer_count;
+  writer_count =
+      reader.read_integer("chunk_writer_count", Presence::kOptional, 1, 64).value_or(writer_count);
   if (const auto count = reader.read_integer("tick_interval_ms", Presence::kOptional, 5, 1000)) {
     node.tick_interval = std::chrono::milliseconds(*count);
   }

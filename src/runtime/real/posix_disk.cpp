@@ -94,6 +94,10 @@ class PosixFile final : public File {
     return write_at(offset + head.size() + pages.size(), {&tail, 1});
   }
 
+  void disable_read_ahead() override {
+    posix_fadvise(descriptor_.get_value(), 0, 0, POSIX_FADV_RANDOM);
+  }
+
   Status sync_data() override {
     return check_disk_call(fdatasync(descriptor_.get_value()), "sync", path_);
   }
