@@ -59,6 +59,10 @@ std::unique_ptr<Agent> make_storm_agent(const AgentContext& context, PublishOpti
 // `races_for_loops`, there must be one shot per agent.
 std::unique_ptr<Agent> make_move_agent(const AgentContext& context,
                                        std::span<ShotLocation> locations, bool races_for_loops);
+// Looks the hot directory up often enough to keep the path lease of its parent.
+std::unique_ptr<Agent> make_path_holder_agent(const AgentContext& context);
+// Moves a directory into that parent and out again.
+std::unique_ptr<Agent> make_recall_agent(const AgentContext& context);
 // Verifies the agent's share of `frames` and runs no operations.
 std::unique_ptr<Agent> make_verify_agent(const AgentContext& context,
                                          std::span<const Frame> frames);

@@ -136,6 +136,9 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
                   });
   } else if (options.workload == "storm") {
     define_storm(*workload, options);
+  } else if (options.workload == "recall") {
+    add_main_load(*workload, options, make_path_holder_agent);
+    workload->loads.push_back({Metric::kMove, 1, 0, make_recall_agent});
   } else if (options.workload == "move") {
     define_move(*workload, options);
   } else if (options.workload == "fill") {

@@ -9,9 +9,9 @@
 
 namespace reelfs::bench {
 
-inline constexpr std::array kWorkloadNames = {"render",      "peak", "hot-create", "hot-publish",
-                                              "hot-read",    "move", "verify",     "fill",
-                                              "random-stat", "storm"};
+inline constexpr std::array kWorkloadNames = {"render",      "peak",  "hot-create", "hot-publish",
+                                              "hot-read",    "move",  "verify",     "fill",
+                                              "random-stat", "storm", "recall"};
 
 // A number of sessions with the same behavior.
 struct Load {
