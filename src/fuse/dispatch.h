@@ -34,7 +34,6 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   request.set_session(std::move(*session));
   const Status status = co_await state.killed_callers.watch_operation(
       caller, operation(request, std::move(arguments)...));
-  state.kernel.start_busy_polling();
   if (request.is_answered()) co_return;
   fuse_reply_err(request.take_handle(), status ? 0 : convert_to_errno(status.error().code));
 }

@@ -70,10 +70,6 @@ Status KernelConnection::mount_device(const std::string& mount_point,
   return {};
 }
 
-void KernelConnection::start_busy_polling() const {
-  RealEventLoop::get_current().start_busy_polling(state_.options.busy_poll_duration);
-}
-
 Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
   return run_invalidation([session = session_, node, offset] {
     fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
@@ -153,7 +149,6 @@ void KernelConnection::read_requests() {
     const fuse_buf request{.size = static_cast<size_t>(size), .mem = buffer_.get()};
     fuse_session_process_buf(session_, &request);
   }
-  start_busy_polling();
   watch_device();
 }
 

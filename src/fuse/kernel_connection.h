@@ -45,9 +45,6 @@ class KernelConnection {
   // Returns `data`, which is part of the request being dispatched, without a copy.
   [[nodiscard]] Bytes share_request_data(std::string_view data) const { return {buffer_, data}; }
 
-  // Call this when a request of the kernel or a reply of the cluster is likely to arrive soon.
-  void start_busy_polling() const;
-
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
   // Raises the kernel's size of the node, and zeroes no part of a page. `last_byte` is the content

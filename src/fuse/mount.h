@@ -19,10 +19,6 @@ struct MountOptions {
   bool runs_in_foreground = false;
   // How long to try to reach the cluster before the mount fails.
   Duration connect_timeout = 30s;
-  // After each request and reply, the daemon polls for this long before it sleeps. That saves a
-  // wake-up in most requests. It is off because it takes up to one core and was slower on a
-  // saturated machine. Set about 200 us where cores are idle. See journal/mount-speed.md.
-  Duration busy_poll_duration{};
 };
 
 using ProcessFactory = std::function<Result<std::unique_ptr<RealProcess>>()>;

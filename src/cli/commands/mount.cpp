@@ -18,6 +18,7 @@ struct MountArguments {
   // stat. It is off because a thread that stalls for 50 ms in the kernel can leave a stale entry,
   // and each recall takes 100 ms. Use it for a mount that only reads. See journal/mount-speed.md.
   bool uses_kernel_cache = false;
+  uint32_t busy_poll_microseconds = 500;
   fuse::MountOptions options;
 };
 
@@ -47,7 +48,10 @@ Status mount_file_system(MountArguments arguments) {
   if (!arguments.source.empty()) {
     arguments.options.kernel_flags.push_back("fsname=" + escape_mount_option(arguments.source));
   }
-  return fuse::run_mount(arguments.options, [&] { return create_client_process(config); });
+  return fuse::run_mount(arguments.options, [&] {
+    return create_client_process(config,
+                                 std::chrono::microseconds(arguments.busy_poll_microseconds));
+  });
 }
 
 }  // namespace
@@ -67,13 +71,10 @@ void add_mount_command(CLI::App& app) {
   command.add_flag("--foreground", arguments->options.runs_in_foreground,
                    "Return after the unmount, and log to standard error");
   command
-      .add_option_function<uint32_t>(
-          "--busy-poll",
-          [arguments](uint32_t value) {
-            arguments->options.busy_poll_duration = std::chrono::microseconds(value);
-          },
-          "Microseconds to poll for the next request or reply before sleeping; 0 saves power")
-      ->default_str(std::to_string(arguments->options.busy_poll_duration / 1us));
+      .add_option("--busy-poll", arguments->busy_poll_microseconds,
+                  "The most microseconds to poll for the next request or reply while a core is "
+                  "idle; 0 saves power")
+      ->capture_default_str();
   command.add_flag("--kernel-cache", arguments->uses_kernel_cache,
                    "Let the kernel cache leased names and attributes; not strictly linearizable");
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")

@@ -25,8 +25,10 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path, PeerR
   return config;
 }
 
-Result<std::unique_ptr<RealProcess>> create_client_process(const ClientConfig& config) {
-  return RealProcess::create({.credentials = config.credentials});
+Result<std::unique_ptr<RealProcess>> create_client_process(const ClientConfig& config,
+                                                           Duration busy_poll_limit) {
+  return RealProcess::create(
+      {.credentials = config.credentials, .busy_poll_limit = busy_poll_limit});
 }
 
 }  // namespace reelfs::cli

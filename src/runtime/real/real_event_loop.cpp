@@ -99,8 +99,8 @@ void RealEventLoop::collect_events() {
 
 void RealEventLoop::wait_for_events(TimePoint now) {
   const std::optional<TimePoint> deadline = timers_.get_next_deadline();
-  const TimePoint poll_end = std::min(std::max(busy_poll_end_, busy_poll_policy_.begin_wait(now)),
-                                      deadline.value_or(TimePoint::max()));
+  const TimePoint poll_end =
+      std::min(busy_poll_policy_.begin_wait(now), deadline.value_or(TimePoint::max()));
   while (now < poll_end) {
     poll_events();
     if (!ready_callbacks_.empty()) return;

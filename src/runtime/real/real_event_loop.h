@@ -33,8 +33,6 @@ class RealEventLoop final : public EventLoop {
   void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }
 
   Poller& get_poller() { return poller_; }
-  // Keeps the thread from sleeping for `duration`, in which an event then needs no wake-up.
-  void start_busy_polling(Duration duration) { busy_poll_end_ = get_time() + duration; }
   // Joins the thread after its current iteration. Afterwards the caller may use the loop's objects.
   void stop_thread();
   // Destroys the pending callbacks of a stopped loop. Returns whether there were any; their
@@ -57,7 +55,6 @@ class RealEventLoop final : public EventLoop {
   std::vector<Callback> deferred_callbacks_;
   std::vector<Callback> running_callbacks_;
   BusyPollPolicy busy_poll_policy_;
-  TimePoint busy_poll_end_;
   bool is_stopping_ = false;
 
   std::mutex remote_mutex_;
