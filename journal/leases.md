@@ -44,8 +44,40 @@ a machine that was busy at idle priority: 61,176, 71,098 and 60,684/s before; 83
 A dead holder, a dead gateway or a new leader delays the first change of a leased directory by up to 1.1 s, and nothing
 else. A shorter lease would shorten that stall and multiply the renewals.
 
+## Path leases
+
+With one lease per directory, a `mkdir` in an ancestor recalled every client that walks through it, and the penalty then
+made each of their walks pay a round trip for up to 8 s. The same held for every parent of the directory that `tar` or
+`cp` was filling. A second lease covers only the permissions and the existing subdirectories, so creates do not touch it.
+
+| Option | Why not |
+|---|---|
+| A scope field in the lease messages | Release 0.1.0 refuses unknown fields, which would break a rolling upgrade. The scope selects the method id. |
+| A spare bit in the directory's id | An old leader would grant a lease on a directory that does not exist, and never recall it. |
+| A table of its own for the logged mark | An old leader would not see it. The mark has a longer key in the same table, which an old leader reads as a content lease. |
+
+A recall names no scope. The client has one holder id per scope, so a content recall does not disturb its paths.
+
+In a trace of `tar x` with 135 files, 253 of 412 lookups are answered by the daemon. The other 159 are the names that are
+about to be created, and the first walks into new directories.
+
+## Listings and whole directories
+
+A listing that is repeated is cached under the content lease, because an interpreter lists each directory of its search
+path at every start. After eight misses under a lease, the client reads up to 256 entries with attributes. If those are
+all, it also answers every later miss. The limit bounds the waste in a large directory to one page per lease.
+
+## Supplementary groups
+
+Every lookup by a user other than root read `/proc/<id>/status`, also when the cache answered it. A cached lookup now skips
+that unless the answer depends on the groups: the caller is not the owner, its primary group differs, and the search bits
+of group and others differ. The benchmarks run as root, so they never showed this cost.
+
 ## The kernel caches nothing
 
 A kernel entry timeout starts when the calling thread processes the reply, which can be arbitrarily late, and
 invalidating an entry takes the parent's lock, which the mutation that caused the recall may hold. So kernel timeouts are
 zero by default, and the cache is in the daemon.
+
+`FUSE_NOTIFY_INC_EPOCH` takes no lock, but makes the kernel discard each dentry instead of revalidating it. That would
+detach mounts below the directory, and drop the inodes with their cached pages, at every recall. It was not built.

@@ -1,7 +1,7 @@
 # Planted bugs
 
 **Problem.** The first 800 seeds of the whole-cluster simulation all passed. That says nothing unless the simulation can
-fail, so 23 bugs were planted behind `is_bug_planted` and enabled one at a time. `planted_bug_test` searches for a seed
+fail, so 24 bugs were planted behind `is_bug_planted` and enabled one at a time. `planted_bug_test` searches for a seed
 that fails with each bug, and checks that the same seed passes without it.
 
 The table counts the failing seeds among 28, with the workloads and faults that the test names.
@@ -17,6 +17,7 @@ The table counts the failing seeds among 28, with the workloads and faults that 
 | `lease.change_skips_recall` | 9 | Cached reads not linearizable |
 | `lease.client_ignores_expiry` | 23 | Cached reads not linearizable |
 | `lease.gateway_skips_wait` | 9 | Cached reads not linearizable |
+| `lease.move_keeps_path` | 25 | Cached reads not linearizable |
 | `lease.new_leader_skips_wait` | 17 | Cached reads not linearizable |
 | `metadata.drop_request_record` | 27 | `EEXIST` from a retried create |
 | `metadata.participant_aborts_on_timeout` | 5 | `fsck` findings |
