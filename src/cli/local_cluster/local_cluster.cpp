@@ -163,13 +163,20 @@ Status LocalCluster::wait_until_serving(const std::vector<NodeId>& nodes) {
 }
 
 bool LocalCluster::signal_servers(int signal_number, Duration timeout) const {
+  std::vector<FileDescriptor> processes;
   for (const NodeRecord& node : nodes_) {
     if (!is_server_running(node)) continue;
+    processes.push_back(open_process(node.pid));
     kill(node.pid, signal_number);
     // A paused process handles no other signal.
     kill(node.pid, SIGCONT);
   }
-  return wait_until([&] { return std::ranges::none_of(nodes_, is_server_running); }, timeout);
+  return wait_until(
+      [&] {
+        return std::ranges::none_of(nodes_, is_server_running) &&
+               std::ranges::all_of(processes, has_process_ended);
+      },
+      timeout);
 }
 
 }  // namespace reelfs::cli

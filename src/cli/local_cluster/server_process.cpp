@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -66,6 +68,15 @@ bool is_server_running(const NodeRecord& node) {
       read_whole_file(fmt::format("/proc/{}/cmdline", node.pid));
   return command_line &&
          command_line->ends_with(fmt::format("server{0}--config{0}{1}{0}", '\0', node.config_file));
+}
+
+FileDescriptor open_process(pid_t pid) {
+  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+}
+
+bool has_process_ended(const FileDescriptor& process) {
+  pollfd request{.fd = process.get_value(), .events = POLLIN};
+  return request.fd < 0 || poll(&request, 1, 0) == 1;
 }
 
 Status check_spawned_server(const NodeRecord& node) {
