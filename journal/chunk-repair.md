@@ -41,7 +41,43 @@ These were compared by reasoning; only the third was built.
   during a partition, moved the group off one holder and wiped the other; a read returned EIO although the copy existed.
   The controller could also have declared such a move finished. Both now include leaving members.
 
-## Known cost
+## Garbage whose hints are lost
 
-Hints and the list of new chunks are in memory. Garbage whose hints all members miss waits for the
-sweep, which checks 2,000 chunks per second and pauses for 10 minutes between passes.
+Hints and the list of new chunks are in memory, and a deletion was not durable until the index was
+flushed for another reason. After a power cut, garbage waited for the sweep: 2,000 chunks per second,
+or three hours for a disk of 20 TB. A sweep of 3 PB in two minutes would be 75 million queries per
+second, so the cost has to follow the changes instead of the stored data:
+
+- A release writes a row in the same step. Every 20 s the leader asks the members about the rows'
+  chunks, repeats the hint for those that exist, and erases a row one period after its chunk is gone.
+  Chunk servers flush deletions within 15 s. That is one row and three index lookups per deleted chunk.
+- A node treats its newest 65,536 chunks as new when it starts.
+
+A request that deletes and acknowledges would save the lookups, but nodes of 0.1.0 do not know it; the
+audit uses only requests that they have. Tests cut all power 0, 18, 30 and 45 s after a truncation and
+right after 600 abandoned writes, with the sweep slowed to one chunk per second.
+
+## The repair throttle
+
+`scripts/measure-repair` showed that the fixed 256 MiB/s missed the goal of a publish p99 that rises by
+less than half. A publish waits behind the batch in flight, so a lower average rate with the same 4 MiB
+batches would not help a p99. While clients write to a node, a batch is now 512 KiB, or one chunk, and is
+followed by a pause of twice its duration. The pause follows a slow disk or network without a setting.
+
+One machine with one disk and other load, `render` at 100 tasks/s, in the order of the runs. The p99 is the
+median of the p99s of single seconds. No run had an error.
+
+| Throttle | Nodes | Lost, MiB | Seconds | p99 before, ms | p99 during repair, ms |
+|---|---|---|---|---|---|
+| Fixed, at 150 tasks/s | 4 | 2,146 | 13.2 | 21 | 66 |
+| Fixed | 4 | 1,567 | 11.7 | 24 | 48 |
+| Yielding | 4 | 1,614 | 27.1 | 31 | 30 |
+| Fixed | 4 | 1,147 | 17.2 | 48 | 87 |
+| Yielding | 4 | 1,145 | 24.6 | 25 | 34 |
+| Fixed | 4 | 1,128 | 11.3 | 16 | 30 |
+| Yielding | 4 | 1,173 | 19.9 | 17 | 19 |
+| Yielding | 6 | 1,341 | 18.6 | 21 | 22 |
+| Yielding | 12 | 987 | 13.8 | 19 | 21 |
+
+The price is a repair of about twice the time under load. Single seconds still reach 91 ms. With so little
+data much of the time is the controller's: two moves per node in rounds of about 3 s.

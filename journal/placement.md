@@ -13,7 +13,7 @@ many sources. With 48 nodes and 8 groups per node, the test asks that a node sha
 **One load measure.** A set weighs its bytes plus a base weight (a quarter of the mean, at least
 256 MiB). Separate rules for counts and sizes would undo each other's moves. A move needs a gap of
 1.5 weights plus 10% of the mean load, so it narrows the gap; the planner's tests require that the
-map stops changing. Request load is not measured: the base weight stands for it.
+map stops changing. Requests are a third term of the same weight; see [request load](#request-load).
 
 **Bootstrap.** Raft needs the same first voters, with disk ids, at every attempt. Asking the peers
 for their ids fails that after a rollback and a disk replacement. So the ids derive from the
@@ -42,3 +42,29 @@ error or a wrong answer. Two moves per planning round of one second set that tim
 then hung, because its client refreshes its node list every 60 to 90 s. Refreshing after a failure
 did not help a client that never used the nodes that left first. A removed node now serves as a
 gateway for two more minutes.
+
+## Request load
+
+**Problem.** From 3 to 12 separate machines under `peak`, throughput went from 183,000/s to 170,000/s. The new
+nodes got new, empty shards, which evened the counts, and the busy shards stayed.
+
+**Measure.** A lane counts the requests of the shards that it leads, and reports the lowest rate of the last
+three intervals of 10 s, so a burst moves nothing. The controller keeps the peak, with a half-life of 15 minutes,
+in a row, so that its successor does not undo its moves. Rates travel in a new request: a field in the node's
+report or in the map would be refused by nodes of 0.1.0 during an upgrade. Above 2,000 requests per second and
+node, all requests together weigh four times as much as all sizes.
+
+**Clients** predicted leaders from a list that was up to 90 s old, which would leave the old nodes to forward
+everything. A client now also refreshes it after 128 direct requests per shard, at most once a second.
+
+**What failed**, in the planner's tests unless noted:
+
+| Attempt | Result | Now |
+|---|---|---|
+| A leader weighs 1 plus its requests, in one sum | Idle leaders filled the other nodes and blocked busy ones: the busiest node had 1.5 times the mean | Counts and requests are separate squares |
+| A fixed cap on a shard's weight | It made all busy shards equal after growth: 1.8 times the mean | A third of the mean node load; 1.2 to 1.3 times the mean |
+| A leader changes for a gain of 10% | With 20% noise one leader changed 18 times in 3,000 intervals | 20%: no change in 3,000 |
+| A move waits for its best destination | Real processes: copysets made two of nine new nodes the best for every shard, and 40 s after the growth the moves had not ended | Any equally safe node below the mean |
+
+**Limits.** A shard moves whole. Hot directories move with their shards, and a partition splits onto the new shards
+only at 8,000 changes per second. Followers count as much as leaders when replicas are placed.

@@ -90,9 +90,8 @@ Task<> Client::fetch_layout(InodeId directory) {
 }
 
 size_t Client::select_first_node(Route& route, CallTraits traits) {
-  if (traits.shard && remaining_direct_request_count_ > 0 &&
-      --remaining_direct_request_count_ == 0) {
-    node_directory_due_.notify_all();
+  if (traits.shard && remaining_direct_request_count_ > 0) {
+    if (--remaining_direct_request_count_ == 0) node_directory_due_.notify_all();
   }
   const std::optional<size_t> leader =
       traits.shard ? locator_.find_leader(*traits.shard) : std::nullopt;
