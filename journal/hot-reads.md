@@ -1,0 +1,63 @@
+# Hot reads: a congestion collapse, and reads that all went to the leader
+
+All runs were on one 32-core machine that was busy with other work.
+
+## The run that never finished
+
+One `hot-read` run of 8,000 sessions on three separate machines did not end, and its servers had grown large. It never
+happened on loopback, which is too fast. It happens every time in a network namespace whose loopback device is limited with
+`tc qdisc add dev lo root tbf rate RATE burst 256kb limit QUEUE`.
+
+A dropped segment silences a TCP connection for 200 ms or more. The client took 250 ms of silence for a failure, and sent
+all reads of that connection again through another node. Slow reads were hedged as well. A server answers a request whether
+or not the client still waits for it, so each round added hundreds of megabytes of useless replies in front of the useful
+ones, which caused more drops. The earlier guess, unreserved response memory for administrators, was wrong: the build with
+that change collapses too.
+
+`hot-read --sessions 8000 --duration 6 --no-cache`, one run each. Seconds until the program ended, and the largest server's
+peak memory in MiB:
+
+| Window per connection | Silence timeout for file data | 1 Gbit/s, queue of 2 MB, 8 loops | 2 Gbit/s, 500 kB, 24 loops |
+|---|---|---|---|
+| None (before) | 250 ms | stopped at 50; 1,057 | stopped at 50; 2,647 |
+| None | 1 s | stopped at 40; 958 | stopped at 40; 1,447 |
+| 8 MiB | 250 ms | 31; 368 | stopped at 40; 1,616 |
+| 8 MiB | 500 ms | 23; 250 | 25; 654 |
+| 8 MiB | 1 s | 18; 141 | 15; 266 |
+| 2 MiB | 1 s | 15; 85 | 12; 123 |
+| 8 MiB, hedges never wait (chosen) | 1 s | 16; 130 | 15; 315 |
+
+Neither change suffices alone. The runs cannot end at 6 s: nearly all sessions are then waiting for 128 KiB, which is 8 s of
+traffic at 1 Gbit/s. A window of 2 MiB does best here, but would limit one connection to two blocks per round trip.
+
+The window counts a request until its reply arrives, even if it was cancelled. Its first version still sent every read three
+times in the simulated test (1,178 requests for 400 reads), because the hedges queued in the same order as their originals
+and were sent in step with them. A hedge is now skipped while its connection's window is full.
+
+The price: a transfer through a silent node is now hedged after 500 ms, where it used to fail after 250 ms. With full windows
+it waits for 1 s.
+
+## Direct routing undid the merging of reads
+
+Gateways merge concurrent reads of one key, so the leader sees one read per lane and round. But a client that
+[routes directly](direct-routing.md) sent every read to the leader's lane, and never turned back. On 12 nodes, the busiest
+node got 2.4 times the mean and one node almost nothing.
+
+The client now counts its recent reads in 1,024 hashed counters. A read whose key exceeds one lane's share of them goes to
+the session's own gateway. No key can therefore load its leader with more than a lane's share, at any cluster size. Keys
+just below that share still fall on lanes at random, so the busiest node keeps about twice the mean. A lower threshold would
+even that out, but would also forward the most popular keys of `peak` on three nodes, at a second hop each.
+
+Rejected without building them: merging reads inside the client, which helps only a load generator whose sessions share a
+client; and a threshold on concurrent reads, which thousands of single-threaded clients never reach.
+
+`hot-read --sessions 8000 --no-cache --walk-paths --texture-size 4KiB`, one lane per node, data on tmpfs, one run of 2 s each.
+A read is about 13 requests.
+
+| Nodes | Reads/s before | After | Thousands of requests per node, before | After |
+|---|---|---|---|---|
+| 3 | 25,700 | 28,700 | 110 to 215 | 138 to 213 |
+| 6 | 43,000 | 45,400 | 98 to 248 | 103 to 228 |
+| 12 | 54,900 | 62,500 | 1 to 251 | 44 to 220 |
+
+The shards of a node saw 2,000 to 17,000 requests in these runs, because of the merging.
