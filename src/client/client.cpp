@@ -83,6 +83,12 @@ ShardId Client::locate_entry(const EntryName& entry, bool is_mutation) {
   return shard;
 }
 
+bool Client::should_forward_read(ShardId shard, uint32_t read_hash) {
+  const size_t lane_index = locator_.find_leader(shard).value_or(0) * metadata_lane_count_ +
+                            shard.value % metadata_lane_count_;
+  return hot_reads_.should_forward(read_hash, lane_index, cluster_lane_count_);
+}
+
 Task<> Client::fetch_layout(InodeId directory) {
   Result<DirectoryLayout> layout =
       co_await call(own_route_, GetDirectoryLayoutRequest{directory}, kProbeTimeout);

@@ -140,6 +140,7 @@ class Client {
 
   void count_forwarded_request();
   ShardId locate_entry(const EntryName& entry, bool is_mutation);
+  bool should_forward_read(ShardId shard, uint32_t read_hash);
   Task<> fetch_layout(InodeId directory);
   size_t select_first_node(Route& route, CallTraits traits);
 
@@ -211,17 +212,17 @@ std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& re
   if (!is_routing_direct_ || should_force_path("client.forward_request")) return std::nullopt;
   // On the direct connection it would wait behind the requests that it is meant to redirect.
   if (std::is_same_v<Request, GetDirectoryLayoutRequest>) return std::nullopt;
-  const std::optional<uint32_t> read_hash = hash_mergeable_read(request);
-  if (read_hash && hot_reads_.count_read(*read_hash, cluster_lane_count_)) return std::nullopt;
+  std::optional<ShardId> shard;
   if constexpr (requires { request.entry; }) {
-    return locate_entry(request.entry, Mutation<Request>);
+    shard = locate_entry(request.entry, Mutation<Request>);
   } else if constexpr (requires { request.inode; }) {
-    return get_home_shard(request.inode);
+    shard = get_home_shard(request.inode);
   } else if constexpr (requires { request.directory; }) {
-    return get_home_shard(request.directory);
-  } else {
-    return std::nullopt;
+    shard = get_home_shard(request.directory);
   }
+  const std::optional<uint32_t> read_hash = hash_mergeable_read(request);
+  if (shard && read_hash && should_forward_read(*shard, *read_hash)) return std::nullopt;
+  return shard;
 }
 
 template <typename Request>

@@ -21,17 +21,20 @@ std::optional<uint32_t> hash_mergeable_read(const CheckAccessRequest& request);
 std::optional<uint32_t> hash_mergeable_read(const OpenRequest& request);
 std::optional<uint32_t> hash_mergeable_read(const ReadRequest& request);
 
-// Finds the reads of one client that each exceed one lane's share of all its reads. Sent straight
-// to their leader by every client, they would limit the cluster to the rate of that lane. See
+// Keeps a client's popular reads from concentrating on the lanes that lead their shards. Sent
+// straight there by every client, they would limit the cluster to the rate of those lanes. See
 // journal/hot-reads.md.
 class HotReadDetector {
  public:
-  // Counts a read, and returns whether it is hot in a cluster with `lane_count` metadata lanes.
-  bool count_read(uint32_t read_hash, size_t lane_count);
+  // Counts a read whose leader is on lane `lane_index` of the cluster. Returns true if the read is
+  // popular, so that a gateway can merge it with others, and that lane has had more than its share.
+  bool should_forward(uint32_t read_hash, size_t lane_index, size_t lane_count);
 
  private:
   // Allocated by the first read, so that a client that always forwards has none.
   std::vector<uint16_t> read_counts_;
+  // The reads that were not forwarded, by lane.
+  std::vector<uint16_t> direct_counts_;
   size_t total_count_ = 0;
 };
 

@@ -90,7 +90,7 @@ CO_TEST_F(FailoverTest, HedgesOnCongestedNetworkDoNotMultiplyTransfers) {
 }
 
 CO_TEST_F(FailoverTest, SendsReadsToLeaderExceptHotOnes) {
-  constexpr int kReadCount = 1000;
+  constexpr int kReadCount = 2000;
   state.directory.leader_indexes = {0};
   Client client(simulator_.get_test_process().get_network(),
                 {.addresses = {"node0:1"}, .direct_routing_rate = 0});
@@ -99,7 +99,8 @@ CO_TEST_F(FailoverTest, SendsReadsToLeaderExceptHotOnes) {
     state.request_counts.clear();
     for (uint64_t index = 0; index < kReadCount; ++index) {
       Route route{.seed = index};
-      CO_ASSERT_OK(co_await client.call(route, GetAttributesRequest{InodeId(is_hot ? 1 : index)}));
+      CO_ASSERT_OK(
+          co_await client.call(route, GetAttributesRequest{InodeId(is_hot ? index % 10 : index)}));
     }
     EXPECT_EQ(state.request_counts["node0:1"] < kReadCount / 2, is_hot);
   }
