@@ -26,8 +26,9 @@ class RequestScheduler {
   void queue_request(MethodId method, const ServerConnection* connection, Callback start_request);
 
  private:
-  // A request to an overloaded lane takes about three batches, of 10 to 30 us per request.
-  static constexpr size_t kBatchSize = 64;
+  // A request to an overloaded lane takes about three batches, of 10 to 30 us per request. Smaller
+  // batches cost throughput (journal/metadata-speed.md).
+  static constexpr size_t kBatchSize = 192;
 
   void schedule_next_batch();
   void start_next_batch();

@@ -6,7 +6,7 @@ namespace reelfs {
 namespace {
 
 // Bounds the length of a loop iteration, during which no timer fires and no output is sent. It
-// is well above a batch of the RPC server, so that a backlog waits there, where it is reordered.
+// is not below a batch of the RPC server, so that a backlog waits there, where it is reordered.
 constexpr size_t kFramesPerIteration = 192;
 
 }  // namespace
