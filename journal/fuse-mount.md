@@ -115,8 +115,13 @@ on one of them, pinned to few cores beside a spinning thread. It showed three se
    read had filled. The caller invalidates that page next, but a second reply can raise the size first. The sign was that
    up to twelve readers saw the same 100 zeros.
 
-A store of the file's last byte raises the size and zeroes nothing, so no reply raises the size of a file that is open for
-reading. The kernel ignores a store of no bytes, which `CounterUnderLockLosesNoIncrement` showed.
+A store at the new end raises the size and zeroes nothing, so no reply raises the size of a file that is open for reading.
+The kernel ignores a store of no bytes, which `CounterUnderLockLosesNoIncrement` showed. Storing the file's real last byte
+**lost data**, in 195 of 200 runs of a reviewer's program: after `fallocate`, an `fstat` looked like growth, and the stored
+byte replaced a newer one in a dirty mapped page. Tracking the kernel's size exactly would have left races, so the store
+now has a null data pointer. The kernel raises the size first, and then fails the copy. That order is not documented;
+`CounterUnderLockLosesNoIncrement` fails on a kernel without it.
+
 The store also repairs a fault of the first attempt: an invalidation makes the kernel ignore the reply that follows it, so a
 read under a lock could have stopped at the old size.
 

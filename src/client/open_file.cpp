@@ -175,6 +175,8 @@ Task<Status> OpenFile::release_owner_locks(LockOwnerId owner) {
   return inode_->get_locks().release_owner(LockFamily::kByteRange, owner);
 }
 
+uint64_t OpenFile::get_known_size() const { return inode_->get_merged_attributes().size; }
+
 bool OpenFile::is_replaceable() const {
   const WriteBuffer& buffer = inode_->get_write_buffer();
   return !inode_->get_locks().has_holders() && buffer.is_empty() && buffer.get_error_count() == 0;

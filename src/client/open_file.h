@@ -105,6 +105,8 @@ class OpenFile {
   [[nodiscard]] InodeId get_inode() const { return opened_attributes_.inode; }
   // The attributes at the time of the open.
   [[nodiscard]] const Attributes& get_opened_attributes() const { return opened_attributes_; }
+  // The newest size that the session has seen, including its buffered writes.
+  [[nodiscard]] uint64_t get_known_size() const;
   [[nodiscard]] bool was_created() const { return was_created_; }
   // True if nothing is lost by replacing this file with one of another session: the inode has no
   // locks, no buffered writes and no failed writes.

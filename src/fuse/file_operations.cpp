@@ -1,4 +1,5 @@
 // The FUSE operations on open files.
+#include <fcntl.h>
 #include <syslog.h>
 #include <unistd.h>
 
@@ -119,6 +120,19 @@ Task<Status> serve_write(Request& request, KernelNodeId node, HandleId id, uint6
   co_return Status();
 }
 
+// A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
+Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                              Bytes data) {
+  get_page_cache(request, node).mark_modified();
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  if (const uint64_t file_size = open->file->get_known_size(); offset < file_size) {
+    CO_RETURN_IF_ERROR(
+        co_await open->file->write_at(offset, data.get_slice(0, file_size - offset)));
+  }
+  fuse_reply_write(request.take_handle(), data.size());
+  co_return Status();
+}
+
 // `kernel_offset` is where the kernel believes that the file ends.
 Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint64_t kernel_offset,
                           Bytes data) {
@@ -174,10 +188,13 @@ Task<Status> serve_synchronize(Request& request, HandleId id) {
   co_return co_await open->file->flush_writes();
 }
 
-Task<Status> serve_allocate(Request& request, HandleId id, int mode, off_t offset, off_t length) {
+Task<Status> serve_allocate(Request& request, KernelNodeId node, HandleId id, int mode,
+                            off_t offset, off_t length) {
   CO_ASSIGN_OR_RETURN(AllocateRequest allocation, convert_to_allocation(mode, offset, length));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  co_return co_await open->file->allocate_range(std::move(allocation));
+  CO_RETURN_IF_ERROR(co_await open->file->allocate_range(std::move(allocation)));
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) get_file_size(request, node).raise_size(offset + length);
+  co_return Status();
 }
 
 Task<Status> serve_seek(Request& request, HandleId id, off_t offset, int whence) {
@@ -206,9 +223,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.write = [](fuse_req_t handle, fuse_ino_t node, const char* data, size_t size,
                         off_t offset, fuse_file_info* file) {
-    const bool appends = (file->flags & O_APPEND) != 0 && file->writepage == 0;
-    dispatch_request(handle, appends ? serve_append : serve_write, KernelNodeId(node),
-                     HandleId(file->fh), offset,
+    const auto serve_system_call = (file->flags & O_APPEND) != 0 ? serve_append : serve_write;
+    dispatch_request(handle, file->writepage != 0 ? serve_write_back : serve_system_call,
+                     KernelNodeId(node), HandleId(file->fh), offset,
                      get_mount_state(handle).kernel.share_request_data({data, size}));
   };
   operations.flush = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
@@ -221,9 +238,10 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                         fuse_file_info* file) {
     dispatch_request(handle, serve_synchronize, HandleId(file->fh));
   };
-  operations.fallocate = [](fuse_req_t handle, fuse_ino_t /*node*/, int mode, off_t offset,
+  operations.fallocate = [](fuse_req_t handle, fuse_ino_t node, int mode, off_t offset,
                             off_t length, fuse_file_info* file) {
-    dispatch_request(handle, serve_allocate, HandleId(file->fh), mode, offset, length);
+    dispatch_request(handle, serve_allocate, KernelNodeId(node), HandleId(file->fh), mode, offset,
+                     length);
   };
   operations.lseek = [](fuse_req_t handle, fuse_ino_t /*node*/, off_t offset, int whence,
                         fuse_file_info* file) {

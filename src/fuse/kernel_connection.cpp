@@ -76,14 +76,20 @@ Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
   });
 }
 
-// The kernel ignores a store of no bytes. The stored byte is dropped, because it may be out of
-// date.
-Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size, char last_byte) {
-  const auto offset = static_cast<off_t>(size - 1);
-  return run_invalidation([session = session_, node, offset, last_byte]() mutable {
-    fuse_bufvec data = {.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
-    fuse_lowlevel_notify_store(session, node.value, offset, &data, FUSE_BUF_NO_SPLICE);
-    fuse_lowlevel_notify_inval_inode(session, node.value, offset, 1);
+// The kernel raises the size for a store before it copies the data, and ignores a store of no
+// bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
+// overwrite a newer one in a dirty page.
+Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
+  return run_invalidation([session = session_, node, offset = size - 1] {
+    struct {
+      fuse_out_header header;
+      fuse_notify_store_out store;
+    } message = {{.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
+                 {.nodeid = node.value, .offset = offset, .size = 1}};
+    const std::array<iovec, 2> buffers = {{{&message, sizeof(message)}, {nullptr, 1}}};
+    std::ignore = writev(fuse_session_fd(session), buffers.data(), buffers.size());
+    // The store has left a page without content, which a reader would wait for synchronously.
+    fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 1);
   });
 }
 

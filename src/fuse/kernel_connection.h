@@ -47,9 +47,9 @@ class KernelConnection {
 
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
-  // Raises the kernel's size of the node, and zeroes no part of a page. `last_byte` is the content
-  // at `size` - 1. The kernel then ignores the attributes in the replies to earlier requests.
-  Task<> raise_file_size(KernelNodeId node, uint64_t size, char last_byte);
+  // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
+  // the attributes in the replies to earlier requests.
+  Task<> raise_file_size(KernelNodeId node, uint64_t size);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
   Task<> wait_for_workers();

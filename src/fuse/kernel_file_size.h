@@ -1,11 +1,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <sys/types.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -35,7 +34,9 @@ class KernelFileSize {
 
   // The kernel asks for the attributes before each read that reaches beyond its size.
   void add_reader(pid_t thread_id) { readers_.insert(thread_id); }
-  [[nodiscard]] std::vector<pid_t> get_readers() const {
+  // Also forgets the threads that have exited.
+  std::vector<pid_t> list_live_readers() {
+    absl::erase_if(readers_, [](pid_t thread_id) { return getpgid(thread_id) < 0; });
     return {readers_.begin(), readers_.end()};
   }
 
@@ -44,10 +45,7 @@ class KernelFileSize {
     readable_handles_.erase(id);
     if (readable_handles_.empty()) readers_.clear();
   }
-  [[nodiscard]] std::optional<HandleId> find_readable_handle() const {
-    if (readable_handles_.empty()) return std::nullopt;
-    return *readable_handles_.begin();
-  }
+  [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
 
  private:
   uint64_t size_ = 0;

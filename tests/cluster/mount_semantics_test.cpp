@@ -161,6 +161,29 @@ TEST_F(MountSemanticsTest, ReadersOfGrowingFileNeverSeeZeros) {
   EXPECT_EQ(zero_read_count, 0);
 }
 
+TEST_F(MountSemanticsTest, StatLosesNoStoreToAMapping) {
+  constexpr size_t kSize = 4096;
+  for (int round = 0; round < 20; ++round) {
+    const std::string name = fmt::format("mapped{}", round);
+    const FileDescriptor file = open_file("a/" + name);
+    ASSERT_EQ(fallocate(file.get_value(), 0, 0, kSize), 0);
+    void* mapping = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get_value(), 0);
+    ASSERT_NE(mapping, MAP_FAILED);
+    auto* bytes = static_cast<volatile char*>(mapping);
+    bytes[kSize - 1] = 'x';
+    {
+      const std::jthread writer([&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) bytes[0] = 'y';
+      });
+      struct stat attributes = {};
+      ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+    }
+    ASSERT_EQ(msync(mapping, kSize, MS_SYNC), 0);
+    ASSERT_EQ(munmap(mapping, kSize), 0);
+    EXPECT_EQ(read_file_text(open_file("b/" + name)).back(), 'x');
+  }
+}
+
 TEST_F(MountSemanticsTest, UnlinkedFileStaysUsableWhileUnheldOneIsReclaimed) {
   const std::string content(300'000, 'x');
   const FileDescriptor held = open_file("a/held", O_RDWR | O_CREAT | O_SYNC);
