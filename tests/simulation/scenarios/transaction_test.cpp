@@ -278,7 +278,7 @@ TEST_F(TransactionTest, UnavailableShardBlocksOnlyTheMovesThatNeedIt) {
     }
   };
   const InodeId source = create_on_shard(kRootInode, true).first;
-  const InodeId destination = create_on_shard(kRootInode, true).first;
+  const auto [destination, destination_name] = create_on_shard(kRootInode, true);
   const std::string blocked_name = create_on_shard(source, false).second;
   const std::string free_name = create_on_shard(source, true).second;
   for (const NodeId node : dead_nodes) cluster_.get_host(node).kill_process();
@@ -290,6 +290,11 @@ TEST_F(TransactionTest, UnavailableShardBlocksOnlyTheMovesThatNeedIt) {
       client_.start_task(session_.rename_entry({}, {source, free_name}, {destination, free_name}));
   ASSERT_TRUE(simulator_.run_until([&] { return free_move.is_ready(); }, 1s));
   EXPECT_TRUE(is_ok(wait_for_value(free_move)));
+  // The blocked move depends on the parent pointer that this one changes.
+  const auto ancestor_move = client_.start_task(
+      session_.rename_entry({}, {kRootInode, destination_name}, {source, destination_name}));
+  ASSERT_TRUE(simulator_.run_until([&] { return ancestor_move.is_ready(); }, 100ms));
+  EXPECT_TRUE(is_ok(wait_for_value(ancestor_move)));
   EXPECT_FALSE(blocked_move.is_ready());
   restart_dead_nodes();
   EXPECT_TRUE(is_ok(wait_for_value(blocked_move)));
