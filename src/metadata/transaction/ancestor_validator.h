@@ -20,6 +20,8 @@ class AncestorValidator {
   Task<Result<rpc::Empty>> validate_steps(const ShardSteps& steps, Age age);
 
  private:
+  // Must take the queued checks before it first suspends, so that each caller awaits the request
+  // that has its checks.
   Task<Result<rpc::Empty>> validate_batch(ShardId shard);
 
   ShardRouter& router_;

@@ -44,6 +44,17 @@ class TransactionTest : public FileSystemTest {
     return cluster_.get_admin_connection().share_map();
   }
 
+  // Moves `name` from each of `parents` to the next.
+  Task<Status> move_through_parents(std::string name, const std::vector<InodeId>& parents,
+                                    size_t& move_count, const bool& is_stopped) {
+    while (!is_stopped) {
+      CO_RETURN_IF_ERROR(co_await session_.rename_entry({}, {parents.at(move_count), name},
+                                                        {parents.at(move_count + 1), name}));
+      ++move_count;
+    }
+    co_return {};
+  }
+
   // Sends `request` from a process that does nothing afterwards.
   template <typename Request>
   Result<typename Request::Response> call_as_coordinator(ShardId shard, Request request) {
@@ -187,15 +198,8 @@ TEST_F(TransactionTest, MoveIntoDirectoryThatKeepsMovingDoesNotStarve) {
   const InodeId shot = client_.create_directory(kRootInode, "shot");
   size_t move_count = 0;
   bool is_stopped = false;
-  const auto move_repeatedly = [&]() -> Task<Status> {
-    while (!is_stopped) {
-      CO_RETURN_IF_ERROR(co_await session_.rename_entry({}, {parents.at(move_count), "sequence"},
-                                                        {parents.at(move_count + 1), "sequence"}));
-      ++move_count;
-    }
-    co_return {};
-  };
-  const Future<Status> repeated_moves = client_.start_task(move_repeatedly());
+  const Future<Status> repeated_moves =
+      client_.start_task(move_through_parents("sequence", parents, move_count, is_stopped));
   simulator_.run_for(100ms);
 
   const uint64_t retry_count = get_coverage("metadata.plan_retried");
