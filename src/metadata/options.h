@@ -17,6 +17,9 @@ struct SplitOptions {
   // or this many changes within rate_window.
   uint32_t change_threshold = 512;
   Duration rate_window = 64ms;
+  // A window in which this many transactions used the partition at once is added to the next one.
+  // Cross-shard changes and slow machines saturate a lane far below the rate above.
+  uint32_t concurrency_threshold = 64;
   // A partition without changes for this long stores its counters at the directory's home shard.
   Duration idle_timeout = 10s;
 };

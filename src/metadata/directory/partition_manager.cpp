@@ -67,11 +67,10 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
       splitting_directories_.contains(entry.directory)) {
     return;
   }
-  if (const TimePoint now = get_loop().get_time(); now >= window_end_) {
-    changes_in_window_.clear();
-    window_end_ = now + options.rate_window;
-  }
-  std::vector<NameHash>& hashes = changes_in_window_[entry.directory];
+  if (const TimePoint now = get_loop().get_time(); now >= window_end_) start_window(now);
+  auto& [hashes, is_congested] = changes_in_window_[entry.directory];
+  is_congested |= leader_.get_locks().count_shared_holders(
+                      {LockScope::kPartition, entry.directory}) >= options.concurrency_threshold;
   hashes.push_back(entry.hash);
   const bool is_hot = hashes.size() >= options.change_threshold;
   if (!is_hot && entry_count < options.entry_threshold) return;
@@ -79,6 +78,13 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
   std::vector<NameHash> hot_hashes = std::exchange(hashes, {});
   if (!is_hot) hot_hashes.clear();
   leader_.spawn_task(run_split(entry.directory, std::move(hot_hashes)));
+}
+
+void PartitionManager::start_window(TimePoint now) {
+  absl::erase_if(changes_in_window_,
+                 [](const auto& changes) { return !changes.second.is_congested; });
+  for (auto& [directory, changes] : changes_in_window_) changes.is_congested = false;
+  window_end_ = now + leader_.get_options().splits.rate_window;
 }
 
 Task<> PartitionManager::wait_for_split(InodeId directory) {

@@ -34,6 +34,13 @@ class PartitionManager {
     std::vector<storage::Row> buckets;
   };
 
+  struct RecentChanges {
+    std::vector<NameHash> hashes;
+    // Set if concurrency_threshold was reached in the current window.
+    bool is_congested = false;
+  };
+
+  void start_window(TimePoint now);
   Task<> run_split(InodeId directory, std::vector<NameHash> hot_hashes);
   // `hot_hashes` are the recently changed names, or empty to divide the existing entries evenly.
   Task<Status> split_partition(InodeId directory, const std::vector<NameHash>& hot_hashes);
@@ -43,7 +50,7 @@ class PartitionManager {
 
   ShardLeader& leader_;
   TimePoint window_end_;
-  absl::flat_hash_map<InodeId, std::vector<NameHash>> changes_in_window_;
+  absl::flat_hash_map<InodeId, RecentChanges> changes_in_window_;
   // The directories whose split is running or has just been attempted.
   absl::flat_hash_set<InodeId> splitting_directories_;
   std::map<InodeId, WaitList> running_splits_;

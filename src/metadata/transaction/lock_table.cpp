@@ -34,6 +34,11 @@ bool LockTable::has_intent(const LockClaim& claim) const {
   return find_intent(claim, last_intent_number_) != nullptr;
 }
 
+size_t LockTable::count_shared_holders(const LockKey& key) const {
+  const auto iterator = claimants_.find(key);
+  return iterator == claimants_.end() ? 0 : iterator->second.shared.size();
+}
+
 Task<Status> LockTable::wait_for_intents(LockClaims claims) {
   if (is_bug_planted("metadata.reader_ignores_intent")) co_return {};
   const uint64_t last_intent_number = last_intent_number_;

@@ -77,6 +77,8 @@ class LockTable {
  public:
   // True if an intent conflicts with `claim`, so that a committed change may not be stored yet.
   [[nodiscard]] bool has_intent(const LockClaim& claim) const;
+  // Includes the holders that wait.
+  [[nodiscard]] size_t count_shared_holders(const LockKey& key) const;
   // Waits until the intents that conflict with `claims` now are resolved. Later intents commit
   // after this call began, so a reader may ignore them, and they cannot starve it.
   Task<Status> wait_for_intents(LockClaims claims);

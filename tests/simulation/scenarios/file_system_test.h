@@ -117,6 +117,7 @@ class FileSystemTest : public SimulatedTest {
     options.node.metadata.splits = {.partition_limit = 16,
                                     .entry_threshold = kSplitThreshold,
                                     .change_threshold = 128,
+                                    .concurrency_threshold = 4,
                                     .idle_timeout = kIdleTimeout};
     return options;
   }

@@ -12,10 +12,13 @@ class SplitTest : public FileSystemTest {
         session_.remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory));
   }
 
-  Task<> create_and_remove_file(EntryName entry, uint32_t round_count) {
+  Task<> create_and_remove_entry(EntryName entry, uint32_t round_count,
+                                 FileType type = FileType::kRegular) {
+    const RemoveKind kind =
+        type == FileType::kDirectory ? RemoveKind::kDirectory : RemoveKind::kFile;
     for (uint32_t round = 0; round < round_count; ++round) {
-      EXPECT_TRUE(is_ok(co_await session_.create_entry({.entry = entry})));
-      EXPECT_TRUE(is_ok(co_await session_.remove_entry({}, entry)));
+      EXPECT_TRUE(is_ok(co_await session_.create_entry({.entry = entry, .type = type})));
+      EXPECT_TRUE(is_ok(co_await session_.remove_entry({}, entry, kind)));
     }
   }
 
@@ -65,12 +68,29 @@ TEST_F(SplitTest, BusyPartitionSplitsAgainAndKeepsCountingChanges) {
   std::vector<Task<>> tasks;
   tasks.reserve(kNameCount);
   for (uint32_t index = 0; index < kNameCount; ++index) {
-    tasks.push_back(create_and_remove_file({directory_, std::to_string(index)}, kRoundCount));
+    tasks.push_back(create_and_remove_entry({directory_, std::to_string(index)}, kRoundCount));
   }
   client_.run_task(wait_for_all(std::move(tasks)));
   EXPECT_GT(get_coverage("metadata.partition_split"), 0);
   EXPECT_GE(client_.get_attributes(directory_).change_counter,
             before.change_counter + (uint64_t{2} * kNameCount * kRoundCount));
+}
+
+TEST_F(SplitTest, ConcurrentCrossShardChangesSplitBelowTheRateThreshold) {
+  simulator_.get_network().set_conditions({.minimum_delay = 2ms, .maximum_delay = 3ms});
+  const auto change_directory = [&](uint32_t name_count, uint32_t round_count) {
+    std::vector<Task<>> tasks;
+    tasks.reserve(name_count);
+    for (uint32_t index = 0; index < name_count; ++index) {
+      tasks.push_back(create_and_remove_entry({directory_, std::to_string(index)}, round_count,
+                                              FileType::kDirectory));
+    }
+    client_.run_task(wait_for_all(std::move(tasks)));
+  };
+  change_directory(1, 100);
+  EXPECT_EQ(get_coverage("metadata.directory_split"), 0);
+  change_directory(kSplitThreshold - 2, 20);
+  EXPECT_EQ(get_coverage("metadata.directory_split"), 1);
 }
 
 TEST_F(SplitTest, ModeAndExplicitTimeApplyToEveryPartition) {
