@@ -30,7 +30,8 @@ are not closed.
 The first rule (0752318) was "direct if the cluster has at most 32 lanes, or as many as the client has sessions". It gave
 every idle mount of a small cluster a connection to every lane: 96,000 for 8,000 clients of three nodes (computed).
 
-**Split directories.** The client fetches the layout of a directory after 32 requests to it, and again at most every 256.
+**Split directories.** The client fetches the layout of a directory after 32 requests to it, and again at most every 256,
+or every 32 while it changes an unsplit directory quickly ([directory-splits.md](directory-splits.md#the-stall-of-a-split)).
 It needs the name hash key for this. The key lets a holder of client credentials search for colliding names offline; a
 full bucket takes 8 names with the same 60 bits. Users of a mount do not see the key.
 

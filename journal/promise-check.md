@@ -71,8 +71,9 @@ Another reader went through transactions, leases, ReadIndex, the controller's mo
   has finished. If a caller cancels a mutation and its copy first runs after a split, the slot's next request can run twice
   if it is also resent across that split. An abandoned request now starts a new generation of sequence numbers, across
   which the rule does not apply (`LateCopyOfAbandonedRequestDoesNotLetItsSuccessorRunTwice`).
-- **Open, from reading only:** the limit of 4,096 levels is applied to cached pointers, so one move can get `ENAMETOOLONG`
-  just after such a tree has become shallower.
+- **Found by reading, and fixed afterwards:** the limit of 4,096 levels was applied to cached pointers, so one move could
+  get `ENAMETOOLONG` just after such a tree had become shallower. The error now commits with a check of every pointer
+  (`DepthLimitOfMoveIgnoresCachedPointersOfTreeThatShrank`).
 
 | Changed test | Verdict |
 |---|---|
