@@ -39,7 +39,8 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
       sets_(std::move(sets)),
       maximum_moves_per_node_(maximum_moves_per_node),
       placement_(map.nodes, layout),
-      incoming_move_counts_(map.nodes.size()) {
+      incoming_move_counts_(map.nodes.size()),
+      outgoing_move_counts_(map.nodes.size()) {
   for (const NodeInfo& node : map.nodes) {
     const NodeStatus* status = observation.nodes[node.id.value].status;
     placement_.set_candidate(node.id, is_active(node.id) && status != nullptr &&
@@ -52,7 +53,7 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   limit_request_weights(map, sets_);
   for (const ReplicaSet& set : sets_) {
     placement_.add_set(*set.members, compute_weight(set));
-    if (set.is_movable && !set.leaving->empty()) ++incoming_move_counts_[set.members->back().value];
+    if (set.is_movable && !set.leaving->empty()) count_move(set);
   }
 }
 
@@ -73,6 +74,8 @@ void Balancer::evacuate_nodes() {
 void Balancer::rebalance_sets(uint64_t round) {
   for (size_t step = 0; step < std::min(sets_.size(), kSetsPerRebalancingRound); ++step) {
     ReplicaSet& set = sets_[(round * kSetsPerRebalancingRound + step) % sets_.size()];
+    // The senders are the busiest nodes, and unlike a repair this can wait.
+    if (set.sender && outgoing_move_counts_[set.sender->value] >= maximum_moves_per_node_) continue;
     if (set.is_movable && set.leaving->empty() && count_silent_members(set) == 0) {
       rebalance_set(set);
     }
@@ -160,12 +163,17 @@ std::optional<NodeId> Balancer::choose_replacement(const ReplicaSet& set, NodeId
 void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
   if (!has_move_capacity(destination)) return;
   record_coverage("controller.start_move");
-  ++incoming_move_counts_[destination.value];
   placement_.move_weight(source, destination, compute_weight(set));
   std::erase(*set.members, source);
   set.members->push_back(destination);
   std::erase(*set.leaving, destination);
   set.leaving->push_back(source);
+  count_move(set);
+}
+
+void Balancer::count_move(const ReplicaSet& set) {
+  ++incoming_move_counts_[set.members->back().value];
+  if (set.sender) ++outgoing_move_counts_[set.sender->value];
 }
 
 }  // namespace reelfs::controller

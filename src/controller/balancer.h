@@ -19,6 +19,8 @@ struct ReplicaSet {
   bool is_movable = false;
   // See compute_request_weights.
   double request_weight = 0;
+  // The node that sends the content to a new member, if only one does.
+  std::optional<NodeId> sender;
 };
 
 // Replaces members of one kind of replica set, one member of a set at a time.
@@ -50,6 +52,7 @@ class Balancer {
                                            uint64_t load_limit);
   // Has no effect if `destination` has no capacity for another move.
   void start_move(ReplicaSet& set, NodeId source, NodeId destination);
+  void count_move(const ReplicaSet& set);
 
   const ClusterMap& map_;
   const Observation& observation_;
@@ -62,6 +65,7 @@ class Balancer {
   uint64_t mean_size_weight_ = 0;
   // Indexed by NodeId.
   std::vector<uint32_t> incoming_move_counts_;
+  std::vector<uint32_t> outgoing_move_counts_;
 };
 
 }  // namespace reelfs::controller

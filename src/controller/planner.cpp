@@ -99,9 +99,12 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
   std::vector<ReplicaSet> sets;
   for (ShardInfo* shard : list_all_shards(map)) {
     const ReplicaStatus* leader = observation.find_leader(shard->id);
-    sets.push_back({&shard->replicas, &shard->leaving_replicas,
-                    leader == nullptr ? 0 : leader->byte_count, leader != nullptr,
-                    shard->id == kControllerShard ? 0 : request_weights[shard->id.value]});
+    ReplicaSet& set = sets.emplace_back(&shard->replicas, &shard->leaving_replicas);
+    if (shard->id != kControllerShard) set.request_weight = request_weights[shard->id.value];
+    if (leader == nullptr) continue;
+    set.byte_count = leader->byte_count;
+    set.is_movable = true;
+    set.sender = leader->group.self.node;
   }
   Balancer balancer(map, observation, std::move(sets), Placement::Layout::kCopysets,
                     options.maximum_moves_per_node);

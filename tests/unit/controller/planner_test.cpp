@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "runtime/simulated/random.h"
 #include "unit/controller/map_fixtures.h"
@@ -33,7 +34,8 @@ class PlannerTest : public testing::Test {
       replica.group.configuration.voters.push_back({node});
       replica.group.configuration.target_nodes.push_back(node);
     }
-    statuses_[std::ranges::find_if(shard.replicas, is_up)->value].replicas.push_back(replica);
+    replica.group.self.node = *std::ranges::find_if(shard.replicas, is_up);
+    statuses_[replica.group.self.node.value].replicas.push_back(replica);
   }
 
   Observation observe_cluster() {
@@ -228,17 +230,16 @@ TEST_F(PlannerTest, GrowthSpreadsBusyShardsAndTheirLeaders) {
   }
 }
 
-TEST_F(PlannerTest, AllNewNodesReceiveBusyShardsAtOnce) {
+TEST_F(PlannerTest, EachBusyNodeSendsTwoShardsAtOnce) {
   create_map(3);
   add_nodes(9);
   plan_until_stable();
   for (ShardId shard; shard.value < 24; shard = shard.get_next()) peak_rates_[shard] = 5000;
   plan_round();
-  std::set<NodeId> destinations;
-  for (const ShardInfo& shard : map_.shards) {
-    if (!shard.leaving_replicas.empty()) destinations.insert(shard.replicas.back());
-  }
-  EXPECT_EQ(destinations.size(), 9);
+  const auto is_moving = [](const ShardInfo& shard) { return !shard.leaving_replicas.empty(); };
+  EXPECT_EQ(std::ranges::count_if(map_.shards | std::views::take(24), is_moving) +
+                is_moving(map_.controller),
+            6);
 }
 
 TEST_F(PlannerTest, SeparatesBusyLeadersAndIgnoresALightLoad) {
