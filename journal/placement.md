@@ -66,5 +66,23 @@ everything. A client now also refreshes it after 128 direct requests per shard, 
 | A leader changes for a gain of 10% | With 20% noise one leader changed 18 times in 3,000 intervals | 20%: no change in 3,000 |
 | A move waits for its best destination | Real processes: copysets made two of nine new nodes the best for every shard, and 40 s after the growth the moves had not ended | Any equally safe node below the mean |
 
+**Measured** with `scripts/measure-growth peak --sessions 3000`: one core per node, on a machine with other load,
+which moved the rate of three nodes by a factor of two between intervals. Thousands of operations per second, in
+intervals of 5 s. No run had an error.
+
+| Build | Before, 5 to 20 s | Worst interval | Best interval after 50 s | Last full interval | Longest stall, s |
+|---|---|---|---|---|---|
+| 0.1.0 | 70 | 37 | 70 | 47 | 1.0 |
+| Waits for the best destination | 72 | 45 | 101 | 101 | 1.1 |
+| Any destination | 57 | 37 | 131 | 131 | 1.9 |
+| The same | 51 | 11 | 265 | 265 | 3.9 |
+| The same | 81 | 8 | 96 | 70 | 5.3 |
+| The same, on tmpfs | 72 | 18 | 163 | 121 | 3.2 |
+| Also two moves per sender | 87 | 25 | 186 | 186 | 2.2 |
+
+The dip appeared on tmpfs and on [separate machines](separate-machines.md) too, so the shared disk is not its cause.
+The guess is that up to eight snapshots compete with a saturated lane for its core. The limit per sender has one run
+behind it, and does not remove the dip: the rate halves as soon as the nodes join, before any busy shard moves.
+
 **Limits.** A shard moves whole. Hot directories move with their shards, and a partition splits onto the new shards
 only at 8,000 changes per second. Followers count as much as leaders when replicas are placed.
