@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "protocol/lease_coverage.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::client {
@@ -10,10 +11,6 @@ namespace {
 
 constexpr size_t kMaximumTrackedDirectoryCount = 65536;
 constexpr uint64_t kListingKeyHash = 0;
-
-InodeId get_covering_directory(const Attributes& attributes) {
-  return get_lease_directory(attributes.inode, attributes.type, attributes.parent);
-}
 
 Result<Attributes> answer_lookup(const Credentials& credentials, const CachedLookup& cached) {
   RETURN_IF_ERROR(
@@ -325,12 +322,8 @@ MetadataCache::CachedInode* MetadataCache::store_inode(const Attributes& attribu
                                                        LeaseTick tick) {
   const InodeId directory_inode = get_covering_directory(attributes);
   const LeaseSet::Lease* lease = leases_.find_lease(directory_inode);
-  // An inode without links is reclaimed without a recall.
-  if (lease == nullptr || lease->first_tick > tick || attributes.link_count == 0 ||
-      std::ranges::count(lease->grant.epochs, get_home_shard(attributes.inode),
-                         &LeaseEpoch::shard) == 0) {
+  if (lease == nullptr || lease->first_tick > tick || !covers_inode(lease->grant, attributes))
     return nullptr;
-  }
   const auto [iterator, is_new] = inodes_.try_emplace(attributes.inode, CachedInode{attributes});
   if (!attributes.has_partial_times) iterator->second.attributes = attributes;
   if (is_new) {

@@ -1,5 +1,6 @@
 #include "nfs/leased_reader.h"
 
+#include "protocol/lease_coverage.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::nfs {
@@ -12,10 +13,6 @@ constexpr Duration kRecallPollRetryDelay = 50ms;
 // The approximate memory of a directory, an entry or an inode.
 constexpr size_t kCachedValueSize = 256;
 constexpr size_t kMaximumCachedFileSize = size_t{64} << 10;
-
-InodeId get_covering_directory(const Attributes& attributes) {
-  return get_lease_directory(attributes.inode, attributes.type, attributes.parent);
-}
 
 }  // namespace
 
@@ -100,14 +97,8 @@ void LeasedReader::store_entry(EntryName entry, InodeId inode, Tick tick) {
 }
 
 void LeasedReader::store_attributes(const Attributes& attributes, Tick tick) {
-  // An inode without links is reclaimed without a recall.
-  if (attributes.link_count == 0) return;
   Directory* const directory = record_miss(get_covering_directory(attributes), tick);
-  if (directory == nullptr ||
-      std::ranges::count(directory->grant->epochs, get_home_shard(attributes.inode),
-                         &LeaseEpoch::shard) == 0) {
-    return;
-  }
+  if (directory == nullptr || !covers_inode(*directory->grant, attributes)) return;
   const auto [cached, is_new] = inodes_.try_emplace(attributes.inode, CachedInode{attributes});
   if (is_new) directory->inodes.push_back(attributes.inode);
   if (!attributes.has_partial_times) cached->second.attributes = attributes;

@@ -57,7 +57,7 @@ Task<Status> OrphanReclaimer::run_cycles() {
 // A linked inode can only be listed by a later cycle, which sees the hold.
 Task<Result<rpc::Empty>> OrphanReclaimer::retain_inode(InodeId inode) {
   // The inode of a new file may still be an intent.
-  CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents({{{LockScope::kInode, inode}}}));
+  CO_RETURN_IF_ERROR(co_await leader_.get_locks().wait_for_intents({make_inode_claim(inode)}));
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<rpc::Empty> {
         ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));

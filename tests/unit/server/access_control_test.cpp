@@ -1,123 +1,8 @@
 // What a credential with the role client can and cannot do.
-#include <gmock/gmock.h>
-
-#include <set>
-
-#include "admin/maintenance.h"
-#include "client/directory_reader.h"
-#include "metadata/session/messages.h"
-#include "support/add_export.h"
-#include "support/cluster_test.h"
+#include "restricted_client.h"
 
 namespace reelfs::server {
 namespace {
-
-struct RestrictedClient {
-  template <typename T>
-  T run_task(Task<T> task) {
-    return simulator.run_task(host.process.get_main_loop(), std::move(task));
-  }
-  // Sends the request with the proofs that it has, and not those of the client library.
-  template <typename Request>
-  Result<typename Request::Response> send_raw(Request request) {
-    return run_task(channel.call(std::move(request), 10s));
-  }
-  Proof get_proof(InodeId inode) const { return host.client.get_proofs().find_inode(inode); }
-
-  Simulator& simulator;
-  simulation::SimulatedClient host;
-  rpc::Channel& channel;
-  client::Session* session = nullptr;
-};
-
-template <typename T>
-std::optional<ErrorCode> get_error_code(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
-
-// The files /show/shot/frame and /private/secret, of which /show is exported.
-class AccessControlTest : public ClusterTest {
- protected:
-  static constexpr size_t kSmallLimit = 4;
-
-  void SetUp() override {
-    simulation::ClusterOptions options = make_options(3);
-    options.specification.metadata_lane_count = 1;
-    options.node.metadata.lease_holder_limit = kSmallLimit;
-    options.node.metadata.lease_limit = 2 * kSmallLimit;
-    options.node.metadata.sessions.session_limit_per_name = kSmallLimit;
-    options.node.metadata.sessions.held_inode_limit_per_name = kSmallLimit;
-    start_cluster(options);
-    frame_ = run_client(publish_file("/show/shot/frame", kChunkedFileSize)).value();
-    secret_ = run_client(publish_file("/private/secret", 10)).value();
-    show_ = run_client(client::resolve_path(*session_, {}, "/show")).value().inode;
-    private_ = run_client(client::resolve_path(*session_, {}, "/private")).value().inode;
-    export_show(/*is_read_only=*/false, /*squashes_root=*/false);
-  }
-
-  void export_show(bool is_read_only, bool squashes_root) {
-    add_test_export(*cluster_, {"/show", show_, {}, is_read_only, squashes_root});
-  }
-  RestrictedClient connect_client(PeerIdentity identity, std::string host_name = "") {
-    if (host_name.empty()) host_name = fmt::format("192.0.2.{}", ++host_count_);
-    const simulation::SimulatedClient host =
-        cluster_->start_client({}, std::move(identity), host_name);
-    auto& endpoint = host.process.create_object<rpc::Endpoint>(host.process.get_network(),
-                                                               rpc::Endpoint::Options());
-    return {
-        simulator_, host,
-        endpoint.get_channel(cluster_->get_address(NodeId()), {}, rpc::TrafficClass::kMetadata)};
-  }
-  RestrictedClient start_worker(std::string name = "worker", std::string export_path = "/show",
-                                uint64_t serial_number = 1) {
-    RestrictedClient worker =
-        connect_client({PeerRole::kClient, std::move(name), std::move(export_path), serial_number});
-    worker.session = &worker.host.process.adopt_object(
-        worker.run_task(client::Session::create_session(worker.host.client)).value());
-    return worker;
-  }
-  void revoke_credential(Revocation revocation) {
-    ASSERT_TRUE(is_ok(simulator_.run_task(
-        admin::revoke_credential(cluster_->get_admin_connection(), std::move(revocation)))));
-    simulator_.run_for(200ms);
-  }
-
-  // Sends an empty request for each method to each lane. Returns those that pass the role check.
-  std::set<uint16_t> list_allowed_methods(PeerRole role) {
-    constexpr uint16_t kMethodEnd = 2000;
-    SimulatedProcess& process = connect_client({role}).host.process;
-    std::set<uint16_t> methods;
-    const auto record_response = [&](const Bytes& frame) {
-      const rpc::FrameHeader header = rpc::read_frame_header(frame.get_view()).value();
-      const auto status = decode_value<Status>(frame.get_slice(rpc::kFrameHeaderSize));
-      if (status && has_error(*status, ErrorCode::kCorruptData))
-        methods.insert(header.method.value);
-    };
-    for (const uint16_t lane : {0, 1}) {
-      std::unique_ptr<Connection> connection;
-      process.get_main_loop().call_function([&] {
-        connection =
-            process.get_network().connect_to(cluster_->get_address(NodeId()), LaneIndex(lane));
-        connection->start_receiving({record_response, [](const Error&) {}});
-        for (uint16_t method = 1; method < kMethodEnd; ++method) {
-          std::string frame = rpc::allocate_frame();
-          rpc::write_frame_header({rpc::FrameKind::kRequest, MethodId(method), rpc::CallId(method)},
-                                  frame);
-          connection->send_frame(std::move(frame));
-        }
-      });
-      simulator_.run_for(1s);
-      process.get_main_loop().call_function([&] { connection.reset(); });
-    }
-    return methods;
-  }
-
-  InodeId show_;
-  InodeId frame_;
-  InodeId private_;
-  InodeId secret_;
-  int host_count_ = 0;
-};
 
 TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
   const std::set<uint16_t> client_methods = {
@@ -289,24 +174,23 @@ TEST_F(AccessControlTest, CredentialNeedsAnExportForItsPathAndNetwork) {
 }
 
 TEST_F(AccessControlTest, ClientCannotSpeakForAnotherSession) {
-  RestrictedClient victim = start_worker("victim", "");
-  const SessionId victim_session = victim.session->get_id();
-  const Proof victim_proof = victim.host.client.get_proofs().find_session(victim_session);
+  RestrictedClient owner = start_worker("owner", "");
+  const SessionId owner_session = owner.session->get_id();
+  const Proof owner_proof = owner.host.client.get_proofs().find_session(owner_session);
   const OpenToken token =
-      victim.run_task(victim.session->call(OpenRequest{victim_session, {}, frame_, kAccessRead}))
+      owner.run_task(owner.session->call(OpenRequest{owner_session, {}, frame_, kAccessRead}))
           .value()
           .token;
-  for (const std::string name : {"victim", "intruder"}) {
-    RestrictedClient intruder = start_worker(name, "");
-    const Proof own_proof =
-        intruder.host.client.get_proofs().find_session(intruder.session->get_id());
+  for (const std::string name : {"owner", "other"}) {
+    RestrictedClient other = start_worker(name, "");
+    const Proof own_proof = other.host.client.get_proofs().find_session(other.session->get_id());
     // Another credential cannot even use a stolen proof.
-    const Proof proof = name == "victim" ? own_proof : victim_proof;
+    const Proof proof = name == "owner" ? own_proof : owner_proof;
     for (const SessionId session :
-         {victim_session, SessionId(victim_session.value + 1000), SessionId()}) {
+         {owner_session, SessionId(owner_session.value + 1000), SessionId()}) {
       const auto expect_refusal = [&](auto request) {
         request.proofs.session = proof;
-        EXPECT_EQ(get_error_code(intruder.send_raw(request)), ErrorCode::kUnauthenticated);
+        EXPECT_EQ(get_error_code(other.send_raw(request)), ErrorCode::kUnauthenticated);
       };
       expect_refusal(CloseSessionRequest{session});
       expect_refusal(KeepAliveRequest{session});
@@ -315,29 +199,29 @@ TEST_F(AccessControlTest, ClientCannotSpeakForAnotherSession) {
       expect_refusal(
           ReadRequest{{}, frame_, OpenToken{session, token.access_mask, token.signature}});
     }
-    EXPECT_EQ(get_error_code(intruder.run_task(
-                  intruder.session->call(SetAttributesRequest{.inode = frame_, .token = token}))),
+    EXPECT_EQ(get_error_code(other.run_task(
+                  other.session->call(SetAttributesRequest{.inode = frame_, .token = token}))),
               ErrorCode::kBadHandle);
   }
-  EXPECT_EQ(get_error_code(victim.send_raw(RemoveRequest{
-                .id = {victim_session, SlotIndex(kMaximumSlotCount), SequenceNumber(1)},
+  EXPECT_EQ(get_error_code(owner.send_raw(RemoveRequest{
+                .id = {owner_session, SlotIndex(kMaximumSlotCount), SequenceNumber(1)},
                 .entry = {kRootInode, "name"},
-                .proofs = {victim_proof}})),
+                .proofs = {owner_proof}})),
             ErrorCode::kInvalidArgument);
-  RestrictedClient intruder = start_worker("intruder", "");
-  EXPECT_NE(victim.send_raw(CreateSessionRequest{"", 1}).value().session,
-            intruder.send_raw(CreateSessionRequest{"", 1}).value().session);
+  RestrictedClient other = start_worker("other", "");
+  EXPECT_NE(owner.send_raw(CreateSessionRequest{"", 1}).value().session,
+            other.send_raw(CreateSessionRequest{"", 1}).value().session);
 }
 
 TEST_F(AccessControlTest, ClientCannotGiveUpTheLeasesOfAnotherCredential) {
-  RestrictedClient victim = start_worker("victim");
+  RestrictedClient owner = start_worker("owner");
   const LeaseHolderId holder(1);
   simulator_.run_for(5s);
-  ASSERT_TRUE(victim.send_raw(AcquireLeaseRequest{holder, kRootInode}).value().has_value());
+  ASSERT_TRUE(owner.send_raw(AcquireLeaseRequest{holder, kRootInode}).value().has_value());
   ASSERT_TRUE(is_ok(
-      start_worker("intruder").send_raw(PollRecallsRequest{.holder = holder, .is_final = true})));
+      start_worker("other").send_raw(PollRecallsRequest{.holder = holder, .is_final = true})));
   start_on_loop(client_->process.get_main_loop(), session_->create_directory({}, {show_, "new"}));
-  EXPECT_THAT(victim.send_raw(PollRecallsRequest{holder}).value(),
+  EXPECT_THAT(owner.send_raw(PollRecallsRequest{holder}).value(),
               testing::ElementsAre(testing::Field(&LeaseRecall::directory, kRootInode)));
 }
 
@@ -363,60 +247,6 @@ TEST_F(AccessControlTest, RevocationEndsConnectionsAndSessionsAndSparesARenewedC
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   EXPECT_EQ(get_error_code(new_worker.send_raw(ListNodesRequest())), ErrorCode::kUnauthenticated);
   EXPECT_TRUE(is_ok(start_worker("other").send_raw(ListNodesRequest())));
-}
-
-TEST_F(AccessControlTest, SessionsAndHeldInodesAreLimitedForEachCredential) {
-  RestrictedClient worker = start_worker();
-  const KeepAliveRequest report{
-      worker.session->get_id(),
-      worker.run_task(worker.session->call(KeepAliveRequest{worker.session->get_id()})).value(),
-      std::vector(kSmallLimit + 1, frame_)};
-  EXPECT_THAT(worker.run_task(worker.session->call(report)).error().message,
-              testing::HasSubstr("4 inodes"));
-
-  const size_t limit = kSmallLimit * cluster_->get_admin_connection().get_map().session_shard_count;
-  std::vector<CreateSessionResponse> sessions;
-  const auto create_sessions = [&] {
-    for (size_t attempt = 0; attempt < 10 * limit; ++attempt) {
-      if (const auto response = worker.send_raw(CreateSessionRequest()))
-        sessions.push_back(*response);
-    }
-  };
-  create_sessions();
-  EXPECT_EQ(sessions.size(), limit - 1);
-  EXPECT_THAT(worker.send_raw(CreateSessionRequest()).error().message,
-              testing::HasSubstr("maximum of 4 sessions"));
-  EXPECT_TRUE(is_ok(start_worker("other").send_raw(CreateSessionRequest())));
-  ASSERT_TRUE(
-      is_ok(worker.send_raw(CloseSessionRequest{sessions[0].session, {sessions[0].proof}})));
-  create_sessions();
-  EXPECT_EQ(sessions.size(), limit);
-}
-
-TEST_F(AccessControlTest, DirectoryMoveAcrossTooManyLevelsIsRefused) {
-  InodeId directory = private_;
-  for (int depth = 0; depth < 4100; ++depth) {
-    directory = run_client(session_->create_directory({}, {directory, "child"})).value().inode;
-  }
-  EXPECT_EQ(
-      get_error_code(run_client(session_->rename_entry({}, {show_, "shot"}, {directory, "shot"}))),
-      ErrorCode::kNameTooLong);
-}
-
-TEST_F(AccessControlTest, LeasesAndTheirHoldersAreLimitedUntilTheyExpire) {
-  RestrictedClient worker = start_worker("worker", "");
-  const auto get_refusal = [&](uint64_t holder, uint64_t directory) {
-    const auto grant =
-        worker.send_raw(AcquireLeaseRequest{LeaseHolderId(holder), InodeId(directory)});
-    return has_error(grant, ErrorCode::kUnavailable) ? grant.error().message : "";
-  };
-  for (int round = 0; round < 2; ++round) {
-    simulator_.run_for(15s);
-    for (uint64_t holder = 0; holder < kSmallLimit; ++holder) EXPECT_EQ(get_refusal(holder, 1), "");
-    EXPECT_THAT(get_refusal(kSmallLimit, 1), testing::HasSubstr("4 lease holders"));
-    for (uint64_t holder = 0; holder < kSmallLimit; ++holder) EXPECT_EQ(get_refusal(holder, 2), "");
-    EXPECT_THAT(get_refusal(0, 3), testing::HasSubstr("8 leases"));
-  }
 }
 
 }  // namespace

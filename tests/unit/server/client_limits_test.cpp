@@ -1,0 +1,62 @@
+// The limits on what one client can make a node hold.
+#include "restricted_client.h"
+
+namespace reelfs::server {
+namespace {
+
+TEST_F(AccessControlTest, SessionsAndHeldInodesAreLimitedForEachCredential) {
+  RestrictedClient worker = start_worker();
+  const KeepAliveRequest report{
+      worker.session->get_id(),
+      worker.run_task(worker.session->call(KeepAliveRequest{worker.session->get_id()})).value(),
+      std::vector(kSmallLimit + 1, frame_)};
+  EXPECT_THAT(worker.run_task(worker.session->call(report)).error().message,
+              testing::HasSubstr("4 inodes"));
+
+  const size_t limit = kSmallLimit * cluster_->get_admin_connection().get_map().session_shard_count;
+  std::vector<CreateSessionResponse> sessions;
+  const auto create_sessions = [&] {
+    for (size_t attempt = 0; attempt < 10 * limit; ++attempt) {
+      if (const auto response = worker.send_raw(CreateSessionRequest()))
+        sessions.push_back(*response);
+    }
+  };
+  create_sessions();
+  EXPECT_EQ(sessions.size(), limit - 1);
+  EXPECT_THAT(worker.send_raw(CreateSessionRequest()).error().message,
+              testing::HasSubstr("maximum of 4 sessions"));
+  EXPECT_TRUE(is_ok(start_worker("other").send_raw(CreateSessionRequest())));
+  ASSERT_TRUE(
+      is_ok(worker.send_raw(CloseSessionRequest{sessions[0].session, {sessions[0].proof}})));
+  create_sessions();
+  EXPECT_EQ(sessions.size(), limit);
+}
+
+TEST_F(AccessControlTest, DirectoryMoveAcrossTooManyLevelsIsRefused) {
+  InodeId directory = private_;
+  for (int depth = 0; depth < 4100; ++depth) {
+    directory = run_client(session_->create_directory({}, {directory, "child"})).value().inode;
+  }
+  EXPECT_EQ(
+      get_error_code(run_client(session_->rename_entry({}, {show_, "shot"}, {directory, "shot"}))),
+      ErrorCode::kNameTooLong);
+}
+
+TEST_F(AccessControlTest, LeasesAndTheirHoldersAreLimitedUntilTheyExpire) {
+  RestrictedClient worker = start_worker("worker", "");
+  const auto get_refusal = [&](uint64_t holder, uint64_t directory) {
+    const auto grant =
+        worker.send_raw(AcquireLeaseRequest{LeaseHolderId(holder), InodeId(directory)});
+    return has_error(grant, ErrorCode::kUnavailable) ? grant.error().message : "";
+  };
+  for (int round = 0; round < 2; ++round) {
+    simulator_.run_for(15s);
+    for (uint64_t holder = 0; holder < kSmallLimit; ++holder) EXPECT_EQ(get_refusal(holder, 1), "");
+    EXPECT_THAT(get_refusal(kSmallLimit, 1), testing::HasSubstr("4 lease holders"));
+    for (uint64_t holder = 0; holder < kSmallLimit; ++holder) EXPECT_EQ(get_refusal(holder, 2), "");
+    EXPECT_THAT(get_refusal(0, 3), testing::HasSubstr("8 leases"));
+  }
+}
+
+}  // namespace
+}  // namespace reelfs::server
