@@ -31,6 +31,17 @@ ClusterId read_cluster_id(ConfigReader& reader) {
   return cluster;
 }
 
+// A depth of 64 MiB doubled the rate of 64 streams. It is not the default because a commit on the
+// same disk waits behind that data; see journal/file-data-speed.md.
+void set_chunk_write_depth(chunk::ChunkOptions& chunks, size_t depth_mib) {
+  constexpr size_t kMaximumWriterCount = 8;
+  const size_t depth_bytes = depth_mib << 20;
+  chunks.store.writer_count = std::min(depth_mib, kMaximumWriterCount);
+  chunks.store.batch_bytes = depth_bytes / chunks.store.writer_count;
+  chunks.client.outstanding_write_bytes =
+      std::max(chunks.client.outstanding_write_bytes, depth_bytes);
+}
+
 void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
   node.cluster_id = read_cluster_id(reader);
   node.node = NodeId(
@@ -44,9 +55,9 @@ void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
       reader.read_mebibytes("cache_size_mib", kMinimumCacheMebibytes).value_or(node.cache_bytes);
   node.log.reserve_bytes = reader.read_mebibytes("log_reserve_mib", kMinimumReserveMebibytes)
                                .value_or(node.log.reserve_bytes);
-  size_t& writer_count = node.chunks.store.writer_count;
-  writer_count =
-      reader.read_integer("chunk_writer_count", Presence::kOptional, 1, 64).value_or(writer_count);
+  if (const auto depth = reader.read_integer("chunk_write_depth_mib", Presence::kOptional, 1, 64)) {
+    set_chunk_write_depth(node.chunks, *depth);
+  }
   if (const auto count = reader.read_integer("tick_interval_ms", Presence::kOptional, 5, 1000)) {
     node.tick_interval = std::chrono::milliseconds(*count);
   }
