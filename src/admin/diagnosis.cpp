@@ -125,12 +125,12 @@ class Diagnosis {
         severity,
         fmt::format("{} does not answer: {}", describe_node(node),
                     describe_error(status_.nodes[node.value].error())),
-        is_active
-            ? "start it; otherwise its copies are rebuilt on spare nodes after dead_node_timeout"
-            : fmt::format(
-                  "start it, or run 'reelfs node remove --node {}' when its copies have been "
-                  "rebuilt, which needs {} active nodes",
-                  node, map_.replica_count));
+        is_active ? "start it; otherwise its copies are rebuilt on spare nodes after "
+                    "dead_node_timeout_seconds"
+                  : fmt::format(
+                        "start it, or run 'reelfs node remove --node {}' when its copies have been "
+                        "rebuilt, which needs {} active nodes",
+                        node, map_.replica_count));
   }
 
   std::vector<Problem*> diagnose_members(const std::vector<NodeId>& members,

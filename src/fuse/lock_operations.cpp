@@ -67,9 +67,10 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
                      convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)), waits != 0);
   };
   operations.flock = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file, int operation) {
-    dispatch_request(handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
-                     convert_to_flock_lock(operation, LockOwnerId(file->lock_owner)),
-                     (operation & LOCK_NB) == 0);
+    dispatch_request(
+        handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
+        convert_to_flock_lock(operation, LockOwnerId(file->lock_owner), fuse_req_ctx(handle)->pid),
+        (operation & LOCK_NB) == 0);
   };
 }
 

@@ -40,8 +40,10 @@ Task<Result<ClusterMap>> fetch_map_from_seeds(Network& network, const NodeOption
         co_return make_error({ErrorCode::kInvalidArgument, cause});
       if (get_loop().get_time() < warning_time) continue;
       warning_time = get_loop().get_time() + kSeedWarningInterval;
-      spdlog::warn("the data directory is empty, and the node waits for the cluster map: {}",
-                   cause);
+      spdlog::warn(
+          "the data directory is empty, and the node waits for the cluster map (a node of a new "
+          "cluster needs 'reelfs format' first): {}",
+          cause);
     }
     co_await sleep_for(kSeedRetryDelay);
   }
@@ -103,7 +105,10 @@ class AssembledNode final : public Node {
     agent_.emplace(context_, lanes_);
     CO_RETURN_IF_ERROR(process.get_network().listen_on(context_.options.address));
     for (const std::string& address : options.nfs_addresses) {
-      CO_RETURN_IF_ERROR(context_.record_network->listen_on(address));
+      if (const Status status = context_.record_network->listen_on(address); !status) {
+        co_return make_error(status.error().code, "nfs_address or additional_nfs_addresses: {}",
+                             describe_error(status.error()));
+      }
     }
     if (context_.record_network) nfs_supervisor_.emplace(context_, lanes_);
     is_listening_ = true;

@@ -34,6 +34,27 @@ TEST_F(CommandLineTest, OccupiedPortIsNamed) {
                              1, address + ": Address already in use"));
 }
 
+TEST_F(CommandLineTest, OccupiedNfsOrHttpPortIsNamedWithItsKey) {
+  const uint16_t port = find_free_ports(3).value();
+  ASSERT_TRUE(run_script(fmt::format("port={} nfs_port={}", port, port + 1) + R"(
+    reelfs init --directory site --node 127.0.0.1:$port --replicas 1 --data-directory data
+    sed -i -e '1i volatile_directory = "volatile"' -e "s/0.0.0.0:2049/127.0.0.1:$nfs_port/" \
+      site/node-0/server.toml
+    reelfs format --config site/node-0/server.toml
+  )"));
+  for (const auto& [port_offset, key] : {std::pair(1, "nfs_addresses"), {2, "http_address"}}) {
+    const std::string address = fmt::format("127.0.0.1:{}", port + port_offset);
+    const FileDescriptor listener = open_listening_socket(address).value();
+    EXPECT_TRUE(expect_failure("reelfs server --config site/node-0/server.toml", 1,
+                               fmt::format("{}: cannot listen on {}", key, address)));
+  }
+}
+
+TEST_F(CommandLineTest, InitWarnsAboutARepeatedHost) {
+  EXPECT_TRUE(run_script("reelfs init --directory site --node a:7000 --node b:7000 --node a:7003",
+                         "--node names the host a more than once"));
+}
+
 TEST_F(CommandLineTest, InitFormatAndServerBuildACluster) {
   EXPECT_TRUE(run_script(fmt::format("port={}", find_free_ports(3).value()) + R"(
     reelfs init --directory site --node 127.0.0.1:$port@rack1 --replicas 1 --data-directory data

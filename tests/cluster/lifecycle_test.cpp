@@ -45,6 +45,15 @@ TEST_F(LifecycleTest, ConflictingCommandsLeaveTheClusterHealthy) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
+TEST_F(LifecycleTest, StopAndDestroyByAnotherUserNameTheMissingPermission) {
+  const std::string prefix = "chmod a+rx . cluster; setpriv --reuid 65534 reelfs cluster ";
+  for (const std::string action : {"stop", "destroy"}) {
+    EXPECT_TRUE(expect_failure(prefix + action + " --directory cluster", 1,
+                               "node-0/server.toml: Operation not permitted"));
+  }
+  EXPECT_TRUE(wait_until_healthy());
+}
+
 TEST_F(LifecycleTest, ServerErrorReachesTheCallerOfStartNode) {
   ASSERT_TRUE(kill_nodes({2}));
   ASSERT_TRUE(run_script("sed -i '1i cache = 1' " + get_node(2).config_file));

@@ -31,9 +31,10 @@ TEST_F(MonitoringTest, LockHolderIsListedAndEvictionReleasesItsLock) {
     config=(--config cluster/client.toml)
     mkdir a/shot
     exec 3>a/shot/scene
-    flock 3
+    flock 3 &
+    wait $!
     flock --nonblock b/shot/scene true && exit 1
-    reelfs locks "${config[@]}" | grep -E ":$PWD/a .* exclusive +flock +/shot/scene$"
+    reelfs locks "${config[@]}" | grep -E ":$PWD/a +$! +exclusive +flock +/shot/scene$"
     session=$(reelfs locks "${config[@]}" --json | jq -e '.[0].session')
     reelfs sessions "${config[@]}" | grep -E "^ *$session .*:$PWD/a$"
 

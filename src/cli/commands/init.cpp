@@ -1,3 +1,5 @@
+#include <set>
+
 #include "cli/commands/commands.h"
 #include "cli/config/cluster_directory.h"
 #include "failover/host_network.h"
@@ -40,6 +42,23 @@ Status add_founding_node(const std::string& machine, size_t disk_index, InitArgu
   return {};
 }
 
+// A repeated host is not an error, because the config files can be edited for a trial.
+Status warn_about_repeated_host(const std::vector<std::string>& machines) {
+  std::set<std::string> hosts;
+  for (const std::string& machine : machines) {
+    ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(machine.substr(0, machine.find('@'))));
+    if (hosts.insert(parts.host).second) continue;
+    fmt::print(
+        stderr,
+        "reelfs: warning: --node names the host {} more than once. It can hold several copies of "
+        "the same data, and the ports and data directories of its nodes can collide. For several "
+        "disks, repeat --data-directory; for one machine, use 'reelfs cluster start'.\n",
+        parts.host);
+    break;
+  }
+  return {};
+}
+
 Status initialize_cluster(InitArguments arguments) {
   if (arguments.machines.size() < arguments.specification.replica_count) {
     return make_error(
@@ -66,11 +85,11 @@ Status initialize_cluster(InitArguments arguments) {
   }
   fmt::print(
       "Wrote these directories to {}. Keep authority.key secret.\n"
-      "Move each one to its machine, and run in it:\n"
+      "Move each one to its machine, and run in it, as the user of the server:\n"
       "  reelfs format --config server.toml\n"
       "  reelfs server --config server.toml\n",
       arguments.directory);
-  return {};
+  return warn_about_repeated_host(arguments.machines);
 }
 
 }  // namespace

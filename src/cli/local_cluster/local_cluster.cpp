@@ -51,6 +51,16 @@ class HealthProbe {
   std::string description_;
 };
 
+// Fails if a server belongs to another user.
+Status check_signal_permission(const std::vector<NodeRecord>& nodes) {
+  for (const NodeRecord& node : nodes) {
+    if (is_server_running(node) && kill(node.pid, 0) != 0 && errno == EPERM) {
+      return make_system_error("signal the server of", node.config_file, EPERM);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<LocalCluster> LocalCluster::open_cluster(const std::filesystem::path& directory) {
@@ -100,6 +110,7 @@ Status LocalCluster::start_node(NodeId node) {
 Status LocalCluster::stop_all_nodes() {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory_, kRecordsLockTimeout));
   ASSIGN_OR_RETURN(nodes_, load_node_records(directory_));
+  RETURN_IF_ERROR(check_signal_permission(nodes_));
   if (!signal_servers(SIGTERM, kNodeStopTimeout) && !signal_servers(SIGKILL, kNodeStopTimeout)) {
     return make_error(ErrorCode::kTimeout, "a server in {} did not exit after SIGKILL",
                       directory_.native());
@@ -109,6 +120,7 @@ Status LocalCluster::stop_all_nodes() {
 }
 
 Status LocalCluster::remove_cluster() {
+  RETURN_IF_ERROR(check_signal_permission(nodes_));
   signal_servers(SIGKILL, kNodeStopTimeout);
   RETURN_IF_ERROR(stop_all_nodes());
   for (const NodeRecord& node : nodes_) RETURN_IF_ERROR(remove_tree(node.volatile_directory));

@@ -59,7 +59,9 @@ Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start_server(const s
                                                                          Process& process,
                                                                          server::Node& node) {
   // The library does not report why it cannot listen.
-  RETURN_IF_ERROR(open_listening_socket(address));
+  if (const Result<FileDescriptor> listener = open_listening_socket(address); !listener) {
+    return make_error(listener.error().code, "http_address: {}", describe_error(listener.error()));
+  }
   auto server = std::make_unique<MonitoringServer>(process, node);
   server->listens_on_loopback_ = is_loopback_host(address);
   // Each open status page occupies two threads.
