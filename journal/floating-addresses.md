@@ -61,3 +61,46 @@ kernel through the address that moved 95 ms later.
 
 fsx passed in a Linux guest with `nconnect=4` through 12 faults (kills, pauses and partitions in turn): 24,339 operations
 with the defaults, beside 8,297 on a file of 8 MB.
+
+## Connections that no neighbor knows
+
+A connection that was younger than the holder's last report, or that a frozen process's kernel accepted, got no tickle
+ACK, and its client waited for its next lease renewal.
+
+| Option | Why not |
+|---|---|
+| Report a connection before reading from it | The kernel acknowledges the request anyway, and the client then sends nothing. |
+| Drop its data with a socket filter until it is reported | Every reconnection would wait for a retransmission, 200 ms. |
+| **Let the old holder's kernel do it** | Chosen. |
+
+The listener has a keep-alive of 1 s and `IP_TRANSPARENT`, and accepted sockets inherit both. A probe is a tickle ACK, and
+it, or a killed process's reset, can leave although the address is gone. A running process clears both after 1 s: a reset
+makes the client reconnect before the address has moved, and a lost SYN costs 1 s. A holder with an unreachable neighbor
+resets its connections before it removes an address. The scenario test now opens such a connection before each fault;
+the previous build fails it.
+
+A machine that loses power can do none of this. A client that reconnects uses its previous port, which the neighbors
+still know, so the gap is a first connection in the last 200 ms.
+
+## Added nodes, links and IPv6
+
+`node add --floating-interface` copies the addresses that the nodes report. Keeping them in the cluster map would be
+neater, but 0.1.0 refuses a map with another field. The scenario's first version failed once in two runs: the added node's
+second interface answered ARP for the node's own address, so the link failure cut the node off from `fsck`. Forcing that
+ARP entry reproduced the failure.
+
+IPv6 was not built. Its addresses must be on the Ethernet device or have a proxy entry there, and either outlives a
+killed process.
+
+## The storm, repeated
+
+`measure-storm` has 3,000 sessions on one node with the three default lanes; the longest operation in ms, one run each,
+at a load average of 28 to 40:
+
+| Creates/s | Build | Kill | Pause | Partition |
+|---|---|---|---|---|
+| 10,000 | c54a975 | 490 | 1,256 | |
+| 10,000 | 73ab6f3 | 649 | 1,149 | 1,148 |
+| 20,000 | 33029aa | 588 | 4,013 | 3,596 |
+
+At 20,000/s the node was overloaded: the open loop's backlog had reached 1 s before the fault, and kept growing.

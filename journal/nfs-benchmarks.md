@@ -11,7 +11,7 @@ every call that NFS can express, so one history also checks the two protocols ag
 holes and the attributes of directories stay native. A COMPOUND is not atomic, so a lookup or create whose object is
 removed before its GETATTR is recorded with an unknown outcome. 860 seeds with `--nfs-probability 1` found no violation.
 
-## Against NFS-Ganesha
+## The first comparison with NFS-Ganesha
 
 Three local nodes with three durable copies, against one NFS-Ganesha 4.3 (VFS, default settings, no grace period) on the
 same disk and with the same client. Closed loop, 4 to 10 s per run, alternately, everything at nice -19. The 32 cores
@@ -32,7 +32,7 @@ were shared with compilers and other benchmarks, so these figures are rough, and
 (a) With ReadIndex rounds to only a quorum, and cheaper row storage. (b) An operation took about half of the run or more, so the
 count is too low. NFS-Ganesha's best `hot-create` was 3,946/s, with 32 sessions for 1 s at a load average of 36.
 
-## Where the goals are missed
+### Where it missed the goals
 
 - **`hot-create` did not reach 40,000/s on this busy machine.** On a quiet one it later ran at 56,000 to 58,000/s. A file costs 400 to 720 us of server CPU, against 86 us natively under
   similar load. It takes three commits instead of one (the create, the open and the close) and two client round trips on
@@ -41,4 +41,48 @@ count is too low. NFS-Ganesha's best `hot-create` was 3,946/s, with 32 sessions 
   before its commit.
 - **`render` is slower than NFS-Ganesha.** Its 200 lookups are serial and uncached. NFS-Ganesha answers them from memory;
   here each goes to a shard's leader and waits for a ReadIndex round. A kernel client caches most of them, which this
-  client does not model. Not tried: serving NFS lookups from the leases that gateways already broker.
+  client does not model.
+
+## A leased cache in each lane
+
+`SERVER=ganesha scripts/benchmark` made the comparison repeatable. Its first run reported 233 wrong answers of
+NFS-Ganesha. They were the load generator's: ext4 reuses inode numbers, and it kept the first handle of a number.
+
+All runs shared the machine with idle-priority compilers and other tests. The same build ran `render` at 230/s and at
+480/s within ten minutes, so only alternating runs are comparable.
+
+A lane now holds directory leases through its own gateway, as a native client would. It is a second, smaller
+implementation than the client library's, which is in a higher layer, is tied to its routing, and waits for leases. This
+one never waits: it asks for a lease after three misses in a second.
+
+| Change | `render --sessions 256`, before | After |
+|---|---|---|
+| Names and attributes, together with the loss of the state id cache; one run each | 497/s, 33.7 ms of CPU per task, launch 319 ms | 721/s, 23.7 ms, 126 ms |
+| Files of up to 64 KiB | 422; 442; 425 | 477; 473; 469 |
+
+One run each with 1,000 sessions, before and after the first change: `peak` 65,338 and 73,069/s; `hot-publish` 13,385 and
+13,320/s. `hot-create` with 3,000 sessions, which the cache cannot help: 65,607; 63,779; 65,463 before this work and
+64,120; 61,331; 64,760 at 73ab6f3, at a load average of 23. At a load average of 55 to 70, 73ab6f3 reached only 33,954;
+27,019; 30,704.
+
+With the check of the lease's expiry removed, the history checker fails 5 of 200 seeds. With it, 1,000 seeds pass.
+
+The ratio in `render` depends on the session count, because NFS-Ganesha is fastest with few:
+
+| Sessions | Build | reelfs | NFS-Ganesha |
+|---|---|---|---|
+| 32 | 73ab6f3 | 176 | 163 |
+| 64 | 33029aa | 228; 223 | 132; 132 |
+| 128 | 33029aa | 404; 356; 344 | 138; 150; 185 |
+| 256 | 33029aa | 231; 228; 294 | 50; 57; 53, with tasks that took the whole run |
+
+`hot-publish` with 32 sessions ran at 3,596 against 545/s.
+
+### What remains
+
+- The kernel has 58% of the servers' profile in `render`, mostly TCP and wake-ups; no function of reelfs reaches 1%. A task
+  still makes 40 commits for the OPEN and CLOSE of its textures. Not tried: opens for reading that are not logged.
+- The metadata lanes were 80% busy and the data lanes 40 to 50%, because connections are spread evenly. Not tried:
+  giving the data lanes more of them.
+- `tar x` through a kernel client takes 1.7 times as long as on NFS-Ganesha (2.5 in another run), with a quarter fewer
+  round trips. Half of them are SETATTR, and each is a replicated commit here. That cause was not confirmed by a profile.
