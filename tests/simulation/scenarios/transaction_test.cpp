@@ -44,10 +44,10 @@ class TransactionTest : public FileSystemTest {
     return cluster_.get_admin_connection().share_map();
   }
 
-  // Moves `name` from each of `parents` to the next.
+  // Moves `name` from each of `parents` to the next, until should_stop_moving_ is set.
   Task<Status> move_through_parents(std::string name, const std::vector<InodeId>& parents,
-                                    size_t& move_count, const bool& is_stopped) {
-    while (!is_stopped) {
+                                    size_t& move_count) {
+    while (!should_stop_moving_) {
       CO_RETURN_IF_ERROR(co_await session_.rename_entry({}, {parents.at(move_count), name},
                                                         {parents.at(move_count + 1), name}));
       ++move_count;
@@ -67,6 +67,7 @@ class TransactionTest : public FileSystemTest {
   }
 
   int name_count_ = 0;
+  bool should_stop_moving_ = false;
 };
 
 class TransactionCrashTest : public TransactionTest,
@@ -197,9 +198,8 @@ TEST_F(TransactionTest, MoveIntoDirectoryThatKeepsMovingDoesNotStarve) {
   const InodeId sequence = client_.create_directory(parents[0], "sequence");
   const InodeId shot = client_.create_directory(kRootInode, "shot");
   size_t move_count = 0;
-  bool is_stopped = false;
   const Future<Status> repeated_moves =
-      client_.start_task(move_through_parents("sequence", parents, move_count, is_stopped));
+      client_.start_task(move_through_parents("sequence", parents, move_count));
   simulator_.run_for(100ms);
 
   const uint64_t retry_count = get_coverage("metadata.plan_retried");
@@ -210,7 +210,7 @@ TEST_F(TransactionTest, MoveIntoDirectoryThatKeepsMovingDoesNotStarve) {
   // The repeated moves resume before a reservation could expire.
   EXPECT_TRUE(simulator_.run_until(
       [&, previous_count = move_count] { return move_count > previous_count + 2; }, 100ms));
-  is_stopped = true;
+  should_stop_moving_ = true;
   EXPECT_TRUE(is_ok(wait_for_value(repeated_moves)));
   EXPECT_TRUE(is_ok(wait_for_value(move)));
   EXPECT_EQ(client_.find_inode(sequence, "shot"), shot);
