@@ -38,3 +38,64 @@ Effects asserted that their rows exist, because the checks imply it. They do not
 163108 (one in 68,000) had one read an entry from another shard, whose inode its successor had created, and abort. Such a
 commit could never have been acknowledged. It is now a conflict
 (`DeposedLeaderSurvivesMoveOfInodeThatItsSuccessorCreated`).
+
+## Wait-die did not prevent starvation
+
+In `move --sessions 2000 --duration 8` single moves waited for up to 8 s, the whole run. The guess that retries lose their
+age was wrong: they keep it. But age only orders locks, and a plan reads without them. A move into a directory that its
+owner moves in a closed loop reads that pointer, and by its prepare a younger move has committed. Being older does not help
+against a transaction that has finished.
+
+Locking at each read would cost every operation, and could deadlock as above. Instead a failed operation *reserves* the
+claims of its last plan before it reads again. A reservation is a lock request that is never granted: it waits for the
+current holders, and then blocks younger claims only. It cannot deadlock, it is volatile, and the checks still decide, so
+losing one is safe. A node of 0.1.0 refuses the new method, and the operation retries as before.
+
+**The bound.** The first key that an operation reads is fixed. Once it is reserved, its value stays, so the second key is
+fixed, and so on: each failed attempt extends the protected prefix by one read, or two attempts do for a cached pointer.
+With r reads, younger operations cause at most 2r failures. Every other failure is due to an older operation, of which
+there are finitely many, and the oldest has none. This assumes that an attempt takes less than the 500 ms that a
+reservation lasts, as the prepare timeout already does, and that no split, which is always oldest, intervenes. Beyond that
+load there is no bound: on 12 separate nodes of 2 cores at ac9edb8, with a median of 227 ms, the slowest move took 5.1 s.
+A trace of a similar overload on one machine showed two to five attempts of up to 2 s each, and no split of the busiest
+parent. That led to the [split by concurrency](directory-splits.md#moves-saturate-a-lane-below-the-rate-threshold), which
+was not run on those machines.
+
+`MoveIntoDirectoryThatKeepsMovingDoesNotStarve` fails without reservations. Its first version did not: with two alternating
+parents a stale pointer is right again half of the time.
+
+All figures below are from a shared machine of 32 cores with idle-priority compilers running. The pairs ran side by side,
+so only their ratios count.
+
+| Change | Moves/s without; with | Slowest move, ms, without; with |
+|---|---|---|
+| Reservations | 8,045, 10,269, 10,980; 7,377, 10,241, 10,544 | 1,567, 1,639, 1,350; 1,058, 820, 789 |
+| One validation request per lane and shard for concurrent moves | 5,110, 6,725, 6,809; 6,026, 6,482, 7,702 | |
+| Both, with the new split policy; 8 s, in turn | 24,143, 17,631, 15,990; 26,387, 29,746, 31,010 | 3,522, 5,018, 8,007; 711, 528, 887 |
+
+Before the split by concurrency the last comparison gave 19,046, 19,632, 23,461 against 18,063, 19,375, 26,382, so most of
+the gain in rate is that of splitting. Reserving after the second failure instead of the first was no faster. Erasing commit
+records in one entry per 100 ms changed neither rate nor latency measurably, and was not committed.
+
+## The latency of a cross-directory rename
+
+Through a mount, such renames are serial per mount, so their rate is 8 over the latency of two lookups and the rename.
+With 8 callers of the client library, at a round trip of about 0.2 ms:
+
+| Call | Serial round trips | Serial syncs | Median, ms |
+|---|---|---|---|
+| Lookup | 2 | 0 | 0.43 to 0.49 |
+| Create | 2 | 1 | 0.99 to 1.05 |
+| Rename between shards: client, source entry, prepare and its replication, commit | 5 | 2 | 2.06 to 2.18 |
+
+**Neither count was reduced.** Two designs were worked out, and their gains are computed from this table:
+
+- Letting the source's shard read the entry and log its removal in one request saves a round trip, 6% of the time through
+  a mount. The intent would exist before the POSIX rules have run, so sticky directories, exchanges, hard links and inodes
+  on a third shard each need an exclusion.
+- Logging the coordinator's part while the intents become durable saves a sync, about 20%. It needs a new row, "committed if
+  all these intents exist". During a rolling upgrade a replica of 0.1.0 that became leader would ignore that row and abort an
+  acknowledged rename, so it first needs a cluster-wide format version.
+
+`posix:rename_cross_directory` rose meanwhile from 1,897, 1,771 and 2,180/s to 2,632, 2,972 and 2,715/s at aa9580e, and
+3,096/s in one run at cea259f, through changes outside this protocol. The goal is 3,500/s.
