@@ -10,6 +10,9 @@ namespace reelfs::nfs {
 
 class NfsTest : public SimulatedTest {
  protected:
+  explicit NfsTest(size_t cache_size = server::NodeOptions().nfs_cache_bytes)
+      : cluster_(simulator_, make_cluster_options(cache_size)) {}
+
   void SetUp() override {
     ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
     nfs_.connect_to(NodeId(0));
@@ -57,13 +60,14 @@ class NfsTest : public SimulatedTest {
     return simulator_.get_hooks().get_coverage_count(name);
   }
 
-  static simulation::ClusterOptions make_cluster_options() {
+  static simulation::ClusterOptions make_cluster_options(size_t cache_size) {
     simulation::ClusterOptions options;
+    options.node.nfs_cache_bytes = cache_size;
     options.specification.exports = {make_loopback_export()};
     return options;
   }
 
-  simulation::SimulatedCluster cluster_{simulator_, make_cluster_options()};
+  simulation::SimulatedCluster cluster_;
   simulation::TestClient native_{cluster_, {.metadata_cache_bytes = 0}};
   client::Session& session_ = native_.get_session();
   NfsClient nfs_{cluster_, "127.0.0.9"};

@@ -239,7 +239,27 @@ TEST_F(NfsState, ChangesStayAtomicOverSeveralConnections) {
   }
 }
 
-TEST_F(NfsState, CachedLookupsSeeEveryAcknowledgedChange) {
+TEST_F(NfsState, NodeWhoseClockHasStoppedAnswersNothingStale) {
+  const auto look_up_frame = [&] {
+    return nfs_.make_call(PutRootHandleOperation(), LookupOperation{"frame"});
+  };
+  simulator_.run_for(2s);
+  for (int count = 0; count < 10; ++count) nfs_.send_call(look_up_frame());
+  cluster_.get_host(NodeId(0)).set_clock_rate(0);
+  cluster_.get_host(NodeId(0)).get_process()->set_paused(true);
+  simulator_.run_for(3s);
+  native_.create_file(kRootInode, "frame");
+  cluster_.get_host(NodeId(0)).get_process()->set_paused(false);
+  cluster_.get_host(NodeId(0)).set_clock_rate(1);
+  EXPECT_EQ(nfs_.send_call(look_up_frame()).status, NfsStatus::kOk);
+}
+
+class NfsCache : public NfsTest {
+ protected:
+  NfsCache() : NfsTest(size_t{1} << 20) {}
+};
+
+TEST_F(NfsCache, CachedLookupsSeeEveryAcknowledgedChange) {
   const InodeId directory = native_.create_directory(kRootInode, "tools");
   native_.create_file(directory, "module");
   const auto read_size = [&](std::string_view name) -> std::variant<std::string, NfsStatus> {
@@ -279,7 +299,7 @@ TEST_F(NfsState, CachedLookupsSeeEveryAcknowledgedChange) {
   EXPECT_EQ(read_size("renamed"), Outcome(NfsStatus::kAccessDenied));
 }
 
-TEST_F(NfsState, CachedContentIsReplacedByAWriteThroughAnotherNode) {
+TEST_F(NfsCache, CachedContentIsReplacedByAWriteThroughAnotherNode) {
   write_natively("texture", "first");
   simulator_.run_for(1s);
   const OpenedFile file = nfs_.open_file("texture");
