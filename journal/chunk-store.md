@@ -1,5 +1,7 @@
 # Chunk store: segments, index and the write path
 
+Batches are now 1 MiB and go through the page cache; [the speed of file data](file-data-speed.md) has the later measurements.
+
 ## Problem
 
 A node holds tens of TB in chunks of 1 byte to 1 MiB. A write must be durable when answered, the

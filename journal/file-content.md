@@ -1,7 +1,7 @@
 # File content: an inline prefix, extents in block rows, and a two-epoch fence
 
-The options below were compared by reasoning. None of the losing ones was built, and no default (inline limit, block
-size, compaction thresholds) has been tuned by measurement.
+The options below were compared by reasoning. None of the losing ones was built, and of the defaults only the
+[inline limit](file-data-speed.md#the-inline-limit) has been measured.
 
 ## Where extents live
 

@@ -43,21 +43,41 @@ Gateways merge concurrent reads of one key, so the leader sees one read per lane
 [routes directly](direct-routing.md) sent every read to the leader's lane, and never turned back. On 12 nodes, the busiest
 node got 2.4 times the mean and one node almost nothing.
 
-The client now counts its recent reads in 1,024 hashed counters. A read whose key exceeds one lane's share of them goes to
-the session's own gateway. No key can therefore load its leader with more than a lane's share, at any cluster size. Keys
-just below that share still fall on lanes at random, so the busiest node keeps about twice the mean. A lower threshold would
-even that out, but would also forward the most popular keys of `peak` on three nodes, at a second hop each.
+The client now counts its recent reads by key, in 1,024 hashed counters, and by the lane of their leader. Once a lane has 1.25
+times an even share, the popular reads for that lane go to the sessions' own gateways. Other reads stay direct, because a
+gateway could not merge them with anything.
 
-Rejected without building them: merging reads inside the client, which helps only a load generator whose sessions share a
-client; and a threshold on concurrent reads, which thousands of single-threaded clients never reach.
+The first rule (df64050) forwarded a key that by itself exceeded one lane's share. Several smaller keys, such as the
+components of one path, still fell on one lane. Rejected without building them: merging reads inside the client, which helps
+only a load generator whose sessions share a client; and a threshold on concurrent reads, which thousands of single-threaded
+clients never reach.
 
-`hot-read --sessions 8000 --no-cache --walk-paths --texture-size 4KiB`, one lane per node, data on tmpfs, one run of 2 s each.
-A read is about 13 requests.
+`hot-read --sessions 8000 --no-cache --walk-paths --texture-size 4KiB`, one lane per node, data on tmpfs, runs of 2 s. A read
+is about 13 requests. The rates are mostly noise from the other load; the requests of the busiest node, as a multiple of the
+mean, are not.
 
-| Nodes | Reads/s before | After | Thousands of requests per node, before | After |
+| Nodes | Always direct | First rule | Chosen rule |
+|---|---|---|---|
+| 3, thousand reads/s | 26 | 29; 29; 28 | 28 |
+| 6 | 43 | 45; 26; 25; 26; 49 | 37; 53; 40 |
+| 12 | 55 | 63; 97; 94; 56; 57; 81 | 69; 53; 68; 44 |
+| 3, busiest node | 1.4 | 1.2; 1.2; 1.4 | 1.1 |
+| 6 | 1.5 | 1.4; 2.2; 2.1; 2.3; 1.6 | 1.3; 1.2; 1.3 |
+| 12 | 2.4 | 1.9; 1.6; 2.1; 2.1; 2.1; 2.0 | 1.4; 1.5; 1.4; 1.6 |
+
+The chosen rule is more even, but no gain in rate over the first was shown.
+
+## Chunks
+
+Large reads needed no change: they go to the session's gateway, which caches the chunk. With `--texture-size 256KiB`, one data
+lane per node and the first rule, one run each:
+
+| Nodes | MiB/s, client cache on | Off | Thousands of requests per node, cache on | CPU per node, lowest to highest |
 |---|---|---|---|---|
-| 3 | 25,700 | 28,700 | 110 to 215 | 138 to 213 |
-| 6 | 43,000 | 45,400 | 98 to 248 | 103 to 228 |
-| 12 | 54,900 | 62,500 | 1 to 251 | 44 to 220 |
+| 3 | 3,385 | 3,814 | 27 to 39 | 1 : 1.13 |
+| 6 | 5,817 | 6,252 | 21 to 27 | 1 : 1.11 |
+| 12 | 6,190 | 6,755 | 10 to 15 | 1 : 1.38 |
 
-The shards of a node saw 2,000 to 17,000 requests in these runs, because of the merging.
+The ten client loops are the likely limit at 12 nodes. With the client cache on, `--walk-paths --texture-size 4KiB` ran at
+19,000, 41,000 and 1,088,000 reads/s: two seconds are too short for a small cluster to fill 8,000 caches.
+[Separate machines](separate-machines.md) show the growth without a shared CPU.

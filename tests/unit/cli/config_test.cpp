@@ -45,6 +45,13 @@ TEST_F(ConfigTest, GeneratedServerConfigLoadsWithPathsRelativeToItself) {
   EXPECT_EQ(config.process.data_directory, server_path_.parent_path() / "da\"ta é");
 }
 
+TEST_F(ConfigTest, ChunkWriteDepthIsDividedAmongTheWriters) {
+  const chunk::ChunkOptions chunks =
+      load_edited_config("node_id", "chunk_write_depth_mib = 64\nnode_id").value().node.chunks;
+  EXPECT_EQ(chunks.store.writer_count * chunks.store.batch_bytes, size_t{64} << 20);
+  EXPECT_EQ(chunks.client.outstanding_write_bytes, size_t{64} << 20);
+}
+
 TEST_F(ConfigTest, ByteOrderMarkAndCrlfAreAccepted) {
   const std::string text = "\xEF\xBB\xBF" + absl::StrReplaceAll(server_text_, {{"\n", "\r\n"}});
   EXPECT_EQ(load_config_text(text).value().node.cluster_id, map_.cluster_id);
