@@ -26,7 +26,7 @@ answer.
 | Pause | 717; 850; 686 | 842; 1,317; 721 |
 | Partition | 768; 581 | 885; 591 |
 
-The first run of each fault was of an earlier build, with a saturated disk. One kill in a closed loop, with a call of every
+The first run of each fault was of an earlier build, on a busier machine. One kill in a closed loop, with a call of every
 session in flight, had a longest wait of 495 ms at 15,200 operations/s.
 
 **Elections.** The first runs had exactly 8, one for each shard that node 1 led, and 8 more when it returned. Later builds
@@ -46,7 +46,7 @@ sessions to keep a backlog at the servers. There was no error and no election.
 | Load | Capacity | Served under overload | Largest server, MiB |
 |---|---|---|---|
 | `peak`, 30,000 sessions, 16 s | 120,000/s | 83,000/s, between 59,000 and 131,000 per second | 215 at 2 s, then 239 to 264 |
-| The same, a later build, 12 s | 97,000/s before, 103,000/s after | 119,000/s | at most 223 in the run that followed |
+| The same, a later build, 12 s | 97,000/s before, 103,000/s after | 119,000/s | 121 at 2 s, rising to 247 |
 | Frames of 2 MiB, 2,000 sessions, 8 s | 206/s | 178/s until the backlog was gone | 132 to 172 |
 
 The two `peak` rows differ by more than any effect of the overload, because the machine's other load changed.

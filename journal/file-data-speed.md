@@ -22,7 +22,7 @@ Even one writer of 1 MiB, at 59% of the rate, quadruples the log's p99. **On one
 commits' p99 by at most half exclude each other**, whatever the file system does.
 
 **CPU.** A written byte is encrypted or decrypted six times, and a read byte twice. OpenSSL 3.0 did 2 GB/s per core here. It was
-a quarter of the read profile, and the kernel's copies and page handling were most of the rest. One stream reads through one
+a fifth of the read profile, and the kernel's copies and page handling were most of the rest. One stream reads through one
 client thread, which limits it to about 900 MiB/s.
 
 **Latency.** A frame of 2 MiB is a create, a chunk write, a commit and a rename in series, so one stream of them leaves the
@@ -72,9 +72,14 @@ and never reach the rate that shrinks the depth again.
 | The first of these alone: server CPU per frame, ms | 20.3; 20.8; 19.1 | 16.5; 16.8; 16.4 |
 | No kernel read-ahead on segments, and 16 blocks of read-ahead in the client. One stream from the disk, MiB/s | 604; 641 | 941; 868 |
 
-The copy had been a quarter of a data lane's samples, and the kernel's copy within the reply a third of the mount's. Reads are
+The copy had been a quarter of a data lane's samples, and the kernel's copy within the reply a quarter of the mount's. Reads are
 striped over the replicas, so each node's kernel read ahead what the other two were asked for. With eight streams on one client
 thread, that last change showed no gain: 659 and 899 before, 758 and 707 after.
+
+Against MooseFS, which does not encrypt, alternating: 498, 513 and 495 frames/s against 528, 548 and 576. On a nearly idle
+machine one run reached 646. Right after `publish_frame:8192`, whose frames are then being collected, it was 369, 540, 433 and
+395, against GlusterFS's 454, 448 and 370. The data lanes and the mounts' loops are each about 90% busy, so the next gain needs
+cheaper encryption; OpenSSL 3.0 does not use this CPU's vector AES instructions.
 
 ## The inline limit
 

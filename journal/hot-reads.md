@@ -47,7 +47,7 @@ The client now counts its recent reads by key, in 1,024 hashed counters, and by 
 times an even share, the popular reads for that lane go to the sessions' own gateways. Other reads stay direct, because a
 gateway could not merge them with anything.
 
-The first rule (df64050) forwarded a key that by itself exceeded one lane's share. Several smaller keys, such as the
+The first rule (7456c49) forwarded a key that by itself exceeded one lane's share. Several smaller keys, such as the
 components of one path, still fell on one lane. Rejected without building them: merging reads inside the client, which helps
 only a load generator whose sessions share a client; and a threshold on concurrent reads, which thousands of single-threaded
 clients never reach.

@@ -16,7 +16,7 @@ their event loop (170 to 1,900 per loop) unless noted. Latencies are p50 / p99 /
 | B | 1f70f18 with f4ba285 (split policy) | 48 servers in 6 racks, 12 clients |
 
 Every run that finished had 0 violations and 0 errors. `fsck` ran five times (1.0, 4.0 and 9.1 million files on A1; after
-the faults and after the repair on B) and was clean. One run did not finish; see [open problems](#open-problems).
+the faults and after the repair on B) and was clean. One run did not finish; see [hot reads](hot-reads.md).
 
 ## 48 nodes, 9,500 sessions, `peak`
 
@@ -124,9 +124,4 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
   was no error and the longest stall was 554 ms, but throughput went from about 183,000/s to about 170,000/s. The new nodes
   got new, empty shards, which evens the counts, so the old ones stayed: 2.2 cores on each old node, 0.8 on each new one.
   The balancer weighs bytes, not requests. A new tree gave only 177,000/s too, so the clients may also have been a limit.
-- **One of two `hot-read` runs on 3 nodes did not finish** within about 40 s, and was not diagnosed. Two servers were then
-  slow to exit, as large processes are. The guess is a collapse from hedged bulk reads; administrators' connections, unlike
-  clients', did not reserve memory for responses. They now do. On one machine with 8,000 sessions, which did not reproduce the
-  failure, that changed 97,000 and 104,000 reads/s to 104,000 and 102,000, and the largest server from 389 and 269 MiB to 148
-  and 219.
 - Not run: NFS, mounts, 100 million files, a cold cache and 1,000 nodes.
