@@ -36,14 +36,21 @@ Status check_disk_call(int result, std::string_view action, std::string_view pat
 // O_DIRECT requires aligned offsets, lengths and addresses. Whole pages also keep direct and cached
 // writes from sharing one.
 constexpr size_t kDirectAlignment = 4096;
+// Bounds the buffer that each writing thread keeps.
+constexpr size_t kMaximumDirectWriteSize = size_t{8} << 20;
+
+size_t get_total_size(std::span<const std::string_view> buffers) {
+  size_t size = 0;
+  for (const std::string_view buffer : buffers) size += buffer.size();
+  return size;
+}
 
 // Returns the concatenation of `buffers` at an address that is congruent to `offset` modulo
 // kDirectAlignment. It is valid until the thread's next call.
 std::string_view gather_for_direct_write(uint64_t offset,
                                          std::span<const std::string_view> buffers) {
   thread_local std::vector<char> storage;
-  size_t size = 0;
-  for (const std::string_view buffer : buffers) size += buffer.size();
+  const size_t size = get_total_size(buffers);
   storage.resize(std::max(storage.size(), size + kDirectAlignment));
   char* const begin =
       storage.data() + (offset - reinterpret_cast<uintptr_t>(storage.data())) % kDirectAlignment;
@@ -77,6 +84,7 @@ class PosixFile final : public File {
   }
 
   Status write_uncached_at(uint64_t offset, std::span<const std::string_view> buffers) override {
+    if (get_total_size(buffers) > kMaximumDirectWriteSize) return write_at(offset, buffers);
     std::call_once(direct_open_flag_, [this] {
       const std::string link = fmt::format("/proc/self/fd/{}", descriptor_.get_value());
       direct_descriptor_ = FileDescriptor(open(link.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));

@@ -25,6 +25,18 @@ TEST_F(PosixDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
   EXPECT_EQ(file->read_at(0, expected.size() + 100)->get_view(), expected);
 }
 
+TEST_F(PosixDiskTest, UncachedAppendsOfAnyAlignmentAreVisibleToCachedReads) {
+  const std::shared_ptr<File> file = *disk_.open_file("file", OpenMode::kCreateIfMissing);
+  std::string expected;
+  for (const size_t size : {8189, 1, 100, 3985, 4093, 100'000, 5000, 1'000'000}) {
+    const std::string content(size, static_cast<char>(size));
+    const std::vector<std::string_view> buffers{"abc", content};
+    ASSERT_TRUE(file->write_uncached_at(expected.size(), buffers));
+    expected += "abc" + content;
+    ASSERT_TRUE(file->read_at(0, expected.size() + 100)->get_view() == expected) << size;
+  }
+}
+
 TEST_F(PosixDiskTest, AllocationExtendsWithZerosAndNeverShrinks) {
   const std::shared_ptr<File> file = *disk_.open_file("file", OpenMode::kCreateIfMissing);
   ASSERT_TRUE(file->allocate_space(8192));
