@@ -84,8 +84,8 @@ handles with a lock or a buffered write returned EIO, and its other handle and n
 
 ## Review of the change to the signal test
 
-c61bc36 gave the two readers of `OnlyAFatalSignalEndsAReadThatWaitsForTheCluster` different names. A reviewer who did not
-write it found the new test at least as strict as the old one. The signals, the timeouts and both assertions are
+c61bc36 gave the two readers of `OnlyAFatalSignalEndsAReadThatWaitsForTheCluster` different names. A second reading, not by its
+author, found the new test at least as strict as the old one. The signals, the timeouts and both assertions are
 unchanged: the killed reader must exit while every node is stopped, and the other must return the content.
 
 With one name, only the first lookup reached the mount; the kernel held the second in `d_alloc_parallel`. If the killed

@@ -31,6 +31,20 @@ A loopback round trip is 0.14 ms and a sync 0.2 ms.
 | Publish in one shard | 6 | 3 | 3 | 1.4 ms; 2 ms if each sync waits for one in progress |
 | Directory move | 5 | 2 | 6 | 1.1 ms |
 
+The work per operation, counted from the code, with direct routing and nothing batched. Under load one packet, system
+call or sync serves many operations.
+
+| | Packets with data | System calls, all processes | Syncs | RocksDB puts | Server CPU, measured |
+|---|---|---|---|---|---|
+| Read of attributes, a name or an inline file | 4 | 12 | 0 | 0 | About 20 us at saturation, by subtraction from `peak` |
+| Create | 6 | About 35 | 3 | 2 per replica | 58 to 71 us at saturation; 800 us alone, mostly wake-ups |
+| Small publish in one shard | 18 | About 105 | 9 | About 3 per replica | Not measured apart |
+| Launch of 200 lookups, leased | 0 | 0 | 0 | 0 | 0 |
+| The same without leases | 800 to 1,600 | 2,400 to 4,800 | 0 | 0 | 200 reads; a floor of 60 ms |
+
+A message is copied 8 times per hop: by the encoder, into a TLS record, by the cipher, into the output buffer, twice by the
+kernel, by the cipher again, and into its frame. All of `memmove` is 3% to 4% of the profile.
+
 ## Each change
 
 | Change | Its own gain |
@@ -72,7 +86,7 @@ CPU per `peak` operation from 53 to 44 us in one pair of runs.
 - Eight metadata lanes per node: `hot-publish` 71, 68, 74 against 59, 56, 62 thousand/s, for 19% more CPU per publish.
 - Small page cache folios or `O_DIRECT` for the log: 187 and 177 us per synced write against 196.
 
-Not tried: ThinLTO, several steps per log entry, a hash index for write-back tables, other inline limits and shard counts.
+Not tried: ThinLTO, several steps per log entry, and other inline limits.
 
 ## The missed goals
 
@@ -86,3 +100,5 @@ and the twelve lanes are busy for most of the time at both. The median publish i
 **The tail.** The first second of a run, in which the hot directory splits, has the longest wait: 41 to 43 ms at 100,000/s
 and 190 to 230 ms at 250,000/s, against at most 24 and 55 ms in later seconds. The probable cause, not confirmed: 40,000
 creates/s exceed one lane, so a backlog builds until the split, and then passes through that lane again as it is redirected.
+
+[The tail and the lone request](metadata-latency.md) continues from here.
