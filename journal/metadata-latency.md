@@ -21,7 +21,9 @@ Figures are from a quiet 32-core VM with three nodes and the clients, unless mar
 | `hot-create --sessions 1`: p50 | 0.72, 0.68, 0.66 | 0.51, 0.44, 0.48 |
 | CPU per create, us, **worse** | 837, 825, 772 | 1,844, 1,617, 1,751 |
 
-The changes were measured together, but most of them act on different rows.
+The changes were measured together, and with other commits, but most of them act on different rows. In the first 3 s after
+the kill, ac9edb8 made 79,000 to 181,000 files/s. Open, at ecb3c02 on the busy machine, one run each: the longest stall was
+305 ms after a kill and 889 ms after a pause. No run of 60 s was made.
 
 ## Changes
 
@@ -87,7 +89,7 @@ and added nodes need shards to take. 8 lanes were worse when open: a p99 of 32, 
 ## Tried without a gain
 
 - CUBIC instead of BBR, on the guess that pacing delays small packets (busy machine).
-- Polling also in busy lanes, six open runs of 3 s: the publish p50 fell from 5.6 to 4.9, and to 4.5 with polling clients.
+- Polling also in busy lanes, six open runs of 3 s: the publish p50 fell from 5.8 to 4.9, and to 4.5 with polling clients.
   The p99 of a good second stayed near 11. Not adopted, because every lane would always take a whole core.
 - Pinned threads were better on the busy machine. The attempts on the quiet one probably never found the threads, so
   pinning and a lower priority for compaction are untested.
@@ -99,8 +101,8 @@ and added nodes need shards to take. 8 lanes were worse when open: a p99 of 32, 
 waits for an iteration: a read takes 1 to 1.6 ms instead of 0.3. A read without its ReadIndex round would be cheaper, but
 would depend on the server's clock.
 
-**About one second in six has a p99 of 40 to 200.** In eighteen identical open runs of 7 s, the p99 of the whole run was
-from 14 to 127, with a median of 32. In such a second one lane or client loop is about half as fast. No sync took more than
+**About one second in five has a p99 of 40 to 200.** In eighteen identical open runs of 7 s, the p99 of the whole run was
+from 14 to 127, with a median of 31. In such a second one lane or client loop is about half as fast. No sync took more than
 10 ms and no iteration more than 31 ms in six traced runs, so nothing blocks. The probable cause is the VM: on the busy
 machine, 20 threads that each chase pointers in 4 MiB took 17, 122 and 190 ns of CPU time per load (p10, p50, p90 of 200 ms
 intervals). Table flushes that share a core with a lane are not ruled out.
