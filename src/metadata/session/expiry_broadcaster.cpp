@@ -23,15 +23,17 @@ Task<> ExpiryBroadcaster::run_broadcasts() {
             FenceSessionsRequest{leader_.get_shard_id(), registry_.list_expired_sessions()});
       }
       recipient.is_sending = true;
-      leader_.spawn_task(send_to_shard(ShardId(index), request, version));
+      Semaphore::Permit permit = co_await call_slots_.acquire();
+      leader_.spawn_task(send_to_shard(ShardId(index), request, version, std::move(permit)));
     }
   }
 }
 
 Task<> ExpiryBroadcaster::send_to_shard(ShardId shard,
                                         std::shared_ptr<const FenceSessionsRequest> request,
-                                        uint64_t version) {
+                                        uint64_t version, Semaphore::Permit permit) {
   const Result<rpc::Empty> reply = co_await leader_.get_router().call_leader(shard, *request);
+  permit.release_units();
   Recipient& recipient = recipients_[shard.value];
   recipient.is_sending = false;
   if (reply) recipient.acknowledged_version = version;

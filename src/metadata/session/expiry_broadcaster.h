@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/session/session_registry.h"
+#include "runtime/concurrency_limit.h"
 
 namespace reelfs::metadata::session {
 
@@ -24,12 +25,13 @@ class ExpiryBroadcaster {
   };
 
   Task<> send_to_shard(ShardId shard, std::shared_ptr<const FenceSessionsRequest> request,
-                       uint64_t version);
+                       uint64_t version, Semaphore::Permit permit);
 
   ShardLeader& leader_;
   const SessionRegistry& registry_;
   // Indexed by shard id.
   std::vector<Recipient> recipients_;
+  Semaphore call_slots_{kNodeCallConcurrency};
 };
 
 }  // namespace reelfs::metadata::session
