@@ -11,7 +11,7 @@ seconds (a blocked lock, a long poll, an election). One timeout cannot serve bot
 | Heartbeats on every connection | 9,500 idle clients would cost packets, which are the scarce resource. |
 | Probes only while an answer is due (chosen) | |
 
-A channel that waits checks its received byte count six times per silence timeout, and sends a probe after each silent
+A channel that waits checks its received byte count six times per silence timeout, and sends a probe after the first silent
 tick. A busy channel never probes, and an idle one has no timer. Call timeouts share one timer per channel, set for the
 earliest deadline, so a call that completes in time touches no timer.
 
@@ -23,4 +23,5 @@ earliest deadline, so a call that completes in time touches no timer.
   (`RequestLimitPausesReceptionWithoutFailingCalls`).
 - Silence fails the calls but keeps the connection for four timeouts. A paused node then resumes without a storm of
   handshakes, and a connection in TCP's long retransmission backoff is still replaced.
+- A probe after every silent tick kept an overloaded node overloaded; see [1,000 nodes](large-clusters.md#1000-nodes).
 - One-way messages have no answers, so they cause a probe once per second.

@@ -188,7 +188,10 @@ void Channel::handle_tick() {
     const bool is_late =
         now - tick_due_time_ > environment_.silence_timeout / kTicksPerSilenceTimeout;
     if (connection_ && !is_late) count_silent_tick();
-    static_cast<void>(send_frame({FrameKind::kProbe}, allocate_frame()));
+    // One probe per silence timeout: more would add load to a peer that is slow from overload.
+    if (!connection_ || silent_tick_count_ == 1) {
+      static_cast<void>(send_frame({FrameKind::kProbe}, allocate_frame()));
+    }
   }
   schedule_tick();
 }

@@ -195,6 +195,24 @@ CO_TEST_F(EndpointTest, SilentPeerFailsCallsAndRecoversThroughBackgroundProbes) 
   EXPECT_TRUE(is_ok(co_await call_echo()));
 }
 
+CO_TEST_F(EndpointTest, SilentPeerGetsOneProbeBeforeTheCallFails) {
+  struct SilentServer {
+    std::unique_ptr<Connection> connection;
+    int frame_count = 0;
+  };
+  server_host_.kill_process();
+  SimulatedProcess& process = server_host_.start_process();
+  SilentServer& server = process.create_object<SilentServer>();
+  process.get_network().accept_connections(LaneIndex(0), [&server](auto accepted) {
+    server.connection = std::move(accepted);
+    server.connection->start_receiving(
+        {[&server](const Bytes&) { ++server.frame_count; }, [](const Error&) {}});
+  });
+  CO_ASSERT_OK(process.get_network().listen_on(kServerAddress));
+  EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
+  EXPECT_EQ(server.frame_count, 2);
+}
+
 CO_TEST_F(EndpointTest, ClosedConnectionIsReportedAtOnce) {
   int close_count = 0;
   channel_.set_close_handler([&] { ++close_count; });
