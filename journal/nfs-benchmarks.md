@@ -78,6 +78,15 @@ The ratio in `render` depends on the session count, because NFS-Ganesha is faste
 
 `hot-publish` with 32 sessions ran at 3,596 against 545/s.
 
+`peak` with 256 sessions at 33029aa: 58,216; 74,822; 12,850 against 13,416; 13,217; 2,979.
+
+### Why it is off by default
+
+It was on at first, and 1,800 seeds with NFS passed. Then seed 11357 stopped a node's monotonic clock for 2 s, and that
+node returned a mode that an acknowledged `chmod` had replaced. No answer of a server may depend on its clock, and a cache
+that saves the round trip must. So `nfs_cache_mib` is 0 unless an administrator sets it, and only unit tests run it.
+Without it, `render` has 1.4 times NFS-Ganesha's rate, and misses the goal of 2.
+
 ### What remains
 
 - The kernel has 58% of the servers' profile in `render`, mostly TCP and wake-ups; no function of reelfs reaches 1%. A task

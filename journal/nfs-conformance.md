@@ -18,7 +18,7 @@ fsx ran with `nconnect=4`: 10,000 operations with the defaults, 1,500 on a file 
 and 5,000 with direct I/O. Another run of 45 s (27,299 operations, one connection) passed while the three nodes were killed
 and restarted in turn, 11 times in all; the client reconnected to its restarted node.
 
-At 73ab6f3, pynfs and Connectathon gave the same results. Three fsx processes made 163,872 operations on a floating
+At 3813117, pynfs and Connectathon gave the same results. Three fsx processes made 191,534 operations on a floating
 address with `nconnect=4`, through 20 kills, pauses and partitions. `mount -t nfs HOST:/ /mnt` with Debian's `mount.nfs`
 chose 4.1 and transfers of 1 MiB.
 
