@@ -202,7 +202,7 @@ CO_TEST_F(EndpointTest, SilentPeerGetsOneProbeBeforeTheCallFails) {
   };
   server_host_.kill_process();
   SimulatedProcess& process = server_host_.start_process();
-  SilentServer& server = process.create_object<SilentServer>();
+  auto& server = process.create_object<SilentServer>();
   process.get_network().accept_connections(LaneIndex(0), [&server](auto accepted) {
     server.connection = std::move(accepted);
     server.connection->start_receiving(
