@@ -26,6 +26,7 @@ every leader's report with the map each second and sends the difference.
 
 **Spreading the map.** It has 18 KB at 48 nodes and 431 KB at 1,000, so sending it whole would cost
 431 MB per change. Reports are held until the map changes, and answered with the changed entries.
+[Above 128 nodes](large-clusters.md#1000-nodes) they are not held.
 
 **Measured** in the simulation, 8 shards and 8 chunk groups per node, 2 metadata lanes, one run each:
 

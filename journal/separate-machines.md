@@ -118,10 +118,24 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
 - **At most one write per connection every 2 ms.** Segments fell from 75,500 to 59,500 per node and second, but the closed
   loop fell from 493,000/s to 446,000/s, and the publish p99 at 250,000/s was 287 ms. It was not committed.
 
+## Hot reads, growth and repair (2-core machines)
+
+[Benchmarks](../docs/benchmarks.md#hot-reads-growth-and-repair) has the main figures, at ac9edb8. The others:
+
+- `hot-read` with path walks and only 8,000 sessions gave 14,300, 22,800 and 25,700 reads/s on 3, 6 and 12 nodes. That measures
+  latency, 23 ms per step on 12 nodes, so it was repeated with 32,000 sessions. On 12 nodes each used 0.35 to 0.65 cores.
+- With 1 MiB textures each node used 0.4 to 0.6 cores at every size. The slowest reads took 22, 12 and 6 s, behind 8,000 MiB
+  of outstanding requests. The `hot-read --no-cache` that once did not finish on 3 nodes gave 26,700 reads/s.
+- On 12 nodes, `hot-create --sessions 8000 --rate 40000` held the rate, with longest stalls of 729, 129 and 716 ms. The splits
+  took 19 to 30 ms. `move --sessions 2000` gave 5,200/s, and the slowest move took 5.1 s.
+- Growth, in thousands of operations/s per 5 s, with the new nodes started at about 45 s: 44, 42, 41, 38, 45, 34, 39, 45, 44,
+  25, 18, 15, 40, 74, 98, 115, and 94 to 129 from there. With A2, whose balancer weighed only bytes, the same growth on 8-core
+  machines had gone from 183,000/s to 170,000/s.
+- The longest stalls during the repairs were 386, 502 and 388 ms.
+
 ## Open problems
 
-- **Growth does not spread an existing working set.** From 3 to 12 nodes under `peak` with 4,000 sessions (A2, 100 s) there
-  was no error and the longest stall was 554 ms, but throughput went from about 183,000/s to about 170,000/s. The new nodes
-  got new, empty shards, which evens the counts, so the old ones stayed: 2.2 cores on each old node, 0.8 on each new one.
-  The balancer weighs bytes, not requests. A new tree gave only 177,000/s too, so the clients may also have been a limit.
-- Not run: NFS, mounts, 100 million files, a cold cache and 1,000 nodes.
+- **Growth first slows a saturated cluster down**, for 20 s and with a stall of 11.7 s. It was not diagnosed. The guess is that
+  the three old nodes send every snapshot, and smaller batches to more peers, before any load has left them.
+- [A hot shard collapses in a cluster of 1,000 small nodes](large-clusters.md#collapse-at-5000-operationss).
+- Not run: NFS and mounts.
