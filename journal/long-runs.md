@@ -26,6 +26,21 @@ frames of 128 KiB: 1.5 million publishes, with no error, and a clean `fsck`.
 
 Memory rose for 40 minutes and then stayed level.
 
+## An hour of creating and deleting through a mount
+
+Build 28d79ee, three nodes with a 64 MiB cache. One process created 3,754 directories of 100 files, a fifth of them of
+128 KiB, and deleted each ten directories later. There was no error. Two minutes after the last deletion the chunks took
+at most 1 MiB, and `fsck` found only the root.
+
+| Minute | 5 | 15 | 25 | 35 | 45 | 55 |
+|---|---|---|---|---|---|---|
+| Largest server, MiB of memory | 80 | 104 | 116 | 139 | 140 | 139 |
+| The mount, MiB of memory | 19 | 19 | 19 | 19 | 19 | 20 |
+| Chunks on node 0, MiB | 128 | 57 | 95 | 82 | 71 | 86 |
+| Log on node 0, MiB | 369 | 513 | 625 | 769 | 817 | 817 |
+
+Memory and the log rose for 35 to 40 minutes, until the log reached its limit, and then stayed level.
+
 ## 3,000 connections to one node
 
 `hot-publish --sessions 3000 --sessions-per-connection 1 --rate 2000 --server ADDRESS` on three nodes, at a load average
