@@ -37,3 +37,58 @@ requests that have waited at least half a second.
   directories that the mount has seen.
 - A session learns whether root is squashed when it starts. After an export is changed to squash root, the server applies
   that at once, but root can still read what the session's cache holds.
+
+# Review of the changes after release 0.1.0
+
+The changes of `src` from 10135bf to 4f6e3a9 were read against the five promises by a model that had written none of
+them. Only the mount's file growth was also run. Everything else below is a result of reading, not of a test.
+
+## A lost byte in a shared mapping
+
+The first fix for the zeros behind a growing file (c33be71) raised the kernel's size by storing the file's last byte in
+the page cache. That is safe only if the kernel's size does not yet cover the byte, but the mount knew only a lower bound
+of that size, and `fallocate` did not raise it:
+
+1. A program calls `fallocate` for 4,096 bytes, maps them, and stores `X` in the last one.
+2. `fstat` appears to show growth. The mount reads the last byte from the cluster, which still has 0.
+3. The mount drops the page, which writes `X` back. Another thread of the program makes the page dirty again.
+4. The mount stores its 0 in that page, and the next write-back replaces `X`.
+
+| Program | Files with a lost byte |
+|---|---|
+| As above | 195 of 200 |
+| With `ftruncate` for `fallocate` | 0 of 200 |
+| Without `fstat` | 0 of 200 |
+| As above, after 0dfbb02 | 0 of 200 |
+
+Recording the size in `fallocate` would have fixed only this input: a stale reply or two concurrent announcements also
+leave the bound too low. So 0dfbb02 stores no byte at all, and crops write-back to the size that the session knows. The
+cropping lost no byte after 17 ways of growing a file, locally and from another mount (10 runs each), nor in 1,520 steps
+of growing, mapping and storing beside three processes that called `stat` and `read`.
+
+## Other findings
+
+| Finding | Outcome |
+|---|---|
+| The set of a file's readers kept exited threads while any handle stayed open | Pruned |
+| The buffer for direct writes grew to the largest log record, up to 128 MiB, and never shrank | Writes above 8 MiB use the page cache |
+| Release 0.1.0 reads only the first certificate of `authority.crt`, and `authority add` overwrites the old key | The procedure says to upgrade and back up first |
+| Ancestor batches are correct only if a batch takes its checks before it suspends; otherwise an empty batch could confirm a move | Stated at `validate_batch` |
+| The client and the NFS front end each had the rule for the inodes that a lease covers | Shared in `protocol/lease_coverage.h` |
+| One test file had more than 400 lines, and three used metaphors as names | Split and renamed |
+
+No fault was found in the path leases, the listing cache, the NFS reader, lock reservations, the log's direct writes, the
+write-back tables, log retention, chunk collection, the balancer or hedging. No message or row of release 0.1.0 gained a
+field, the log's format is the same, and the sender of each new method tolerates its refusal. All includes point downward.
+
+## Open at 4f6e3a9
+
+- The NFS cache is off by default, and neither the simulation nor the NFS history test turns it on. Only tests without
+  faults run `nfs/leased_reader`.
+- `nfs/leased_reader` and `client/lease_set` both implement renewal, overtaken grants and the polling for recalls.
+- A new leader sorts its write-back tables on the event loop, in the scans of its recovery. The effect on a failover was
+  not measured.
+- A truncation during `raise_file_size` leaves the mount's lower bound too high until the next attribute reply.
+- `raise_file_size` relies on the kernel raising the size before it copies the data, which the FUSE protocol does not
+  promise.
+- Only tests call `resolve_parent`, `Session::create_symlink` and `DirectoryReader::get_block_count`.
