@@ -5,7 +5,8 @@
 namespace reelfs::storage {
 namespace {
 
-// Each thread has one disk read outstanding. With 4, lookups queued after a restart on a large store.
+// Each thread has one disk read outstanding. With 4, lookups queued after a restart on a large
+// store.
 constexpr size_t kReaderThreadCount = 16;
 
 // Rows without a group belong to a log that was deleted or replaced by an older copy.

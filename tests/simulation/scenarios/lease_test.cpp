@@ -164,6 +164,11 @@ class PathLeaseTest : public LeaseTest {
     return reader_.get_session().lookup_entry(std::move(credentials), {directory_, "shot"},
                                               client::LookupDetail::kDirectoryIdentity);
   }
+  Task<bool> is_cached_without_groups() {
+    co_return reader_.get_session()
+        .find_entry_without_groups({UserId(7), GroupId(7)}, {directory_, "shot"})
+        .has_value();
+  }
   void SetUp() override {
     simulator_.run_for(2s);
     for (int round = 0; round < 2; ++round) ASSERT_TRUE(is_ok(reader_.run_task(walk_into_shot())));
@@ -188,21 +193,14 @@ TEST_F(PathLeaseTest, MoveRecallsThePath) {
 }
 
 TEST_F(PathLeaseTest, GroupsAreNeededOnlyWhereTheyDecide) {
-  const auto find_without_groups = [&] {
-    return reader_.run_task([&]() -> Task<bool> {
-      co_return reader_.get_session()
-          .find_entry_without_groups({UserId(7), GroupId(7)}, {directory_, "shot"})
-          .has_value();
-    }());
-  };
-  EXPECT_TRUE(find_without_groups());
+  EXPECT_TRUE(reader_.run_task(is_cached_without_groups()));
   ASSERT_TRUE(
       is_ok(client_.run_task(session_.set_attributes({.inode = directory_, .mode = 0750}))));
   simulator_.run_for(2s);
   EXPECT_TRUE(has_error(reader_.run_task(walk_into_shot({UserId(7), GroupId(7)})),
                         ErrorCode::kAccessDenied));
   EXPECT_TRUE(is_ok(reader_.run_task(walk_into_shot({UserId(7), GroupId(7), {GroupId(0)}}))));
-  EXPECT_FALSE(find_without_groups());
+  EXPECT_FALSE(reader_.run_task(is_cached_without_groups()));
 }
 
 TEST_F(LeaseTest, ClosedSessionDelaysNoChange) {
