@@ -84,7 +84,8 @@ The ratio in `render` depends on the session count, because NFS-Ganesha is faste
 
 It was on at first, and 1,800 seeds with NFS passed. Then seed 11357 stopped a node's monotonic clock for 2 s, and that
 node returned a mode that an acknowledged `chmod` had replaced. No answer of a server may depend on its clock, and a cache
-that saves the round trip must. So `nfs_cache_mib` is 0 unless an administrator sets it, and only unit tests run it.
+that saves the round trip must. So the cache was removed: as an option no fault test ran it, and it repeated the lease logic of the client. It was last in
+5bbce17.
 Without it, `render` has 1.4 times NFS-Ganesha's rate, and misses the goal of 2.
 
 ### What remains

@@ -7,7 +7,6 @@
 
 #include "nfs/directory_changes.h"
 #include "nfs/export_view.h"
-#include "nfs/leased_reader.h"
 #include "nfs/retry.h"
 #include "nfs/session_cache.h"
 #include "nfs/wire/call.h"
@@ -21,7 +20,6 @@ struct LaneServices {
   gateway::Gateway& gateway;
   ShardRouter& router;
   UsageReader read_usage;
-  LeasedReader reader;
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};
 };
@@ -87,7 +85,7 @@ class Compound {
     services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
     return retry_transient_errors([&services = services_, request = std::move(request)] {
       return services.gateway.get_meter().measure_call(Request::kMethod,
-                                                       services.reader.execute_request(request));
+                                                       services.gateway.execute_request(request));
     });
   }
 

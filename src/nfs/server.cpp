@@ -101,8 +101,8 @@ class Server::ClientConnection {
 };
 
 Server::Server(RecordNetwork& network, gateway::Gateway& gateway, ShardRouter& router,
-               std::function<Task<Result<FileSystemUsage>>()> read_usage, size_t cache_size)
-    : services_(new LaneServices{gateway, router, std::move(read_usage), {gateway, cache_size}}) {
+               std::function<Task<Result<FileSystemUsage>>()> read_usage)
+    : services_(new LaneServices{gateway, router, std::move(read_usage)}) {
   network.accept_connections([this](std::unique_ptr<Connection> connection, std::string address) {
     add_connection(std::move(connection), std::move(address));
   });

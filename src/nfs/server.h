@@ -26,7 +26,7 @@ class Server {
  public:
   // Accepts the calling lane's share of the connections of `network`.
   Server(RecordNetwork& network, gateway::Gateway& gateway, ShardRouter& router,
-         std::function<Task<Result<FileSystemUsage>>()> read_usage, size_t cache_size);
+         std::function<Task<Result<FileSystemUsage>>()> read_usage);
   ~Server();
 
   [[nodiscard]] std::vector<ConnectionAddresses> list_connections() const;

@@ -44,9 +44,7 @@ Lane::Lane(NodeContext& context, LaneIndex index)
   refuse_revoked_peers();
   gateway::register_native_front_end(router_, gateway_);
   if (context.record_network) {
-    nfs_server_.emplace(
-        *context.record_network, gateway_, router_, [this] { return get_usage(); },
-        context.options.nfs_cache_bytes);
+    nfs_server_.emplace(*context.record_network, gateway_, router_, [this] { return get_usage(); });
   }
   endpoint_.register_handler<GetUsageRequest>(
       PeerRole::kClient, [this](GetUsageRequest, rpc::CallContext) { return get_usage(); });

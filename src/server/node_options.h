@@ -45,10 +45,6 @@ struct NodeOptions {
   // Where the node listens for NFS clients. Unless it is empty, create_record_network is required.
   std::vector<std::string> nfs_addresses;
   std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
-  // Of each lane. 32 MiB raises `render` over NFS by about half. It is off because a node whose
-  // monotonic clock stops would answer from expired leases; turn it on where clocks cannot stop.
-  // See journal/nfs-benchmarks.md.
-  size_t nfs_cache_bytes = 0;
   failover::Options failover;
 };
 

@@ -78,7 +78,6 @@ void read_nfs_options(ConfigReader& reader, server::NodeOptions& node) {
   if (auto address = reader.read_string("nfs_address", Presence::kOptional, validate_address)) {
     node.nfs_addresses.insert(node.nfs_addresses.begin(), std::move(*address));
   }
-  node.nfs_cache_bytes = reader.read_mebibytes("nfs_cache_mib", 0).value_or(node.nfs_cache_bytes);
 }
 
 void read_floating_addresses(ConfigReader& reader, ServerConfig& config) {

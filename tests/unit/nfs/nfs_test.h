@@ -10,8 +10,7 @@ namespace reelfs::nfs {
 
 class NfsTest : public SimulatedTest {
  protected:
-  explicit NfsTest(size_t cache_size = server::NodeOptions().nfs_cache_bytes)
-      : cluster_(simulator_, make_cluster_options(cache_size)) {}
+  NfsTest() : cluster_(simulator_, make_cluster_options()) {}
 
   void SetUp() override {
     ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
@@ -60,9 +59,8 @@ class NfsTest : public SimulatedTest {
     return simulator_.get_hooks().get_coverage_count(name);
   }
 
-  static simulation::ClusterOptions make_cluster_options(size_t cache_size) {
+  static simulation::ClusterOptions make_cluster_options() {
     simulation::ClusterOptions options;
-    options.node.nfs_cache_bytes = cache_size;
     options.specification.exports = {make_loopback_export()};
     return options;
   }

@@ -254,67 +254,6 @@ TEST_F(NfsState, NodeWhoseClockHasStoppedAnswersNothingStale) {
   EXPECT_EQ(nfs_.send_call(look_up_frame()).status, NfsStatus::kOk);
 }
 
-class NfsCache : public NfsTest {
- protected:
-  NfsCache() : NfsTest(size_t{1} << 20) {}
-};
-
-TEST_F(NfsCache, CachedLookupsSeeEveryAcknowledgedChange) {
-  const InodeId directory = native_.create_directory(kRootInode, "tools");
-  native_.create_file(directory, "module");
-  const auto read_size = [&](std::string_view name) -> std::variant<std::string, NfsStatus> {
-    const auto reply =
-        nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"tools"}, LookupOperation{name},
-                          GetAttributesOperation{{Attribute::kSize}});
-    if (reply.status != NfsStatus::kOk) return reply.status;
-    return std::string(reply.get_result().values);
-  };
-  const auto fill_cache = [&] {
-    simulator_.run_for(10s);
-    const uint64_t hit_count = get_coverage("nfs.lookup_from_cache");
-    for (int count = 0; count < 10; ++count) {
-      read_size("module");
-      read_size("renamed");
-    }
-    EXPECT_GT(get_coverage("nfs.lookup_from_cache"), hit_count + 20);
-  };
-  using Outcome = decltype(read_size(""));
-
-  fill_cache();
-  const auto& file = open_natively("/tools/module");
-  ASSERT_TRUE(is_ok(native_.run_task(file->write_at(0, Bytes(std::string("text"))))));
-  ASSERT_TRUE(is_ok(native_.run_task(file->close_file())));
-  EXPECT_EQ(read_size("module"), Outcome(encode_xdr(uint64_t{4})));
-
-  fill_cache();
-  rename_natively({directory, "module"}, {directory, "renamed"});
-  EXPECT_EQ(read_size("module"), Outcome(NfsStatus::kNotFound));
-  EXPECT_EQ(read_size("renamed"), Outcome(encode_xdr(uint64_t{4})));
-
-  const std::string mode = encode_xdr(uint32_t{0700});
-  nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"tools"},
-                    SetAttributesOperation{.attributes = {{Attribute::kMode}, mode}});
-  fill_cache();
-  nfs_.user = 1000;
-  EXPECT_EQ(read_size("renamed"), Outcome(NfsStatus::kAccessDenied));
-}
-
-TEST_F(NfsCache, CachedContentIsReplacedByAWriteThroughAnotherNode) {
-  write_natively("texture", "first");
-  simulator_.run_for(1s);
-  const OpenedFile file = nfs_.open_file("texture");
-  simulator_.run_for(1s);
-  for (int count = 0; count < 10; ++count) {
-    nfs_.run_compound(PutHandleOperation{file.handle}, GetAttributesOperation{{Attribute::kSize}});
-    EXPECT_EQ(nfs_.read_file(file), "first");
-  }
-  EXPECT_GT(get_coverage("nfs.content_from_cache"), 0);
-  nfs_.connect_to(NodeId(1));
-  nfs_.write_file(file, 0, "other");
-  nfs_.connect_to(NodeId(0));
-  EXPECT_EQ(nfs_.read_file(file), "other");
-}
-
 TEST_F(NfsState, ListingReturnsEachEntryOnceAcrossNodes) {
   std::multiset<std::string> expected;
   for (int index = 0; index < 40; ++index) {
