@@ -11,14 +11,16 @@ Task<> announce_file_size(MountState& state, Attributes attributes) {
 
   // Without a readable handle the reply may raise the size, because an open drops changed pages.
   if (node->file_size.has_readable_handle()) {
-    const uint64_t shrink_count = node->file_size.get_shrink_count();
+    const auto is_outdated = [&, shrink_count = node->file_size.get_shrink_count()] {
+      node = state.nodes.find_node(*id);
+      return node == nullptr || node->file_size.get_shrink_count() != shrink_count;
+    };
     co_await retire_pages(state, *id, 0);
-    node = state.nodes.find_node(*id);
-    if (node == nullptr || node->file_size.get_shrink_count() != shrink_count) co_return;
+    if (is_outdated()) co_return;
     co_await state.kernel.raise_file_size(*id, attributes.size);
-    node = state.nodes.find_node(*id);
+    if (is_outdated()) co_return;
   }
-  if (node != nullptr) node->file_size.raise_size(attributes.size);
+  node->file_size.raise_size(attributes.size);
 }
 
 // A read takes its pages first and the size second, and can be preempted in between.

@@ -4,6 +4,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
+#include "fuse/link_protection.h"
 #include "fuse/special_file_access.h"
 #include "protocol/permissions.h"
 
@@ -59,10 +60,13 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
 }
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
+  const Credentials credentials = request.read_credentials();
+  CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await check_link_protection(
+      *request.get_session(), credentials, request.get_inode(node))));
   co_return co_await reply_with_found_entry(
       request, name,
-      co_await request.get_session()->link_inode(request.read_credentials(),
-                                                 request.get_inode(node), request.get_entry(name)));
+      co_await request.get_session()->link_inode(credentials, request.get_inode(node),
+                                                 request.get_entry(name)));
 }
 
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
