@@ -187,6 +187,7 @@ Task<Status> Leader::load_rows() {
     return Status();
   }));
   publish_map(std::move(map).value_or(router_.get_map()));
+  balanced_rates_ = {peak_rates_, get_map().nodes.size(), get_loop().get_time()};
   co_return Status();
 }
 
@@ -194,10 +195,11 @@ Task<Status> Leader::load_rows() {
 Task<> Leader::store_peak_rates() {
   while (true) {
     co_await sleep_for(options_.load_interval);
-    if (peak_rates_.empty()) continue;
     decay_peak_rates(peak_rates_);
+    if (!balanced_rates_.update_rates(peak_rates_, get_map().nodes.size(), get_loop().get_time()))
+      continue;
     static_cast<void>(co_await leadership_->execute_step([&](storage::View& view) {
-      view.put_row(kPeakRatesKey, peak_rates_);
+      view.put_row(kPeakRatesKey, balanced_rates_.get_rates());
       return Status();
     }));
   }
@@ -231,7 +233,7 @@ bool Leader::has_heard_from_nodes() const {
 }
 
 Observation Leader::observe_cluster() const {
-  Observation observation{.peak_rates = peak_rates_};
+  Observation observation{.peak_rates = balanced_rates_.get_rates()};
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
     const bool is_recent = node.status && silence < get_report_lifetime(options_);

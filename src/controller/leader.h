@@ -76,6 +76,7 @@ class Leader {
   // The moving chunk groups that were found complete, with their members at that time.
   std::vector<ChunkGroupInfo> copied_groups_;
   RequestRates peak_rates_;
+  BalancedRates balanced_rates_;
   TaskScope tasks_;
 };
 

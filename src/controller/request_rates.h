@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "base/time.h"
 #include "topology/cluster_map.h"
 
 namespace reelfs::controller {
@@ -17,6 +18,29 @@ using RequestRates = std::map<ShardId, uint64_t>;
 void raise_peak_rates(RequestRates& peak_rates, const RequestRates& rates);
 // Called once per load interval. 88 calls halve the rates.
 void decay_peak_rates(RequestRates& peak_rates);
+
+// The rates that the controller balances. They change rarely, because each move of a leader
+// restarts the expiry of its shard's sessions, and a dead client's locks must be released in
+// between.
+class BalancedRates {
+ public:
+  // More than twice the expiry timeout of an NFS client.
+  static constexpr Duration kHoldTime = 5min;
+
+  BalancedRates() = default;
+  BalancedRates(RequestRates rates, size_t node_count, TimePoint now)
+      : rates_(std::move(rates)), node_count_(node_count), update_time_(now) {}
+
+  // Takes `peak_rates` after kHoldTime, or if their sum has doubled, or if nodes were added.
+  // Returns whether the rates have changed.
+  bool update_rates(const RequestRates& peak_rates, size_t node_count, TimePoint now);
+  [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
+
+ private:
+  RequestRates rates_;
+  size_t node_count_ = 0;
+  TimePoint update_time_;
+};
 
 // Returns the weight of each shard's requests, indexed by ShardId, in multiples of the mean weight
 // that a shard has for its size. Below `busy_node_request_rate` per node the weights fall to 0.
