@@ -127,3 +127,18 @@ read under a lock could have stopped at the old size.
 
 Not built: `FOPEN_DIRECT_IO` for every file, which gives up the page cache for textures, and shared mappings before
 Linux 6.6.
+
+## A live directory that the kernel marked as dead
+
+The promise check on separate machines found two renames in 571,410 calls that returned ENOENT for a name that existed. The
+cluster deletes by name, but after a success the kernel sets `S_DEAD` on the inode that its own lookup had found. If another
+client exchanged two directories in between, the survivor was dead on this mount: empty listings and ENOENT, also by path.
+Release 0.1.0 has this fault. `DirectoryThatEscapesADeletionStaysUsable` failed in 112 of 200 rounds before the fix.
+
+| Option | Verdict |
+|---|---|
+| Give the survivor a new node at its next lookup | Repairs paths, but not descriptors and working directories. |
+| Delete only the inode that the kernel found, and return ESTALE otherwise | The kernel repeats a call once, so a second race would reach the application. |
+| The same, and the repeated lookup gets a node of its own | Chosen. That node can be marked dead, so the second attempt needs no condition. |
+
+The conditions are methods of their own, because release 0.1.0 refuses a message with an added field.

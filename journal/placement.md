@@ -87,3 +87,14 @@ behind it, and does not remove the dip: the rate halves as soon as the nodes joi
 
 **Limits.** A shard moves whole. Hot directories move with their shards, and a partition splits onto the new shards
 only at 8,000 changes per second. Followers count as much as leaders when replicas are placed.
+
+## Balancing kept a dead client's locks
+
+Four of 14,000 seeds (2001925, 2005214, 2009891, 2012787) ended with a lock request that was never granted. In each, the
+threshold for a busy node was low enough that the decaying rates kept moving leaders, at times every few seconds. A new
+leader restarts the expiry of its shard's sessions, so a dead client never expired.
+
+The controller now balances a copy of the rates that it replaces every five minutes, or sooner if their sum doubles or nodes
+are added. The four seeds then had no change of leader after their first minute. The growth figures above predate this.
+Carrying a session's silence over a change of leader would be the more general fix. It was not built, because a keep-alive
+would then need a commit.

@@ -2,6 +2,7 @@
 #include <fmt/chrono.h>
 
 #include "admin/inspection.h"
+#include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
@@ -42,6 +43,8 @@ std::string get_operation_name(MethodId method) {
       {LinkRequest::kMethod, "link"},
       {RemoveRequest::kMethod, "remove"},
       {RenameRequest::kMethod, "rename"},
+      {RemoveExpectedDirectoryRequest::kMethod, "rmdir"},
+      {ReplaceExpectedDirectoryRequest::kMethod, "replace_directory"},
       {ReadDirectoryRequest::kMethod, "readdir"},
       {GetDirectoryLayoutRequest::kMethod, "get_layout"},
       {GetAttributesRequest::kMethod, "getattr"},

@@ -1,11 +1,11 @@
 #include "fuse/calling_thread.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
-#include <sstream>
+#include <optional>
 
 #include "runtime/wait_list.h"
 
@@ -15,7 +15,6 @@ namespace {
 // The caller may not have gone to sleep yet, if it was preempted after it queued the request.
 constexpr int kMaximumInspectionCount = 1000;
 constexpr Duration kInspectionInterval = 1ms;
-constexpr size_t kThreadsPerGeneration = 16384;
 constexpr Duration kProgressCpuTime = 1ms;
 constexpr Duration kProgressPollInterval = 200us;
 
@@ -39,15 +38,6 @@ std::optional<Duration> read_runnable_cpu_time(pid_t thread_id) {
   int64_t nanosecond_count = 0;
   if (!(open_thread_file(thread_id, "schedstat") >> nanosecond_count)) return std::nullopt;
   return std::chrono::nanoseconds(nanosecond_count);
-}
-
-bool is_rename_call(const std::string& description) {
-  int64_t call_number = -1;
-  std::istringstream(description) >> call_number;
-#ifdef SYS_rename
-  if (call_number == SYS_rename) return true;
-#endif
-  return call_number == SYS_renameat || call_number == SYS_renameat2;
 }
 
 }  // namespace
@@ -82,35 +72,6 @@ Task<> wait_for_thread_progress(std::vector<pid_t> thread_ids) {
     if (thread_ids.empty()) co_return;
     co_await sleep_for(kProgressPollInterval);
   }
-}
-
-Task<bool> RenameRaceDetector::record_lookup(pid_t thread_id, const KernelName& name,
-                                             InodeId inode) {
-  // The source stays recorded, because the kernel may look the destination up twice.
-  if (is_second_name(thread_id, name, inode) &&
-      is_rename_call(co_await read_system_call(thread_id))) {
-    co_return true;
-  }
-  if (current_lookups_.size() >= kThreadsPerGeneration)
-    older_lookups_ = std::exchange(current_lookups_, {});
-  current_lookups_[thread_id] = {name, inode};
-  co_return false;
-}
-
-void RenameRaceDetector::forget_thread(pid_t thread_id) {
-  current_lookups_.erase(thread_id);
-  older_lookups_.erase(thread_id);
-}
-
-bool RenameRaceDetector::is_second_name(pid_t thread_id, const KernelName& name,
-                                        InodeId inode) const {
-  for (const auto* lookups : {&current_lookups_, &older_lookups_}) {
-    const auto position = lookups->find(thread_id);
-    if (position == lookups->end()) continue;
-    const Lookup& last = position->second;
-    return last.inode == inode && (last.name.parent != name.parent || last.name.name != name.name);
-  }
-  return false;
 }
 
 }  // namespace reelfs::fuse

@@ -9,6 +9,7 @@
 #include "fuse/group_reader.h"
 #include "fuse/kernel_connection.h"
 #include "fuse/killed_callers.h"
+#include "fuse/lookup_history.h"
 #include "fuse/mount.h"
 #include "fuse/node_table.h"
 #include "fuse/session_provider.h"
@@ -73,7 +74,7 @@ struct MountState {
   SessionProvider sessions;
   KernelConnection kernel;
   NodeTable nodes;
-  RenameRaceDetector rename_races;
+  LookupHistory lookups;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;

@@ -6,6 +6,7 @@
 #include "fuse/file_growth.h"
 #include "fuse/link_protection.h"
 #include "fuse/special_file_access.h"
+#include "protocol/conditional_operations.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -36,11 +37,13 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
       CO_RETURN_IF_ERROR(co_await check_special_file_access(
           request.get_thread_id(), request.read_credentials(), *attributes));
     }
-    if (co_await request.get_state().rename_races.record_lookup(request.get_thread_id(), name,
-                                                                attributes->inode)) {
+    if (co_await request.get_state().lookups.record_lookup(request.get_thread_id(), name,
+                                                           *attributes)) {
       request.reply_with_alias(name, *attributes);
       co_return Status();
     }
+  } else {
+    request.get_state().lookups.record_failed_lookup(request.get_thread_id());
   }
   co_return co_await reply_with_found_entry(request, name, std::move(attributes));
 }
@@ -69,18 +72,48 @@ Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
                                                  request.get_entry(name)));
 }
 
+// Sends a change that deletes the directory `name` only if the kernel has found that one.
+template <typename Change>
+Task<Status> delete_expected_directory(Request& request, KernelName name, Change change) {
+  const auto reply =
+      convert_stale_to_not_found(co_await request.get_session()->call(std::move(change)));
+  if (reply) co_return Status();
+  if (!has_error(reply, ErrorCode::kAlreadyExists)) co_return make_error(reply.error());
+  request.get_state().lookups.expect_retry(request.get_thread_id(), name);
+  co_return make_error(ErrorCode::kStaleInode);
+}
+
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
+  if (const auto directory =
+          request.get_state().lookups.take_directory(request.get_thread_id(), name);
+      directory && kind == RemoveKind::kDirectory) {
+    co_return co_await delete_expected_directory(
+        request, name,
+        RemoveExpectedDirectoryRequest{.credentials = request.read_credentials(),
+                                       .entry = request.get_entry(name),
+                                       .expected_directory = *directory});
+  }
   co_return convert_stale_to_not_found(co_await request.get_session()->remove_entry(
       request.read_credentials(), request.get_entry(name), kind));
 }
 
 Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
                           unsigned flags) {
-  request.get_state().rename_races.forget_thread(request.get_thread_id());
+  const auto directory =
+      request.get_state().lookups.take_directory(request.get_thread_id(), destination);
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
-  CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
-      request.read_credentials(), request.get_entry(source), request.get_entry(destination),
-      mode)));
+  if (directory && mode == RenameMode::kReplace) {
+    CO_RETURN_IF_ERROR(co_await delete_expected_directory(
+        request, destination,
+        ReplaceExpectedDirectoryRequest{.credentials = request.read_credentials(),
+                                        .entry = request.get_entry(destination),
+                                        .source = request.get_entry(source),
+                                        .expected_directory = *directory}));
+  } else {
+    CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
+        request.read_credentials(), request.get_entry(source), request.get_entry(destination),
+        mode)));
+  }
   request.get_state().nodes.apply_rename(source, destination, mode == RenameMode::kExchange);
   co_return Status();
 }

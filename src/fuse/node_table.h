@@ -27,6 +27,8 @@ struct LinkObservation {
 struct KernelName {
   KernelNodeId parent;
   std::string name;
+
+  friend bool operator==(const KernelName&, const KernelName&) = default;
 };
 
 struct KernelNode {

@@ -55,6 +55,15 @@ Task<Result<rpc::Empty>> Gateway::execute_request(RenameRequest request) {
   return forward_to_partition(std::move(request));
 }
 
+Task<Result<rpc::Empty>> Gateway::execute_request(RemoveExpectedDirectoryRequest request) {
+  return forward_to_partition(std::move(request));
+}
+
+Task<Result<rpc::Empty>> Gateway::execute_request(ReplaceExpectedDirectoryRequest request) {
+  CO_RETURN_IF_ERROR(check_name(request.source.name));
+  co_return co_await forward_to_partition(std::move(request));
+}
+
 Task<Result<ReadDirectoryResponse>> Gateway::execute_request(ReadDirectoryRequest request) {
   CO_RETURN_IF_ERROR(check_common_fields(request));
   co_return co_await reader_.read_directory(std::move(request));

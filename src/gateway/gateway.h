@@ -8,6 +8,7 @@
 #include "gateway/open_token.h"
 #include "gateway/request_validation.h"
 #include "metadata/options.h"
+#include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/lock_operations.h"
@@ -31,6 +32,8 @@ class Gateway {
   Task<Result<Attributes>> execute_request(LinkRequest request);
   Task<Result<rpc::Empty>> execute_request(RemoveRequest request);
   Task<Result<rpc::Empty>> execute_request(RenameRequest request);
+  Task<Result<rpc::Empty>> execute_request(RemoveExpectedDirectoryRequest request);
+  Task<Result<rpc::Empty>> execute_request(ReplaceExpectedDirectoryRequest request);
   Task<Result<ReadDirectoryResponse>> execute_request(ReadDirectoryRequest request);
   Task<Result<Attributes>> execute_request(GetAttributesRequest request);
   Task<Result<Attributes>> execute_request(SetAttributesRequest request);

@@ -70,7 +70,8 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
 
 void register_native_front_end(ShardRouter& router, Gateway& gateway) {
   register_requests<
-      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest, ReadDirectoryRequest,
+      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+      RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,
       GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
       ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
       SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, AllocateRequest,

@@ -62,6 +62,8 @@ void register_namespace_handlers(MetadataService& service) {
   service.register_handler(link_entry);
   service.register_handler(remove_entry);
   service.register_handler(rename_entry);
+  service.register_handler(remove_expected_directory);
+  service.register_handler(replace_expected_directory);
   service.register_handler(set_attributes);
 }
 

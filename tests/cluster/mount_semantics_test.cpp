@@ -231,6 +231,31 @@ TEST_F(MountSemanticsTest, RemoteDirectoryMovesCauseNoError) {
                          "found"));
 }
 
+TEST_F(MountSemanticsTest, DirectoryThatEscapesADeletionStaysUsable) {
+  const FileDescriptor first = open_file("a", O_PATH);
+  const FileDescriptor second = open_file("b", O_PATH);
+  for (int round = 0; round < 200; ++round) {
+    const std::array names = {fmt::format("x{}", round), fmt::format("y{}", round),
+                              fmt::format("z{}", round)};
+    for (const std::string& name : names)
+      ASSERT_EQ(mkdirat(first.get_value(), name.c_str(), 0755), 0);
+    const FileDescriptor held = open_file("a/" + names[0], O_PATH);
+    std::jthread exchanger([&] {
+      renameat2(second.get_value(), names[0].c_str(), second.get_value(), names[1].c_str(),
+                RENAME_EXCHANGE);
+    });
+    std::this_thread::sleep_for(round * 10us);
+    ASSERT_EQ(round % 2 == 0 ? unlinkat(first.get_value(), names[0].c_str(), AT_REMOVEDIR)
+                             : renameat(first.get_value(), names[2].c_str(), first.get_value(),
+                                        names[0].c_str()),
+              0);
+    exchanger.join();
+    struct stat attributes = {};
+    if (fstat(held.get_value(), &attributes) != 0 || attributes.st_nlink == 0) continue;
+    EXPECT_EQ(get_error_number(mkdirat(held.get_value(), "child", 0755)), 0) << round;
+  }
+}
+
 TEST_F(MountSemanticsTest, OnlyOneOfTwoMountsWinsTheSameRename) {
   constexpr int kRaceCount = 400;
   const FileDescriptor first = open_file("a", O_PATH);

@@ -15,7 +15,8 @@ using ClientRequest =
                  SetExtendedAttributeRequest, GetUsageRequest, OpenRequest, ReadRequest,
                  WriteRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
                  CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, ListNodesRequest,
-                 AcquireLeaseRequest, PollRecallsRequest, AcquirePathLeaseRequest>;
+                 AcquireLeaseRequest, PollRecallsRequest, AcquirePathLeaseRequest,
+                 RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest>;
 
 struct RequestScript {
   // Otherwise an administrator sends the requests, which the access checks do not filter.

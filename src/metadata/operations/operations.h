@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/shard_leader.h"
+#include "protocol/conditional_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
 
@@ -12,6 +13,10 @@ Task<Result<CreateResponse>> create_entry(ShardLeader& leader, CreateRequest req
 Task<Result<Attributes>> link_entry(ShardLeader& leader, LinkRequest request);
 Task<Result<rpc::Empty>> remove_entry(ShardLeader& leader, RemoveRequest request);
 Task<Result<rpc::Empty>> rename_entry(ShardLeader& leader, RenameRequest request);
+Task<Result<rpc::Empty>> remove_expected_directory(ShardLeader& leader,
+                                                   RemoveExpectedDirectoryRequest request);
+Task<Result<rpc::Empty>> replace_expected_directory(ShardLeader& leader,
+                                                    ReplaceExpectedDirectoryRequest request);
 // The response for a directory has has_partial_times set.
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request);
 

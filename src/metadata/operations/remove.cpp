@@ -20,7 +20,24 @@ Task<Result<rpc::Empty>> plan_remove(Planner& planner, const RemoveRequest& requ
   co_return rpc::Empty();
 }
 
+Task<Result<rpc::Empty>> plan_expected_removal(Planner& planner,
+                                               const RemoveExpectedDirectoryRequest& request,
+                                               const ObservedEntry& entry) {
+  CO_RETURN_IF_ERROR(check_search_access(request.credentials, entry));
+  if (entry.state.target && entry.state.target->inode != request.expected_directory) {
+    co_return make_error(ErrorCode::kAlreadyExists);
+  }
+  const RemoveRequest removal{request.id, request.credentials, request.entry,
+                              RemoveKind::kDirectory};
+  co_return co_await plan_remove(planner, removal, entry);
+}
+
 }  // namespace
+
+Task<Result<rpc::Empty>> remove_expected_directory(ShardLeader& leader,
+                                                   RemoveExpectedDirectoryRequest request) {
+  return run_entry_mutation(leader, std::move(request), plan_expected_removal);
+}
 
 Task<Result<rpc::Empty>> remove_entry(ShardLeader& leader, RemoveRequest request) {
   return run_entry_mutation(leader, std::move(request), plan_remove);

@@ -94,7 +94,23 @@ Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& requ
   co_return rpc::Empty();
 }
 
+Task<Result<rpc::Empty>> plan_expected_replacement(Planner& planner,
+                                                   const ReplaceExpectedDirectoryRequest& request,
+                                                   const ObservedEntry& destination) {
+  CO_RETURN_IF_ERROR(check_search_access(request.credentials, destination));
+  if (!destination.state.target || destination.state.target->inode != request.expected_directory) {
+    co_return make_error(ErrorCode::kAlreadyExists);
+  }
+  const RenameRequest rename{request.id, request.credentials, request.entry, request.source};
+  co_return co_await plan_rename(planner, rename, destination);
+}
+
 }  // namespace
+
+Task<Result<rpc::Empty>> replace_expected_directory(ShardLeader& leader,
+                                                    ReplaceExpectedDirectoryRequest request) {
+  return run_entry_mutation(leader, std::move(request), plan_expected_replacement);
+}
 
 Task<Result<rpc::Empty>> rename_entry(ShardLeader& leader, RenameRequest request) {
   return run_entry_mutation(leader, std::move(request), plan_rename);

@@ -8,6 +8,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
   const std::set<uint16_t> client_methods = {
       300, 301, 302, 303, 304, 305, 309,       // Directory entries
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
+      318, 319,                                // Conditional deletions
       320, 321, 322, 323, 324,                 // Content
       330, 331,                                // Locks
       340, 341, 342, 343,                      // Sessions
@@ -96,19 +97,20 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
       const EntryName outside{inode, "secret"};
       std::apply(
           [&](auto... requests) { (expect_refusal(requests), ...); },
-          std::tuple(LookupRequest{{}, outside}, CreateRequest{id, {}, outside},
-                     LinkRequest{id, {}, inside, inode}, LinkRequest{id, {}, outside, frame_},
-                     RemoveRequest{id, {}, outside}, RenameRequest{id, {}, inside, outside},
-                     RenameRequest{id, {}, outside, inside}, ReadDirectoryRequest{{}, inode},
-                     GetDirectoryLayoutRequest{inode}, GetAttributesRequest{inode},
-                     SetAttributesRequest{id, {}, inode}, CheckAccessRequest{{}, inode},
-                     ReadSymlinkRequest{inode}, GetExtendedAttributeRequest{{}, inode},
-                     ListExtendedAttributesRequest{{}, inode},
-                     SetExtendedAttributeRequest{id, {}, inode}, OpenRequest{session, {}, inode},
-                     ReadRequest{{}, inode}, WriteRequest{id, {}, inode},
-                     AllocateRequest{id, {}, inode}, SeekRequest{inode}, SetLockRequest{id, inode},
-                     TestLockRequest{inode}, AcquireLeaseRequest{{}, inode},
-                     AcquirePathLeaseRequest{{}, inode}));
+          std::tuple(
+              LookupRequest{{}, outside}, CreateRequest{id, {}, outside},
+              LinkRequest{id, {}, inside, inode}, LinkRequest{id, {}, outside, frame_},
+              RemoveRequest{id, {}, outside}, RemoveExpectedDirectoryRequest{id, {}, outside},
+              ReplaceExpectedDirectoryRequest{id, {}, inside, outside},
+              RenameRequest{id, {}, inside, outside}, RenameRequest{id, {}, outside, inside},
+              ReadDirectoryRequest{{}, inode}, GetDirectoryLayoutRequest{inode},
+              GetAttributesRequest{inode}, SetAttributesRequest{id, {}, inode},
+              CheckAccessRequest{{}, inode}, ReadSymlinkRequest{inode},
+              GetExtendedAttributeRequest{{}, inode}, ListExtendedAttributesRequest{{}, inode},
+              SetExtendedAttributeRequest{id, {}, inode}, OpenRequest{session, {}, inode},
+              ReadRequest{{}, inode}, WriteRequest{id, {}, inode}, AllocateRequest{id, {}, inode},
+              SeekRequest{inode}, SetLockRequest{id, inode}, TestLockRequest{inode},
+              AcquireLeaseRequest{{}, inode}, AcquirePathLeaseRequest{{}, inode}));
     }
   }
   EXPECT_EQ(get_error_code(worker.send_raw(LookupRequest{{}, {kRootInode, ".."}})),
