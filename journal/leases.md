@@ -44,6 +44,12 @@ a machine that was busy at idle priority: 61,176, 71,098 and 60,684/s before; 83
 A dead holder, a dead gateway or a new leader delays the first change of a leased directory by up to 1.1 s, and nothing
 else. A shorter lease would shorten that stall and multiply the renewals.
 
+The workload `recall` [measured this](../docs/benchmarks.md#recalling-a-lease) with 8,000 sessions at 75fbd58, on a quiet
+32-core machine. A pair of moves, into the leased parent and out again, had a p50 of 17 to 21 ms. With one holder it was 9 ms,
+in one run on a busy machine. The slowest pair took 697 to 714 ms when half of the holders were stopped for 1.2 s at a time,
+and 1,631, 1,138 and 699 ms when a node was killed. Two of those exceed 1.1 s; a pair is two changes and also waits for any
+election, and these shares were not separated. No lookup of a running session took more than 40 ms. A run has only 5 or 6 pairs.
+
 ## Path leases
 
 With one lease per directory, a `mkdir` in an ancestor recalled every client that walks through it, and the penalty then

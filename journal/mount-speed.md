@@ -11,7 +11,48 @@ the server evaluates by name, but a FUSE lookup does not say which call it belon
 A cached `stat` is one FUSE request per path component and a getattr. Each component in an unleased directory adds a
 round trip.
 
-## Side by side
+## Side by side at 75fbd58
+
+[Benchmarks](../docs/benchmarks.md#against-other-file-systems) has all runs: three rounds on a quiet 32-core machine, with the
+peers before reelfs in each. Medians, against those of e1fc8b0 below, which did not alternate with them:
+
+| | e1fc8b0 | 75fbd58 | Verdict |
+|---|---|---|---|
+| `create_shared`/s | 4,221 | 5,274 | Goal met: 3.4 times GlusterFS |
+| `create_private`/s | 20,461 | 25,914 | Goal met: 8.5 times CephFS |
+| `rename_cross_directory`/s | 2,242 | 3,258 | **Goal missed**: 1.8 times GlusterFS |
+| `publish_frame:4`/s | 1,724 | 2,062 | Goal met for GlusterFS, 3.2 times. **Missed** for MooseFS, 1.3 times |
+| `stat`/s | 23,104 | 111,913 | **Goal missed**: 4.5 times CephFS |
+| `list_directory`/s | 88,497 | 100,367 | **Goal missed**: 4.4 times CephFS |
+| `publish_frame:8192`/s | 86 | **47, worse** | **Floor missed**: 0.55 times GlusterFS |
+| `read_frame`/s | 315 | 465 | **Floor missed**: 0.9 times MooseFS |
+| `tar x`, ms | 9,662 | 6,342 | Level with CephFS |
+| `cp -a`, ms | 11,064 | 8,737 | 0.84 of the time of CephFS |
+| `rm -r`, ms | 2,377 | 1,552 | 0.40 of the time of CephFS |
+
+The peers' figures moved too. CephFS took 6,897 ms for `tar x`, against 4,843 in its single earlier run, and made 904
+renames/s, against 18.
+
+In between, the mount gained [path leases, cached listings and whole small directories](leases.md), whose own gains were not
+measured, and adaptive polling by default. The runs without polling had only these three workloads:
+
+| Operations/s | `--busy-poll 0` | Default | Ratio of medians |
+|---|---|---|---|
+| `create_shared` | 2,831, 4,297, 4,597 | 5,302, 4,635, 5,274 | 1.23 |
+| `rename_cross_directory` | 2,486, 2,770, 3,029 | 3,258, 2,927, 3,463 | 1.18, but the ranges overlap |
+| `stat` | 110,960, 111,743, 108,068 | 112,116, 107,055, 111,913 | 1.01 |
+
+The causes of the misses:
+
+- **`stat` and listings.** With kernel timeouts of zero, a cached `stat` is three FUSE round trips. In a profile, 60% of the
+  daemon's time was the kernel waking the caller. Removing all the rest would make the daemon 1.7 times as fast, and the goal
+  needs 2.2. [Kernel timeouts](#kernel-timeouts-zero-against-within-the-lease) pass the `stat` goal, but are not strictly
+  coherent.
+- **Renames and small publishes** have one operation in flight per mount, as described above.
+- **Frames of 8 MiB are slower than in release 0.1.0**, because of the [shallower write queue](file-data-speed.md), which
+  protects the publish p99.
+
+## Side by side at e1fc8b0
 
 Commit e1fc8b0, a quiet 32-core machine, three nodes, 8 mounts, 64 threads, 3 s per workload. reelfs ran three times,
 alternating with **one run of each peer**. It had `--busy-poll 200`, then the default. Every result was verified, with no
@@ -38,7 +79,7 @@ against MooseFS (1.4 times), `stat`, listing (3.8 times CephFS), and large frame
 every few seconds, its penalty grows, and every path walk pays a round trip. As the second workload of a cluster, `stat`
 ran at 97,178, 85,296 and 96,102 (without polling). On the development machine it used 58 to 68 us of server CPU when it
 ran alone, and 295 to 659 us as the fourth workload. A lease that covers only a directory's subdirectories and
-permissions, and so survives creates, would remove this. It was not built.
+permissions, and so survives creates, would remove this. That became the path lease.
 
 One stream, one run, when `dd oflag=direct` wrote 1.6 GB/s:
 
@@ -83,7 +124,8 @@ paused daemon cannot invalidate them, so a thread that stalls for over 50 ms can
 
 On the quiet machine, 200 us of polling gave `create_shared` 1 to 5% (4,021, 3,909 and 4,079 without it), and shortened
 the imports and the repeated `ls` above by a third to a half. At a load of 60 it was slower in all five workloads of one
-comparison, by 13 to 28%, and by 60% for the `stat` in an unleased root. Render workers are saturated, so it is off.
+comparison, by 13 to 28%, and by 60% for the `stat` in an unleased root. Render workers are saturated, so it was turned off,
+and later replaced by adaptive polling.
 
 ## Changes whose own gain was not measured
 
