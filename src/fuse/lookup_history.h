@@ -37,8 +37,9 @@ class LookupHistory {
   };
   struct Retry {
     KernelName name;
-    // The kernel revalidates its entry, and then looks the name up anew.
-    int remaining_lookup_count = 2;
+    // The kernel revalidates its entry, and then looks the name up anew. A rename can have that
+    // name twice.
+    int remaining_lookup_count = 4;
   };
 
   [[nodiscard]] const Lookup* find_lookup(pid_t thread_id) const;

@@ -72,6 +72,11 @@ Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
                                                  request.get_entry(name)));
 }
 
+Status request_retry(Request& request, const KernelName& name) {
+  request.get_state().lookups.expect_retry(request.get_thread_id(), name);
+  return make_error(ErrorCode::kStaleInode);
+}
+
 // Sends a change that deletes the directory `name` only if the kernel has found that one.
 template <typename Change>
 Task<Status> delete_expected_directory(Request& request, KernelName name, Change change) {
@@ -79,8 +84,7 @@ Task<Status> delete_expected_directory(Request& request, KernelName name, Change
       convert_stale_to_not_found(co_await request.get_session()->call(std::move(change)));
   if (reply) co_return Status();
   if (!has_error(reply, ErrorCode::kAlreadyExists)) co_return make_error(reply.error());
-  request.get_state().lookups.expect_retry(request.get_thread_id(), name);
-  co_return make_error(ErrorCode::kStaleInode);
+  co_return request_retry(request, name);
 }
 
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
@@ -103,6 +107,11 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
       request.get_state().lookups.take_directory(request.get_thread_id(), destination);
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
   if (directory && mode == RenameMode::kReplace) {
+    // The name has changed between the kernel's lookups. The rename would succeed and delete
+    // nothing.
+    if (source.name == destination.name &&
+        request.get_inode(source.parent) == request.get_inode(destination.parent))
+      co_return request_retry(request, destination);
     CO_RETURN_IF_ERROR(co_await delete_expected_directory(
         request, destination,
         ReplaceExpectedDirectoryRequest{.credentials = request.read_credentials(),

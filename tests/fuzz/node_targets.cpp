@@ -1,6 +1,7 @@
 // Sends client input to a simulated node, which must stay up, consistent and within the export.
 #include "client/path.h"
 #include "fuzz/fuzz_targets.h"
+#include "protocol/conditional_operations.h"
 #include "simulation/simulated_cluster.h"
 #include "support/add_export.h"
 

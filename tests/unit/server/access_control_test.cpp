@@ -1,4 +1,5 @@
 // What a credential with the role client can and cannot do.
+#include "protocol/conditional_operations.h"
 #include "restricted_client.h"
 
 namespace reelfs::server {
