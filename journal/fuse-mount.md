@@ -142,3 +142,8 @@ Release 0.1.0 has this fault. `DirectoryThatEscapesADeletionStaysUsable` failed 
 | The same, and the repeated lookup gets a node of its own | Chosen. That node can be marked dead, so the second attempt needs no condition. |
 
 The conditions are methods of their own, because release 0.1.0 refuses a message with an added field.
+
+A rename of a name onto itself needed more: the kernel sends it if the name changes between its two lookups, and then kills
+the target of a rename that deleted nothing. The mount now answers that with ESTALE at once. In 1,600 such calls beside three
+threads that kept exchanging or moving the directory, none died, and one returned ESTALE to the caller. The probable cause is
+a failed lookup within the repeated attempt, which ends the mount's special treatment of it.
