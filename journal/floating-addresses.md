@@ -104,3 +104,18 @@ at a load average of 28 to 40:
 | 20,000 | 33029aa | 588 | 4,013 | 3,596 |
 
 At 20,000/s the node was overloaded: the open loop's backlog had reached 1 s before the fault, and kept growing.
+
+## Review of the change to the scenario test
+
+89d8d46 turns ARP off on the added node's second interface. A second reading, not by its author, found the test stricter.
+No assertion, timeout, fault or load changed. Before, the link failure could also cut the node off, and a node without a
+majority releases its addresses anyway; now only the link state can release them.
+
+| Experiment, once each at 50da8d4 | Result |
+|---|---|
+| The scenario as it is | Passes |
+| The added node watches `eth0` instead of the failing `eth1` | Fails at `has_address_count 3 0`, as it must |
+| Two interfaces in a namespace, without reelfs | `eth1` answers for the address of `eth0` by default, and for no address with `arp off` |
+
+Neither version sends NFS traffic through `eth1`: the clients' address stays on node 0. Two interfaces of a node on one
+network segment are no longer tested.

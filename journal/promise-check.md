@@ -92,3 +92,70 @@ acknowledged frame was lost.
 | 789fbcd | 6 nodes, 5 replicas | 32 | 164,832 | 0 |
 | 8bbdcb3 | 5 nodes, 3 replicas | 33 | 105,343 | 0 |
 | 8bbdcb3 | 6 nodes, 5 replicas | 34 | 98,267 | 0 |
+
+## Third check: the direct log, batched chunks and path leases
+
+A model that had written none of these changes ran the check. a3a89c5 differs from 50da8d4 only in the mount.
+
+### Finding: a live directory is dead on one mount
+
+After an `rmdir`, or a rename over a directory, the kernel marks the inode that it looked up as dead. If another client
+has put a different directory under the name since that lookup, the servers delete that one, and the kernel marks the
+survivor. On that mount the survivor then lists as empty and its entries give ENOENT, also by path, and also after the
+handle is closed. No stored data is affected.
+
+The second run below had two renames on mounts that returned ENOENT with no legal order. One followed a rename over a
+directory, sent by a mount daemon that had been paused for 2.5 s. The other preceded every fault, and followed a rename of a
+directory onto itself that raced with another client's rename. In both, later calls
+in that directory on that mount returned ENOENT too.
+
+To reproduce it, mount A holds the empty directory `x` open and deletes it while mount B exchanges `x` and `y`. At a3a89c5
+the survivor was dead in 249 of 300 rounds with `rmdir` and 241 of 300 with a rename. It was dead in none of 120 rounds
+without the race, and in none of 120 without the handle.
+
+c63985a fixed both forms, but not the rename of a name onto itself: 800 such calls beside continuous exchanges left 125
+dead directories, and 106 returned ESTALE. 4796a40 fixed that; see [fuse-mount.md](fuse-mount.md). At 4796a40 no directory
+died in the 600 rounds above, or in 5,120 calls beside continuous exchanges or moves, and none returned ESTALE. The fixes
+were not run on separate machines.
+
+### Separate machines
+
+5 servers of 4 cores with 3 replicas, and clients of 8 and 4 cores. Traffic is tunneled, with round trips of about 3 ms.
+In the first three runs, one client ran three mounts and two recorders: one with every workload, and one with only `lease`
+and `path_lease`. The other ran `render`, `storm`, `hot-publish` with 1 KiB and 200 KiB, `hot-publish` and `move` over NFS,
+and `client_load` on two kernel NFS clients behind HAProxy. The recorder does not speak NFS, so NFS was checked by those
+programs and not for linearizability.
+
+| Commit | Faults | Recorded calls | Violations | Frames read back | Longest stall of a `bench` call |
+|---|---|---|---|---|---|
+| 50da8d4 | Random power losses: 8 of all nodes for 2 s, and 9 of one | 795,470 | 0 | 41,615 | 4.6 s |
+| 50da8d4 | 30 random faults of 3 to 4 s: 14 one-way partitions, 9 others, 4 pauses and 3 power losses of one node. 20 pauses of a mount daemon. Wall clocks 12 days apart. | 1,196,881 | 2, above | 56,468 | 4.9 s |
+| a3a89c5 | 3 isolations, 2 of them one-way. The second client cut off for 50 s. 4 power losses of all nodes and 1 of one, partly during that time. | 697,447 | 0 | 33,135 | 51.2 s, on that client |
+| a3a89c5 | 600 IOPS, 360 sessions that publish 1 KiB and 64 KiB, 3 power losses of all nodes | | | 118,916 | 5.0 s |
+
+No acknowledged frame was lost, no `bench` or `client_load` run had an error or lost a lock, and every `fsck` was clean. Of 420
+probes, 413 were refused, within 3.02 s; the other 7 were answered after their isolation had ended.
+
+As a control, the servers ran with `fdatasync` disabled by libeatmydata until a power loss. `bench verify` then failed on
+223 of 338 frames, so these runs detect a missing sync of chunks. They cannot detect one of the log, because this power
+loss keeps direct writes and tears no page. In a trace of a local node, 585 direct writes of the log had 585 calls of
+`fdatasync`.
+
+### One machine
+
+Several suites ran at a time on a shared machine. Every `fsck` was clean.
+
+| Suite | Commit | Result |
+|---|---|---|
+| `scripts/check-promises --nodes 5`, seed 41 | 50da8d4 | 134,537 calls, no violation |
+| The same, seed 42 | c63985a | 131,248 calls, no violation |
+| The same, seed 43 | 4796a40 | 137,175 calls, no violation |
+| `namespace` and `move` on three mounts without faults, 4 recorders | c63985a | 249,630 calls, no violation |
+| pjdfstest, three nodes, one mount | 50da8d4, a3a89c5, c63985a, 4796a40 | 8,798 of 8,798 each |
+| fsx, nine instances on three mounts of five nodes, 12 minutes | 50da8d4 | 741,166 operations and 118 node kills, no mismatch |
+| The same | a3a89c5 | 916,394 operations and 117 node kills, no mismatch |
+| fsstress, nine processes in the same directories, beside each fsx run | 50da8d4, a3a89c5 | 326,200 and 400,973 logged operations; no EIO, ESTALE, ELOOP or hang; the mounts listed the same tree |
+
+A first run with seed 42 failed with "node 4 has exited by itself", and its history was not checked. The node was under
+SIGSTOP for a backup when the shell that had started the script in the background exited. A stopped `sleep` that was
+started in the same way disappeared too, and a running one did not. The run in the table was in the foreground.
