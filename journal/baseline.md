@@ -85,7 +85,7 @@ The goals at that build, except where a row names another:
 
 ## Comparison with 5bbce17
 
-[Benchmarks](../docs/benchmarks.md#goals) has these runs. The host was contended throughout: the baseline's own medians fell
+[Benchmarks](../docs/benchmarks.md#against-baseline) has these runs. The host was contended throughout: the baseline's own medians fell
 from 712 to 222 tasks/s and from 332,563 to 149,499 operations/s, and its CPU time per `peak` operation doubled. The ratio of
 the `peak` rates stayed near that of 228298d, 1.31 against 1.39. The other workloads had no such control. The third round
 had the least contention and met every floor of the table. The runs were not repeated, so 5bbce17 has no figures from an

@@ -94,6 +94,28 @@ and added nodes need shards to take. 8 lanes were worse when open: a p99 of 32, 
 - Pinned threads were better on the busy machine. The attempts on the quiet one probably never found the threads, so
   pinning and a lower priority for compaction are untested.
 
+## Runs on a contended host
+
+These runs of 5bbce17 waited 480, 315 and 125 s for the host's CPUs, in rounds of 131 to 151 s. The last column has the medians
+of 228298d with little contention. With waits of 6 to 13 s in rounds of 62 s, [da0ca4e](../docs/benchmarks.md#goals) met every
+floor below on its medians, in runs that were mostly shorter. Only its `hot-publish` rate was clearly below that of 0.1.0: by
+7%, with 9% more server CPU per frame (268 against 247 us). The cause is unknown.
+
+| Command | Figure | Runs | Floor | Goal | Verdict | 228298d |
+|---|---|---|---|---|---|---|
+| `hot-create --sessions 8000 --duration 15`, with `FAULT=kill` at 8 s | Server CPU per file, us | 118; 96; 104 | | 60 | **Missed** | 75 |
+| `hot-create --sessions 8000 --duration 3 --rate 40000` | Longest wait, the split included | 130; 177; 20 | 100 | | **Missed** | |
+| `hot-create --sessions 3000 --duration 8 --protocol nfs` | Files/s | 20,755; 37,401; 61,888 | 40,000 | | **Missed** | 56,911 |
+| `hot-publish --sessions 8000 --duration 8` | Frames/s, half with each kind of temporary name | 25,776; 29,667; 57,974 | 20,000 | 50,000 | **Floor only** | 57,416 |
+| `move --sessions 2000 --duration 8` | Moves/s | 17,669; 12,857; 39,670 | 1,000 | 20,000 | **Floor only** | |
+| | Slowest move | 1,119; 864; 309 | | | | |
+| `peak --sessions 9500 --duration 10 --rate 250000` | Operations/s | 248,226; 215,656; 249,832 | | | **Held only in the third run** | 249,832 |
+| | Publish p50 | 115; 94; 7.4 | | | | 7.3 |
+| | Publish p99 | 442; 203; 20 | 50 | about 4 | **Missed** | 32 |
+| | Publish p99.9 | 557; 274; 34 | | | | 283 |
+| | Longest stall | 686; 529; 90 | | | | 428 |
+| `peak --sessions 4000 --duration 10` | Server CPU per operation, us | 62; 74; 68 | | 20 | **Missed** | 31 |
+
 ## What remains
 
 **The publish p99 is 10 to 15 ms in a good second, against a goal of 4.** A publish is 12 one-way hops and 3 syncs. At
