@@ -81,14 +81,12 @@ No fault was found in the path leases, the listing cache, the NFS reader, lock r
 write-back tables, log retention, chunk collection, the balancer or hedging. No message or row of release 0.1.0 gained a
 field, the log's format is the same, and the sender of each new method tolerates its refusal. All includes point downward.
 
-## Open at 4f6e3a9
+## Open
 
-- The NFS cache is off by default, and neither the simulation nor the NFS history test turns it on. Only tests without
-  faults run `nfs/leased_reader`.
-- `nfs/leased_reader` and `client/lease_set` both implement renewal, overtaken grants and the polling for recalls.
+The NFS cache, which no fault test ran and which repeated the lease logic of the client, was removed after the review.
+
 - A new leader sorts its write-back tables on the event loop, in the scans of its recovery. The effect on a failover was
   not measured.
-- A truncation during `raise_file_size` leaves the mount's lower bound too high until the next attribute reply.
 - `raise_file_size` relies on the kernel raising the size before it copies the data, which the FUSE protocol does not
   promise.
 - Only tests call `resolve_parent`, `Session::create_symlink` and `DirectoryReader::get_block_count`.
