@@ -96,5 +96,14 @@ leader restarts the expiry of its shard's sessions, so a dead client never expir
 
 The controller now balances a copy of the rates that it replaces every five minutes, or sooner if their sum doubles or nodes
 are added. The four seeds then had no change of leader after their first minute. The growth figures above predate this.
+Two runs of `scripts/measure-growth peak --sessions 3000` after it, in thousands of operations per second for each 5 s, with the
+nodes added at 20 s:
+
+| Conditions | Before | While shards move | Last 15 s | Longest stall |
+|---|---|---|---|---|
+| Idle-priority load on every core, 75 s | 106, 66, 54, 61 | 23 to 55 | 72, 92, 107, still rising | 2,170 ms |
+| No other load, 90 s | 58, 36, 30, 39 | 29 to 190 | 173, 185, 224 | 1,693 ms |
+
+
 Carrying a session's silence over a change of leader would be the more general fix. It was not built, because a keep-alive
 would then need a commit.

@@ -37,3 +37,6 @@ Four failed. They were not all run again on the last build.
 | 176862 | A new leader did not serve for over 20 s, and `fsck` timed out. | With the simulation's tiny cache it applied its backlog at one write-back cache per tick. A blocked apply now retries after 2 ms. The same trace passes with the retry enabled for that term; there is no scripted test. |
 
 The first guess for the last one was a stale leader hint in the router of `fsck`; changing that changed nothing.
+
+**After release 0.1.0.** Of 14,000 seeds from 2,000,000 at 50da8d4, four failed with [a lock that was never granted](placement.md).
+59,500 seeds from 2,014,000 then passed at 5d8e663. The later conditional deletions are sent only by mounts, so no seed runs them.
