@@ -104,7 +104,8 @@ on one of them, pinned to few cores beside a spinning thread. It showed three se
 | Unchanged | 128 of 8,380 |
 | Invalidates the padded page before a reply that raises the size | 3 of 199,000 |
 | Also waits for preempted readers | 45 of 288,000, on a busier machine |
-| Also raises the size itself, with `FUSE_NOTIFY_STORE` | 0 of 215,000 |
+| Also raises the size itself, by storing the last byte (which lost data; see below) | 0 of 215,000 |
+| The same with a store from a null pointer (chosen) | 0 of 99,000 |
 
 1. `fuse_change_attributes` writes the new size and invalidates the pages afterwards.
 2. `filemap_read` takes its pages and then reads the size. A reader that is preempted in between keeps a page that has

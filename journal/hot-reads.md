@@ -81,3 +81,9 @@ lane per node and the first rule, one run each:
 The ten client loops are the likely limit at 12 nodes. With the client cache on, `--walk-paths --texture-size 4KiB` ran at
 19,000, 41,000 and 1,088,000 reads/s: two seconds are too short for a small cluster to fill 8,000 caches.
 [Separate machines](separate-machines.md) show the growth without a shared CPU.
+
+## A test that changed
+
+`ClientThatKnowsASplitSavesTheQueryToThePreviousOwner` made its client fetch a layout by looking up one name 64 times. That now
+counts as a hot read, which fetches no layout, so the test looks up 64 different names. It injects no fault, and its assertions
+are the same.
