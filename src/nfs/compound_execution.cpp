@@ -176,6 +176,7 @@ RequestId Compound::make_request_id(Step step, uint32_t index) {
   }
   const home::SessionRecord& session = get_session().get_record();
   const uint32_t client_slot = (session.slot_bank * kMaximumSessionSlotCount) + claim_->slot_index;
+  if (is_bug_planted("nfs.new_identity_on_resend") && may_be_resend()) ++index;
   const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + index_;
   const uint64_t generation = uint64_t{session.id.generation} << (64 - home::kGenerationBits);
   return {

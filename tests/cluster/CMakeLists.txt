@@ -1,6 +1,6 @@
 # Tests of the reelfs executable, with real processes and mounts.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_reelfs_test(cluster_test SOURCES ${sources} CORES_PER_CASE 6 DEPENDS reelfs_checker reelfs_cli)
+add_reelfs_test(cluster_test SOURCES ${sources} CORES_PER_CASE 6 DEPENDS reelfs_history)
 add_dependencies(cluster_test reelfs)
 target_compile_definitions(cluster_test PRIVATE
   REELFS_EXECUTABLE="$<TARGET_FILE:reelfs>" REELFS_SOURCE_DIRECTORY="${CMAKE_SOURCE_DIR}")
@@ -21,5 +21,5 @@ if(NOT REELFS_SANITIZERS)
   set_tests_properties(promises_hold promise_check_detects_rollback PROPERTIES
     PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
   set_tests_properties(promise_check_detects_rollback PROPERTIES
-    PASS_REGULAR_EXPRESSION "violation in scope 'library-")
+    PASS_REGULAR_EXPRESSION "violation in scope 'library-.*violation in scope 'nfs-")
 endif()

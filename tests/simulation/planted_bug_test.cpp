@@ -16,6 +16,7 @@ struct PlantedBug {
   std::vector<std::string> workload_names;
   std::vector<std::string> fault_names;
   double absence_probability = 0;
+  double nfs_probability = 0;
 };
 
 void PrintTo(const PlantedBug& bug,
@@ -49,6 +50,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"metadata.split_forgets_records",
        {"namespace", "move"},
        {"block_client_links", "degrade_network"}},
+      {"nfs.new_identity_on_resend", {"hot_directory"}, {"block_client_links"}, 0, 1.0},
       {"raft.acknowledge_before_sync", {"append"}, {"cut_all_power", "slow_disk"}},
       {"raft.commit_without_majority", {"append"}, {"isolate_node"}},
       {"raft.skip_read_index", {"namespace"}, {"partition_with_stopped_clock"}},
@@ -80,7 +82,7 @@ TEST_P(PlantedBugTest, FailsSeedThatPassesWithoutBug) {
                           bug.fault_names,
                           bug.workload_names,
                           bug.absence_probability,
-                          /*nfs_probability=*/0};
+                          bug.nfs_probability};
   const std::optional<uint64_t> seed = find_failing_seed(options, kMaximumSeedCount);
   ASSERT_TRUE(seed.has_value());
   options.seed = seed.value_or(0);

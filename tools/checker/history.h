@@ -119,7 +119,7 @@ using Call =
                  GetAttributesCall, ListCall, ReadCall, GetSizeCall, WriteCall, TruncateCall,
                  PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall, ProbeCall>;
 
-// The parent of a directory that was observed through a mount, where stat does not report it.
+// The parent of a directory that was observed through a mount or over NFS, which do not report it.
 inline constexpr InodeId kUnobservedParent{UINT64_MAX};
 
 struct ObservedInode {

@@ -37,7 +37,7 @@ Status record_history(Arguments arguments) {
   RETURN_IF_ERROR(run_task_on_loop(loop, kRecording->start_workloads()));
   std::cout << "recording\n" << std::flush;
   for (std::string line; std::getline(std::cin, line);) {
-    RETURN_IF_ERROR(run_on_loop(loop, [&] { return kRecording->apply_event(line); }));
+    RETURN_IF_ERROR(run_task_on_loop(loop, kRecording->apply_event(line)));
     std::cout << "applied\n" << std::flush;
   }
   Status status = run_task_on_loop(loop, kRecording->finish_workloads());
@@ -104,6 +104,8 @@ int run_command_line(int argument_count, char** argument_values) {
       ->required();
   record.add_option("--output", arguments.history_path, "The history file to write")->required();
   record.add_option("--mount", arguments.recording.mount_points, "A mount point of the cluster");
+  record.add_option("--nfs-client", arguments.recording.nfs_clients,
+                    "The IP:PORT addresses of one NFS client");
   record.add_option("--workload", arguments.recording.workload_names, "By default, all")
       ->check(CLI::IsMember(workload_names));
   record.add_option("--seed", arguments.recording.seed, "Seed of the workloads");

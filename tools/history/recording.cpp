@@ -10,12 +10,14 @@ namespace reelfs::history {
 namespace {
 
 constexpr size_t kLibraryClientCount = 3;
+constexpr size_t kWorkerCount = 4;
 // Every call of a mount that is cut off occupies a thread.
 constexpr size_t kThreadsPerMount = 128;
 constexpr Duration kGenerationLifetime = 15s;
 // Workers contend for the locks of an absent client until this long after its return.
 constexpr Duration kAbsenceFollowUpTime = 5s;
 constexpr Duration kProbeInterval = 100ms;
+constexpr size_t kNfsProbeCount = 6;
 constexpr Duration kProgressTimeout = 3min;
 
 }  // namespace
@@ -42,7 +44,7 @@ Task<Status> Recording::start_workloads() {
   directory_name_ = fmt::format("history-{:x}", get_loop().generate_random());
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
-      co_await auditor_->get_session().create_directory({}, {kRootInode, directory_name_}));
+      co_await auditor_->get_session().create_directory({}, {kRootInode, directory_name_}, 0777));
   directory_ = attributes.inode;
   probe_scope_ = recorder_.add_scope({"refusal by minorities (P5)", checker::ScopeKind::kProbes});
   CO_RETURN_IF_ERROR(co_await start_generation());
@@ -52,15 +54,22 @@ Task<Status> Recording::start_workloads() {
 }
 
 Task<Status> Recording::start_generation() {
-  runs_.emplace_back(recorder_, options_.burst_period);
+  using enum Protocol;
+  runs_.emplace_back(recorder_, options_.burst_period, directory_name_);
   generation_deadline_ = recorder_.get_time() + kGenerationLifetime;
   for (const checker::WorkloadFactory& factory : checker::get_workload_factories()) {
     const std::vector<std::string>& names = options_.workload_names;
     if (!names.empty() && std::ranges::count(names, factory.name) == 0) continue;
-    CO_RETURN_IF_ERROR(co_await start_workload(factory, false));
-    if (factory.supports_mounts && !mounts_.empty()) {
-      CO_RETURN_IF_ERROR(co_await start_workload(factory, true));
+    CO_RETURN_IF_ERROR(
+        co_await start_workload(factory, "library", std::vector(kWorkerCount, kLibrary)));
+    const bool uses_mounts = factory.supports_mounts && !mounts_.empty();
+    if (uses_mounts) {
+      CO_RETURN_IF_ERROR(
+          co_await start_workload(factory, "mount", std::vector(kWorkerCount, kMount)));
     }
+    if (options_.nfs_clients.empty()) continue;
+    const std::vector protocols{kNfs, kNfs, kLibrary, uses_mounts ? kMount : kNfs};
+    CO_RETURN_IF_ERROR(co_await start_workload(factory, "nfs", protocols));
   }
   for (size_t index = 0; index + 1 < runs_.size(); ++index) runs_[index].is_stopping = true;
   co_return Status();
@@ -78,29 +87,41 @@ Task<> Recording::replace_generations() {
   --running_task_count_;
 }
 
-Task<Status> Recording::start_workload(const checker::WorkloadFactory& factory, bool uses_mounts) {
-  constexpr size_t kWorkerCount = 4;
-  const std::string name =
-      fmt::format("{}-{}-{}", uses_mounts ? "mount" : "library", factory.name, runs_.size());
+Task<Status> Recording::start_workload(const checker::WorkloadFactory& factory,
+                                       std::string_view prefix, std::vector<Protocol> protocols) {
+  const std::string name = fmt::format("{}-{}-{}", prefix, factory.name, runs_.size());
   std::unique_ptr<checker::Workload> new_workload = factory.create_workload(random_);
   CO_RETURN_IF_ERROR(co_await new_workload->create_scope(*auditor_, {directory_, name}));
   checker::Workload& workload = *workloads_.emplace_back(std::move(new_workload));
-  for (size_t index = 0; index < kWorkerCount; ++index) {
-    const size_t library_index = index % clients_.size();
-    checker::ClientId client(mounts_.size() + library_index);
-    std::unique_ptr<checker::MountAccess> access;
-    if (uses_mounts) {
-      client = checker::ClientId(index % mounts_.size());
-      const auto& [mount_point, pool] = mounts_[client.value];
-      access =
-          create_mount_access(*pool, fmt::format("{}/{}/{}", mount_point, directory_name_, name));
-    }
+  for (const Protocol protocol : protocols) {
     ++running_task_count_;
-    scope_.spawn_task(run_worker(
-        workload, std::make_unique<checker::Worker>(runs_.back(), clients_[library_index], client,
-                                                    random_.generate_bits(), std::move(access))));
+    scope_.spawn_task(run_worker(workload, create_worker(protocol, name)));
   }
   co_return Status();
+}
+
+// The clients of each protocol get its workers in turn.
+std::unique_ptr<checker::Worker> Recording::create_worker(Protocol protocol,
+                                                          const std::string& scope_name) {
+  const size_t index = worker_counts_[protocol]++;
+  const size_t library_index = index % clients_.size();
+  const auto create = [&](size_t client, std::unique_ptr<checker::MountAccess> access = nullptr) {
+    return std::make_unique<checker::Worker>(runs_.back(), clients_[library_index],
+                                             checker::ClientId(client), random_.generate_bits(),
+                                             std::move(access));
+  };
+  if (protocol == Protocol::kLibrary) return create(mounts_.size() + library_index);
+  if (protocol == Protocol::kMount) {
+    const size_t mount_index = index % mounts_.size();
+    const auto& [mount_point, pool] = mounts_[mount_index];
+    return create(mount_index,
+                  create_mount_access(
+                      *pool, fmt::format("{}/{}/{}", mount_point, directory_name_, scope_name)));
+  }
+  const size_t nfs_index = index % options_.nfs_clients.size();
+  std::unique_ptr<checker::Worker> worker = create(mounts_.size() + clients_.size() + nfs_index);
+  worker->enable_nfs(nfs_network_, options_.nfs_clients[nfs_index]);
+  return worker;
 }
 
 Task<> Recording::run_worker(checker::Workload& workload, std::unique_ptr<checker::Worker> worker) {
@@ -109,12 +130,14 @@ Task<> Recording::run_worker(checker::Workload& workload, std::unique_ptr<checke
   --running_task_count_;
 }
 
-Status Recording::apply_event(const std::string& line) {
+Task<Status> Recording::apply_event(std::string line) {
   checker::History& history = get_history();
   std::string name;
   uint32_t index = 0;
   std::string address;
   std::istringstream(line) >> name >> index >> address;
+  if (name == "isolating" && !address.empty())
+    co_return co_await prepare_nfs_probes(NodeId(index), address);
   if (name == "isolated" && !address.empty()) {
     history.isolations.push_back({NodeId(index), {recorder_.get_time()}});
     scope_.spawn_task(probe_while_isolated(history.isolations.size() - 1, address));
@@ -129,15 +152,34 @@ Status Recording::apply_event(const std::string& line) {
   } else if (name == "full") {
     history.has_full_disks = true;
   } else {
-    return make_error(ErrorCode::kInvalidArgument, "'{}' is not an event", line);
+    co_return make_error(ErrorCode::kInvalidArgument, "'{}' is not an event", line);
   }
-  return {};
+  co_return Status();
+}
+
+Task<Status> Recording::prepare_nfs_probes(NodeId node, std::string address) {
+  for (size_t index = 0; index < kNfsProbeCount; ++index) {
+    CO_ASSIGN_OR_RETURN(NfsProbe probe,
+                        co_await NfsProbe::prepare_probe(nfs_network_, address, directory_name_));
+    nfs_probes_[node].push_back(std::move(probe));
+  }
+  co_return Status();
+}
+
+Task<> Recording::record_nfs_probe(NodeId node, NfsProbe probe, size_t index) {
+  co_await auditor_->record_operation(probe_scope_, checker::ProbeCall{node},
+                                      probe.send_probe(index));
 }
 
 Task<> Recording::probe_while_isolated(size_t isolation_index, std::string address) {
   const NodeId node = get_history().isolations[isolation_index].node;
+  std::vector<NfsProbe> nfs_probes = std::exchange(nfs_probes_[node], {});
   while (get_history().isolations[isolation_index].time.end == Duration::max()) {
     scope_.spawn_task(checker::probe_node(*auditor_, probe_scope_, directory_, node, address));
+    if (!nfs_probes.empty()) {
+      scope_.spawn_task(record_nfs_probe(node, std::move(nfs_probes.back()), nfs_probes.size()));
+      nfs_probes.pop_back();
+    }
     co_await sleep_for(kProbeInterval);
   }
 }

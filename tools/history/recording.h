@@ -1,20 +1,26 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "checker/workloads/workload.h"
+#include "history/nfs_probe.h"
 #include "runtime/process.h"
+#include "runtime/real/tcp_record_network.h"
 #include "runtime/worker_pool.h"
 
 namespace reelfs::history {
 
 struct RecordingOptions {
   client::ClientOptions client;
-  // Mount N is the client N of the history. The clients of the library follow.
+  // Mount N is the client N of the history. The clients of the library follow, and then those of
+  // NFS.
   std::vector<std::string> mount_points;
+  // For each NFS client, the addresses between which its sessions fail over.
+  std::vector<std::vector<std::string>> nfs_clients;
   // Empty selects every workload.
   std::vector<std::string> workload_names;
   uint64_t seed = 1;
@@ -31,7 +37,7 @@ class Recording {
 
   Task<Status> start_workloads();
   // Applies one of the events that docs/testing.md lists.
-  Status apply_event(const std::string& line);
+  Task<Status> apply_event(std::string line);
   // Stops the workloads and reads their final state. Fails if a call stays blocked.
   Task<Status> finish_workloads();
   checker::History& get_history() { return recorder_.get_history(); }
@@ -42,11 +48,17 @@ class Recording {
     WorkerPool* pool;
   };
 
+  enum class Protocol : uint8_t { kLibrary, kMount, kNfs };
+
   Task<Status> start_generation();
   Task<> replace_generations();
-  Task<Status> start_workload(const checker::WorkloadFactory& factory, bool uses_mounts);
+  Task<Status> start_workload(const checker::WorkloadFactory& factory, std::string_view prefix,
+                              std::vector<Protocol> protocols);
+  std::unique_ptr<checker::Worker> create_worker(Protocol protocol, const std::string& scope_name);
   Task<> run_worker(checker::Workload& workload, std::unique_ptr<checker::Worker> worker);
+  Task<Status> prepare_nfs_probes(NodeId node, std::string address);
   Task<> probe_while_isolated(size_t isolation_index, std::string address);
+  Task<> record_nfs_probe(NodeId node, NfsProbe probe, size_t index);
   Task<> read_final_state(checker::Workload& workload);
   Task<Status> wait_for_running_tasks();
 
@@ -55,6 +67,9 @@ class Recording {
   checker::Recorder recorder_;
   std::vector<MountThreads> mounts_;
   std::deque<client::Client> clients_;
+  TcpRecordNetwork nfs_network_;
+  std::map<Protocol, size_t> worker_counts_;
+  std::map<NodeId, std::vector<NfsProbe>> nfs_probes_;
   std::deque<checker::WorkloadRun> runs_;
   std::unique_ptr<checker::Worker> auditor_;
   std::string directory_name_;

@@ -28,6 +28,12 @@ FileType convert_to_file_type(nfs::ObjectType type) {
   return type == nfs::ObjectType::kSymlink ? FileType::kSymlink : FileType::kRegular;
 }
 
+nfs::RangeLockType convert_to_range_lock_type(LockType type, bool is_blocking) {
+  using enum nfs::RangeLockType;
+  if (type == LockType::kShared) return is_blocking ? kBlockingRead : kRead;
+  return is_blocking ? kBlockingWrite : kWrite;
+}
+
 // Reads the first values of kGetAllAttributes.
 Result<FileAttributes> read_attributes(CompoundReply& reply) {
   ASSIGN_OR_RETURN(const nfs::AttributeList list, reply.read_result<GetAttributesOperation>());
@@ -72,9 +78,9 @@ Task<Status> run_on_handle(Session& session, std::string_view handle, Operations
   co_return reply.template skip_results<Operations...>();
 }
 
-Task<Result<OpenFile>> send_open(Session& session, std::string_view handle,
-                                 nfs::OpenOperation open) {
-  open.owner = {session.get_client_id(), "open owner"};
+Task<Result<OpenFile>> send_open(Session& session, std::string_view handle, nfs::OpenOperation open,
+                                 std::string_view open_owner = "open owner") {
+  open.owner = {session.get_client_id(), open_owner};
   CO_ASSIGN_OR_RETURN(CompoundReply reply,
                       co_await call_on_handle(session, handle, open, GetHandleOperation{},
                                               kGetFileAccess, kGetAllAttributes));
@@ -202,8 +208,10 @@ Task<Result<OpenFile>> open_file(Session& session, std::string_view handle, uint
                    {.share_access = share_access, .claim = nfs::OpenOperation::Claim::kHandle});
 }
 
-Task<Result<OpenFile>> open_entry(Session& session, Entry entry, uint32_t share_access) {
-  return send_open(session, entry.directory, {.share_access = share_access, .name = entry.name});
+Task<Result<OpenFile>> open_entry(Session& session, Entry entry, uint32_t share_access,
+                                  std::string_view open_owner) {
+  return send_open(session, entry.directory, {.share_access = share_access, .name = entry.name},
+                   open_owner);
 }
 
 Task<Status> close_file(Session& session, const OpenFile& file) {
@@ -236,7 +244,14 @@ Task<Status> write_data(Session& session, const OpenFile& file, uint64_t offset,
                        data.size(), response.length, static_cast<uint32_t>(response.stability));
 }
 
-Task<Status> set_lock(Session& session, OpenFile& file, FileLock lock) {
+Task<Status> truncate_file(Session& session, const OpenFile& file, uint64_t size) {
+  const std::string values = nfs::encode_xdr(size);
+  const nfs::SetAttributesOperation change{.state = get_io_state(file),
+                                           .attributes = {{kSize}, values}};
+  co_return co_await run_on_handle(session, file.object.handle, change, kGetAllAttributes);
+}
+
+Task<Status> set_lock(Session& session, OpenFile& file, FileLock lock, bool is_blocking) {
   const std::string_view handle = file.object.handle;
   const uint64_t length = lock.last_byte - lock.first_byte + 1;
   if (lock.type == LockType::kUnlock) {
@@ -247,9 +262,7 @@ Task<Status> set_lock(Session& session, OpenFile& file, FileLock lock) {
     CO_ASSIGN_OR_RETURN(file.lock_state, reply.read_result<nfs::UnlockOperation>());
     co_return Status();
   }
-  const nfs::LockOperation request{.type = lock.type == LockType::kShared
-                                               ? nfs::RangeLockType::kRead
-                                               : nfs::RangeLockType::kWrite,
+  const nfs::LockOperation request{.type = convert_to_range_lock_type(lock.type, is_blocking),
                                    .offset = lock.first_byte,
                                    .length = length,
                                    .is_new_owner = !file.lock_state,

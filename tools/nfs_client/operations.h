@@ -51,10 +51,12 @@ Task<Status> rename_entry(Session& session, Entry source, Entry destination);
 Task<Status> list_directory(Session& session, std::string_view handle,
                             absl::FunctionRef<void(std::string_view name, InodeId inode)> visitor);
 
-// A session has one open of a file at a time. `share_access` is a combination of kNfsShare bits.
+// An open owner has one open of a file at a time. `share_access` is a combination of kNfsShare
+// bits.
 Task<Result<OpenFile>> create_file(Session& session, Entry entry, uint16_t mode);
 Task<Result<OpenFile>> open_file(Session& session, std::string_view handle, uint32_t share_access);
-Task<Result<OpenFile>> open_entry(Session& session, Entry entry, uint32_t share_access);
+Task<Result<OpenFile>> open_entry(Session& session, Entry entry, uint32_t share_access,
+                                  std::string_view open_owner);
 Task<Status> close_file(Session& session, const OpenFile& file);
 // `length` and the size of `data` are at most kMaximumTransferSize.
 Task<Result<Bytes>> read_data(Session& session, const OpenFile& file, uint64_t offset,
@@ -62,7 +64,9 @@ Task<Result<Bytes>> read_data(Session& session, const OpenFile& file, uint64_t o
 // If `is_last`, this and all earlier writes are durable when it returns.
 Task<Status> write_data(Session& session, const OpenFile& file, uint64_t offset,
                         std::string_view data, bool is_last = true);
-// Fails with kLockConflict. The session is the owner.
-Task<Status> set_lock(Session& session, OpenFile& file, FileLock lock);
+Task<Status> truncate_file(Session& session, const OpenFile& file, uint64_t size);
+// Fails with kLockConflict, also if `is_blocking` lets the server wait briefly. The session is the
+// owner.
+Task<Status> set_lock(Session& session, OpenFile& file, FileLock lock, bool is_blocking = false);
 
 }  // namespace reelfs::nfs_client

@@ -28,6 +28,9 @@ Task<Result<Bytes>> RpcClient::finish_call(std::string record) {
   reply_.reset();
   Duration silence_timeout = options_.silence_timeout;
   for (size_t attempt_count = 0; !reply_; ++attempt_count) {
+    if (attempt_count > 0 && !options_.should_resend) {
+      co_return make_error(ErrorCode::kUnavailable, "the NFS connection ended without a reply");
+    }
     if (attempt_count > options_.addresses.size()) co_await sleep_for(kReconnectDelay);
     if (!connection_) open_connection();
     connection_->send_frame(record);

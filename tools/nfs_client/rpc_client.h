@@ -19,6 +19,9 @@ struct Options {
   GroupId group;
   // Silence after which a call is resent on a new connection. It doubles with each such resend.
   Duration silence_timeout = 2s;
+  // If false, a closed or silent connection fails the call with kUnavailable, after which the
+  // session is unusable.
+  bool should_resend = true;
 };
 
 // Calls COMPOUND on its own connection, one call at a time. Like a hard mount it never gives up: it

@@ -23,13 +23,12 @@ class ContentWorkload final : public FileWorkload {
 
   Task<> run_session(Worker& worker) override {
     const File file = co_await open_file(worker, {.access_mask = kReadAndWrite, .is_direct = true});
-    while (file && co_await worker.wait_for_next_step()) {
+    if (!file) co_return;
+    while (co_await worker.wait_for_next_step()) {
       const Call call = generate_call(worker);
-      // An open file divides a transfer at block boundaries, and it is then not atomic.
-      const bool is_transfer =
-          std::holds_alternative<ReadCall>(call) || std::holds_alternative<WriteCall>(call);
-      if (std::holds_alternative<GetSizeCall>(call) ||
-          (is_transfer && parameters_.region_count > 1)) {
+      if (worker.get_nfs_session() != nullptr && std::holds_alternative<PunchHoleCall>(call))
+        continue;
+      if (needs_native_request(worker, call)) {
         co_await worker.record_operation(get_scope(), call,
                                          send_request(worker.get_session(), call));
       } else if (worker.get_random().generate_bool(0.4)) {
@@ -38,6 +37,17 @@ class ContentWorkload final : public FileWorkload {
         co_await record_call(worker, *file, call);
       }
     }
+    static_cast<void>(co_await file->close_file());
+  }
+
+  [[nodiscard]] bool needs_native_request(const Worker& worker, const Call& call) const {
+    const auto* write = std::get_if<WriteCall>(&call);
+    // NFS has no append operation.
+    if (worker.get_nfs_session() != nullptr) return write != nullptr && !write->offset;
+    // An open file divides a transfer at block boundaries, and it is then not atomic.
+    const bool is_transfer = write != nullptr || std::holds_alternative<ReadCall>(call);
+    return std::holds_alternative<GetSizeCall>(call) ||
+           (is_transfer && parameters_.region_count > 1);
   }
 
   Task<Outcome> send_request(client::Session& session, Call call) {

@@ -1,5 +1,7 @@
 #include "checker/workloads/file_workload.h"
 
+#include "checker/workloads/nfs_file.h"
+
 namespace reelfs::checker {
 
 Task<> FileWorkload::read_final_state(Worker& worker) {
@@ -38,6 +40,9 @@ Task<Outcome> FileWorkload::record_call_with_open(Worker& worker, Call call) {
 Task<Result<FileWorkload::File>> FileWorkload::try_open_file(Worker& worker,
                                                              client::OpenOptions options) {
   if (MountAccess* mount = worker.get_mount()) co_return co_await mount->open_file(kFileName);
+  if (worker.get_nfs_session() != nullptr) {
+    co_return co_await open_nfs_file(worker, {get_root(), kFileName}, options.access_mask);
+  }
   CO_ASSIGN_OR_RETURN(auto file, co_await worker.get_session().open_file(Worker::get_credentials(),
                                                                          inode_, options));
   co_return wrap_library_file(std::move(file));

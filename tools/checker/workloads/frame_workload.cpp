@@ -1,6 +1,7 @@
 #include "base/hash.h"
 #include "checker/workloads/namespace_calls.h"
 #include "checker/workloads/nfs_calls.h"
+#include "checker/workloads/nfs_file.h"
 #include "checker/workloads/workload.h"
 #include "runtime/future.h"
 
@@ -76,16 +77,24 @@ class FrameWorkload final : public Workload {
   Task<Result<Bytes>> read_file(Worker& worker, std::string name, Duration hold_time) {
     if (MountAccess* mount = worker.get_mount())
       co_return co_await mount->read_file(name, hold_time);
+    if (worker.get_nfs_session() != nullptr)
+      co_return co_await read_nfs_file(worker, name, hold_time);
     const bool is_held = hold_time > Duration();
-    // An NFS session has one open of a file, so the slow reader stays with the native session.
-    if (worker.get_nfs_session() != nullptr && !is_held) {
-      co_return co_await read_nfs_entry(worker, {get_root(), name}, maximum_size_);
-    }
     CO_ASSIGN_OR_RETURN(const auto file,
                         co_await worker.get_session().open_entry(
                             Worker::get_credentials(), {get_root(), name}, {.is_direct = is_held}));
     if (is_held) co_await sleep_for(hold_time);
     co_return co_await file->read_at(0, maximum_size_);
+  }
+
+  Task<Result<Bytes>> read_nfs_file(Worker& worker, std::string name, Duration hold_time) {
+    CO_ASSIGN_OR_RETURN(const auto file,
+                        co_await open_nfs_file(worker, {get_root(), name}, kAccessRead));
+    co_await sleep_for(hold_time);
+    const Outcome outcome = co_await file->perform_call(ReadCall{0, maximum_size_});
+    if (outcome.error) co_return make_error(*outcome.error);
+    CO_RETURN_IF_ERROR(co_await file->close_file());
+    co_return outcome.data;
   }
 
   Task<Outcome> publish_frame(Worker& worker, std::string name, Bytes content) {

@@ -1,5 +1,4 @@
 #include "checker/workloads/file_workload.h"
-#include "checker/workloads/nfs_calls.h"
 
 namespace reelfs::checker {
 namespace {
@@ -29,39 +28,17 @@ class LockWorkload final : public FileWorkload {
   }
 
   Task<> run_session(Worker& worker) override {
-    if (worker.get_nfs_session() != nullptr) co_return co_await run_nfs_session(worker);
     const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
     if (!file) co_return;
     while (co_await worker.wait_for_next_step()) co_await run_step(worker, *file);
     co_await release_all_locks(worker, *file);
+    static_cast<void>(co_await file->close_file());
   }
 
   LockCall generate_lock(Random& random) const {
     const uint64_t first_byte = random.generate_below(byte_count_);
     return {random.choose_value({LockType::kUnlock, LockType::kShared, LockType::kExclusive}),
             first_byte, random.generate_between(first_byte, byte_count_ - 1)};
-  }
-
-  Task<> run_nfs_session(Worker& worker) {
-    auto file = co_await open_nfs_entry(worker, {get_root(), "file"}, kNfsShareBoth);
-    if (!file) {
-      worker.get_recorder().finish_operation(worker.begin_operation(get_scope(), ReadCall()),
-                                             convert_to_outcome(file));
-      co_return;
-    }
-    const auto record = [&](const Call& call) {
-      return worker.record_operation(get_scope(), call, perform_nfs_file_call(worker, *file, call));
-    };
-    while (co_await worker.wait_for_next_step()) {
-      const LockCall lock = generate_lock(worker.get_random());
-      if ((co_await record(lock)).error || lock.type == LockType::kUnlock) continue;
-      const uint64_t length = lock.last_byte - lock.first_byte + 1;
-      co_await record(ReadCall{lock.first_byte, length});
-      if (lock.type != LockType::kExclusive || !co_await worker.wait_for_next_step()) continue;
-      co_await record(WriteCall{lock.first_byte, worker.generate_data(length)});
-    }
-    co_await record(LockCall{LockType::kUnlock, 0, byte_count_ - 1});
-    static_cast<void>(co_await nfs_client::close_file(*worker.get_nfs_session(), *file));
   }
 
   Task<> run_step(Worker& worker, WorkloadFile& file) {

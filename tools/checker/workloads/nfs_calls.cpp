@@ -6,10 +6,6 @@
 namespace reelfs::checker {
 namespace {
 
-nfs_client::Entry get_nfs_entry(const Worker& worker, const EntryName& entry) {
-  return {worker.find_nfs_object(entry.directory)->handle, entry.name};
-}
-
 class NfsCallAdapter {
  public:
   explicit NfsCallAdapter(const Worker& worker) : worker_(worker) {}
@@ -36,8 +32,7 @@ class NfsCallAdapter {
     return true;
   }
   bool adapt_call(ChangeModeCall& call) const { return is_known(call.inode); }
-  // The model compares the parent of a directory, which is no NFS attribute.
-  bool adapt_call(GetAttributesCall& call) const { return is_known_file(call.inode); }
+  bool adapt_call(GetAttributesCall& call) const { return is_known(call.inode); }
   bool adapt_call(ListCall& call) const { return is_known(call.directory); }
 
  private:
@@ -99,7 +94,7 @@ class NfsCaller {
  private:
   static Outcome observe_attributes(const nfs_client::FileAttributes& attributes) {
     return {.inode = ObservedInode{attributes.inode, attributes.type, attributes.mode,
-                                   attributes.link_count}};
+                                   attributes.link_count, kUnobservedParent}};
   }
   Outcome observe_object(const Result<nfs_client::Object>& object) {
     if (!object) return convert_to_outcome(object);
@@ -121,9 +116,13 @@ class NfsCaller {
 
 Task<Status> look_up_nfs_scope(Worker& worker, std::string name) {
   nfs_client::Session& session = *worker.get_nfs_session();
-  CO_ASSIGN_OR_RETURN(const nfs_client::Object root, co_await nfs_client::look_up_root(session));
+  CO_ASSIGN_OR_RETURN(nfs_client::Object parent, co_await nfs_client::look_up_root(session));
+  if (const std::string& parent_name = worker.get_run().parent_name; !parent_name.empty()) {
+    CO_ASSIGN_OR_RETURN(parent,
+                        co_await nfs_client::look_up_entry(session, {parent.handle, parent_name}));
+  }
   CO_ASSIGN_OR_RETURN(const nfs_client::Object scope,
-                      co_await nfs_client::look_up_entry(session, {root.handle, name}));
+                      co_await nfs_client::look_up_entry(session, {parent.handle, name}));
   worker.add_nfs_object(scope);
   co_return Status();
 }
@@ -145,19 +144,8 @@ Task<Outcome> record_nfs_call(Worker& worker, ScopeId scope, Call call) {
   co_return outcome;
 }
 
-Task<Result<nfs_client::OpenFile>> open_nfs_entry(Worker& worker, EntryName entry,
-                                                  uint32_t share_access) {
-  co_return co_await nfs_client::open_entry(*worker.get_nfs_session(), get_nfs_entry(worker, entry),
-                                            share_access);
-}
-
-Task<Result<Bytes>> read_nfs_entry(Worker& worker, EntryName entry, uint32_t length) {
-  nfs_client::Session& session = *worker.get_nfs_session();
-  CO_ASSIGN_OR_RETURN(const nfs_client::OpenFile file,
-                      co_await open_nfs_entry(worker, std::move(entry), kNfsShareRead));
-  CO_ASSIGN_OR_RETURN(Bytes content, co_await nfs_client::read_data(session, file, 0, length));
-  CO_RETURN_IF_ERROR(co_await nfs_client::close_file(session, file));
-  co_return content;
+nfs_client::Entry get_nfs_entry(const Worker& worker, const EntryName& entry) {
+  return {worker.find_nfs_object(entry.directory)->handle, entry.name};
 }
 
 Task<Status> publish_over_nfs(Worker& worker, EntryName temporary, std::string name,
@@ -170,23 +158,6 @@ Task<Status> publish_over_nfs(Worker& worker, EntryName temporary, std::string n
   CO_RETURN_IF_ERROR(co_await nfs_client::write_data(session, file, 0, content.get_view()));
   CO_RETURN_IF_ERROR(co_await nfs_client::close_file(session, file));
   co_return co_await nfs_client::rename_entry(session, source, {source.directory, name});
-}
-
-Task<Outcome> perform_nfs_file_call(Worker& worker, nfs_client::OpenFile& file, Call call) {
-  record_coverage("checker.nfs_file_call");
-  nfs_client::Session& session = *worker.get_nfs_session();
-  if (const auto* read = std::get_if<ReadCall>(&call)) {
-    const auto data = co_await nfs_client::read_data(session, file, read->offset, read->length);
-    co_return data ? Outcome{.data = Bytes::copy_from(data->get_view())} : convert_to_outcome(data);
-  }
-  if (const auto* write = std::get_if<WriteCall>(&call)) {
-    co_return convert_to_outcome(
-        co_await nfs_client::write_data(session, file, *write->offset, write->data.get_view()));
-  }
-  const auto& lock = std::get<LockCall>(call);
-  co_return convert_to_outcome(co_await nfs_client::set_lock(
-      session, file,
-      {.type = lock.type, .first_byte = lock.first_byte, .last_byte = lock.last_byte}));
 }
 
 }  // namespace reelfs::checker

@@ -5,7 +5,7 @@
 
 namespace reelfs::checker {
 
-// Obtains the handle of the directory `name` in the root.
+// Obtains the handle of the scope's directory `name`.
 Task<Status> look_up_nfs_scope(Worker& worker, std::string name);
 
 // Returns false if `call` must be made natively. Otherwise it may widen the call to what NFS has.
@@ -14,12 +14,7 @@ bool adapt_call_to_nfs(const Worker& worker, Call& call);
 Task<Outcome> record_nfs_call(Worker& worker, ScopeId scope, Call call);
 
 // These require that the directory was seen over NFS.
-Task<Result<nfs_client::OpenFile>> open_nfs_entry(Worker& worker, EntryName entry,
-                                                  uint32_t share_access);
-Task<Result<Bytes>> read_nfs_entry(Worker& worker, EntryName entry, uint32_t length);
+[[nodiscard]] nfs_client::Entry get_nfs_entry(const Worker& worker, const EntryName& entry);
 Task<Status> publish_over_nfs(Worker& worker, EntryName temporary, std::string name, Bytes content);
-
-// Performs a ReadCall, a LockCall or a WriteCall with an offset.
-Task<Outcome> perform_nfs_file_call(Worker& worker, nfs_client::OpenFile& file, Call call);
 
 }  // namespace reelfs::checker

@@ -17,6 +17,8 @@ struct WorkloadRun {
   // Workers issue short bursts of calls at multiples of this period, so that they race although
   // the history stays small. Zero runs them continuously.
   Duration burst_period{};
+  // The directory in the root that contains the scopes. Empty if the root itself does.
+  std::string parent_name;
   bool is_stopping = false;
   // What any NFS session has seen.
   std::map<InodeId, nfs_client::Object> nfs_objects;
@@ -54,7 +56,7 @@ class Worker {
   [[nodiscard]] MountAccess* get_mount() const { return mount_.get(); }
   Random& get_random() { return random_; }
   [[nodiscard]] Recorder& get_recorder() const { return run_.recorder; }
-  [[nodiscard]] bool is_run_stopping() const { return run_.is_stopping; }
+  [[nodiscard]] const WorkloadRun& get_run() const { return run_; }
   // Returns false when the run stops or the session has expired.
   Task<bool> wait_for_next_step();
   Bytes generate_data(size_t length);

@@ -27,7 +27,7 @@ bool Workload::should_only_read(Random& random) {
 
 Task<Status> Workload::run_worker(Worker& worker) {
   constexpr Duration kFullDiskRetryDelay = 100ms;
-  while (!worker.is_run_stopping()) {
+  while (!worker.get_run().is_stopping) {
     Status status = co_await worker.open_session();
     if (status && worker.get_nfs_session() != nullptr) {
       status = co_await look_up_nfs_scope(worker, directory_name_);

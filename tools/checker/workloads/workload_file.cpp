@@ -5,22 +5,13 @@
 namespace reelfs::checker {
 namespace {
 
-FileLock convert_to_lock(const LockCall& call) {
-  return {.owner = LockOwnerId(1),
-          .type = call.type,
-          .first_byte = call.first_byte,
-          .last_byte = call.last_byte};
-}
-
 class LibraryFile final : public WorkloadFile {
  public:
   explicit LibraryFile(std::unique_ptr<client::OpenFile> file) : file_(std::move(file)) {}
 
   Task<Outcome> perform_call(Call call) override {
     if (const auto* read = std::get_if<ReadCall>(&call)) {
-      const Result<Bytes> data = co_await file_->read_at(read->offset, read->length);
-      co_return data ? Outcome{.data = Bytes::copy_from(data->get_view())}
-                     : convert_to_outcome(data);
+      co_return convert_data_to_outcome(co_await file_->read_at(read->offset, read->length));
     }
     if (const auto* write = std::get_if<WriteCall>(&call)) {
       if (!write->offset) {
@@ -58,6 +49,17 @@ class LibraryFile final : public WorkloadFile {
 };
 
 }  // namespace
+
+FileLock convert_to_lock(const LockCall& call) {
+  return {.owner = LockOwnerId(1),
+          .type = call.type,
+          .first_byte = call.first_byte,
+          .last_byte = call.last_byte};
+}
+
+Outcome convert_data_to_outcome(const Result<Bytes>& data) {
+  return data ? Outcome{.data = Bytes::copy_from(data->get_view())} : convert_to_outcome(data);
+}
 
 std::unique_ptr<WorkloadFile> wrap_library_file(std::unique_ptr<client::OpenFile> file) {
   return std::make_unique<LibraryFile>(std::move(file));
