@@ -46,6 +46,24 @@ std::string describe_outcome(const Outcome& outcome) {
   return text;
 }
 
+// A Decoder limits the memory of its vectors, which a million operations exceed, so each has its
+// own.
+struct PartReader {
+  void read_part(auto& value) {
+    Decoder decoder(input);
+    decoder.read_value(value);
+    is_valid &= decoder.is_valid();
+    input = decoder.get_remaining_input();
+  }
+  void read_part(std::vector<Operation>& operations) {
+    size_t count = 0;
+    for (read_part(count); count > 0 && is_valid; --count) read_part(operations.emplace_back());
+  }
+
+  std::string_view input;
+  bool is_valid = true;
+};
+
 std::string describe_time(Duration time) {
   if (time == Duration::max()) return "never";
   return fmt::format("{:.6f}", std::chrono::duration<double>(time).count());
@@ -67,7 +85,14 @@ Result<History> decode_history(std::string_view content) {
   if (!content.starts_with(kHistoryFileHeader)) {
     return make_error(ErrorCode::kCorruptData, "the input is not a history of format version 1");
   }
-  return decode_value<History>(content.substr(kHistoryFileHeader.size()));
+  PartReader reader{content.substr(kHistoryFileHeader.size())};
+  History history;
+  size_t field_count = 0;
+  reader.read_part(field_count);
+  boost::pfr::for_each_field(history, [&](auto& field) { reader.read_part(field); });
+  if (reader.is_valid && reader.input.empty() && field_count == boost::pfr::tuple_size_v<History>)
+    return history;
+  return make_error(ErrorCode::kCorruptData, "the history is truncated or malformed");
 }
 
 std::string describe_operation(const Operation& operation) {
