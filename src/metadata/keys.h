@@ -38,6 +38,8 @@ enum class Table : uint8_t {
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet
   kUnpurgedSessions = 67,    // none: IntervalSet
+  kIdleSession = 68,         // session: Duration
+  kExpiryClock = 69,         // none: ExpiryClockRow
   // Tables 96 to 127 belong to NFS clients.
   kNfsClient = 96,       // session: ClientRow
   kNfsFileStates = 97,   // inode, session: FileStates

@@ -183,7 +183,7 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
   if (!ended_clients.empty()) row.sessions.back().previous_boot = ended_clients.front();
   row.creation_sequence = request.sequence;
   row.last_created_session = row.sessions.back();
-  get_session_registry(leader_).record_contact(request.client);
+  get_session_registry(leader_).record_contact(view, request.client);
   store_client(view, request.client);
   return row.sessions.back();
 }
@@ -201,7 +201,7 @@ Task<Result<LoadSessionResponse>> ClientTable::handle_request(LoadSessionRequest
         Client& client = clients_.at(request.session.client);
         if (client.sole_front_end == FrontEndId()) client.sole_front_end = request.front_end;
         if (client.sole_front_end != request.front_end) client.sole_front_end.reset();
-        get_session_registry(leader_).record_contact(request.session.client);
+        get_session_registry(leader_).record_contact(view, request.session.client);
         return LoadSessionResponse{*session, client.row.has_completed_reclaim,
                                    !client.sole_front_end};
       });
@@ -209,13 +209,16 @@ Task<Result<LoadSessionResponse>> ClientTable::handle_request(LoadSessionRequest
 
 // Reads no row, so a session may be listed whose end is never committed. It is then loaded again.
 Task<Result<std::vector<NfsSessionId>>> ClientTable::handle_request(RenewSessionsRequest request) {
-  std::erase_if(request.sessions, [&](const NfsSessionId& id) {
-    const auto client = clients_.find(id.client);
-    return client != clients_.end() &&
-           std::ranges::count(client->second.row.sessions, id, &SessionRecord::id) > 0 &&
-           get_session_registry(leader_).record_contact(id.client);
-  });
-  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+  const auto renew_sessions = [&](storage::View& view) -> Status {
+    std::erase_if(request.sessions, [&](const NfsSessionId& id) {
+      const auto client = clients_.find(id.client);
+      return client != clients_.end() &&
+             std::ranges::count(client->second.row.sessions, id, &SessionRecord::id) > 0 &&
+             get_session_registry(leader_).record_contact(view, id.client);
+    });
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(renew_sessions));
   co_return std::move(request.sessions);
 }
 

@@ -55,7 +55,7 @@ struct SessionSummary {
   SessionId session;
   std::string client_name;
   WallTime creation_time;
-  // Since the last keep-alive or leader change.
+  // Since the last keep-alive. A leader change resets it while it is below the contact timeout.
   Duration idle_time{};
   uint64_t held_inode_count = 0;
 };

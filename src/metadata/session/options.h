@@ -16,6 +16,11 @@ struct Options {
   // The same for an NFS client, which is silent for up to 20 s while it is idle, and waits for up
   // to 30 s between attempts to reconnect.
   Duration nfs_expiry_timeout = 120s;
+  // The longest silence of a live client, including the search for a new leader. The idle time of a
+  // session is logged from then on, and a new leader waits at least this long before it expires
+  // one.
+  Duration contact_timeout = 10s;
+  Duration nfs_contact_timeout = 35s;
   // The resolution of expiry, and the shortest time between two broadcasts of expired sessions.
   Duration tick_interval = 1s;
   // The most shards that a home shard tells of expired sessions in one tick, and the most that poll

@@ -35,7 +35,34 @@ Task<Status> SessionRegistry::load_sessions() {
     if (ClientUsage* usage = get_client_usage(session.row.credential)) ++usage->session_count;
   }
   if (sessions_.size() < issued_count_) ++expiry_version_;
-  co_return Status();
+  co_return co_await load_idle_times();
+}
+
+Task<Status> SessionRegistry::load_idle_times() {
+  CO_ASSIGN_OR_RETURN(const auto contact_times, co_await idle_log_.load_contact_times());
+  for (const auto& [id, contact_time] : contact_times) {
+    const auto position = sessions_.find(id);
+    if (position == sessions_.end()) continue;
+    record_coverage("session.idle_time_inherited");
+    LiveSession& session = position->second;
+    // A client that has just returned needs time to find this leader.
+    session.last_contact_time =
+        std::max(contact_time, get_contact_timeout(session.row) - get_expiry_timeout(session.row));
+  }
+  // The next leader uses the rows only if this term has written the clock.
+  co_return co_await store_idle_times();
+}
+
+Task<Status> SessionRegistry::store_idle_times() {
+  return idle_log_.store_contact_times(expiry_clock_, [this] {
+    IdleSessionLog::ContactTimes contact_times;
+    for (const auto& [id, session] : sessions_) {
+      if (get_idle_time(session) >= get_contact_timeout(session.row)) {
+        contact_times[id] = session.last_contact_time;
+      }
+    }
+    return contact_times;
+  });
 }
 
 Task<Result<CreateSessionResponse>> SessionRegistry::create_session(CreateSessionRequest request) {
@@ -79,7 +106,7 @@ Result<SessionId> SessionRegistry::add_session(storage::View& view, SessionRow r
   view.put_row(Key(Table::kSessionCounter), issued_count_);
   view.insert_row(make_session_key(session), row);
   // A new session cannot open what was unlinked before the current round began.
-  sessions_[session] = {std::move(row), tick_, round_};
+  sessions_[session] = {std::move(row), expiry_clock_, round_};
   first_session_waiter_.notify_all();
   return session;
 }
@@ -113,10 +140,11 @@ bool SessionRegistry::is_session_live(storage::View& view, SessionId session) co
   return sessions_.contains(session) && view.get_value(make_session_key(session));
 }
 
-bool SessionRegistry::record_contact(SessionId session) {
+bool SessionRegistry::record_contact(storage::View& view, SessionId session) {
   const auto position = sessions_.find(session);
   if (position == sessions_.end() || position->second.is_ending) return false;
-  position->second.last_contact_tick = tick_;
+  position->second.last_contact_time = expiry_clock_;
+  idle_log_.erase_contact_time(view, session);
   return true;
 }
 
@@ -140,7 +168,7 @@ Task<Result<ReportRound>> SessionRegistry::renew_session(KeepAliveRequest reques
           return make_error(ErrorCode::kSessionExpired);
         }
         LiveSession& session = sessions_.at(request.session);
-        session.last_contact_tick = tick_;
+        record_contact(view, request.session);
         if (request.round >= session.reported_round && request.round <= round_) {
           RETURN_IF_ERROR(store_report(session, request));
         }
@@ -192,17 +220,25 @@ Task<Status> SessionRegistry::end_sessions(std::span<const SessionId> sessions,
 
 Duration SessionRegistry::get_idle_time(const LiveSession& session) const {
   // The contact may have come at the very end of its tick.
-  const auto full_tick_count = static_cast<int64_t>(tick_ - session.last_contact_tick) - 1;
-  return std::max<int64_t>(full_tick_count, 0) * leader_.get_options().sessions.tick_interval;
+  const Duration tick_interval = leader_.get_options().sessions.tick_interval;
+  return std::max(expiry_clock_ - session.last_contact_time - tick_interval, Duration::zero());
+}
+
+Duration SessionRegistry::get_expiry_timeout(const SessionRow& row) const {
+  const Options& options = leader_.get_options().sessions;
+  return row.is_nfs_client ? options.nfs_expiry_timeout : options.expiry_timeout;
+}
+
+Duration SessionRegistry::get_contact_timeout(const SessionRow& row) const {
+  const Options& options = leader_.get_options().sessions;
+  return row.is_nfs_client ? options.nfs_contact_timeout : options.contact_timeout;
 }
 
 bool SessionRegistry::has_timed_out(const LiveSession& session) const {
   const std::optional<PeerIdentity>& credential = session.row.credential;
   if (credential && is_revoked(leader_.get_router().get_map().revocations, *credential))
     return true;
-  const Options& options = leader_.get_options().sessions;
-  return get_idle_time(session) >=
-         (session.row.is_nfs_client ? options.nfs_expiry_timeout : options.expiry_timeout);
+  return get_idle_time(session) >= get_expiry_timeout(session.row);
 }
 
 void SessionRegistry::advance_settled_round() {
@@ -220,7 +256,7 @@ Task<Status> SessionRegistry::run_expiry() {
     while (sessions_.empty()) co_await first_session_waiter_.wait();
     co_await sleep_for(options.tick_interval);
     CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
-    ++tick_;
+    expiry_clock_ += options.tick_interval;
     advance_settled_round();
     std::vector<SessionId> timed_out;
     for (const auto& [id, session] : sessions_) {
@@ -232,6 +268,7 @@ Task<Status> SessionRegistry::run_expiry() {
       CO_RETURN_IF_ERROR(co_await end_sessions(std::span(timed_out).subspan(begin, count),
                                                /*requires_timeout=*/true));
     }
+    CO_RETURN_IF_ERROR(co_await store_idle_times());
   }
 }
 

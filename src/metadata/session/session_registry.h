@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "metadata/session/idle_session_log.h"
 #include "metadata/session/messages.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -28,8 +29,8 @@ struct SessionRow {
   std::optional<PeerIdentity> credential;
 };
 
-// The sessions whose home is this shard. Only their creation and their end are logged. Timers
-// and reports are in memory, and start afresh with each leader.
+// The sessions whose home is this shard. Their creation and their end are logged, and the
+// timers of idle ones. Reports are in memory, and start afresh with each leader.
 class SessionRegistry {
  public:
   explicit SessionRegistry(ShardLeader& leader);
@@ -52,8 +53,9 @@ class SessionRegistry {
   void forget_sessions(std::span<const SessionId> sessions);
   // Reads the session's row, so the step waits for the commit of its creation or its end.
   bool is_session_live(storage::View& view, SessionId session) const;
-  // Restarts the session's timer. Returns false if its end has been proposed.
-  bool record_contact(SessionId session);
+  // Part of a step, after its last read. Restarts the session's timer. Returns false if its end has
+  // been proposed.
+  bool record_contact(storage::View& view, SessionId session);
   // Returns nothing if the session's end has been proposed.
   [[nodiscard]] std::optional<Duration> find_idle_time(SessionId session) const;
   // True if the end of a session of this shard is committed.
@@ -69,7 +71,7 @@ class SessionRegistry {
  private:
   struct LiveSession {
     SessionRow row;
-    uint64_t last_contact_tick = 0;
+    Duration last_contact_time{};
     ReportRound reported_round;
     // Sorted.
     std::vector<InodeId> held_inodes;
@@ -86,6 +88,10 @@ class SessionRegistry {
   Status store_report(LiveSession& session, KeepAliveRequest& request);
   Result<SessionId> find_or_add_session(storage::View& view, const CreateSessionRequest& request);
   [[nodiscard]] Duration get_idle_time(const LiveSession& session) const;
+  [[nodiscard]] Duration get_expiry_timeout(const SessionRow& row) const;
+  [[nodiscard]] Duration get_contact_timeout(const SessionRow& row) const;
+  Task<Status> load_idle_times();
+  Task<Status> store_idle_times();
   // A session with a revoked credential has no time left.
   [[nodiscard]] bool has_timed_out(const LiveSession& session) const;
   void advance_settled_round();
@@ -100,9 +106,11 @@ class SessionRegistry {
   absl::btree_map<std::string, ClientUsage> client_usages_;
   uint64_t issued_count_ = 0;
   uint64_t expiry_version_ = 0;
-  // Advances once per tick interval, and only after a quorum has confirmed the leadership. A pause
-  // of the process or of the quorum therefore counts as at most one interval.
-  uint64_t tick_ = 0;
+  IdleSessionLog idle_log_{leader_};
+  // Starts at 0 in each term. Advances by one tick interval at a time, and only after a quorum has
+  // confirmed the leadership. A pause of the process or of the quorum therefore counts as at most
+  // one interval.
+  Duration expiry_clock_{};
   // The term is in the high bits, so every round exceeds those of earlier leaders.
   ReportRound round_;
   // The values of round_ at the recent ticks, and the newest that is kLoggedHoldDelay old.

@@ -59,6 +59,7 @@ class Core {
   [[nodiscard]] std::optional<Member> get_leader_member() const { return leader_member_; }
   // Returns nullptr unless the replica leads.
   Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  [[nodiscard]] const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   [[nodiscard]] const LogState& get_log() const { return log_; }
   [[nodiscard]] bool has_completed_write() const { return completed_write_count_ > 0; }
   // Once set, the driver replaces the replica with a tombstone at this position.

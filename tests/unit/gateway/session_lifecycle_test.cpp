@@ -30,6 +30,14 @@ class SessionLifecycleTest : public FileClusterTest {
     }
   }
 
+  // Each change takes 2 s, and is followed by `interval`.
+  Task<> change_home_leader(SessionId session, int change_count, Duration interval) {
+    for (int change = 0; change < change_count; ++change) {
+      co_await restart_leader(get_home_shard(session));
+      co_await sleep_for(interval);
+    }
+  }
+
   Task<bool> is_reclaimed(InodeId inode) {
     co_return has_error(co_await session_->get_attributes(inode), ErrorCode::kStaleInode);
   }
@@ -64,11 +72,42 @@ CO_TEST_F(SessionLifecycleTest, ExpiredSessionIsFencedBeforeItsLockIsGranted) {
   EXPECT_TRUE((co_await scan_rows({Table::kRequestRecord, holder.value})).empty());
 }
 
-CO_TEST_F(SessionLifecycleTest, TimerRestartsAfterLeaderChange) {
+CO_TEST_F(SessionLifecycleTest, FrequentLeaderChangesDoNotPreventExpiry) {
+  const InodeId inode = co_await create_file();
+  const SessionId holder = co_await create_silent_session();
+  EXPECT_EQ(co_await set_lock(holder, inode), true);
+  co_await change_home_leader(holder, 3, 18s);
+  EXPECT_EQ(co_await set_lock(co_await create_silent_session(), inode), false);
+  co_await change_home_leader(holder, 2, 18s);
+  EXPECT_EQ(co_await set_lock(co_await create_silent_session(), inode), true);
+}
+
+CO_TEST_F(SessionLifecycleTest, KeepAliveJustBeforeLeaderChangeRestartsTimer) {
   const SessionId session = co_await create_silent_session();
-  co_await sleep_for(50s);
-  co_await restart_leader(get_home_shard(session));
+  for (int absence = 0; absence < 2; ++absence) {
+    co_await sleep_for(60s);
+    CO_ASSERT_OK(co_await send_keep_alive(session));
+    co_await restart_leader(get_home_shard(session));
+  }
+}
+
+CO_TEST_F(SessionLifecycleTest, KeepAliveAtLeaderOfOlderReleaseRestartsTimer) {
+  constexpr std::string_view kOlderRelease = "session.lead_without_idle_session_log";
+  const SessionId session = co_await create_silent_session();
   co_await sleep_for(55s);
+  simulator_.get_hooks().set_path_probability(kOlderRelease, 1);
+  co_await restart_leader(get_home_shard(session));
+  CO_ASSERT_OK(co_await send_keep_alive(session));
+  simulator_.get_hooks().set_path_probability(kOlderRelease, 0);
+  co_await change_home_leader(session, 1, 58s);
+  CO_ASSERT_OK(co_await send_keep_alive(session));
+  EXPECT_EQ(get_coverage_count("session.idle_times_discarded"), 1);
+}
+
+CO_TEST_F(SessionLifecycleTest, NewLeaderWaitsForReturningClient) {
+  const SessionId session = co_await create_silent_session();
+  co_await sleep_for(69s);
+  co_await change_home_leader(session, 1, 7s);
   CO_ASSERT_OK(co_await send_keep_alive(session));
 }
 
