@@ -9,6 +9,30 @@ instead, each at least 1 s long and each ending with a ReadIndex round, so any p
 70 ticks: the promised 60 s, the 3 s keep-alive interval, and 7 s for a keep-alive that was delayed by a failover before
 the client went away. Keep-alives are not logged; 9,500 sessions send about 3,200 per second.
 
+## Expiry across leader changes
+
+At first every leader counted from 0. Four of 14,000 seeds never released a dead client's lock, because the balancer moved
+the home shard's leader more often than every 70 s ([placement](placement.md)).
+
+| Option | Why not |
+|---|---|
+| Log every keep-alive | 3,200 writes per second in an idle cluster |
+| Pass the timers on in a leadership transfer | Does nothing for a crash, and needs a new message |
+| Log the wall time of the last contact | Compares the clocks of two machines, and counts outages |
+| One row with all idle sessions | Each of 3,000 returning clients would rewrite it |
+
+So a session gets a row when it has been idle for 10 s (35 s for NFS, whose idle clients are silent for 20 s), and while such
+rows exist each tick logs the shard's count. The counted intervals of two leaders are disjoint in real time, since a tick
+is in the next leader's log only if it ended before that leader's election. Three rules keep the 60 s:
+
+- The step that acknowledges a contact erases the row. Erasing it at the next tick would let a crash in between undo the contact.
+- A leader of an older release acknowledges contacts and leaves the rows. The count's row therefore has its term, and is
+  used only if the log entry before the new leader's first has that term. Comparing with the current term minus one would
+  discard the count after every split vote.
+- An inherited idle time is at most 60 s, so a client that returned during the election has 10 s to find the leader.
+
+Expiry thus needs one term of about 11 s at its start and one at its end, where it needed one of 71 s.
+
 ## Telling the other shards
 
 Storing the expired set at the home shard would rewrite it on every close, which is quadratic when 8,000 sessions close

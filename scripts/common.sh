@@ -49,3 +49,34 @@ add_local_node() {
   sed -i '1i volatile_directory = "volatile"' "$directory/server.toml"
   mkdir "$directory/data"
 }
+
+print_step() {
+  echo "[$SECONDS s] $1"
+}
+
+# Repeats a command until it succeeds. Writes its output to a file in the working directory.
+wait_until() {
+  local deadline=$((SECONDS + 180))
+  until "$@" >last-output 2>&1; do
+    ((SECONDS < deadline)) || { cat last-output && return 1; }
+    sleep 0.5
+  done
+}
+
+wait_until_healthy() {
+  wait_until "$reelfs" status --config "${cluster_directory:?}/client.toml"
+  print_step healthy
+}
+
+start_node() {
+  "$reelfs" cluster start-node --directory "${cluster_directory:?}" --node "$1"
+}
+
+# Sends signal $1 to the nodes that follow it, and waits for their exit.
+stop_nodes() {
+  local node pid pids=()
+  for node in "${@:2}"; do pids+=("$(get_node_field "$node" pid)"); done
+  kill "-$1" "${pids[@]}"
+  for pid in "${pids[@]}"; do wait_until test ! -e "/proc/$pid/fd/2"; done
+  print_step "stopped node ${*:2} with SIG$1"
+}
