@@ -22,7 +22,6 @@ class LinkSet {
   // stored, so it is never mistaken for a duplicate.
   bool insert_link(InodeId inode, LinkId link);
   void clear_links() { blocks_.clear(); }
-  [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
 
  private:
   size_t block_limit_;

@@ -80,20 +80,6 @@ Task<Result<Attributes>> resolve_path(Session& session, Credentials credentials,
   co_return co_await session.get_attributes(end.inode);
 }
 
-Task<Result<EntryName>> resolve_parent(Session& session, Credentials credentials, std::string path,
-                                       InodeId start) {
-  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
-  const size_t separator = path.rfind('/');
-  const size_t name_start = separator == std::string::npos ? 0 : separator + 1;
-  const std::string_view parent_path = std::string_view(path).substr(0, name_start);
-  CO_ASSIGN_OR_RETURN(const WalkResult parent,
-                      co_await walk_path(session, credentials, parent_path, start));
-  if (parent.attributes && parent.attributes->type != FileType::kDirectory) {
-    co_return make_error(ErrorCode::kNotDirectory);
-  }
-  co_return EntryName{parent.inode, path.substr(name_start)};
-}
-
 Task<Result<InodeId>> create_directories(Session& session, Credentials credentials,
                                          std::string path, InodeId start) {
   InodeId directory = path.starts_with('/') ? kRootInode : start;

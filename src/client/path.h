@@ -13,9 +13,6 @@ namespace reelfs::client {
 // Follows a symbolic link in the last component too.
 Task<Result<Attributes>> resolve_path(Session& session, Credentials credentials, std::string path,
                                       InodeId start = kRootInode);
-// Returns the directory and the name of the last component, which need not exist.
-Task<Result<EntryName>> resolve_parent(Session& session, Credentials credentials, std::string path,
-                                       InodeId start = kRootInode);
 // mkdir -p. Returns the last directory.
 Task<Result<InodeId>> create_directories(Session& session, Credentials credentials,
                                          std::string path, InodeId start = kRootInode);

@@ -96,15 +96,6 @@ Task<Result<Attributes>> Session::create_directory(Credentials credentials, Entr
                        .mode = mode});
 }
 
-Task<Result<Attributes>> Session::create_symlink(Credentials credentials, EntryName entry,
-                                                 std::string target) {
-  return create_entry({.credentials = std::move(credentials),
-                       .entry = std::move(entry),
-                       .type = FileType::kSymlink,
-                       .mode = 0777,
-                       .symlink_target = std::move(target)});
-}
-
 Task<Result<Attributes>> Session::create_entry(CreateRequest request) {
   request.open_access_mask = 0;
   CO_ASSIGN_OR_RETURN(const CreateResponse response, co_await call(std::move(request)));

@@ -47,8 +47,6 @@ class Session {
   Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
   Task<Result<Attributes>> create_directory(Credentials credentials, EntryName entry,
                                             uint16_t mode = 0755);
-  Task<Result<Attributes>> create_symlink(Credentials credentials, EntryName entry,
-                                          std::string target);
   // Creates an entry of any type without opening it.
   Task<Result<Attributes>> create_entry(CreateRequest request);
   Task<Result<Attributes>> link_inode(Credentials credentials, InodeId inode, EntryName entry);

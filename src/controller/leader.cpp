@@ -11,7 +11,8 @@ namespace reelfs::controller {
 namespace {
 
 constexpr std::string_view kMapKey = "map";
-constexpr std::string_view kPeakRatesKey = "peak_rates";
+// The key is stored, so it keeps its original spelling.
+constexpr std::string_view kBalancedRatesKey = "peak_rates";
 constexpr size_t kRecentMapCount = 8;
 // The sender of a held report probes the connection seven times per second. A larger cluster
 // therefore polls for the map, which also spreads the nodes' updates over a report interval.
@@ -164,7 +165,7 @@ MapUpdate Leader::get_update(MapVersion base_version) {
 Task<> Leader::run_planning() {
   while (!(co_await load_rows()).has_value()) co_await sleep_for(options_.report_interval);
   tasks_.spawn_task(watch_chunk_moves());
-  tasks_.spawn_task(store_peak_rates());
+  tasks_.spawn_task(store_balanced_rates());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_heard_from_nodes()) continue;
@@ -183,7 +184,7 @@ Task<Status> Leader::load_rows() {
   std::optional<ClusterMap> map;
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     map = view.get_row<ClusterMap>(kMapKey);
-    peak_rates_ = view.get_row<RequestRates>(kPeakRatesKey).value_or(RequestRates());
+    peak_rates_ = view.get_row<RequestRates>(kBalancedRatesKey).value_or(RequestRates());
     return Status();
   }));
   publish_map(std::move(map).value_or(router_.get_map()));
@@ -192,14 +193,14 @@ Task<Status> Leader::load_rows() {
 }
 
 // Without the rates, the next leader would undo the moves that they have caused.
-Task<> Leader::store_peak_rates() {
+Task<> Leader::store_balanced_rates() {
   while (true) {
     co_await sleep_for(options_.load_interval);
     decay_peak_rates(peak_rates_);
     if (!balanced_rates_.update_rates(peak_rates_, get_map().nodes.size(), get_loop().get_time()))
       continue;
     static_cast<void>(co_await leadership_->execute_step([&](storage::View& view) {
-      view.put_row(kPeakRatesKey, balanced_rates_.get_rates());
+      view.put_row(kBalancedRatesKey, balanced_rates_.get_rates());
       return Status();
     }));
   }
@@ -233,7 +234,7 @@ bool Leader::has_heard_from_nodes() const {
 }
 
 Observation Leader::observe_cluster() const {
-  Observation observation{.peak_rates = balanced_rates_.get_rates()};
+  Observation observation{.balanced_rates = balanced_rates_.get_rates()};
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
     const bool is_recent = node.status && silence < get_report_lifetime(options_);

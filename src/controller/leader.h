@@ -52,7 +52,7 @@ class Leader {
 
   Task<> run_planning();
   Task<Status> load_rows();
-  Task<> store_peak_rates();
+  Task<> store_balanced_rates();
   Task<> adopt_newer_map();
   [[nodiscard]] bool has_heard_from_nodes() const;
   [[nodiscard]] Observation observe_cluster() const;

@@ -41,7 +41,7 @@ struct Observation {
   std::map<ShardId, const ReplicaStatus*> leaders;
   // The moving chunk groups whose new member has every chunk.
   std::set<ChunkGroupId> copied_groups;
-  RequestRates peak_rates;
+  RequestRates balanced_rates;
 };
 
 }  // namespace reelfs::controller

@@ -95,7 +95,7 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
   // The balancer points into the vector.
   map.shards.reserve(shard_count + kMaximumNewSetsPerRound);
   const std::vector<double> request_weights =
-      compute_request_weights(map, observation.peak_rates, options.busy_node_request_rate);
+      compute_request_weights(map, observation.balanced_rates, options.busy_node_request_rate);
   std::vector<ReplicaSet> sets;
   for (ShardInfo* shard : list_all_shards(map)) {
     const ReplicaStatus* leader = observation.find_leader(shard->id);

@@ -37,11 +37,11 @@ bool BalancedRates::update_rates(const RequestRates& peak_rates, size_t node_cou
   return std::exchange(rates_, peak_rates) != peak_rates;
 }
 
-std::vector<double> compute_request_weights(const ClusterMap& map, const RequestRates& peak_rates,
+std::vector<double> compute_request_weights(const ClusterMap& map, const RequestRates& rates,
                                             uint64_t busy_node_request_rate) {
   std::vector<double> weights(map.shards.size());
   double total_rate = 0;
-  for (const auto& [shard, rate] : peak_rates) {
+  for (const auto& [shard, rate] : rates) {
     if (shard.value >= weights.size()) continue;
     weights[shard.value] = static_cast<double>(rate);
     total_rate += weights[shard.value];

@@ -20,11 +20,9 @@ void raise_peak_rates(RequestRates& peak_rates, const RequestRates& rates);
 void decay_peak_rates(RequestRates& peak_rates);
 
 // The rates that the controller balances. They change rarely, because each move of a leader
-// restarts the expiry of its shard's sessions, and a dead client's locks must be released in
-// between.
+// delays its shard's requests and empties its row cache.
 class BalancedRates {
  public:
-  // More than twice the expiry timeout of an NFS client.
   static constexpr Duration kHoldTime = 5min;
 
   BalancedRates() = default;
@@ -45,7 +43,7 @@ class BalancedRates {
 // Returns the weight of each shard's requests, indexed by ShardId, in multiples of the mean weight
 // that a shard has for its size. Below `busy_node_request_rate` per node the weights fall to 0.
 [[nodiscard]] std::vector<double> compute_request_weights(const ClusterMap& map,
-                                                          const RequestRates& peak_rates,
+                                                          const RequestRates& rates,
                                                           uint64_t busy_node_request_rate);
 
 }  // namespace reelfs::controller

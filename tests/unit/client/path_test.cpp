@@ -39,12 +39,5 @@ CO_TEST_F(PathTest, ReportsMissingNameFileAsDirectoryAndLoop) {
   EXPECT_TRUE(has_error(co_await resolve_path(*session_, {}, "loop"), ErrorCode::kInvalidArgument));
 }
 
-CO_TEST_F(PathTest, ResolvesParentOfMissingName) {
-  CO_ASSERT_OK_AND_ASSIGN(const EntryName entry,
-                          co_await resolve_parent(*session_, {}, "/show/shot/new/"));
-  EXPECT_EQ(entry.directory, shot_);
-  EXPECT_EQ(entry.name, "new");
-}
-
 }  // namespace
 }  // namespace reelfs::client

@@ -42,7 +42,7 @@ class PlannerTest : public testing::Test {
     statuses_.assign(map_.nodes.size(), {});
     report_leader(map_.controller);
     for (const ShardInfo& shard : map_.shards) report_leader(shard);
-    Observation observation{.peak_rates = peak_rates_};
+    Observation observation{.balanced_rates = peak_rates_};
     for (const ChunkGroupInfo& group : map_.chunk_groups) {
       if (finishes_chunk_moves_) observation.copied_groups.insert(group.id);
       for (const NodeId node : group.members)

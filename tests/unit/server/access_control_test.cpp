@@ -37,8 +37,10 @@ TEST_F(AccessControlTest, ClientWorksInItsExportAndSeesItAsTheRoot) {
   EXPECT_EQ(resolve("/shot/frame").value().inode, frame_);
   EXPECT_EQ(resolve("/shot/../../..").value().inode, kRootInode);
   EXPECT_EQ(get_error_code(resolve("/../private")), ErrorCode::kNotFound);
-  ASSERT_TRUE(
-      is_ok(worker.run_task(session.create_symlink({}, {kRootInode, "up"}, "/private/secret"))));
+  ASSERT_TRUE(is_ok(worker.run_task(session.create_entry({.entry = {kRootInode, "up"},
+                                                          .type = FileType::kSymlink,
+                                                          .mode = 0777,
+                                                          .symlink_target = "/private/secret"}))));
   EXPECT_EQ(get_error_code(resolve("/up")), ErrorCode::kNotFound);
 
   const InodeId shot = resolve("/shot").value().inode;
