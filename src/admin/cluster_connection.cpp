@@ -39,8 +39,7 @@ Task<Status> ClusterConnection::refresh_map(std::string address) {
     const std::vector<Status> results = co_await wait_for_all(std::move(fetches));
     if (std::ranges::any_of(results, [](const Status& result) { return result.has_value(); }))
       co_return Status();
-    if (first == 0)
-      cause = fmt::format("{}: {}", addresses.front(), describe_error(results.front().error()));
+    if (first == 0) cause = describe_error(results.front().error());
   }
   co_return make_error(ErrorCode::kUnavailable, "none of {} nodes answers ({})", addresses.size(),
                        cause);

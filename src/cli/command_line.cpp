@@ -27,6 +27,32 @@ std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
   return fmt::format("reelfs: {}\nRun with --help for more information.\n", cause);
 }
 
+// CLI11 would read an empty value, as from an unset shell variable, as 0 or as the default, and a
+// number with a leading zero as octal.
+std::string normalize_option_value(std::string& value, bool is_number) {
+  if (value.empty()) return "the value is empty";
+  if (!is_number) return {};
+  if (value.find_first_of("0123456789") == std::string::npos)
+    return fmt::format("{} is not a number", value);
+  while (value.size() > 1 && value[0] == '0' &&
+         std::isdigit(static_cast<unsigned char>(value[1])) != 0)
+    value.erase(0, 1);
+  return {};
+}
+
+void normalize_option_values(CLI::App& command) {
+  for (CLI::Option* const option : command.get_options()) {
+    if (option->get_expected_min() == 0) continue;
+    const std::string type = option->get_type_name();
+    const bool is_number =
+        type.starts_with("UINT") || type.starts_with("INT") || type.starts_with("FLOAT");
+    option->transform(CLI::Validator(
+        [is_number](std::string& value) { return normalize_option_value(value, is_number); }, ""));
+  }
+  for (CLI::App* const subcommand : command.get_subcommands({}))
+    normalize_option_values(*subcommand);
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
@@ -51,6 +77,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_renew_credentials_command(app);
   add_revoke_credentials_command(app);
   add_authority_command(app);
+  normalize_option_values(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

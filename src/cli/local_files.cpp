@@ -43,6 +43,14 @@ Status write_whole_file(const std::filesystem::path& path, std::string_view cont
   return disk.sync_directory("");
 }
 
+Status append_to_file(const std::filesystem::path& path, std::string_view content) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_APPEND | O_DSYNC | O_CLOEXEC));
+  if (!file.is_open()) return make_system_error("open", path.native());
+  const ssize_t size = write(file.get_value(), content.data(), content.size());
+  if (size == std::ssize(content)) return {};
+  return make_system_error("append to", path.native(), size < 0 ? errno : ENOSPC);
+}
+
 Status ensure_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);

@@ -18,6 +18,8 @@ inline constexpr mode_t kSecretFileMode = 0600;
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 // Replaces `path` atomically and durably.
 Status write_whole_file(const std::filesystem::path& path, std::string_view content, mode_t mode);
+// Appends to an existing file. Concurrent calls do not overwrite each other.
+Status append_to_file(const std::filesystem::path& path, std::string_view content);
 // Also creates missing parents.
 Status ensure_directory(const std::filesystem::path& path);
 // Fails if `path` exists and is not a directory of this user that no other user can write.

@@ -118,7 +118,17 @@ Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional
     if (call.has_final_reply()) co_return Status();
     now = get_loop().get_time();
     if (timeout && now - start_time >= *timeout) co_return make_error(call.get_last_error());
+    // The credentials belong to another cluster, so retries cannot succeed.
+    if (!has_node_directory_ && are_all_seeds_untrusted(route, traits))
+      co_return make_error(call.get_last_error());
   }
+}
+
+bool Client::are_all_seeds_untrusted(const Route& route, CallTraits traits) {
+  return !options_.addresses.empty() &&
+         std::ranges::all_of(options_.addresses, [&](const std::string& address) {
+           return get_channel(address, route, traits).is_peer_untrusted();
+         });
 }
 
 rpc::Channel& Client::get_channel(const std::string& address, const Route& route,

@@ -146,6 +146,7 @@ class Client {
 
   Task<Status> run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                             AttemptFunction attempt);
+  bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
   rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
   [[nodiscard]] Duration get_hedge_delay(CallTraits traits) const;
   void record_latency(CallTraits traits, Duration latency);

@@ -1,8 +1,9 @@
 #include "fuse/daemon.h"
 
 #include <fcntl.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
-#include <syslog.h>
 #include <unistd.h>
 
 #include <array>
@@ -45,6 +46,9 @@ void detach_from_caller() {
 
 [[noreturn]] void run_daemon(const DaemonFunction& function, FileDescriptor pipe) {
   setsid();
+  // LOG_NDELAY opens the socket now, so that a shortage of descriptors can be logged too.
+  spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::syslog_sink_mt>(
+      "reelfs", LOG_PID | LOG_NDELAY, LOG_DAEMON, /*enable_formatting=*/false));
   const Status status = function([&pipe] {
     detach_from_caller();
     send_status(std::move(pipe), Status());
@@ -52,7 +56,7 @@ void detach_from_caller() {
   if (pipe.is_open()) {
     send_status(std::move(pipe), status);
   } else if (!status) {
-    syslog(LOG_ERR, "%s", describe_error(status.error()).c_str());
+    spdlog::error("{}", describe_error(status.error()));
   }
   _exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
 }

@@ -1,6 +1,6 @@
 // The FUSE operations on open files.
 #include <fcntl.h>
-#include <syslog.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "fuse/conversions.h"
@@ -176,9 +176,7 @@ Task<Status> serve_release(Request& request, HandleId id) {
   client::OpenFile& file = *handle->current->file;
   if (const Status status = co_await file.close_file(); !status) {
     // The kernel discards this error. It can concern writes through a mapping.
-    const std::string message = fmt::format("closing inode {} failed: {}", file.get_inode(),
-                                            describe_error(status.error()));
-    syslog(LOG_ERR, "%s", message.c_str());
+    spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
   }
   co_return Status();
 }

@@ -1,9 +1,9 @@
 #include "fuse/mount.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <syslog.h>
 
 #include <csignal>
 #include <filesystem>
@@ -92,7 +92,6 @@ void raise_kernel_read_ahead(const std::string& mount_point) {
 Status serve_mount(const MountOptions& options, const ProcessFactory& create_process,
                    const std::function<void()>& report_ready) {
   const BlockedSignals stop_signals{SIGTERM, SIGINT, SIGHUP};
-  openlog("reelfs", LOG_PID | LOG_PERROR, LOG_DAEMON);
   ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
   EventLoop& loop = process->create_loop("mount");
   WorkerPool& pool = process->create_worker_pool("invalidate", kInvalidationThreadCount);
@@ -113,12 +112,30 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
   return start_status ? stop_status : start_status;
 }
 
+bool is_reelfs_mount_point(const std::filesystem::path& path) {
+  struct statx attributes = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID, &attributes) != 0 ||
+      (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    return false;
+  }
+  const std::string prefix = fmt::format("{} ", attributes.stx_mnt_id);
+  std::ifstream mount_table("/proc/self/mountinfo");
+  for (std::string line; std::getline(mount_table, line);) {
+    if (line.starts_with(prefix)) return line.find(" - fuse.reelfs ") != std::string::npos;
+  }
+  return false;
+}
+
 Result<std::string> resolve_mount_point(const std::string& mount_point) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
   if (error) return make_system_error("use the mount point", mount_point, error.value());
   if (!std::filesystem::is_directory(path, error)) {
     return make_system_error("use the mount point", mount_point, ENOTDIR);
+  }
+  if (is_reelfs_mount_point(path)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "reelfs is already mounted at {}; unmount it first", mount_point);
   }
   return path.string();
 }

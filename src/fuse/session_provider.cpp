@@ -1,6 +1,6 @@
 #include "fuse/session_provider.h"
 
-#include <syslog.h>
+#include <spdlog/spdlog.h>
 
 namespace reelfs::fuse {
 
@@ -9,10 +9,9 @@ Task<Result<std::shared_ptr<client::Session>>> SessionProvider::obtain_session(
   const Semaphore::Permit permit = co_await creation_mutex_.acquire();
   if (find_live_session()) co_return session_;
   if (session_) {
-    const std::string message = fmt::format(
+    spdlog::warn(
         "session {} expired; its open files with locks or unwritten data now fail with EIO",
         session_->get_id());
-    syslog(LOG_WARNING, "%s", message.c_str());
   }
   CO_ASSIGN_OR_RETURN(session_, co_await client::Session::create_session(client_, timeout));
   co_return session_;

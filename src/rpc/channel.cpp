@@ -123,6 +123,7 @@ void Channel::receive_frame(const Bytes& frame) {
 }
 
 void Channel::handle_close(const Error& cause) {
+  is_peer_untrusted_ = cause.code == ErrorCode::kUnauthenticated;
   drop_connection({ErrorCode::kUnavailable,
                    fmt::format("connection to {} failed: {}", address_, describe_error(cause))});
   if (close_handler_) close_handler_();

@@ -60,6 +60,8 @@ class Channel {
   // False from a failure until the peer next answers. A channel that failed is probed in the
   // background while callers keep asking. A new channel is healthy.
   [[nodiscard]] bool is_healthy();
+  // True while the channel has failed because the peer's certificate is not of this cluster.
+  [[nodiscard]] bool is_peer_untrusted() const { return failure_ && is_peer_untrusted_; }
   // `handler` is called as soon as the connection is closed by the peer, reset or refused. Silence
   // does not call it. Pass nullptr to remove it.
   void set_close_handler(std::function<void()> handler) { close_handler_ = std::move(handler); }
@@ -135,6 +137,7 @@ class Channel {
   std::unique_ptr<Connection> connection_;
   // The latest failure, until the peer next answers.
   std::optional<Error> failure_;
+  bool is_peer_untrusted_ = false;
   Duration reconnect_delay_{};
   TimePoint next_connect_time_;
   TimerId idle_timer_;

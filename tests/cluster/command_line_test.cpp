@@ -15,6 +15,30 @@ TEST_F(CommandLineTest, UsageErrorsNameTheOption) {
   EXPECT_TRUE(expect_failure("reelfs mount --config a --server b c", 2, "--server: address \"b\""));
 }
 
+TEST_F(CommandLineTest, OptionValuesAreNotMisread) {
+  EXPECT_TRUE(
+      expect_failure("reelfs node drain --config a --node ''", 2, "--node: the value is empty"));
+  EXPECT_TRUE(expect_failure("reelfs revoke-credentials --config a --name ''", 2, "is empty"));
+  EXPECT_TRUE(expect_failure("reelfs bench peak --config a --duration nan", 2, "not a number"));
+  EXPECT_TRUE(expect_failure("reelfs cluster start --directory d --nodes 01001", 2, "Value 1001"));
+  const std::string init = "reelfs init --directory site --replicas 1 --node ";
+  EXPECT_TRUE(expect_failure(init + "a:7000,b:7000", 1, "neither a host name nor an IP address"));
+  EXPECT_TRUE(expect_failure(init + "0.0.0.0:7000", 1, "is a wildcard"));
+  EXPECT_TRUE(expect_failure(init + "a:7000 >/dev/full", 1, "cannot write to standard output"));
+}
+
+TEST_F(CommandLineTest, ConnectionFailuresNameTheirCause) {
+  const std::string address = fmt::format("127.0.0.1:{}", find_free_ports(1).value());
+  ASSERT_TRUE(run_script("reelfs init --directory site --replicas 1 --node " + address));
+  EXPECT_TRUE(expect_failure("reelfs status --config site/client.toml", 1,
+                             "(connection to " + address + " failed: cannot open a connection"));
+  // One of these limits leaves room for everything but the socket.
+  EXPECT_TRUE(run_script(R"(
+    for limit in $(seq 4 64); do prlimit --nofile=$limit reelfs status --config site/client.toml || true; done
+  )",
+                         "the limit of this process (ulimit -n) is"));
+}
+
 TEST_F(CommandLineTest, MissingFilesAreNamed) {
   EXPECT_TRUE(expect_failure("reelfs server --config a.toml", 1, "a.toml: No such file"));
   EXPECT_TRUE(

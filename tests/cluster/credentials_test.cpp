@@ -40,6 +40,29 @@ TEST_F(CredentialsTest, ClientMountsItsExportUntilItIsRevoked) {
                      1, "use another administrator's"));
 }
 
+TEST_F(CredentialsTest, MistakesAreReported) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "mount"));
+  EXPECT_TRUE(
+      expect_failure("reelfs mount --config cluster/client.toml mount/", 1, "already mounted"));
+
+  const std::string revoke = "reelfs revoke-credentials --config cluster/client.toml --name ";
+  ASSERT_TRUE(run_script(
+      "reelfs issue-credentials --directory cluster --name worker1 --output-directory worker"));
+  EXPECT_TRUE(expect_failure(revoke + "worker", 1, "no credential with --name 'worker'"));
+  EXPECT_TRUE(run_script(revoke + "worker --force"));
+  EXPECT_TRUE(run_script(revoke + "worker1"));
+  EXPECT_TRUE(run_script("rm cluster/issued-names; " + revoke + "worker2", "is not checked"));
+
+  // The timeout is below the 30 s for which a mount tries unreachable nodes.
+  ASSERT_TRUE(run_script(R"sh(
+    reelfs init --directory other --node 127.0.0.1:1 --replicas 1
+    cp cluster/client.toml other
+  )sh"));
+  EXPECT_TRUE(expect_failure("timeout 25 reelfs mount --config other/client.toml other", 1,
+                             "not valid for this cluster's authority"));
+}
+
 TEST_F(CredentialsTest, NodeIsRenewedByARestart) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(run_script(R"sh(

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "cli/config/common_keys.h"
+#include "runtime/real/file_descriptor.h"
 
 namespace reelfs::cli {
 namespace {
@@ -14,7 +15,9 @@ constexpr uint64_t kReportedErrorDetail = UINT64_MAX;
 
 void set_command_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
+    Status status = action();
+    if (status && std::fflush(stdout) != 0)
+      status = make_system_error("write to", "standard output");
     if (status) return;
     if (status.error().detail != kReportedErrorDetail) {
       fmt::print(stderr, "reelfs: {}\n", describe_error(status.error()));

@@ -24,7 +24,7 @@ Status add_founding_node(const std::string& machine, size_t disk_index, InitArgu
   const size_t separator = machine.find('@');
   const std::string address = machine.substr(0, separator);
   const std::string rack = separator == std::string::npos ? "" : machine.substr(separator + 1);
-  ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(address));
+  ASSIGN_OR_RETURN(const HostAndPort parts, parse_node_address(address));
   const size_t port = parts.port + (disk_index * kPortsPerNode);
   if (port + kHttpPortOffset > UINT16_MAX) {
     return make_error(ErrorCode::kInvalidArgument, "--node {} leaves no room for {} ports", machine,

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
 #include "cli/config/cluster_directory.h"
@@ -14,6 +16,9 @@ struct IssueCredentialsArguments {
 };
 
 Status issue_client_credentials(const IssueCredentialsArguments& arguments) {
+  if (std::ranges::any_of(arguments.name, [](unsigned char byte) { return std::iscntrl(byte); })) {
+    return make_error(ErrorCode::kInvalidArgument, "--name contains a control character");
+  }
   const ClusterDirectory directory(arguments.directory);
   ASSIGN_OR_RETURN(const PeerRole role, parse_role_name(arguments.role));
   if (!arguments.export_path.empty()) {

@@ -46,7 +46,7 @@ void report_floating_addresses(const NodeSettings& settings) {
 
 Status add_cluster_node(const AddNodeArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
-  ASSIGN_OR_RETURN(const HostAndPort address, parse_address(arguments.address));
+  ASSIGN_OR_RETURN(const HostAndPort address, parse_node_address(arguments.address));
   ASSIGN_OR_RETURN(const auto client,
                    AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
   admin::ClusterConnection& connection = client->get_connection();

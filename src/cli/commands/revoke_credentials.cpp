@@ -2,6 +2,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
+#include "cli/config/cluster_directory.h"
 #include "cli/local_files.h"
 
 namespace reelfs::cli {
@@ -11,7 +12,25 @@ struct RevokeCredentialsArguments {
   std::string config_path;
   std::string name;
   std::string certificate_path;
+  bool is_forced = false;
 };
+
+// A misspelled name would leave the intended credential valid.
+Status check_name_was_issued(const RevokeCredentialsArguments& arguments) {
+  const ClusterDirectory directory(std::filesystem::absolute(arguments.config_path).parent_path());
+  ASSIGN_OR_RETURN(const std::optional<bool> was_issued, directory.was_name_issued(arguments.name));
+  if (!was_issued) {
+    fmt::print(
+        stderr,
+        "reelfs: warning: --name is not checked, because {} has no list of the issued names\n",
+        directory.get_path().native());
+  } else if (!*was_issued) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} has issued no credential with --name '{}'; --force revokes it anyway",
+                      directory.get_path().native(), arguments.name);
+  }
+  return {};
+}
 
 Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config,
@@ -29,6 +48,8 @@ Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
                       "this would revoke the credential of {}; use another administrator's",
                       arguments.config_path);
   }
+  if (!arguments.name.empty() && !arguments.is_forced)
+    RETURN_IF_ERROR(check_name_was_issued(arguments));
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   RETURN_IF_ERROR(client->run_task(admin::revoke_credential(client->get_connection(), revocation)));
   fmt::print("Revoked {} of '{}'.\n",
@@ -51,6 +72,7 @@ void add_revoke_credentials_command(CLI::App& app) {
   selection.add_option("--certificate", arguments->certificate_path, "One certificate")
       ->type_name("FILE");
   selection.require_option(1);
+  command.add_flag("--force", arguments->is_forced, "Revoke a --name that was never issued");
   set_command_action(command, [arguments] { return revoke_holder_credentials(*arguments); });
 }
 

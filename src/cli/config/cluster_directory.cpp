@@ -17,6 +17,8 @@ namespace {
 constexpr const char* kAuthorityCertificateName = "authority.crt";
 constexpr const char* kAuthorityKeyName = "authority.key";
 constexpr const char* kInitialMapName = "initial-map";
+// One line per certificate. Only create_cluster creates the file, so that it is complete.
+constexpr const char* kIssuedNamesName = "issued-names";
 // More seeds only lengthen the config files of a large cluster.
 constexpr size_t kMaximumSeedCount = 16;
 
@@ -62,6 +64,17 @@ Status check_path_is_unused(const std::filesystem::path& path) {
 
 }  // namespace
 
+Result<HostAndPort> parse_node_address(const std::string& address) {
+  ASSIGN_OR_RETURN(HostAndPort parts, parse_address(address));
+  if (parts.host == "0.0.0.0" || parts.host == "::") {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "address \"{}\" is a wildcard; expected one at which other machines reach the node",
+        address);
+  }
+  return parts;
+}
+
 NodeSettings choose_node_settings(const HostAndPort& address, const std::string& data_directory,
                                   bool is_first_on_host) {
   const std::string& host = address.host;
@@ -93,6 +106,7 @@ Result<ClusterMap> ClusterDirectory::create_cluster(
   ASSIGN_OR_RETURN(const CertificateAuthority authority, create_certificate_authority());
   RETURN_IF_ERROR(ensure_directory(path_));
   RETURN_IF_ERROR(write_authority(authority));
+  RETURN_IF_ERROR(write_whole_file(path_ / kIssuedNamesName, "", kPublicFileMode));
   RETURN_IF_ERROR(write_client_files({PeerRole::kAdministrator, "administrator"},
                                      list_seed_addresses(map, NodeId(0)), path_));
   const std::string encoded_map = encode_value(map);
@@ -156,10 +170,16 @@ Status ClusterDirectory::retire_authority() const {
   return write_authority(authority);
 }
 
+Result<std::optional<bool>> ClusterDirectory::was_name_issued(const std::string& name) const {
+  if (!does_path_exist(path_ / kIssuedNamesName)) return std::nullopt;
+  ASSIGN_OR_RETURN(const std::string names, read_whole_file(path_ / kIssuedNamesName));
+  return ("\n" + names).find("\n" + name + "\n") != std::string::npos;
+}
+
 Status ClusterDirectory::remove_files(size_t node_count) const {
   std::vector<std::filesystem::path> paths;
   for (const char* name : {kAuthorityCertificateName, kAuthorityKeyName, kClientConfigName,
-                           "administrator.crt", "administrator.key"}) {
+                           kIssuedNamesName, "administrator.crt", "administrator.key"}) {
     paths.push_back(path_ / name);
   }
   for (NodeId node; node.value < node_count; node = node.get_next()) {
@@ -194,6 +214,9 @@ Result<std::string> ClusterDirectory::write_credentials(
   const std::string certificate_name = fmt::format("{}.crt", get_role_name(identity.role));
   const std::string key_name = fmt::format("{}.key", get_role_name(identity.role));
   RETURN_IF_ERROR(ensure_directory(output_directory));
+  if (does_path_exist(path_ / kIssuedNamesName)) {
+    RETURN_IF_ERROR(append_to_file(path_ / kIssuedNamesName, identity.name + '\n'));
+  }
   RETURN_IF_ERROR(write_whole_file(output_directory / kAuthorityCertificateName,
                                    credentials.authority_certificate, kPublicFileMode));
   RETURN_IF_ERROR(write_whole_file(output_directory / certificate_name, credentials.certificate,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,9 @@ struct NodeSettings {
   size_t log_reserve_mib = 0;
 };
 
+// Like parse_address, but refuses a wildcard, at which no other machine can reach the node.
+Result<HostAndPort> parse_node_address(const std::string& address);
+
 // The first node of a machine serves NFS on the standard port of all interfaces. A node on loopback
 // uses the port kNfsPortOffset above its own instead. HTTP is always on loopback.
 [[nodiscard]] NodeSettings choose_node_settings(const HostAndPort& address,
@@ -60,6 +64,8 @@ class ClusterDirectory {
   Status add_authority() const;
   // Removes the certificate that does not belong to the authority's key.
   Status retire_authority() const;
+  // Returns nothing if the directory has no list of the issued names.
+  [[nodiscard]] Result<std::optional<bool>> was_name_issued(const std::string& name) const;
   // Removes what create_cluster wrote and everything in the nodes' subdirectories.
   Status remove_files(size_t node_count) const;
 

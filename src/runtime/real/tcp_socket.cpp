@@ -3,9 +3,14 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
+#include <chrono>
 #include <cstring>
 #include <random>
 
@@ -22,11 +27,31 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
   setsockopt(socket.get_value(), level, name, &value, sizeof(value));
 }
 
+// Callers retry a failed connection without a limit, so the log is the only report of the cause.
+void warn_about_descriptor_limit(const Error& error) {
+  constexpr auto kWarningInterval = std::chrono::seconds(10);
+  static std::atomic<std::chrono::steady_clock::time_point> next_warning_time;
+  const auto now = std::chrono::steady_clock::now();
+  auto due_time = next_warning_time.load();
+  if (now < due_time ||
+      !next_warning_time.compare_exchange_strong(due_time, now + kWarningInterval))
+    return;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  spdlog::warn("{}; the limit of this process (ulimit -n) is {}", error.message, limit.rlim_cur);
+}
+
 // Accepted sockets inherit the options of their listener.
 Result<FileDescriptor> open_tcp_socket(const SocketAddress& address) {
   FileDescriptor descriptor(
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!descriptor.is_open()) return make_system_error("create", "a socket");
+  if (!descriptor.is_open()) {
+    const int error_number = errno;
+    const auto error = make_system_error("create", "a socket", error_number);
+    if (error_number == EMFILE || error_number == ENFILE)
+      warn_about_descriptor_limit(error.value());
+    return error;
+  }
   set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
@@ -77,6 +102,15 @@ Result<HostAndPort> parse_address(const std::string& address) {
   HostAndPort result{.host = address.substr(0, separator)};
   if (result.host.starts_with('[') && result.host.ends_with(']')) {
     result.host = result.host.substr(1, result.host.size() - 2);
+  }
+  const auto is_host_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view(".-_:%").find(static_cast<char>(character)) != std::string_view::npos;
+  };
+  if (!std::ranges::all_of(result.host, is_host_character)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the host of address \"{}\" is neither a host name nor an IP address",
+                      address);
   }
   const char* const end = address.data() + address.size();
   const auto [parsed_end, error] = std::from_chars(&address[separator + 1], end, result.port);

@@ -48,8 +48,8 @@ std::unique_ptr<Connection> Transport::create_connection(std::shared_ptr<Transpo
 
 void Transport::close_with_error(Error cause) {
   if (is_closed_) return;
+  cause.message = describe_error(cause);
   if (cause.code != ErrorCode::kUnauthenticated) cause.code = ErrorCode::kUnavailable;
-  cause.message = fmt::format("{}: {}", peer_address_, describe_error(cause));
   close_cause_ = std::move(cause);
   close_transport();
   schedule_delivery();
