@@ -145,7 +145,9 @@ class RocksDbBatch final : public KeyValueBatch {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     // Write-back batches are sorted, so each insertion starts at the previous one's position.
-    options.memtable_insert_hint_per_batch = true;
+    // RocksDB would use that position also in its separate list of range deletions, and corrupt
+    // both.
+    options.memtable_insert_hint_per_batch = !batch_.HasDeleteRange();
     return write_with_resumption(database_, [&] { return database_.Write(options, &batch_); });
   }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <thread>
 
 #include "storage/rocksdb_store.h"
 #include "storage/shard_layout.h"
@@ -67,6 +68,29 @@ TEST_P(KeyValueStoreTest, BatchAppliesOperationsInOrder) {
   ASSERT_TRUE(is_ok(batch->commit_writes()));
   EXPECT_EQ(read_all_rows(), (StoreContent{{"c", "new"}, {"d", "4"}, {"\xf0", "5"}}));
   EXPECT_EQ(store_->get_value("b", ReadMode::kBlocking).value(), std::nullopt);
+}
+
+// RocksDB takes another insertion path for batches that are committed at the same time.
+TEST(RocksDbStoreTest, ConcurrentBatchesEraseRangesAndRows) {
+  constexpr uint32_t kThreadCount = 8;
+  constexpr uint32_t kShardsPerThread = 200;
+  const TemporaryDirectory directory;
+  const auto store = open_rocksdb_store(directory.get_path()).value();
+  std::vector<std::jthread> threads;
+  for (uint32_t first = 0; first < kThreadCount; ++first) {
+    threads.emplace_back([&store, first] {
+      for (uint32_t index = 0; index < kShardsPerThread; ++index) {
+        const ShardId shard(first + (index * kThreadCount));
+        const auto batch = store->create_batch();
+        batch->put_value(get_slot_prefix(shard, 0) + "key", "value");
+        put_shard_state(*batch, shard, {});
+        ASSERT_TRUE(is_ok(batch->commit_writes()));
+        ASSERT_TRUE(is_ok(erase_shard(*store, shard)));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(convert_page(store->scan_rows({"", "\xff"}, ReadMode::kBlocking)).size(), 0);
 }
 
 TEST_P(KeyValueStoreTest, ScanStopsAtEachLimit) {
