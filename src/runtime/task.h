@@ -1,9 +1,12 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <coroutine>
 #include <exception>
 #include <optional>
 #include <utility>
+
+#include "runtime/frame_pool.h"
 
 namespace reelfs {
 
@@ -12,11 +15,13 @@ class Task;
 
 namespace task_detail {
 
-struct PromiseBase {
+struct PromiseBase : PooledFrame {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
     std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) const noexcept {
-      return handle.promise().continuation;
+      if (const std::coroutine_handle<> next = handle.promise().continuation) return next;
+      handle.destroy();
+      return std::noop_coroutine();
     }
   };
 
@@ -24,6 +29,7 @@ struct PromiseBase {
   static FinalAwaiter final_suspend() noexcept { return {}; }
   static void unhandled_exception() noexcept { std::terminate(); }
 
+  // Null in a task that a TaskScope owns. Such a task destroys itself when it finishes.
   std::coroutine_handle<> continuation;
 };
 
@@ -40,7 +46,9 @@ struct Promise : PromiseBase {
 };
 
 template <>
-struct Promise<void> : PromiseBase {
+struct Promise<void>
+    : PromiseBase,
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   Task<void> get_return_object();
   static void return_void() {}
   static void take_value() {}
@@ -76,6 +84,8 @@ class [[nodiscard]] Task {
   T await_resume() { return handle_.promise().take_value(); }
 
  private:
+  friend class TaskScope;
+
   std::coroutine_handle<promise_type> handle_;
 };
 

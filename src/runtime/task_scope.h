@@ -2,7 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <coroutine>
-#include <exception>
+#include <utility>
 
 #include "runtime/task.h"
 
@@ -19,43 +19,32 @@ class TaskScope {
   ~TaskScope() { cancel_tasks(); }
 
   // Runs `task` until its first suspension before returning. Its result is discarded.
+  void spawn_task(Task<> task) {
+    const Handle handle = std::exchange(task.handle_, nullptr);
+    tasks_.push_back(handle.promise());
+    handle.resume();
+  }
   template <typename T>
   void spawn_task(Task<T> task) {
-    run_root(*this, std::move(task));
+    spawn_task(discard_result(std::move(task)));
   }
 
   void cancel_tasks() {
-    while (!roots_.empty()) {
-      std::coroutine_handle<RootPromise>::from_promise(roots_.back()).destroy();
-    }
+    while (!tasks_.empty()) Handle::from_promise(tasks_.back()).destroy();
   }
 
-  [[nodiscard]] bool is_empty() const { return roots_.empty(); }
+  [[nodiscard]] bool is_empty() const { return tasks_.empty(); }
 
  private:
-  struct RootPromise;
-  struct Root {
-    using promise_type = RootPromise;  // NOLINT(readability-identifier-naming)
-  };
-  struct RootPromise : boost::intrusive::list_base_hook<
-                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    template <typename T>
-    RootPromise(TaskScope& scope, Task<T>& /*task*/) {
-      scope.roots_.push_back(*this);
-    }
-    static Root get_return_object() { return {}; }
-    static std::suspend_never initial_suspend() noexcept { return {}; }
-    static std::suspend_never final_suspend() noexcept { return {}; }
-    static void return_void() {}
-    static void unhandled_exception() noexcept { std::terminate(); }
-  };
+  using Promise = task_detail::Promise<void>;
+  using Handle = std::coroutine_handle<Promise>;
 
   template <typename T>
-  static Root run_root(TaskScope& /*scope*/, Task<T> task) {
+  static Task<> discard_result(Task<T> task) {
     static_cast<void>(co_await task);
   }
 
-  boost::intrusive::list<RootPromise, boost::intrusive::constant_time_size<false>> roots_;
+  boost::intrusive::list<Promise, boost::intrusive::constant_time_size<false>> tasks_;
 };
 
 }  // namespace reelfs
