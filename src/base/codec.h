@@ -51,8 +51,11 @@ class Encoder {
   explicit Encoder(SplicedString& output) : output_(output.text), splice_target_(&output) {}
 
   void write_varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<char>(value | 0x80));
-    output_.push_back(static_cast<char>(value));
+    if (value < 0x80) {
+      output_.push_back(static_cast<char>(value));
+    } else {
+      write_long_varint(value);
+    }
   }
   void write_string(std::string_view value) {
     write_varint(value.size());
@@ -115,6 +118,7 @@ class Encoder {
   static constexpr size_t kSpareBytes = 128;
   static constexpr size_t kMinimumSplicedSize = size_t{32} << 10;
 
+  void write_long_varint(uint64_t value);
   void write_bytes(const Bytes& value) {
     if (splice_target_ == nullptr || value.size() < kMinimumSplicedSize) {
       write_string(value.get_view());
@@ -142,14 +146,12 @@ class Decoder {
   [[nodiscard]] std::string_view get_remaining_input() const { return input_; }
 
   uint64_t read_varint(uint64_t maximum = std::numeric_limits<uint64_t>::max()) {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(input_.front());
-      input_.remove_prefix(1);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value <= maximum ? value : mark_invalid();
+    if (input_.empty() || static_cast<uint8_t>(input_.front()) >= 0x80) {
+      return read_long_varint(maximum);
     }
-    return mark_invalid();
+    const auto value = static_cast<uint8_t>(input_.front());
+    input_.remove_prefix(1);
+    return value <= maximum ? value : mark_invalid();
   }
   std::string_view read_string() {
     const size_t length = read_length();
@@ -228,6 +230,7 @@ class Decoder {
     input_ = {};
     return 0;
   }
+  uint64_t read_long_varint(uint64_t maximum);
   // Every element occupies at least one byte, so a length cannot exceed the remaining input.
   size_t read_length() {
     const uint64_t length = read_varint();
