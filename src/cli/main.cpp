@@ -8,6 +8,12 @@
 
 #include "cli/command_line.h"
 
+// Read by jemalloc. A lane allocates and frees in batches of hundreds of requests, which overflow
+// thread caches of the default size.
+extern "C" const char* const malloc_conf =
+    "lg_tcache_nslots_mul:3,tcache_nslots_small_min:64,tcache_nslots_small_max:1024,"
+    "tcache_gc_incr_bytes:1048576";
+
 namespace {
 
 // Abseil's own unwinder follows frame pointers, so it stops in the C library, which has none.
