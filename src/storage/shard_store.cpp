@@ -59,8 +59,7 @@ void ShardStore::apply_entry(LogIndex index, std::string_view writes) {
   state_.applied_index = index;
   if (!writes.empty()) {
     const size_t old_byte_count = active_table_->get_byte_count();
-    const bool is_valid =
-        visit_row_writes(writes, [&](const RowWrite& write) { active_table_->apply_write(write); });
+    const bool is_valid = active_table_->apply_writes(writes);
     REELFS_CHECK(is_valid, "entry {} of shard {} is malformed or of a newer format", index, shard_);
     lane_.unwritten_byte_count += active_table_->get_byte_count() - old_byte_count;
   }
@@ -97,7 +96,7 @@ Future<ShardImage> ShardStore::seal_active_table(bool captures_image) {
   const Future<ShardImage> completion;
   sealed_tables_.push_back({active_table_, state_, captures_image, completion});
   sealed_index_ = state_.applied_index;
-  active_table_->successor = std::make_shared<WriteBackTable>();
+  active_table_->successor = std::make_shared<WriteBackTable>(active_table_->get_record_count());
   active_table_ = active_table_->successor;
   if (write_task_.is_empty()) write_task_.spawn_task(write_sealed_tables());
   return completion;
@@ -125,7 +124,9 @@ Task<> ShardStore::write_sealed_tables() {
 
 Task<> ShardStore::seal_after_delay() {
   while (sealed_index_ < state_.applied_index) {
-    co_await sleep_for(lane_.get_write_back_delay());
+    // The jitter keeps replicas whose load began together from being written together.
+    const Duration delay = lane_.get_write_back_delay();
+    co_await sleep_for(delay - Duration(get_loop().generate_random() % (delay.count() / 2 + 1)));
     if (sealed_index_ < state_.applied_index) seal_active_table();
     if (has_abandoned_rows_) static_cast<void>(co_await erase_unused_slot());
   }

@@ -1,11 +1,22 @@
 #include "storage/write_back_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <span>
 
 namespace reelfs::storage {
+namespace {
+
+constexpr size_t kTypicalWriteCount = 8;
+
+size_t hash_record_key(std::string_view key) {
+  return absl::HashOf(absl::string_view(key.data(), key.size()));
+}
+
+}  // namespace
 
 class WriteBackTable::Cursor final : public RowCursor {
  public:
@@ -36,13 +47,24 @@ WriteBackTable::IndexEntry::IndexEntry(const Record* indexed_record) : record(in
   low_bytes = boost::endian::big_to_native(words[1]);
 }
 
-WriteBackTable::Slot::Slot(Record* hashed_record)
-    : hash(absl::HashOf(absl::string_view(hashed_record->key.data(), hashed_record->key.size()))),
-      record(hashed_record) {}
+bool WriteBackTable::apply_writes(std::string_view writes) {
+  if (entries_.empty()) {
+    slots_.reserve(expected_record_count_);
+    entries_.reserve(expected_record_count_);
+  }
+  // The first pass prefetches the slots, so that their cache misses overlap.
+  absl::InlinedVector<std::pair<RowWrite, size_t>, kTypicalWriteCount> hashed_writes;
+  const bool is_valid = visit_row_writes(writes, [&](const RowWrite& write) {
+    hashed_writes.emplace_back(write, hash_record_key(write.key));
+    slots_.prefetch(Slot{hashed_writes.back().second});
+  });
+  for (const auto& [write, key_hash] : hashed_writes) apply_write(write, key_hash);
+  return is_valid;
+}
 
-void WriteBackTable::apply_write(const RowWrite& write) {
+void WriteBackTable::apply_write(const RowWrite& write, size_t key_hash) {
   Record probe{write.key};
-  const auto [slot, is_inserted] = slots_.insert(Slot(&probe));
+  const auto [slot, is_inserted] = slots_.insert(Slot{key_hash, &probe});
   if (is_inserted) {
     slot->record = allocate_record(write.key);
     slot->record->is_new = write.kind == WriteKind::kInsert;
@@ -58,7 +80,7 @@ void WriteBackTable::apply_write(const RowWrite& write) {
 
 const WriteBackTable::Record* WriteBackTable::find_record(std::string_view key) const {
   Record probe{key};
-  const auto slot = slots_.find(Slot(&probe));
+  const auto slot = slots_.find(Slot{hash_record_key(key), &probe});
   return slot == slots_.end() ? nullptr : slot->record;
 }
 

@@ -33,7 +33,12 @@ class WriteBackTable {
     bool is_new = false;
   };
 
-  void apply_write(const RowWrite& write);
+  // The first write makes room for `expected_record_count` records, which saves rehashing.
+  explicit WriteBackTable(size_t expected_record_count = 0)
+      : expected_record_count_(expected_record_count) {}
+
+  // `writes` is a kRowWrites command. Returns false if it is malformed.
+  [[nodiscard]] bool apply_writes(std::string_view writes);
   // Returns nullptr if the table does not affect `key`.
   [[nodiscard]] const Record* find_record(std::string_view key) const;
   // The cursor is invalid after the next write.
@@ -67,7 +72,6 @@ class WriteBackTable {
 
   // Holds the hash, so that growing the table does not load its records.
   struct Slot {
-    explicit Slot(Record* hashed_record);
     bool operator==(const Slot& other) const {
       return hash == other.hash && record->key == other.record->key;
     }
@@ -80,9 +84,11 @@ class WriteBackTable {
     size_t operator()(const Slot& slot) const { return slot.hash; }
   };
 
+  void apply_write(const RowWrite& write, size_t key_hash);
   Record* allocate_record(std::string_view key);
   char* allocate_bytes(size_t size, size_t alignment);
 
+  size_t expected_record_count_;
   std::pmr::monotonic_buffer_resource arena_;
   absl::flat_hash_set<Slot, SlotHash> slots_;
   // In the order of their insertion.
