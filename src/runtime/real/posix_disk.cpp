@@ -136,7 +136,7 @@ class PosixFile final : public File {
                        std::span<const std::string_view> buffers) {
     absl::InlinedVector<iovec, 16> vectors;
     for (const std::string_view buffer : buffers) {
-      vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+      if (!buffer.empty()) vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
     }
     std::span<iovec> remaining(vectors);
     while (!remaining.empty()) {
