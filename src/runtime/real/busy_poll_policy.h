@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <thread>
+#include <utility>
 
-#include "base/time.h"
+#include "runtime/real/boot_clock.h"
 
 namespace reelfs {
 
@@ -32,6 +34,20 @@ class BusyPollPolicy {
   // Called after a poll that ended at `now` and took `duration`, including a yield of the core.
   void record_poll(TimePoint now, Duration duration) {
     if (duration >= kContendedPollDuration) contention_end_time_ = now + kContentionBackoff;
+  }
+
+  // Begins a wait at `now`, and calls `poll` until it returns true or the thread has to sleep, at
+  // the latest at `deadline`. Returns the last result of `poll`, or false without a call.
+  template <typename Poll>
+  bool poll_until_ready(TimePoint now, TimePoint deadline, Poll poll) {
+    for (const TimePoint end_time = std::min(begin_wait(now), deadline); now < end_time;) {
+      if (poll()) return true;
+      // Polling must not delay a thread that is ready to run on this core.
+      std::this_thread::yield();
+      const TimePoint start_time = std::exchange(now, read_boot_clock());
+      record_poll(now, now - start_time);
+    }
+    return false;
   }
 
  private:

@@ -1,7 +1,6 @@
 #include "runtime/real/real_event_loop.h"
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
 
 #include "runtime/real/named_thread.h"
@@ -31,12 +30,7 @@ RealEventLoop::~RealEventLoop() {
   }
 }
 
-TimePoint RealEventLoop::get_time() const {
-  // CLOCK_BOOTTIME advances during a suspend, so that leases expire on a resumed workstation.
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return TimePoint(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
-}
+TimePoint RealEventLoop::get_time() const { return read_boot_clock(); }
 
 WallTime RealEventLoop::get_wall_time() const { return std::chrono::system_clock::now(); }
 
@@ -99,17 +93,12 @@ void RealEventLoop::collect_events() {
 
 void RealEventLoop::wait_for_events(TimePoint now) {
   const std::optional<TimePoint> deadline = timers_.get_next_deadline();
-  const TimePoint poll_end =
-      std::min(busy_poll_policy_.begin_wait(now), deadline.value_or(TimePoint::max()));
-  while (now < poll_end) {
+  const auto poll = [this] {
     poll_events();
-    if (!ready_callbacks_.empty()) return;
-    // Polling must not delay a thread that is ready to run on this core.
-    std::this_thread::yield();
-    const TimePoint start_time = std::exchange(now, get_time());
-    busy_poll_policy_.record_poll(now, now - start_time);
-  }
-  bool sleeps = !deadline || *deadline > now;
+    return !ready_callbacks_.empty();
+  };
+  if (busy_poll_policy_.poll_until_ready(now, deadline.value_or(TimePoint::max()), poll)) return;
+  bool sleeps = !deadline || *deadline > get_time();
   if (sleeps) {
     const std::scoped_lock lock(remote_mutex_);
     sleeps = remote_callbacks_.empty();
