@@ -18,7 +18,7 @@ earliest deadline, so a call that completes in time touches no timer.
 **Details that the design needs.**
 
 - Silence is counted in ticks, and a late tick does not count. A caller that was itself paused would otherwise blame
-  its peer before it had read the answer from its socket (`PausedCallerDoesNotBlameThePeer`).
+  its peer before it had read the answer from its socket (`PausedCallerDoesNotSuspectThePeer`).
 - A server at its request limit stops reading, so it cannot see probes. It sends replies unasked
   (`RequestLimitPausesReceptionWithoutFailingCalls`).
 - Silence fails the calls but keeps the connection for four timeouts. A paused node then resumes without a storm of

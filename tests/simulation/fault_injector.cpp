@@ -24,7 +24,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHos
   }
 }
 
-Status FaultInjector::run_episode() {
+Status FaultInjector::run_fault_cycle() {
   constexpr Duration kBurstDuration = 5ms;
   Random& random = context_.get_random();
   // Restoring the backup of a corrupt or an empty disk would be a disk loss.

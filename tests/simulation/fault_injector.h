@@ -18,11 +18,11 @@ class FaultInjector {
                 const std::vector<std::string>& fault_names, Duration burst_period);
 
   // Injects up to three overlapping faults, waits, and heals them.
-  Status run_episode();
+  Status run_fault_cycle();
   Status wait_until_healthy();
-  // Adds a node, or drains one if enough remain. The next episodes overlap the moves.
+  // Adds a node, or drains one if enough remain. The next fault cycles overlap the moves.
   Status change_membership();
-  // Keeps `host` cut off through all episodes. nullptr ends that.
+  // Keeps `host` cut off through all fault cycles. nullptr ends that.
   void set_absent_client(SimulatedHost* host);
   [[nodiscard]] const FaultContext& get_context() const { return context_; }
 

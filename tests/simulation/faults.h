@@ -19,7 +19,7 @@ enum class FaultImpact : uint8_t {
   kDiskLoss,
 };
 
-// What the faults of one episode remember about a node.
+// What the faults of one cycle remember about a node.
 struct NodeFaultState {
   std::optional<DiskImage> backup;
   // A disk error may end the process.

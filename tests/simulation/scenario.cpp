@@ -176,7 +176,7 @@ class Scenario {
   Status inject_faults(FaultInjector& injector) {
     if (random_.generate_bool(0.2)) RETURN_IF_ERROR(injector.change_membership());
     for (size_t count = random_.generate_between(2, 6); count > 0; --count) {
-      RETURN_IF_ERROR(injector.run_episode());
+      RETURN_IF_ERROR(injector.run_fault_cycle());
     }
     if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
     if (has_absent_client_) RETURN_IF_ERROR(make_client_absent(injector));
@@ -209,7 +209,7 @@ class Scenario {
 
   // The client returns just in time, returns after its sessions expired, or never returns.
   Status make_client_absent(FaultInjector& injector) {
-    constexpr Duration kLongestEpisode = 32s;
+    constexpr Duration kLongestFaultCycle = 32s;
     RETURN_IF_ERROR(injector.wait_until_healthy());
     simulator_.run_for(random_.generate_duration(5s, 10s));
     const ClientId client(random_.generate_below(kWorkloadClientCount));
@@ -220,7 +220,7 @@ class Scenario {
     if (random_.generate_bool(0.3)) {
       record_coverage("scenario.client_crash");
       host.cut_power();
-      return injector.run_episode();
+      return injector.run_fault_cycle();
     }
     const bool expires = random_.generate_bool();
     record_coverage(expires ? "scenario.long_absence" : "scenario.safe_absence");
@@ -228,8 +228,8 @@ class Scenario {
         expires ? random_.generate_duration(60s, 150s) : checker::kSafeAbsence - 1ms;
     injector.set_absent_client(&host);
     run_.burst_period = kSlowBurstPeriod;
-    simulator_.run_for(random_.generate_duration({}, duration - kLongestEpisode));
-    if (random_.generate_bool()) RETURN_IF_ERROR(injector.run_episode());
+    simulator_.run_for(random_.generate_duration({}, duration - kLongestFaultCycle));
+    if (random_.generate_bool()) RETURN_IF_ERROR(injector.run_fault_cycle());
     simulator_.run_for(std::max(Duration(), start_time + duration - simulator_.get_time()));
     injector.set_absent_client(nullptr);
     get_history().absences.back().time.end = recorder_.get_time();

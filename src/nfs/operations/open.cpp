@@ -18,17 +18,17 @@ constexpr int kVerifierHalfBits = 32;
 
 DelegationRefusal refuse_delegation(uint32_t share_access) {
   using Reason = DelegationRefusal::Reason;
-  const uint32_t wish = share_access & OpenOperation::kDelegationWishMask;
-  if (wish == 0) return {};
+  const uint32_t preference = share_access & OpenOperation::kDelegationPreferenceMask;
+  if (preference == 0) return {};
   Reason reason = Reason::kNotSupportedForType;
-  if (wish == OpenOperation::kWishNoDelegation) reason = Reason::kNotWanted;
-  if (wish == OpenOperation::kWishCancel) reason = Reason::kCancelled;
+  if (preference == OpenOperation::kPreferNoDelegation) reason = Reason::kNotWanted;
+  if (preference == OpenOperation::kCancelPreference) reason = Reason::kCancelled;
   return {DelegationRefusal::Kind::kWithReason, reason};
 }
 
 Status check_open_arguments(const OpenOperation& operation) {
-  constexpr uint32_t kAccessFlags =
-      kNfsShareBoth | OpenOperation::kDelegationWishMask | OpenOperation::kDelegationSignalMask;
+  constexpr uint32_t kAccessFlags = kNfsShareBoth | OpenOperation::kDelegationPreferenceMask |
+                                    OpenOperation::kDelegationSignalMask;
   if ((operation.share_access & kNfsShareBoth) == 0 ||
       (operation.share_access & ~kAccessFlags) != 0 || operation.share_deny > kNfsShareBoth ||
       (operation.should_create && operation.claim == Claim::kHandle)) {

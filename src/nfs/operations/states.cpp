@@ -43,7 +43,8 @@ Task<Status> execute_operation(Compound& compound, const CloseOperation& operati
 Task<Status> execute_operation(Compound& compound, const DowngradeOpenOperation& operation) {
   home::DowngradeOpenRequest request{
       .id = compound.make_request_id(Step::kExecute),
-      .mode = {operation.share_access & ~OpenOperation::kDelegationWishMask, operation.share_deny}};
+      .mode = {operation.share_access & ~OpenOperation::kDelegationPreferenceMask,
+               operation.share_deny}};
   CO_ASSIGN_OR_RETURN(request.state, compound.resolve_file_state(operation.state));
   CO_ASSIGN_OR_RETURN(const NfsStateId state, co_await compound.call_home(request));
   compound.current_file->state = state;

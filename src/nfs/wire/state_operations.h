@@ -44,9 +44,9 @@ struct DelegationRefusal {
 struct OpenOperation {
   static constexpr Opcode kOpcode = Opcode::kOpen;
   // The part of share_access that asks for a delegation, and two of its values.
-  static constexpr uint32_t kDelegationWishMask = 0xff00;
-  static constexpr uint32_t kWishNoDelegation = 0x0400;
-  static constexpr uint32_t kWishCancel = 0x0500;
+  static constexpr uint32_t kDelegationPreferenceMask = 0xff00;
+  static constexpr uint32_t kPreferNoDelegation = 0x0400;
+  static constexpr uint32_t kCancelPreference = 0x0500;
   static constexpr uint32_t kDelegationSignalMask = 0x30000;
   // Flags of the result.
   static constexpr uint32_t kHasPosixLocks = 4;

@@ -138,7 +138,7 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
   if (request.last_position < log_.get_last_position()) {
     expedite_campaign();
   } else if (response.is_granted) {
-    yield_to_rival(request);
+    yield_to_candidate(request);
   }
 }
 
@@ -155,8 +155,8 @@ void Core::expedite_campaign() {
 }
 
 // The followers of a killed leader start their pre-votes at the same instant, and would then split
-// the vote. A replica yields once per term, because its rival may be unable to win.
-void Core::yield_to_rival(const VoteRequest& request) {
+// the vote. A replica yields once per term, because the other candidate may be unable to win.
+void Core::yield_to_candidate(const VoteRequest& request) {
   if (role_ != Role::kPreCandidate || has_yielded_ ||
       (request.last_position == log_.get_last_position() &&
        request.election < election_->get_id())) {

@@ -96,7 +96,7 @@ class Core {
   void request_votes(const Election& election);
   void handle_vote_request(Member sender, Term term, const VoteRequest& request);
   void expedite_campaign();
-  void yield_to_rival(const VoteRequest& request);
+  void yield_to_candidate(const VoteRequest& request);
   void reset_campaign_history();
   void handle_vote_response(Member sender, const VoteResponse& response);
   void handle_transfer_request(const TransferRequest& request);

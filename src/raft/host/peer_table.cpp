@@ -82,14 +82,14 @@ const Peer& PeerTable::record_batch(const MessageBatch& batch) {
   return peer;
 }
 
-bool PeerTable::is_recently_heard(const Peer& peer) const {
+bool PeerTable::has_recent_contact(const Peer& peer) const {
   return peer.last_received_tick && tick_ - *peer.last_received_tick < kElectionTicks;
 }
 
 std::optional<DiskId> PeerTable::get_current_disk(NodeId node) const {
   if (node == self_.node) return self_.disk;
   const auto peer = peers_.find(node);
-  if (peer == peers_.end() || !is_recently_heard(peer->second)) return std::nullopt;
+  if (peer == peers_.end() || !has_recent_contact(peer->second)) return std::nullopt;
   return peer->second.disk;
 }
 
@@ -131,7 +131,7 @@ void PeerTable::send_batches() {
 void PeerTable::send_batch(NodeId node, Peer& peer) {
   MessageBatch& batch = peer.batch;
   batch.sender = self_;
-  if (batch.heartbeat || !is_recently_heard(peer)) batch.sender_address = options_.own_address;
+  if (batch.heartbeat || !has_recent_contact(peer)) batch.sender_address = options_.own_address;
   if (peer.channel == nullptr) update_address(node, peer);
   if (peer.channel != nullptr) peer.channel->send_message(batch);
   batch.messages.clear();

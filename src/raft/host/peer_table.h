@@ -68,7 +68,7 @@ class PeerTable {
   rpc::Channel* find_bulk_channel(NodeId node);
 
  private:
-  [[nodiscard]] bool is_recently_heard(const Peer& peer) const;
+  [[nodiscard]] bool has_recent_contact(const Peer& peer) const;
   void update_address(NodeId node, Peer& peer);
   void mark_queued(NodeId node, Peer& peer);
   void send_batch(NodeId node, Peer& peer);

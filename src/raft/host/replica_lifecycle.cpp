@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kDestroyRetryDelay = 1s;
 
 // Returns true if `message` shows that its recipient is a member at a point after `position`.
-bool is_invitation_after(const Message& message, LogPosition position) {
+bool implies_membership_after(const Message& message, LogPosition position) {
   if (const auto* append = std::get_if<AppendRequest>(&message.body)) {
     return message.term >= position.term && append->commit_index > position.index;
   }
@@ -79,12 +79,12 @@ Replica* LaneHost::create_replica_for(ShardId shard, const Message& message) {
   if (!owns_shard(shard)) return nullptr;
   const auto found = tombstones_.find(shard);
   if (found == tombstones_.end()) {
-    const bool is_invitation = std::holds_alternative<AppendRequest>(message.body) ||
-                               std::holds_alternative<VoteRequest>(message.body);
-    return is_invitation ? open_replica({.shard = shard}) : nullptr;
+    const bool implies_membership = std::holds_alternative<AppendRequest>(message.body) ||
+                                    std::holds_alternative<VoteRequest>(message.body);
+    return implies_membership ? open_replica({.shard = shard}) : nullptr;
   }
   const Tombstone tombstone = found->second;
-  if (!is_invitation_after(message, tombstone.position)) return nullptr;
+  if (!implies_membership_after(message, tombstone.position)) return nullptr;
   if (tombstone.stage == Tombstone::Stage::kDamaged &&
       std::holds_alternative<AppendRequest>(message.body)) {
     store_tombstone(shard, {}, tombstone.hard_state);

@@ -85,13 +85,13 @@ void SimulatedSocket::close_socket() {
 void SimulatedSocket::abandon_socket() {
   if (is_closed_) return;
   is_abandoned_ = true;
-  inbox_.clear();
+  receive_queue_.clear();
   peer_->held_packets_.clear();
 }
 
 void SimulatedSocket::release_peer() {
   is_closed_ = true;
-  inbox_.clear();
+  receive_queue_.clear();
   peer_.reset();
 }
 
@@ -99,7 +99,7 @@ void SimulatedSocket::reset_connection() {
   if (is_closed_) return;
   for (SimulatedSocket* socket : {this, peer_.get()}) {
     if (socket->loop_ == nullptr || socket->is_closed_) continue;
-    socket->inbox_ = {{PacketKind::kClose}};
+    socket->receive_queue_ = {{PacketKind::kClose}};
     socket->schedule_delivery();
   }
 }
@@ -159,7 +159,7 @@ void SimulatedSocket::process_packet(Packet packet) {
     is_abandoned_ = false;
     close_socket();
   } else {
-    inbox_.push_back(std::move(packet));
+    receive_queue_.push_back(std::move(packet));
     schedule_delivery();
   }
 }
@@ -180,16 +180,16 @@ void SimulatedSocket::accept_connection() {
 }
 
 void SimulatedSocket::schedule_delivery() {
-  if (is_delivery_scheduled_ || inbox_.empty()) return;
+  if (is_delivery_scheduled_ || receive_queue_.empty()) return;
   is_delivery_scheduled_ = true;
   loop_->post([self = shared_from_this()] { self->deliver_packets(); });
 }
 
 void SimulatedSocket::deliver_packets() {
   is_delivery_scheduled_ = false;
-  while (handlers_ && !is_paused_ && !inbox_.empty() && loop_->get_process().is_alive()) {
-    Packet packet = std::move(inbox_.front());
-    inbox_.pop_front();
+  while (handlers_ && !is_paused_ && !receive_queue_.empty() && loop_->get_process().is_alive()) {
+    Packet packet = std::move(receive_queue_.front());
+    receive_queue_.pop_front();
     if (packet.kind == PacketKind::kClose) {
       close_socket();
       handlers_->on_close({ErrorCode::kUnavailable, "the connection was closed or refused"});

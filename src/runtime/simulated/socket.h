@@ -68,7 +68,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   Duration last_arrival_time_{};
   // Packets for this end that are behind a partition, and packets that its loop has not read.
   std::deque<Packet> held_packets_;
-  std::deque<Packet> inbox_;
+  std::deque<Packet> receive_queue_;
   size_t unread_byte_count_ = 0;
   uint64_t received_byte_count_ = 0;
   bool is_delivery_scheduled_ = false;

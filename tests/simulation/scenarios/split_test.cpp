@@ -107,7 +107,7 @@ TEST_F(SplitTest, ModeAndExplicitTimeApplyToEveryPartition) {
   }
 }
 
-TEST_F(SplitTest, CooledDirectoryIsReadWithoutFanOutUntilItChanges) {
+TEST_F(SplitTest, IdleDirectoryIsReadWithoutFanOutUntilItChanges) {
   split_directory(directory_);
   const Attributes before = client_.get_attributes(directory_);
   simulator_.run_for(3 * kIdleTimeout);

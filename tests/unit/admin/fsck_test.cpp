@@ -62,7 +62,7 @@ class FsckTest : public ClusterTest {
     batch->put_value(storage::get_slot_prefix(shard, 0) + std::string(key), value);
     ASSERT_TRUE(is_ok(batch->commit_writes()));
   }
-  void store_row_everywhere(ShardId shard, std::string_view key, std::string_view value) {
+  void store_row_on_all_replicas(ShardId shard, std::string_view key, std::string_view value) {
     for (const NodeInfo& node : connection_->get_map().nodes) store_row(node.id, shard, key, value);
   }
 
@@ -158,13 +158,13 @@ TEST_F(FsckTest, DetectsStalePartitionPermissions) {
 }
 
 TEST_F(FsckTest, DetectsWrongCounters) {
-  store_row_everywhere(get_home_shard(inner_), metadata::make_counters_key(inner_),
-                       encode_value(metadata::PartitionCounters{.entry_count = 7}));
+  store_row_on_all_replicas(get_home_shard(inner_), metadata::make_counters_key(inner_),
+                            encode_value(metadata::PartitionCounters{.entry_count = 7}));
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongPartitionCounters));
 }
 
 TEST_F(FsckTest, DetectsAMalformedRow) {
-  store_row_everywhere(kRootShard, metadata::make_inode_key(InodeId(777'777)), "\xff");
+  store_row_on_all_replicas(kRootShard, metadata::make_inode_key(InodeId(777'777)), "\xff");
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kMalformedRow));
 }
 

@@ -22,7 +22,7 @@ ShardModel::ShardModel(Process& process, const std::string& address)
   endpoint_.register_handler<AwaitLeadershipRequest>(PeerRole::kNode, confirm_leadership);
   endpoint_.register_handler<ShardRequest<FindUnreferencedChunksRequest>>(
       PeerRole::kNode,
-      [this](const auto& call, rpc::CallContext) { return judge_chunks(call.request); });
+      [this](const auto& call, rpc::CallContext) { return classify_chunks(call.request); });
   EXPECT_TRUE(is_ok(process.get_network().listen_on(address)));
 }
 
@@ -35,7 +35,7 @@ void ShardModel::release_chunk(const ChunkReference& chunk) {
   released_chunks_.insert(chunk.id);
 }
 
-Task<Result<std::vector<ChunkVerdict>>> ShardModel::judge_chunks(
+Task<Result<std::vector<ChunkVerdict>>> ShardModel::classify_chunks(
     FindUnreferencedChunksRequest request) {
   ++query_count_;
   std::vector<ChunkVerdict> verdicts;

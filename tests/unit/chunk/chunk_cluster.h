@@ -27,7 +27,7 @@ class ShardModel {
   void release_chunk(const ChunkReference& chunk);
 
  private:
-  Task<Result<std::vector<ChunkVerdict>>> judge_chunks(FindUnreferencedChunksRequest request);
+  Task<Result<std::vector<ChunkVerdict>>> classify_chunks(FindUnreferencedChunksRequest request);
 
   rpc::Endpoint endpoint_;
   std::set<ChunkId> referenced_chunks_;

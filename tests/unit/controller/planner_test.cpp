@@ -126,7 +126,7 @@ TEST_F(PlannerTest, RebuildsASilentNodeOnlyAfterTheTimeoutAndUsesItAgainWhenItRe
   EXPECT_THAT(NodeCounts(map_).leaders, Each(AllOf(Ge(6), Le(10))));
 }
 
-TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostEndangeredGroups) {
+TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostDegradedGroups) {
   create_map(8);
   options_.maximum_moves_per_node = 1;
   finishes_chunk_moves_ = false;
@@ -135,20 +135,20 @@ TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostEndangeredGroups)
     return std::ranges::count_if(nodes, [&](NodeId node) { return silences_.contains(node); });
   };
   const ClusterMap original = map_;
-  const auto endangered_count = std::ranges::count_if(
+  const auto degraded_count = std::ranges::count_if(
       original.chunk_groups, [&](const auto& group) { return count_dead(group.members) == 2; });
   plan_round();
   plan_round();
   std::set<NodeId> destinations;
-  int endangered_move_count = 0;
+  int degraded_move_count = 0;
   for (const ChunkGroupInfo& group : map_.chunk_groups) {
     if (group.leaving_members.empty()) continue;
     EXPECT_EQ(group.leaving_members.size(), 1);
     EXPECT_TRUE(destinations.insert(group.members.back()).second);
-    if (count_dead(original.chunk_groups[group.id.value].members) == 2) ++endangered_move_count;
+    if (count_dead(original.chunk_groups[group.id.value].members) == 2) ++degraded_move_count;
   }
-  ASSERT_GT(endangered_count, 0);
-  EXPECT_GE(endangered_move_count, std::min<int>(endangered_count, 4));
+  ASSERT_GT(degraded_count, 0);
+  EXPECT_GE(degraded_move_count, std::min<int>(degraded_count, 4));
 }
 
 TEST_F(PlannerTest, KeepsTheMembersOfSetsThatCannotBeCopied) {

@@ -23,7 +23,7 @@ TEST_F(NodeTableTest, FileHasOneNodeUntilEveryLookupIsForgotten) {
   nodes_.forget_lookups(node, 1);
   EXPECT_EQ(nodes_.get_node(node).inode, InodeId(20));
   nodes_.forget_lookups(node, 1);
-  EXPECT_EQ(nodes_.get_node_count(), 3);
+  EXPECT_EQ(nodes_.find_node(node), nullptr);
 }
 
 TEST_F(NodeTableTest, RemotelyMovedDirectoryGetsNewNodeOnlyUnderAnotherParent) {

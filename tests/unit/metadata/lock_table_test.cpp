@@ -39,13 +39,13 @@ CO_TEST_F(LockTableTest, SharedClaimsCoexistAndYoungerExclusiveClaimDies) {
 CO_TEST_F(LockTableTest, WaitingOlderClaimIsNotStarvedByYoungerSharedClaims) {
   LockHolder oldest(table_, make_age(1));
   LockHolder holder(table_, make_age(2));
-  LockHolder latecomer(table_, make_age(3));
+  LockHolder later_holder(table_, make_age(3));
   std::optional<Status> oldest_status;
   TaskScope scope;
   CO_ASSERT_OK(co_await acquire_claim(holder, kSharedClaim));
   scope.spawn_task(store_status(acquire_claim(oldest, kExclusiveClaim), oldest_status));
   EXPECT_FALSE(oldest_status.has_value());
-  EXPECT_TRUE(has_error(co_await acquire_claim(latecomer, kSharedClaim), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(co_await acquire_claim(later_holder, kSharedClaim), ErrorCode::kConflict));
   holder.release_locks();
   co_await sleep_for(1ms);
   EXPECT_TRUE(oldest_status.has_value() && oldest_status->has_value());

@@ -55,36 +55,39 @@ class NfsExport : public NfsTest {
     added.is_read_only = is_read_only;
     ASSERT_TRUE(is_ok(
         simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), std::move(added)))));
-    farm_.connect_to(NodeId(1));
-    if (farm_.client == SessionId()) farm_.start_session();
-    const auto reply = farm_.run_compound(PutRootHandleOperation(), LookupOperation{"show"},
-                                          LookupOperation{"shots"}, GetHandleOperation());
+    remote_client_.connect_to(NodeId(1));
+    if (remote_client_.client == SessionId()) remote_client_.start_session();
+    const auto reply =
+        remote_client_.run_compound(PutRootHandleOperation(), LookupOperation{"show"},
+                                    LookupOperation{"shots"}, GetHandleOperation());
     ASSERT_EQ(reply.status, NfsStatus::kOk);
     shots_handle_ = reply.get_result();
   }
 
   InodeId shots_;
   std::string shots_handle_;
-  NfsClient farm_{cluster_, "10.0.0.1"};
+  NfsClient remote_client_{cluster_, "10.0.0.1"};
 };
 
 TEST_F(NfsExport, PeerWithoutAnExportIsRefused) {
-  farm_.connect_to(NodeId(0));
-  farm_.send_record(farm_.make_raw_call(ExchangeIdOperation{.owner = "farm"}).record);
-  EXPECT_EQ(farm_.receive_record().value().get_view(),
+  remote_client_.connect_to(NodeId(0));
+  remote_client_.send_record(
+      remote_client_.make_raw_call(ExchangeIdOperation{.owner = "farm"}).record);
+  EXPECT_EQ(remote_client_.receive_record().value().get_view(),
             encode_xdr(DeniedReplyHeader{1}, AuthStatus::kTooWeak));
 }
 
 TEST_F(NfsExport, PseudoDirectoriesShowOnlyThePathsToExports) {
   export_shots(true);
-  const auto listing =
-      farm_.run_compound(PutRootHandleOperation(), ReadDirectoryOperation{.maximum_size = 4096});
+  const auto listing = remote_client_.run_compound(PutRootHandleOperation(),
+                                                   ReadDirectoryOperation{.maximum_size = 4096});
   ASSERT_EQ(listing.get_result().entries.size(), 1);
   EXPECT_EQ(listing.get_result().entries.front().name, "show");
-  EXPECT_EQ(farm_.run_compound(PutRootHandleOperation(), LookupOperation{"secret"}).status,
+  EXPECT_EQ(remote_client_.run_compound(PutRootHandleOperation(), LookupOperation{"secret"}).status,
             NfsStatus::kNotFound);
-  EXPECT_EQ(farm_.run_compound(PutRootHandleOperation(), NfsClient::make_open("file")).status,
-            NfsStatus::kReadOnly);
+  EXPECT_EQ(
+      remote_client_.run_compound(PutRootHandleOperation(), NfsClient::make_open("file")).status,
+      NfsStatus::kReadOnly);
 }
 
 TEST_F(NfsExport, ReadOnlyExportRefusesEveryChange) {
@@ -93,24 +96,28 @@ TEST_F(NfsExport, ReadOnlyExportRefusesEveryChange) {
   const PutHandleOperation put_shots{shots_handle_};
   const LookupOperation look_up_file{"file"};
   for (const NfsStatus status : {
-           farm_.run_compound(put_shots, NfsClient::make_open("new", kNfsShareRead)).status,
-           farm_.run_compound(put_shots, NfsClient::make_open("file")).status,
-           farm_.run_compound(put_shots, CreateOperation{.name = "new"}).status,
-           farm_.run_compound(put_shots, RemoveOperation{"file"}).status,
-           farm_.run_compound(put_shots, SaveHandleOperation(), RenameOperation{"file", "b"})
+           remote_client_.run_compound(put_shots, NfsClient::make_open("new", kNfsShareRead))
                .status,
-           farm_.run_compound(put_shots, look_up_file, WriteOperation()).status,
-           farm_.run_compound(put_shots, look_up_file, SetAttributesOperation()).status,
+           remote_client_.run_compound(put_shots, NfsClient::make_open("file")).status,
+           remote_client_.run_compound(put_shots, CreateOperation{.name = "new"}).status,
+           remote_client_.run_compound(put_shots, RemoveOperation{"file"}).status,
+           remote_client_
+               .run_compound(put_shots, SaveHandleOperation(), RenameOperation{"file", "b"})
+               .status,
+           remote_client_.run_compound(put_shots, look_up_file, WriteOperation()).status,
+           remote_client_.run_compound(put_shots, look_up_file, SetAttributesOperation()).status,
        }) {
     EXPECT_EQ(status, NfsStatus::kReadOnly);
   }
-  EXPECT_EQ(farm_.run_compound(put_shots, OpenOperation{.name = "file"}).status, NfsStatus::kOk);
+  EXPECT_EQ(remote_client_.run_compound(put_shots, OpenOperation{.name = "file"}).status,
+            NfsStatus::kOk);
 }
 
 TEST_F(NfsExport, RootIsSquashed) {
   export_shots(false);
   const auto create_file = [&] {
-    return farm_.run_compound(PutHandleOperation{shots_handle_}, NfsClient::make_open("file"));
+    return remote_client_.run_compound(PutHandleOperation{shots_handle_},
+                                       NfsClient::make_open("file"));
   };
   EXPECT_EQ(create_file().status, NfsStatus::kAccessDenied);
   ASSERT_TRUE(is_ok(native_.send_copy(
@@ -123,7 +130,7 @@ TEST_F(NfsExport, RootIsSquashed) {
 TEST_F(NfsExport, HandlesDoNotLeadOutOfTheExport) {
   export_shots(false);
   const auto use_handle = [&](std::string_view handle) {
-    return farm_.run_compound(PutHandleOperation{handle}).status;
+    return remote_client_.run_compound(PutHandleOperation{handle}).status;
   };
   for (size_t index = 0; index < shots_handle_.size(); ++index) {
     std::string altered = shots_handle_;
@@ -131,14 +138,16 @@ TEST_F(NfsExport, HandlesDoNotLeadOutOfTheExport) {
     EXPECT_NE(use_handle(altered), NfsStatus::kOk);
   }
   EXPECT_EQ(use_handle(nfs_.open_file("of-another-export").handle), NfsStatus::kStale);
-  EXPECT_EQ(farm_.run_compound(PutHandleOperation{shots_handle_}, LookupParentOperation()).status,
+  EXPECT_EQ(remote_client_.run_compound(PutHandleOperation{shots_handle_}, LookupParentOperation())
+                .status,
             NfsStatus::kNotFound);
 
   native_.create_directory(shots_, "shot");
-  const auto shot = farm_.run_compound(PutHandleOperation{shots_handle_}, LookupOperation{"shot"},
-                                       GetHandleOperation());
+  const auto shot = remote_client_.run_compound(PutHandleOperation{shots_handle_},
+                                                LookupOperation{"shot"}, GetHandleOperation());
   const auto look_up_parent = [&] {
-    return farm_.run_compound(PutHandleOperation{shot.get_result()}, LookupParentOperation())
+    return remote_client_
+        .run_compound(PutHandleOperation{shot.get_result()}, LookupParentOperation())
         .status;
   };
   EXPECT_EQ(look_up_parent(), NfsStatus::kOk);
@@ -153,7 +162,8 @@ TEST_F(NfsExport, RemovalTakesEffectOnOpenConnections) {
       simulator_.run_task(admin::add_export(connection, make_export("/secret", "10.0.0.1")))));
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::remove_export(connection, "/show/shots"))));
   simulator_.run_for(10ms);
-  EXPECT_EQ(farm_.run_compound(PutHandleOperation{shots_handle_}).status, NfsStatus::kStale);
+  EXPECT_EQ(remote_client_.run_compound(PutHandleOperation{shots_handle_}).status,
+            NfsStatus::kStale);
   EXPECT_TRUE(has_error(
       simulator_.run_task(admin::add_export(connection, make_export("/absent", "10.0.0.1"))),
       ErrorCode::kNotFound));

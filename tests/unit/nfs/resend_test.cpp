@@ -60,7 +60,7 @@ TEST_F(NfsResend, OpenWithTruncationSparesTheFileThatTookTheName) {
   }
 }
 
-TEST_F(NfsResend, OpenWithoutCreateSucceedsAgainAfterTheNameIsGone) {
+TEST_F(NfsResend, OpenWithoutCreateSucceedsAgainAfterTheNameIsRemoved) {
   const InodeId inode = native_.create_file(kRootInode, "texture");
   const auto call = nfs_.make_call(PutRootHandleOperation(), OpenOperation{.name = "texture"});
   crash_during_call(call, kAfterCompound);

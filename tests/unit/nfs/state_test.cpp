@@ -148,7 +148,7 @@ TEST_F(NfsState, SequenceRenewsTheLease) {
   EXPECT_TRUE(find_lock_natively(file));
 }
 
-TEST_F(NfsState, SilentClientLosesItsStateAfterTwoMinutesAndIsTold) {
+TEST_F(NfsState, SilentClientLosesItsStateAfterTwoMinutesAndGetsAnError) {
   const OpenedFile file = nfs_.open_file("file");
   lock_range(file);
   nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"file"});

@@ -82,7 +82,7 @@ TEST_F(HostTest, IdleGroupRecoversFromLostMessages) {
   EXPECT_EQ(cluster_.get_history(kShard).applied_payloads.back(), "entry");
 }
 
-TEST_F(HostTest, PausedFollowerDoesNotBlameItsLeader) {
+TEST_F(HostTest, PausedFollowerDoesNotSuspectItsLeader) {
   const Term term = get_term(0);
   for (const bool is_paused : {true, false}) {
     cluster_.get_machine(1).get_process()->set_paused(is_paused);

@@ -234,7 +234,7 @@ CO_TEST_F(EndpointTest, UnusedConnectionIsClosedWithoutFailure) {
   EXPECT_TRUE(is_ok(co_await call_echo()));
 }
 
-CO_TEST_F(EndpointTest, PausedCallerDoesNotBlameThePeer) {
+CO_TEST_F(EndpointTest, PausedCallerDoesNotSuspectThePeer) {
   auto [process, endpoint] = start_client();
   const auto result = start_on_loop(
       process.get_main_loop(), get_server_channel(endpoint).call(EchoRequest{"text", 20s}, 60s));

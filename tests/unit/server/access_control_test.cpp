@@ -178,7 +178,7 @@ TEST_F(AccessControlTest, CredentialNeedsAnExportForItsPathAndNetwork) {
             ErrorCode::kAccessDenied);
 }
 
-TEST_F(AccessControlTest, ClientCannotSpeakForAnotherSession) {
+TEST_F(AccessControlTest, ClientCannotUseAnotherSession) {
   RestrictedClient owner = start_worker("owner", "");
   const SessionId owner_session = owner.session->get_id();
   const Proof owner_proof = owner.host.client.get_proofs().find_session(owner_session);
