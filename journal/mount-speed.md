@@ -127,6 +127,56 @@ the imports and the repeated `ls` above by a third to a half. At a load of 60 it
 comparison, by 13 to 28%, and by 60% for the `stat` in an unleased root. Render workers are saturated, so it was turned off,
 and later replaced by adaptive polling.
 
+**The limit of a mount is 2 ms.** Timed in the daemon, with 8 mounts in one directory, a lookup took 440 to 610 us, a create or a
+rename within a shard 950 to 1,150 us, and a rename across shards 1,600 to 1,840 us. A mount that polled for at most 500 us
+therefore slept through nearly every call. On a quiet machine at 36ffa06, in alternating runs of 2 s:
+
+| Limit of the lanes, the mounts and the log's thread, us | `create_shared`/s | `rename_cross_directory`/s | `publish_frame:4`/s |
+|---|---|---|---|
+| 0, 0, 0 | 4,344, 4,480, 4,079 | 2,086, 2,015, 2,014 | 1,764, 1,781, 1,668 |
+| 500, 500, 0 (before) | 4,510, 5,037, 5,094 | 3,079, 3,529, 3,535 | 1,984, 2,287, 2,040 |
+| **500, 2,000, 0** | 5,424, 5,750, 5,517 | 3,669, 3,709, 3,693 | 2,344, 3,241, 2,782 |
+| 2,000, 500, 0 | 4,648, 5,229, 4,845 | 3,414, 3,796, 3,777 | 2,047, 2,232, 2,766 |
+| 500, 500, 1,000 | 5,017, 5,046, 4,677 | 3,578, 3,701, 3,375 | 2,841, 2,812, 2,027 |
+| 2,000, 2,000, 0 | 5,820, 6,233, 5,623 | 3,595, 3,752, 3,751 | 2,273, 3,151, 2,897 |
+| 2,000, 2,000, 1,000 | 5,553, 6,100, 5,652 | 3,742, 3,824, 3,748 | 2,932, 3,256, 3,062 |
+
+A mount polls while its caller is blocked, so it mostly uses the core that the caller has given up. Longer polling in the
+servers adds 2 to 5% for a core per lane, and was not adopted.
+
+## The roofline of `stat`
+
+A libfuse daemon that answers every lookup and getattr with constants, with timeouts of zero, shows what the kernel allows. It ran
+with the benchmark's 8 mounts, 64 threads and depth, in turn with reelfs at 36ffa06. The virtual CPUs waited 22, 32 and 64 s
+for the host in these rounds of 49 s.
+
+| | `stat`/s |
+|---|---|
+| The empty daemon, 4 threads per mount | 300,919, 274,973, 252,510 |
+| The empty daemon, 1 polling thread | 184,439, 173,303, 174,076 |
+| reelfs | 114,960, 115,015, 105,230 |
+| reelfs, with 1 more thread that writes the replies | 138,528, 136,990, 104,403 |
+| With 2 | 138,678, 147,022, 95,301 |
+| With 3 | 117,077, 106,630, 119,503 |
+
+**Ten times CephFS, 247,000/s, is 90% of what a daemon without a file system reaches.** reelfs is at 66% of the empty daemon with
+one thread. It uses 7 of the 8 mounts, since the benchmark reserves one for writing, and about a fifth of its callers' time goes to
+the first 0.6 s, in which the new directories are too young for a lease. In the daemon's profile 56% is the interrupt that wakes the
+caller, 28% the rest of the kernel, and 10% reelfs.
+
+The reply threads took that wake-up off the event loop, and cut a cached request from 14 to 3 us there. But the callers then waited
+for their own wake-ups instead. At most a quarter more, for two polling cores per mount, was not worth a second reply path.
+
+## The lookups before a create or a rename
+
+They are 42% of the time for which a publish holds the directory's lock: three of about 500 us, beside two commits of 1,050 us.
+Two ways to drop them were rejected without being built:
+
+- **A lease on the name that a session has just created.** A new leader would have to wait out unknown leases before any change,
+  which adds 1.1 s to every failover, or each create would log one more row.
+- **Answering from old state when `/proc` shows the caller inside `rename`.** The daemon cannot tell the last component from the
+  others without reading the caller's memory, and a wrong guess is a wrong `ENOTDIR` or `ENOENT`.
+
 ## Changes whose own gain was not measured
 
 All the figures above include these, and no run on the quiet machine lacks them.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "protocol/lease_coverage.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::client {
@@ -11,6 +10,16 @@ namespace {
 
 constexpr size_t kMaximumTrackedDirectoryCount = 65536;
 constexpr uint64_t kListingKeyHash = 0;
+
+InodeId get_covering_directory(const Attributes& attributes) {
+  return get_lease_directory(attributes.inode, attributes.type, attributes.parent);
+}
+
+// `grant` is that of the covering directory. An inode without links is reclaimed without a recall.
+bool covers_inode(const LeaseGrant& grant, const Attributes& attributes) {
+  return attributes.link_count > 0 &&
+         std::ranges::count(grant.epochs, get_home_shard(attributes.inode), &LeaseEpoch::shard) > 0;
+}
 
 Result<Attributes> answer_lookup(const Credentials& credentials, const CachedLookup& cached) {
   RETURN_IF_ERROR(

@@ -18,7 +18,9 @@ struct MountArguments {
   // stat. It is off because a thread that stalls for 50 ms in the kernel can leave a stale entry,
   // and each recall takes 100 ms. Use it for a mount that only reads. See journal/mount-speed.md.
   bool uses_kernel_cache = false;
-  uint32_t busy_poll_microseconds = 500;
+  // Longer than a commit in a local network, so that its reply and the caller's next request need
+  // no wake-up.
+  uint32_t busy_poll_microseconds = 2000;
   fuse::MountOptions options;
 };
 
