@@ -138,6 +138,11 @@ struct ListedEntry {
 
 // Each call sets the fields that apply to it. A lock conflict is the error kLockConflict.
 struct Outcome {
+  // Omits names that start with a dot, which are not part of a scope.
+  void add_listed_entry(ListedEntry entry) {
+    if (!entry.name.starts_with('.')) entries.push_back(std::move(entry));
+  }
+
   std::optional<Error> error;
   std::optional<ObservedInode> inode;
   // A create without is_exclusive found the entry.

@@ -5,6 +5,7 @@
 
 #include "checker/check_history.h"
 #include "history/posix_mount.h"
+#include "history/provoke_split.h"
 
 namespace reelfs::history {
 namespace {
@@ -16,6 +17,7 @@ constexpr size_t kThreadsPerMount = 128;
 constexpr Duration kGenerationLifetime = 15s;
 // Workers contend for the locks of an absent client until this long after its return.
 constexpr Duration kAbsenceFollowUpTime = 5s;
+constexpr double kSplitProbability = 0.5;
 constexpr Duration kProbeInterval = 100ms;
 constexpr size_t kNfsProbeCount = 6;
 constexpr Duration kProgressTimeout = 3min;
@@ -79,9 +81,7 @@ Task<> Recording::replace_generations() {
   while (!is_finishing_) {
     co_await sleep_for(100ms);
     if (recorder_.get_time() < generation_deadline_) continue;
-    const Status status = co_await start_generation();
-    const bool is_expected = get_history().has_full_disks && has_error(status, ErrorCode::kNoSpace);
-    if (first_failure_ && !is_expected) first_failure_ = status;
+    record_status(co_await start_generation());
   }
   for (checker::WorkloadRun& run : runs_) run.is_stopping = true;
   --running_task_count_;
@@ -96,6 +96,11 @@ Task<Status> Recording::start_workload(const checker::WorkloadFactory& factory,
   for (const Protocol protocol : protocols) {
     ++running_task_count_;
     scope_.spawn_task(run_worker(workload, create_worker(protocol, name)));
+  }
+  const std::vector<InodeId> directories = workload.list_permanent_directories();
+  if (!directories.empty() && random_.generate_bool(kSplitProbability)) {
+    ++running_task_count_;
+    scope_.spawn_task(split_after_delay(random_.choose_element(directories)));
   }
   co_return Status();
 }
@@ -128,6 +133,17 @@ Task<> Recording::run_worker(checker::Workload& workload, std::unique_ptr<checke
   const Status status = co_await workload.run_worker(*worker);
   if (first_failure_) first_failure_ = status;
   --running_task_count_;
+}
+
+Task<> Recording::split_after_delay(InodeId directory) {
+  co_await sleep_for(random_.generate_duration({}, kGenerationLifetime / 2));
+  if (!is_finishing_) record_status(co_await provoke_split(clients_.back(), directory));
+  --running_task_count_;
+}
+
+void Recording::record_status(const Status& status) {
+  const bool is_expected = get_history().has_full_disks && has_error(status, ErrorCode::kNoSpace);
+  if (first_failure_ && !is_expected) first_failure_ = status;
 }
 
 Task<Status> Recording::apply_event(std::string line) {

@@ -47,8 +47,7 @@ Outcome list_entries(int directory) {
     const dirent* entry = readdir(stream);
     if (entry == nullptr) break;
     // A mount does not report link identifiers, so each entry gets its own.
-    if (entry->d_name[0] == '.') continue;
-    outcome.entries.push_back(
+    outcome.add_listed_entry(
         {entry->d_name, InodeId(entry->d_ino), LinkId(outcome.entries.size())});
   }
   // The kernel reports ENOENT for a directory that it knows to be removed.

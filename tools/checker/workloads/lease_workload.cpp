@@ -16,6 +16,9 @@ class LeaseWorkload final : public Workload {
   Task<> read_final_state(Worker& worker) override {
     return record_tree_walk(worker, get_scope(), get_root());
   }
+  [[nodiscard]] std::vector<InodeId> list_permanent_directories() const override {
+    return directories_;
+  }
 
  private:
   static constexpr size_t kDirectoryCount = 6;

@@ -84,7 +84,7 @@ class NfsCaller {
   Task<Outcome> perform_call(const ListCall& call) {
     Outcome outcome;
     const auto add_entry = [&](std::string_view name, InodeId inode) {
-      outcome.entries.push_back({std::string(name), inode, LinkId(outcome.entries.size())});
+      outcome.add_listed_entry({std::string(name), inode, LinkId(outcome.entries.size())});
     };
     const Status status =
         co_await nfs_client::list_directory(session_, get_handle(call.directory), add_entry);

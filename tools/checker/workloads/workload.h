@@ -23,6 +23,10 @@ class Workload {
   Task<Status> run_worker(Worker& worker);
   // Records reads of everything in the scope. Call it after the workers have finished or died.
   virtual Task<> read_final_state(Worker& worker) = 0;
+  // Returns directories whose entries the workers change, and which they never remove.
+  [[nodiscard]] virtual std::vector<InodeId> list_permanent_directories() const {
+    return kind_ == ScopeKind::kFile ? std::vector<InodeId>() : std::vector{root_};
+  }
 
  protected:
   Workload(std::string name, ScopeKind kind) : name_(std::move(name)), kind_(kind) {}
