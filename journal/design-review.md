@@ -85,8 +85,24 @@ field, the log's format is the same, and the sender of each new method tolerates
 
 The NFS cache, which no fault test ran and which repeated the lease logic of the client, was removed after the review.
 
-- A new leader sorts its write-back tables on the event loop, in the scans of its recovery. The effect on a failover was
-  not measured.
 - `raise_file_size` relies on the kernel raising the size before it copies the data, which the FUSE protocol does not
-  promise.
-- Only tests call `resolve_parent`, `Session::create_symlink` and `DirectoryReader::get_block_count`.
+  promise. The protocol has no other way to raise it without touching a page.
+
+# Review after commit 36ffa06
+
+By a model that had written none of the code, with a search for shared runs of lines, for names that only their
+declaration mentions, and through the list of all words in identifiers.
+
+| Checked | Result |
+|---|---|
+| Layers | All includes point downward. |
+| File size | No source file has more than 400 lines. |
+| Repeated logic | Of 212 pairs of runs with six or more lines, 211 only have the same shape, mostly message definitions. One is in a test. |
+| Switches | Product code sets every boolean option. |
+| Functions that only tests call | Four, all removed. |
+| Everyday words | About 20 names, such as `yield_to_rival`, `is_invitation` and `run_episode`, were renamed. |
+| Logging | The mount called `syslog` in three places, and the warnings of the libraries below it went to `/dev/null`. The daemon now has one logger, with a syslog sink. |
+
+A new leader sorts its write-back tables on the event loop, in the scans of its recovery. A table has at most 8 MiB. In a
+loop outside the server, on a busy machine, the first scan of 4 MiB (20,000 rows) took 3.8 to 4.5 ms, and of 16 MiB 18 to
+25 ms. That is small beside an election, so it stays.

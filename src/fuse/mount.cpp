@@ -130,12 +130,13 @@ Result<std::string> resolve_mount_point(const std::string& mount_point) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
   if (error) return make_system_error("use the mount point", mount_point, error.value());
-  if (!std::filesystem::is_directory(path, error)) {
-    return make_system_error("use the mount point", mount_point, ENOTDIR);
-  }
+  // This includes the mount of a killed daemon, which fails the next check with ENOTCONN.
   if (is_reelfs_mount_point(path)) {
     return make_error(ErrorCode::kAlreadyExists,
                       "reelfs is already mounted at {}; unmount it first", mount_point);
+  }
+  if (!std::filesystem::is_directory(path, error)) {
+    return make_system_error("use the mount point", mount_point, error ? error.value() : ENOTDIR);
   }
   return path.string();
 }

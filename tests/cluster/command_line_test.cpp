@@ -25,6 +25,11 @@ TEST_F(CommandLineTest, OptionValuesAreNotMisread) {
   EXPECT_TRUE(expect_failure(init + "a:7000,b:7000", 1, "neither a host name nor an IP address"));
   EXPECT_TRUE(expect_failure(init + "0.0.0.0:7000", 1, "is a wildcard"));
   EXPECT_TRUE(expect_failure(init + "a:7000 >/dev/full", 1, "cannot write to standard output"));
+  EXPECT_TRUE(expect_failure("reelfs init --directory large --node=host{1..100}:7000 >/dev/full", 1,
+                             "cannot write to standard output"));
+  EXPECT_TRUE(expect_failure(
+      "reelfs issue-credentials --directory site --name $'a\\nb' --output-directory b", 1,
+      "no control character"));
 }
 
 TEST_F(CommandLineTest, ConnectionFailuresNameTheirCause) {

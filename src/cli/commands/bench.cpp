@@ -185,8 +185,10 @@ void add_bench_command(CLI::App& app) {
                   "The most sessions that share a connection; 0 is all sessions of an event loop")
       ->check(CLI::Range(0, 1'000'000));
   add_group_options(command, arguments->options);
-  command.add_option("--server", arguments->server_address,
-                     "Send every request through this node whenever it works");
+  command
+      .add_option("--server", arguments->server_address,
+                  "Send every request through this node whenever it works")
+      ->check(create_address_validator());
   command.add_flag("--no-cache", arguments->disables_cache,
                    "Send every read to the cluster, as peak and random-stat always do");
   command.add_flag("--json", arguments->prints_json, "Print one line of JSON");

@@ -1,6 +1,7 @@
 #include "cli/commands/commands.h"
 
 #include <cstdlib>
+#include <system_error>
 
 #include "cli/config/common_keys.h"
 #include "runtime/real/file_descriptor.h"
@@ -11,13 +12,23 @@ namespace {
 // In Error::detail of an error without a message.
 constexpr uint64_t kReportedErrorDetail = UINT64_MAX;
 
+Status run_and_flush_output(const std::function<Status()>& action) {
+  try {
+    RETURN_IF_ERROR(action());
+  } catch (const std::system_error& error) {
+    // fmt::print throws when it fills the buffer and the write fails.
+    if (std::ferror(stdout) == 0) throw;
+    return make_system_error("write to", "standard output", error.code().value());
+  }
+  if (std::fflush(stdout) != 0) return make_system_error("write to", "standard output");
+  return {};
+}
+
 }  // namespace
 
 void set_command_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    Status status = action();
-    if (status && std::fflush(stdout) != 0)
-      status = make_system_error("write to", "standard output");
+    const Status status = run_and_flush_output(action);
     if (status) return;
     if (status.error().detail != kReportedErrorDetail) {
       fmt::print(stderr, "reelfs: {}\n", describe_error(status.error()));

@@ -15,10 +15,21 @@ struct IssueCredentialsArguments {
   std::string export_path;
 };
 
-Status issue_client_credentials(const IssueCredentialsArguments& arguments) {
-  if (std::ranges::any_of(arguments.name, [](unsigned char byte) { return std::iscntrl(byte); })) {
-    return make_error(ErrorCode::kInvalidArgument, "--name contains a control character");
+Status validate_holder_name(const std::string& name) {
+  // The limit of a common name in X.509.
+  constexpr ptrdiff_t kMaximumCharacterCount = 64;
+  const auto starts_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
+  if (std::ranges::count_if(name, starts_character) <= kMaximumCharacterCount &&
+      std::ranges::none_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
+    return {};
   }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--name must have at most {} characters, and no control character",
+                    kMaximumCharacterCount);
+}
+
+Status issue_client_credentials(const IssueCredentialsArguments& arguments) {
+  RETURN_IF_ERROR(validate_holder_name(arguments.name));
   const ClusterDirectory directory(arguments.directory);
   ASSIGN_OR_RETURN(const PeerRole role, parse_role_name(arguments.role));
   if (!arguments.export_path.empty()) {
