@@ -63,16 +63,22 @@ bool Client::FailoverCall::would_hedge_wait(size_t node_index) {
          client_.transfer_limiter_.is_window_full(get_channel(node_index));
 }
 
-// A shard that is answering other requests through the same node has a backlog, which a hedge would
-// join and so double.
+std::optional<TimePoint> Client::FailoverCall::find_last_reply_time(size_t node_index) {
+  if (traits_.is_bulk)
+    return client_.transfer_limiter_.find_last_reply_time(get_channel(node_index));
+  if (!traits_.shard) return std::nullopt;
+  const auto entry = client_.last_reply_times_.find({node_index, *traits_.shard});
+  return entry == client_.last_reply_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+// A shard that is answering other requests through the same node, or a connection that is
+// completing other transfers, has a backlog, which a hedge would join and so double.
 bool Client::FailoverCall::try_postpone_hedge(TimePoint now) {
-  if (!traits_.shard || pending_nodes_.size() != 1 || postponement_count_ == kMaximumPostponements)
-    return false;
-  const auto reply_time = client_.last_reply_times_.find({pending_nodes_.front(), *traits_.shard});
-  if (reply_time == client_.last_reply_times_.end() ||
-      now - reply_time->second > client_.options_.minimum_hedge_delay / 2) {
-    return false;
-  }
+  if (pending_nodes_.size() != 1 || postponement_count_ == kMaximumPostponements) return false;
+  const std::optional<TimePoint> reply_time = find_last_reply_time(pending_nodes_.front());
+  const Duration maximum_age =
+      traits_.is_bulk ? client_.get_hedge_delay(traits_) : client_.options_.minimum_hedge_delay / 2;
+  if (!reply_time || now - *reply_time > maximum_age) return false;
   ++postponement_count_;
   return true;
 }

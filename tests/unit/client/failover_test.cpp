@@ -89,6 +89,19 @@ CO_TEST_F(FailoverTest, HedgesOnCongestedNetworkDoNotMultiplyTransfers) {
   EXPECT_LT(state.read_count, 2 * kReadCount);
 }
 
+CO_TEST_F(FailoverTest, DoesNotHedgeWritesBehindTheBacklogOfAConnectionThatAnswers) {
+  constexpr size_t kWriteCount = 40;
+  const Bytes data(std::string(64 << 10, 'x'));
+  state.mutation_delay = 1500ms;
+  std::vector<Task<Result<WriteResponse>>> writes;
+  while (writes.size() < kWriteCount) {
+    writes.push_back(session_->call(WriteRequest{.offset = 0, .data = data}));
+  }
+  for (const auto& reply : co_await wait_for_all(std::move(writes))) EXPECT_TRUE(is_ok(reply));
+  co_await sleep_for(state.mutation_delay);
+  EXPECT_EQ(state.writes.size(), kWriteCount);
+}
+
 CO_TEST_F(FailoverTest, SendsReadsToLeaderExceptHotOnes) {
   constexpr int kReadCount = 2000;
   state.directory.leader_indexes = {0};
