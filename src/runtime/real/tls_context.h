@@ -2,6 +2,7 @@
 
 #include "runtime/real/credentials.h"
 #include "runtime/real/openssl_support.h"
+#include "runtime/real/vector_gcm_provider.h"
 
 namespace reelfs {
 
@@ -27,7 +28,7 @@ class TlsContext {
 
   [[nodiscard]] std::unique_ptr<TlsSession> create_session() const;
 
-  std::shared_ptr<OSSL_LIB_CTX> library_{OSSL_LIB_CTX_new(), OSSL_LIB_CTX_free};
+  std::shared_ptr<OSSL_LIB_CTX> library_ = create_openssl_library();
   OpenSslPointer<SSL_CTX> context_;
   PeerIdentity own_identity_;
 };
