@@ -142,11 +142,14 @@ rpc::Channel& Client::get_channel(const std::string& address, const Route& route
                    traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
 }
 
+Duration Client::get_minimum_hedge_delay(CallTraits traits) const {
+  return options_.minimum_hedge_delay * (traits.is_bulk ? kBulkHedgeDelayFactor : 1);
+}
+
 Duration Client::get_hedge_delay(CallTraits traits) const {
-  const Duration minimum_delay =
-      options_.minimum_hedge_delay * (traits.is_bulk ? kBulkHedgeDelayFactor : 1);
   return traits.server_wait +
-         std::max(minimum_delay, kHedgeLatencyFactor * average_latencies_[traits.is_bulk ? 1 : 0]);
+         std::max(get_minimum_hedge_delay(traits),
+                  kHedgeLatencyFactor * average_latencies_[traits.is_bulk ? 1 : 0]);
 }
 
 void Client::record_latency(CallTraits traits, Duration latency) {

@@ -149,6 +149,7 @@ class Client {
   bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
   rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
   [[nodiscard]] Duration get_hedge_delay(CallTraits traits) const;
+  [[nodiscard]] Duration get_minimum_hedge_delay(CallTraits traits) const;
   void record_latency(CallTraits traits, Duration latency);
   void suspect_node(size_t node_index);
   Task<> probe_until_restored(size_t node_index, Duration initial_delay);

@@ -76,8 +76,7 @@ std::optional<TimePoint> Client::FailoverCall::find_last_reply_time(size_t node_
 bool Client::FailoverCall::try_postpone_hedge(TimePoint now) {
   if (pending_nodes_.size() != 1 || postponement_count_ == kMaximumPostponements) return false;
   const std::optional<TimePoint> reply_time = find_last_reply_time(pending_nodes_.front());
-  const Duration maximum_age =
-      traits_.is_bulk ? client_.get_hedge_delay(traits_) : client_.options_.minimum_hedge_delay / 2;
+  const Duration maximum_age = client_.get_minimum_hedge_delay(traits_) / 2;
   if (!reply_time || now - *reply_time > maximum_age) return false;
   ++postponement_count_;
   return true;
