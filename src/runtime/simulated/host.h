@@ -6,6 +6,7 @@
 
 #include "runtime/simulated/clock.h"
 #include "runtime/simulated/disk.h"
+#include "runtime/simulated/packet_queue.h"
 #include "runtime/simulated/process.h"
 
 namespace reelfs {
@@ -19,6 +20,7 @@ class SimulatedHost {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   SimulatedDisk& get_data_disk() { return data_disk_; }
   SimulatedDisk& get_volatile_disk() { return volatile_disk_; }
+  PacketQueue& get_packet_queue() { return packet_queue_; }
   [[nodiscard]] const SimulatedClock& get_clock() const { return clock_; }
   // For logs and checkers. Simulated programs use the clock of their loop.
   [[nodiscard]] Duration get_true_time() const;
@@ -64,6 +66,7 @@ class SimulatedHost {
   SimulatedClock clock_;
   SimulatedDisk data_disk_;
   SimulatedDisk volatile_disk_;
+  PacketQueue packet_queue_;
   Duration disk_latency_ = 300us;
   bool is_disk_stalled_ = false;
   bool is_powered_ = true;

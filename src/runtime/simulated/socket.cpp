@@ -107,7 +107,9 @@ void SimulatedSocket::reset_connection() {
 void SimulatedSocket::send_frame(std::string frame) {
   if (is_closed_ || is_abandoned_) return;
   network_.get_scheduler().extend_digest(compute_crc32c(frame));
-  const Packet packet{PacketKind::kFrame, Bytes(std::move(frame))};
+  const Duration now = network_.get_scheduler().get_time();
+  const Packet packet{PacketKind::kFrame, Bytes(std::move(frame)),
+                      std::exchange(last_send_time_, now) == now};
   const NetworkConditions& conditions = network_.get_conditions(host_, *peer_host_);
   Random& random = network_.get_scheduler().get_random();
   if (random.generate_bool(conditions.reset_probability)) reset_connection();
@@ -125,7 +127,7 @@ void SimulatedSocket::send_packet(Packet packet, bool is_reordered) {
   const Duration delay =
       random.generate_duration(conditions.minimum_delay, conditions.maximum_delay);
   Duration arrival_time =
-      std::max(scheduler.get_time() + delay, peer_->last_arrival_time_) + transfer_time;
+      std::max(charge_packet(packet) + delay, peer_->last_arrival_time_) + transfer_time;
   if (is_reordered) {
     arrival_time += random.generate_duration({}, conditions.maximum_reorder_delay);
   } else {
@@ -134,8 +136,27 @@ void SimulatedSocket::send_packet(Packet packet, bool is_reordered) {
   peer_->unread_byte_count_ += packet.frame.size();
   scheduler.schedule_event(arrival_time - scheduler.get_time(),
                            [receiver = peer_, packet = std::move(packet)]() mutable {
-                             receiver->receive_packet(std::move(packet));
+                             receiver->queue_arrived_packet(std::move(packet));
                            });
+}
+
+Duration SimulatedSocket::charge_packet(const Packet& packet) {
+  PacketQueue& queue = host_.get_packet_queue();
+  const Duration now = network_.get_scheduler().get_time();
+  if (packet.kind == PacketKind::kOpen) handshake_end_time_ = queue.add_handshake(now);
+  return std::max(queue.add_packets(now, packet.is_batched ? 0 : 1), handshake_end_time_);
+}
+
+void SimulatedSocket::queue_arrived_packet(Packet packet) {
+  Scheduler& scheduler = network_.get_scheduler();
+  if (!host_.get_packet_queue().has_costs()) {
+    receive_packet(std::move(packet));
+    return;
+  }
+  const Duration delay = charge_packet(packet) - scheduler.get_time();
+  scheduler.schedule_event(delay, [self = shared_from_this(), packet = std::move(packet)]() mutable {
+    self->receive_packet(std::move(packet));
+  });
 }
 
 void SimulatedSocket::receive_packet(Packet packet) {

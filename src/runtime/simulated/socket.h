@@ -41,11 +41,16 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   struct Packet {
     PacketKind kind = PacketKind::kFrame;
     Bytes frame;
+    // Set for a frame that shares the costs of the previous one.
+    bool is_batched = false;
   };
 
   void send_frame(std::string frame);
   void send_packet(Packet packet, bool is_reordered = false);
+  // Returns the time at which this end's host has processed `packet`.
+  Duration charge_packet(const Packet& packet);
   // Called on the receiving end.
+  void queue_arrived_packet(Packet packet);
   void receive_packet(Packet packet);
   void process_packet(Packet packet);
   void accept_connection();
@@ -65,6 +70,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::string peer_address_;
   std::optional<Connection::Handlers> handlers_;
 
+  Duration handshake_end_time_{};
+  Duration last_send_time_ = Duration::min();
   Duration last_arrival_time_{};
   // Packets for this end that are behind a partition, and packets that its loop has not read.
   std::deque<Packet> held_packets_;

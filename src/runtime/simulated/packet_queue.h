@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace reelfs {
+
+// The CPU time that a host spends on each packet and handshake, incoming or outgoing.
+struct PacketCosts {
+  // Frames that are sent on one connection at one instant share a packet.
+  Duration packet{};
+  Duration handshake{};
+};
+
+// A host processes its packets one at a time, in order, and beside them its handshakes.
+class PacketQueue {
+ public:
+  void set_costs(const PacketCosts& costs) { costs_ = costs; }
+  [[nodiscard]] bool has_costs() const { return costs_.packet + costs_.handshake > Duration(); }
+
+  // Both return the time at which the work is finished.
+  Duration add_packets(Duration now, int packet_count) {
+    return packet_end_time_ = std::max(packet_end_time_, now) + (packet_count * costs_.packet);
+  }
+  Duration add_handshake(Duration now) {
+    constexpr int kPacketsPerHandshake = 6;
+    const Duration start_time = add_packets(now, kPacketsPerHandshake);
+    return handshake_end_time_ = std::max(handshake_end_time_, start_time) + costs_.handshake;
+  }
+
+ private:
+  PacketCosts costs_;
+  Duration packet_end_time_{};
+  Duration handshake_end_time_{};
+};
+
+}  // namespace reelfs
