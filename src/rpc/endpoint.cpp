@@ -9,6 +9,15 @@ namespace {
 
 constexpr int kHeartbeatsPerSilenceTimeout = 4;
 
+Task<Result<Bytes>> relay_request(Channel& channel, RelayRequest request) {
+  // Otherwise each sender would wait for the silence timeout again.
+  if (!channel.is_healthy()) {
+    co_return make_error(ErrorCode::kUnavailable, "the relay cannot reach {}", request.address);
+  }
+  co_return co_await channel.call_encoded(
+      request.method, allocate_frame().append(request.payload.get_view()), request.timeout);
+}
+
 }  // namespace
 
 Endpoint::Endpoint(Network& network, Options options)
@@ -19,10 +28,9 @@ Endpoint::Endpoint(Network& network, Options options)
       server_(std::make_shared<Server>(clock_, options_.limits,
                                        options_.silence_timeout / kHeartbeatsPerSilenceTimeout)) {
   if (!options_.lane) return;
-  register_handler<RelayRequest>(PeerRole::kNode, [this](const RelayRequest& request, CallContext) {
-    return get_channel(request.address, *options_.lane, TrafficClass::kMetadata)
-        .call_encoded(request.method, allocate_frame().append(request.payload.get_view()),
-                      request.timeout);
+  register_handler<RelayRequest>(PeerRole::kNode, [this](RelayRequest request, CallContext) {
+    Channel& channel = get_channel(request.address, *options_.lane, TrafficClass::kMetadata);
+    return relay_request(channel, std::move(request));
   });
   network.accept_connections(
       *options_.lane, [weak_server = std::weak_ptr(server_)](std::unique_ptr<Connection> accepted) {

@@ -1,4 +1,4 @@
-// Calls through a third node, for two nodes that reach the cluster but not each other.
+// Calls through a third node, for two nodes that have no working connection to each other.
 #pragma once
 
 #include <string>

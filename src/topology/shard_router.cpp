@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/test_hooks.h"
+#include "topology/relay_grid.h"
 
 namespace reelfs {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 // How long a replica holds an AwaitLeadershipRequest, and so the period of a search.
 constexpr Duration kLeadershipWaitTime = 500ms;
 constexpr Duration kReplicaRetryDelay = 20ms;
+// A grid relay refuses at once while its destination is down, and serves many senders.
+constexpr Duration kGridRetryDelay = 100ms;
+// After this many refusals a search tries the next grid relay, which may need a new connection.
+constexpr size_t kRefusalsPerGridRelay = 3;
 constexpr Duration kMapPollInterval = 20ms;
 constexpr Duration kInitialBackoff = 1ms;
 constexpr uint32_t kMaximumBackoffDoublings = 7;
@@ -38,38 +43,39 @@ bool ShardRouter::is_shard_reachable(ShardId shard) const {
   const size_t index = get_route_index(shard);
   if (index >= routes_.size() || routes_[index] == nullptr) return true;
   Route& route = *routes_[index];
-  if (route.channel != nullptr) return check_route(route);
+  if (route.path.is_known()) return route.path.check_health();
   return !route.is_searching &&
          get_loop().get_time() - route.last_failure_time > kUnreachableHintLifetime;
 }
 
 void ShardRouter::set_leader(ShardId shard, NodeId leader) {
-  Route* route = find_route(shard);
-  if (route == nullptr) return;
-  route->channel = find_channel(shard, leader);
-  route->relay = nullptr;
-  ++route->generation;
-  route->waiting_calls.notify_all();
-  route->search.notify_all();
+  if (Route* route = find_route(shard))
+    set_path(*route, find_path(leader, get_map().get_lane(shard)));
 }
 
-bool ShardRouter::check_route(Route& route) {
-  if (route.channel == nullptr) return false;
-  if (!route.channel->is_healthy()) return route.relay != nullptr && route.relay->is_healthy();
-  route.relay = nullptr;
+void ShardRouter::set_path(Route& route, Path path) {
+  route.path = path;
+  ++route.generation;
+  route.waiting_calls.notify_all();
+  route.search.notify_all();
+}
+
+bool ShardRouter::Path::check_health() {
+  if (!is_known()) return false;
+  if (is_grid_relay || !channel->is_healthy()) return relay != nullptr && relay->is_healthy();
+  relay = nullptr;
   return true;
 }
 
 void ShardRouter::copy_route(Call& call) {
-  call.channel = call.route->channel;
-  call.relay = call.route->relay;
+  call.path = call.route->path;
   call.generation = call.route->generation;
 }
 
 bool ShardRouter::select_channel(Call& call) {
   if (call.failure_count > 0) return false;
   call.route = find_route(call.shard);
-  if (call.route == nullptr || !check_route(*call.route)) return false;
+  if (call.route == nullptr || !call.route->path.check_health()) return false;
   copy_route(call);
   return true;
 }
@@ -78,14 +84,14 @@ Task<Status> ShardRouter::wait_for_channel(Call& call) {
   if (call.route == nullptr) CO_RETURN_IF_ERROR(co_await wait_for_shard_in_map(call));
   Route& route = *call.route;
   if (call.failure_count > 1) co_await sleep_for(choose_backoff(call.failure_count));
-  discard_unhealthy_channel(route);
+  discard_unhealthy_path(route);
   while ((call.remaining = call.deadline - get_loop().get_time()) > Duration::zero()) {
-    if (route.channel != nullptr) {
+    if (route.path.is_known()) {
       copy_route(call);
       co_return Status();
     }
     if (!route.is_searching) searches_.spawn_task(search_leader(route));
-    if (route.channel == nullptr) co_await route.waiting_calls.wait_for(call.remaining);
+    if (!route.path.is_known()) co_await route.waiting_calls.wait_for(call.remaining);
   }
   record_coverage("topology.shard_timeout");
   co_return make_error(ErrorCode::kUnavailable, "shard {} has no leader that answers{}{}",
@@ -114,7 +120,7 @@ void ShardRouter::record_failure(Call& call, Error error) {
   ++call.failure_count;
   Route& route = *call.route;
   if (route.generation == call.generation) {
-    route.channel = nullptr;
+    route.path = {};
     route.last_failure_time = get_loop().get_time();
     if (error.code == ErrorCode::kNotLeader && error.detail != 0) {
       route.hinted_leader = NodeId(error.detail - 1);
@@ -133,28 +139,44 @@ ShardRouter::Route* ShardRouter::find_route(ShardId shard) {
   if (index >= routes_.size()) routes_.resize(index + 1);
   routes_[index] = std::make_unique<Route>();
   routes_[index]->shard = shard;
-  routes_[index]->channel = find_channel(shard, info->replicas.front());
+  routes_[index]->path = find_path(info->replicas.front(), get_map().get_lane(shard));
   return routes_[index].get();
 }
 
-rpc::Channel* ShardRouter::find_channel(ShardId shard, NodeId node) {
+rpc::Channel* ShardRouter::find_channel(NodeId node, LaneIndex lane) {
   const NodeInfo* info = get_map().find_node(node);
   if (info == nullptr) return nullptr;
-  return &endpoint_.get_channel(info->address, get_map().get_lane(shard),
-                                rpc::TrafficClass::kMetadata);
+  return &endpoint_.get_channel(info->address, lane, rpc::TrafficClass::kMetadata);
+}
+
+ShardRouter::Path ShardRouter::find_path(NodeId node, LaneIndex lane, size_t first_relay_index) {
+  rpc::Channel* channel = find_channel(node, lane);
+  if (channel == nullptr || own_node_ == kNoNode || node == own_node_ ||
+      (get_map().nodes.size() <= kMaximumFullMeshNodeCount &&
+       !should_force_path("topology.relay_through_grid"))) {
+    return {channel};
+  }
+  const std::vector<NodeId> relays = list_grid_relays(get_map(), own_node_, node);
+  for (size_t step = 0; step < relays.size(); ++step) {
+    rpc::Channel* relay = find_channel(relays[(first_relay_index + step) % relays.size()], lane);
+    if (relay == channel) break;
+    if (relay->is_healthy()) return {channel, relay, true};
+  }
+  return {channel};
 }
 
 rpc::Channel* ShardRouter::find_relay(ShardId shard) {
   if (own_node_ == kNoNode) return nullptr;
   const std::vector<NodeId>& replicas = get_map().find_shard(shard)->replicas;
   const NodeId node = replicas[get_loop().generate_random() % replicas.size()];
-  rpc::Channel* channel = node == own_node_ ? nullptr : find_channel(shard, node);
+  rpc::Channel* channel =
+      node == own_node_ ? nullptr : find_channel(node, get_map().get_lane(shard));
   return channel != nullptr && channel->is_healthy() ? channel : nullptr;
 }
 
-void ShardRouter::discard_unhealthy_channel(Route& route) {
-  if (route.channel == nullptr || check_route(route)) return;
-  route.channel = nullptr;
+void ShardRouter::discard_unhealthy_path(Route& route) {
+  if (!route.path.is_known() || route.path.check_health()) return;
+  route.path = {};
   route.last_failure_time = get_loop().get_time();
 }
 
@@ -170,34 +192,38 @@ Task<> ShardRouter::search_leader(Route& route) {
     }
     TaskScope polls;
     for (const NodeId node : candidates) polls.spawn_task(poll_replica(route, node));
-    if (route.channel == nullptr) co_await route.search.wait_for(2 * kLeadershipWaitTime);
-  } while (route.channel == nullptr && !route.waiting_calls.is_empty());
+    if (!route.path.is_known()) co_await route.search.wait_for(2 * kLeadershipWaitTime);
+  } while (!route.path.is_known() && !route.waiting_calls.is_empty());
   route.is_searching = false;
-  if (route.channel == nullptr) route.last_failure_time = get_loop().get_time();
+  if (!route.path.is_known()) route.last_failure_time = get_loop().get_time();
 }
 
 Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
-  rpc::Channel* channel = find_channel(route.shard, node);
-  while (channel != nullptr) {
+  size_t refusal_count = 0;
+  while (true) {
     const TimePoint start_time = get_loop().get_time();
-    rpc::Channel* relay = channel->is_healthy() ? nullptr : find_relay(route.shard);
-    if (relay != nullptr || channel->is_healthy()) {
-      const Result<rpc::Empty> answer = co_await send_request(
-          *channel, relay, AwaitLeadershipRequest{route.shard, kLeadershipWaitTime},
-          2 * kLeadershipWaitTime);
+    Duration retry_delay = kReplicaRetryDelay;
+    Path path =
+        find_path(node, get_map().get_lane(route.shard), refusal_count / kRefusalsPerGridRelay);
+    if (!path.is_known()) co_return;
+    if (!path.check_health()) path.relay = find_relay(route.shard);
+    if (path.check_health()) {
+      const Result<rpc::Empty> answer = co_await path.send_request(
+          AwaitLeadershipRequest{route.shard, kLeadershipWaitTime}, 2 * kLeadershipWaitTime);
       if (answer.has_value()) {
-        set_leader(route.shard, node);
-        route.relay = relay;
-        if (relay != nullptr) record_coverage("topology.leader_reached_by_relay");
+        set_path(route, path);
+        if (path.relay != nullptr && !path.is_grid_relay)
+          record_coverage("topology.leader_reached_by_relay");
         co_return;
       }
       if (answer.error().code == ErrorCode::kNotLeader && answer.error().detail != 0) {
         route.hinted_leader = NodeId(answer.error().detail - 1);
+      } else if (path.is_grid_relay && answer.error().code == ErrorCode::kUnavailable) {
+        ++refusal_count;
+        retry_delay = kGridRetryDelay;
       }
     }
-    if (get_loop().get_time() - start_time < kReplicaRetryDelay) {
-      co_await sleep_for(kReplicaRetryDelay);
-    }
+    if (get_loop().get_time() - start_time < retry_delay) co_await sleep_for(retry_delay);
   }
 }
 

@@ -48,7 +48,8 @@ inline constexpr NodeId kNoNode{std::numeric_limits<uint32_t>::max()};
 // When a call fails, one search per shard leaves an AwaitLeadershipRequest at every replica, and
 // all calls to that shard wait for it. The winner of the election answers at once, so failover
 // needs no polling, and its cost does not depend on the number of waiting calls. A replica that
-// this node cannot reach is asked through another one, which then relays the calls.
+// this node cannot reach is asked through another one, which then relays the calls. In a large
+// cluster, calls are relayed in any case (relay_grid.h).
 class ShardRouter {
  public:
   ShardRouter(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node);
@@ -62,11 +63,18 @@ class ShardRouter {
     Call call{.shard = shard, .deadline = get_loop().get_time() + timeout, .remaining = timeout};
     while (true) {
       if (!select_channel(call)) CO_RETURN_IF_ERROR(co_await wait_for_channel(call));
-      auto response = co_await send_request(*call.channel, call.relay,
-                                            ShardRequest<Request>{shard, request}, call.remaining);
+      auto response =
+          co_await call.path.send_request(ShardRequest<Request>{shard, request}, call.remaining);
       if (response.has_value() || !is_routing_failure(response.error().code)) co_return response;
       record_failure(call, std::move(response.error()));
     }
+  }
+
+  // Sends `request` once, to a node that is in the map.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node(NodeId node, LaneIndex lane, Request request,
+                                                     Duration timeout) {
+    return find_path(node, lane).send_request(std::move(request), timeout);
   }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
@@ -78,13 +86,30 @@ class ShardRouter {
   void set_leader(ShardId shard, NodeId leader);
 
  private:
+  // How requests reach one lane of a node.
+  struct Path {
+    template <typename Request>
+    [[nodiscard]] Task<Result<typename Request::Response>> send_request(Request request,
+                                                                        Duration timeout) const {
+      return relay == nullptr ? channel->call(std::move(request), timeout)
+                              : relay->relay_call(*channel, request, timeout);
+    }
+    [[nodiscard]] bool is_known() const { return channel != nullptr; }
+    // Returns whether the first hop works. Drops a relay that is no longer needed.
+    bool check_health();
+
+    rpc::Channel* channel = nullptr;
+    // Set if another node passes the requests on.
+    rpc::Channel* relay = nullptr;
+    // False if `relay` is only used while `channel` does not work.
+    bool is_grid_relay = false;
+  };
+
   struct Route {
     ShardId shard;
-    // The channel to the presumed leader, or nullptr if a search must find one.
-    rpc::Channel* channel = nullptr;
-    // Set while `channel` does not work and another node passes the calls on.
-    rpc::Channel* relay = nullptr;
-    // Counts assignments of `channel`, so that a late failure does not discard a newer leader.
+    // To the presumed leader. Unknown if a search must find one.
+    Path path;
+    // Counts assignments of `path`, so that a late failure does not discard a newer leader.
     uint64_t generation = 0;
     // A probable leader that the map may not list as a replica.
     std::optional<NodeId> hinted_leader;
@@ -100,8 +125,7 @@ class ShardRouter {
     TimePoint deadline;
     Duration remaining{};
     Route* route = nullptr;
-    rpc::Channel* channel = nullptr;
-    rpc::Channel* relay = nullptr;
+    Path path;
     uint64_t generation = 0;
     uint32_t failure_count = 0;
     std::string last_failure;
@@ -112,19 +136,9 @@ class ShardRouter {
            code == ErrorCode::kTimeout;
   }
 
-  template <typename Request>
-  static Task<Result<typename Request::Response>> send_request(rpc::Channel& channel,
-                                                               rpc::Channel* relay, Request request,
-                                                               Duration timeout) {
-    return relay == nullptr ? channel.call(std::move(request), timeout)
-                            : relay->relay_call(channel, request, timeout);
-  }
-
-  // Returns whether the route has a working channel or relay. Drops a relay that is no longer
-  // needed.
-  static bool check_route(Route& route);
+  static void set_path(Route& route, Path path);
   static void copy_route(Call& call);
-  // Sets call.channel and returns true if a first attempt can be sent without waiting.
+  // Sets call.path and returns true if a first attempt can be sent without waiting.
   bool select_channel(Call& call);
   Task<Status> wait_for_channel(Call& call);
   Task<Status> wait_for_shard_in_map(Call& call);
@@ -132,10 +146,13 @@ class ShardRouter {
 
   // Returns nullptr for a shard that is not in the map.
   Route* find_route(ShardId shard);
-  rpc::Channel* find_channel(ShardId shard, NodeId node);
+  // Returns nullptr for a node that is not in the map.
+  rpc::Channel* find_channel(NodeId node, LaneIndex lane);
+  // Takes the first grid relay that works, from `first_relay_index` on.
+  Path find_path(NodeId node, LaneIndex lane, size_t first_relay_index = 0);
   // Returns a working channel to a random replica of `shard` on another node, or nullptr.
   rpc::Channel* find_relay(ShardId shard);
-  static void discard_unhealthy_channel(Route& route);
+  static void discard_unhealthy_path(Route& route);
   Task<> search_leader(Route& route);
   Task<> poll_replica(Route& route, NodeId node);
 

@@ -167,14 +167,12 @@ Task<> LeaseTable::run_recall(LeaseKey key) {
 }
 
 Task<> LeaseTable::recall_from_broker(LeaseKey key, LeaseBrokerAddress broker, TimePoint expiry) {
-  const ShardRouter& router = leader_.get_router();
+  ShardRouter& router = leader_.get_router();
   if (broker.node.value < router.get_map().nodes.size()) {
-    rpc::Channel& channel =
-        router.get_endpoint().get_channel(router.get_map().nodes[broker.node.value].address,
-                                          broker.lane, rpc::TrafficClass::kMetadata);
     const auto send_recall = [&]<LeaseScope kScope> {
-      return channel.call(RecallLeaseRequest<kScope>{key.directory, broker.incarnation},
-                          expiry - get_loop().get_time());
+      return router.call_node(broker.node, broker.lane,
+                              RecallLeaseRequest<kScope>{key.directory, broker.incarnation},
+                              expiry - get_loop().get_time());
     };
     if (co_await visit_lease_scope(key.scope, send_recall)) {
       record_coverage("lease.recalled");
