@@ -12,7 +12,15 @@ namespace {
 constexpr int kTicksPerSilenceTimeout = 6;
 // A silent connection is kept at first, because a paused peer resumes it without a handshake. It is
 // replaced later, because TCP retransmits slowly after a long partition.
-constexpr int kSilenceTimeoutsPerConnection = 4;
+constexpr int kSilenceTimeoutsPerConnection = 3;
+// Each silence doubles the timeout, until the peer has answered promptly for kSlowPeerDuration.
+// Otherwise no call to an overloaded peer would last until its answer, and every one be resent.
+constexpr int kMaximumSilenceDoublings = 2;
+constexpr Duration kSlowPeerDuration = 2s;
+// Consensus has few connections and must resume soon after a partition, so its timeout is constant.
+constexpr int kSilenceTimeoutsPerConsensusConnection = 4;
+// Pacing starts when this many calls are older than a tick. One long poll does not start it.
+constexpr size_t kSlowCallsForPacing = 4;
 constexpr Duration kMinimumReconnectDelay = 5ms;
 constexpr Duration kMaximumReconnectDelay = 100ms;
 // One-way messages have no responses that would prove that their connection works.
@@ -25,10 +33,11 @@ constexpr Duration kIdleCheckPeriod = 1min;
 }  // namespace
 
 Channel::Channel(const ChannelEnvironment& environment, std::string address, LaneIndex lane,
-                 Server* local_server)
+                 TrafficClass traffic_class, Server* local_server)
     : environment_(environment),
       address_(std::move(address)),
       lane_(lane),
+      traffic_class_(traffic_class),
       local_server_(local_server),
       calls_(environment.loop) {}
 
@@ -92,12 +101,17 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
     if (idle_timer_ == TimerId()) schedule_idle_check();
   }
   has_sent_since_idle_check_ = true;
-  if (connection_->get_unsent_byte_count() >= environment_.maximum_unsent_bytes) {
+  if (connection_->get_unsent_byte_count() + (pacer_ ? pacer_->get_held_byte_count() : 0) >=
+      environment_.maximum_unsent_bytes) {
     return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
   }
   header.hybrid_time = environment_.clock.get_time();
   write_frame_header(header, frame.text);
-  connection_->send_frame(std::move(frame));
+  if (pacer_) {
+    pacer_->send_frame(std::move(frame));
+  } else {
+    connection_->send_frame(std::move(frame));
+  }
   return {};
 }
 
@@ -109,6 +123,10 @@ void Channel::receive_frame(const Bytes& frame) {
                      fmt::format("connection to {}: {}", address_, header.error().message)});
     return;
   }
+  if (silence_doubling_count_ > 0 &&
+      (failure_ || silent_tick_count_ >= kTicksPerSilenceTimeout / 2)) {
+    slow_answer_time_ = environment_.loop.get_time();
+  }
   failure_.reset();
   reconnect_delay_ = {};
   is_answer_expected_ = false;
@@ -116,6 +134,7 @@ void Channel::receive_frame(const Bytes& frame) {
   silent_tick_count_ = 0;
   silence_timeout_count_ = 0;
   environment_.clock.observe_time(header->hybrid_time);
+  if (header->kind == FrameKind::kProbeReply && pacer_) pacer_->record_probe_reply();
   if (header->kind != FrameKind::kResponse) return;
   if (PendingCall* call = calls_.find_call(header->call)) {
     call->complete_call(frame.get_slice(kFrameHeaderSize));
@@ -126,10 +145,13 @@ void Channel::handle_close(const Error& cause) {
   is_peer_untrusted_ = cause.code == ErrorCode::kUnauthenticated;
   drop_connection({ErrorCode::kUnavailable,
                    fmt::format("connection to {} failed: {}", address_, describe_error(cause))});
+  // A reset by a rebooted peer need not wait for a whole tick before the next probe.
+  if (tick_timer_ != TimerId()) schedule_tick(next_connect_time_ - environment_.loop.get_time());
   if (close_handler_) close_handler_();
 }
 
 void Channel::drop_connection(const Error& error) {
+  pacer_.reset();
   connection_.reset();
   received_byte_count_ = 0;
   silent_tick_count_ = 0;
@@ -150,6 +172,7 @@ void Channel::schedule_idle_check() {
   idle_timer_ = environment_.loop.start_timer(kIdleCheckPeriod, [this] {
     idle_timer_ = TimerId();
     if (!std::exchange(has_sent_since_idle_check_, false) && calls_.is_empty()) {
+      pacer_.reset();
       connection_.reset();
       received_byte_count_ = 0;
     }
@@ -166,18 +189,23 @@ void Channel::start_monitoring() {
   if (tick_timer_ != TimerId()) return;
   silent_tick_count_ = 0;
   if (connection_) received_byte_count_ = connection_->get_received_byte_count();
-  schedule_tick();
+  schedule_tick(get_tick_interval());
 }
 
-void Channel::schedule_tick() {
-  const Duration interval = environment_.silence_timeout / kTicksPerSilenceTimeout;
-  tick_due_time_ = environment_.loop.get_time() + interval;
-  tick_timer_ = environment_.loop.start_timer(interval, [this] { handle_tick(); });
+Duration Channel::get_tick_interval() const {
+  return environment_.silence_timeout / kTicksPerSilenceTimeout;
+}
+
+void Channel::schedule_tick(Duration delay) {
+  environment_.loop.cancel_timer(tick_timer_);
+  tick_due_time_ = environment_.loop.get_time() + delay;
+  tick_timer_ = environment_.loop.start_timer(delay, [this] { handle_tick(); });
 }
 
 void Channel::handle_tick() {
   tick_timer_ = TimerId();
   const TimePoint now = environment_.loop.get_time();
+  update_pacing();
   const bool is_probed_in_background = failure_ && now < background_probe_end_time_;
   if (calls_.is_empty() && !is_answer_expected_ && !is_probed_in_background) return;
 
@@ -186,27 +214,57 @@ void Channel::handle_tick() {
     silent_tick_count_ = 0;
   } else {
     // After a late tick the peer's answer may be waiting unread in the socket.
-    const bool is_late =
-        now - tick_due_time_ > environment_.silence_timeout / kTicksPerSilenceTimeout;
+    const bool is_late = now - tick_due_time_ > get_tick_interval();
     if (connection_ && !is_late) count_silent_tick();
     // One probe per silence timeout: more would add load to a peer that is slow from overload.
-    if (!connection_ || silent_tick_count_ == 1) {
-      static_cast<void>(send_frame({FrameKind::kProbe}, allocate_frame()));
-    }
+    if (!connection_ || (silent_tick_count_ % kTicksPerSilenceTimeout == 1 && !pacer_))
+      send_probe();
   }
-  schedule_tick();
+  schedule_tick(get_tick_interval());
+}
+
+void Channel::update_pacing() {
+  const CallId last_old_call = std::exchange(last_call_before_tick_, calls_.get_last_id());
+  if (connection_ && traffic_class_ == TrafficClass::kMetadata &&
+      calls_.has_calls_up_to(last_old_call, kSlowCallsForPacing)) {
+    record_coverage("rpc.frames_paced");
+    if (!pacer_) pacer_.emplace(environment_.loop, *connection_);
+    if (!pacer_->is_probe_outstanding()) send_probe();
+  } else if (pacer_) {
+    pacer_->send_held_frames();
+    pacer_.reset();
+  }
+}
+
+void Channel::send_probe() {
+  if (send_frame({FrameKind::kProbe}, allocate_frame()) && pacer_) {
+    // Holding the probe would add the send interval to the round trip.
+    pacer_->send_held_frames();
+    pacer_->record_probe();
+  }
 }
 
 void Channel::count_silent_tick() {
-  if (++silent_tick_count_ < kTicksPerSilenceTimeout) return;
+  if (silent_tick_count_ == 0 && !failure_ &&
+      environment_.loop.get_time() - slow_answer_time_ > kSlowPeerDuration) {
+    silence_doubling_count_ = 0;
+  }
+  if (++silent_tick_count_ < kTicksPerSilenceTimeout << silence_doubling_count_) return;
   record_coverage("rpc.silent_peer");
   silent_tick_count_ = 0;
   is_answer_expected_ = false;
-  const Error error{ErrorCode::kUnavailable, fmt::format("{} has not answered for {} ms", address_,
-                                                         environment_.silence_timeout / 1ms)};
+  const Error error{ErrorCode::kUnavailable,
+                    fmt::format("{} has not answered for {} ms", address_,
+                                (environment_.silence_timeout / 1ms) << silence_doubling_count_)};
   failure_ = error;
   calls_.fail_calls(error);
-  if (++silence_timeout_count_ >= kSilenceTimeoutsPerConnection) drop_connection(error);
+  const bool is_consensus = traffic_class_ == TrafficClass::kConsensus;
+  if (!is_consensus && silence_doubling_count_ < kMaximumSilenceDoublings)
+    ++silence_doubling_count_;
+  if (++silence_timeout_count_ >=
+      (is_consensus ? kSilenceTimeoutsPerConsensusConnection : kSilenceTimeoutsPerConnection)) {
+    drop_connection(error);
+  }
 }
 
 }  // namespace reelfs::rpc

@@ -6,9 +6,13 @@
 #include <string>
 
 #include "rpc/call_table.h"
+#include "rpc/frame_pacer.h"
 #include "rpc/server.h"
 
 namespace reelfs::rpc {
+
+// Each class has its own connection to a destination, so that it never queues behind another.
+enum class TrafficClass : uint8_t { kConsensus, kMetadata, kBulk };
 
 // What the channels of one endpoint share.
 struct ChannelEnvironment {
@@ -21,13 +25,14 @@ struct ChannelEnvironment {
 
 // A lazily connected, automatically reconnected path to one lane of one node. While calls are
 // outstanding it probes the peer, and fails them with kUnavailable when the connection closes or
-// stays silent for the endpoint's silence timeout. A slow handler is therefore not a failure. An
-// unused connection is closed after one to two minutes.
+// stays silent for the endpoint's silence timeout. A slow handler is therefore not a failure. That
+// timeout doubles, up to twice, for a peer that was recently silent. An unused connection is closed
+// after one to two minutes.
 class Channel {
  public:
   // `local_server` is set if the destination is the endpoint's own lane.
   Channel(const ChannelEnvironment& environment, std::string address, LaneIndex lane,
-          Server* local_server);
+          TrafficClass traffic_class, Server* local_server);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   ~Channel();
@@ -122,19 +127,26 @@ class Channel {
   void schedule_idle_check();
   void expect_answer();
   void start_monitoring();
-  void schedule_tick();
+  [[nodiscard]] Duration get_tick_interval() const;
+  void schedule_tick(Duration delay);
   void handle_tick();
   void count_silent_tick();
+  void update_pacing();
+  void send_probe();
 
   const ChannelEnvironment& environment_;
   std::string address_;
   LaneIndex lane_;
+  TrafficClass traffic_class_;
   Server* local_server_;
   PeerIdentity local_identity_{.role = PeerRole::kNode};
   CallTable calls_;
   std::function<void()> close_handler_;
 
   std::unique_ptr<Connection> connection_;
+  // Set while metadata calls on `connection_` are slow.
+  std::optional<FramePacer> pacer_;
+  CallId last_call_before_tick_;
   // The latest failure, until the peer next answers.
   std::optional<Error> failure_;
   bool is_peer_untrusted_ = false;
@@ -148,6 +160,9 @@ class Channel {
   uint64_t received_byte_count_ = 0;
   int silent_tick_count_ = 0;
   int silence_timeout_count_ = 0;
+  int silence_doubling_count_ = 0;
+  // When the peer last answered after a long silence.
+  TimePoint slow_answer_time_;
   bool is_answer_expected_ = false;
   TimePoint next_message_probe_time_;
   TimePoint background_probe_end_time_;

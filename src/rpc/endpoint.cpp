@@ -47,7 +47,7 @@ Channel& Endpoint::get_channel(const std::string& address, LaneIndex lane,
   const bool is_local = lane == options_.lane && address == options_.own_address;
   return channels_
       .try_emplace({traffic_class, lane, address}, channel_environment_, address, lane,
-                   is_local ? server_.get() : nullptr)
+                   traffic_class, is_local ? server_.get() : nullptr)
       .first->second;
 }
 

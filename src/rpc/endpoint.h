@@ -13,9 +13,6 @@
 
 namespace reelfs::rpc {
 
-// Each class has its own connection to a destination, so that it never queues behind another.
-enum class TrafficClass : uint8_t { kConsensus, kMetadata, kBulk };
-
 // The RPC client and server of one event loop. It is constructed on that loop.
 class Endpoint {
  public:

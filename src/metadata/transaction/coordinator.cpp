@@ -141,7 +141,7 @@ Task<Status> Coordinator::prepare_intents(const Plan& plan, AttemptId attempt, A
   for (const ShardSteps& steps : plan.remote_steps_) {
     if (!needs_intent(steps)) continue;
     calls.push_back(leader_.get_router().call_leader(
-        steps.shard, PrepareRequest{{attempt, age, steps}}, kPrepareTimeout));
+        steps.shard, PrepareRequest{{attempt, age, steps}}, plan.prepare_timeout_));
   }
   Status status;
   for (const Result<IntentId>& intent : co_await wait_for_all(std::move(calls))) {

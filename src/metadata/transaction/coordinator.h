@@ -13,7 +13,8 @@ namespace reelfs::metadata {
 // The steps of one transaction, grouped by shard.
 class Plan {
  public:
-  explicit Plan(ShardId coordinator_shard) : local_steps_{.shard = coordinator_shard} {}
+  explicit Plan(ShardId coordinator_shard, Duration prepare_timeout = kPrepareTimeout)
+      : local_steps_{.shard = coordinator_shard}, prepare_timeout_(prepare_timeout) {}
 
   void add_check(ShardId shard, Check check) {
     get_steps(shard).checks.push_back(std::move(check));
@@ -33,6 +34,7 @@ class Plan {
 
   ShardSteps local_steps_;
   std::vector<ShardSteps> remote_steps_;
+  Duration prepare_timeout_;
 };
 
 // Commits plans. A plan on this shard alone is one log entry. Otherwise the other shards log

@@ -47,6 +47,14 @@ TEST_F(SplitTest, CookieContinuesListingAfterSplitAndRemovalOfItsEntry) {
   EXPECT_EQ(listed_names, original_names);
 }
 
+TEST_F(SplitTest, SplitSucceedsWhenAPrepareTakesLongerThanItsUsualTimeout) {
+  simulator_.get_network().set_conditions({.minimum_delay = 140ms, .maximum_delay = 140ms});
+  for (uint32_t index = 0; index < 2 * kSplitThreshold; ++index)
+    client_.create_file(directory_, std::to_string(index));
+  EXPECT_EQ(get_coverage("metadata.directory_split"), 1);
+  simulator_.get_network().set_conditions({});
+}
+
 TEST_F(SplitTest, ChangeCounterAndTimeRiseWithEveryCreate) {
   Attributes previous = client_.get_attributes(directory_);
   for (uint32_t index = 0; index < 20 * kSplitThreshold; ++index) {

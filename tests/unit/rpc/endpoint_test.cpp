@@ -213,6 +213,31 @@ CO_TEST_F(EndpointTest, SilentPeerGetsOneProbeBeforeTheCallFails) {
   EXPECT_EQ(server.frame_count, 2);
 }
 
+CO_TEST_F(EndpointTest, SilenceTimeoutGrowsForASlowPeerAndShrinksAgain) {
+  simulator_.get_network().set_conditions({.minimum_delay = 300ms, .maximum_delay = 300ms});
+  EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
+  co_await sleep_for(1s);
+  for (int index = 0; index < 10; ++index) CO_ASSERT_OK(co_await call_echo());
+  simulator_.get_network().set_conditions({});
+  CO_ASSERT_OK(co_await call_echo(3s));
+  server_host_.cut_power();
+  const Duration start_time = simulator_.get_time();
+  EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
+  EXPECT_LT(simulator_.get_time() - start_time, 500ms);
+}
+
+CO_TEST_F(EndpointTest, CallsShareFewerPacketsWhenThePeerCannotKeepUp) {
+  // One request and one response per millisecond would be twice the capacity of the server's host.
+  server_host_.get_packet_queue().set_costs({.packet = 1ms});
+  std::vector<Future<Result<std::string>>> replies;
+  while (replies.size() < 3000) {
+    replies.push_back(
+        start_on_loop(simulator_.get_test_process().get_main_loop(), call_echo({}, 600ms)));
+    co_await sleep_for(1ms);
+  }
+  for (const auto& reply : replies) CO_ASSERT_OK(co_await reply.get_value());
+}
+
 CO_TEST_F(EndpointTest, ClosedConnectionIsReportedAtOnce) {
   int close_count = 0;
   channel_.set_close_handler([&] { ++close_count; });

@@ -1,0 +1,39 @@
+#include "rpc/frame_pacer.h"
+
+#include <algorithm>
+
+namespace reelfs::rpc {
+namespace {
+
+constexpr int kPacketsPerRoundTrip = 4;
+constexpr Duration kMaximumSendInterval = 400ms;
+
+}  // namespace
+
+void FramePacer::send_frame(SplicedString frame) {
+  held_byte_count_ += frame.size();
+  held_frames_.push_back(std::move(frame));
+  if (send_timer_ != TimerId()) return;
+  send_timer_ =
+      loop_.start_timer(next_send_time_ - loop_.get_time(), [this] { send_held_frames(); });
+}
+
+void FramePacer::record_probe_reply() {
+  if (probe_time_) round_trip_ = loop_.get_time() - *std::exchange(probe_time_, std::nullopt);
+}
+
+Duration FramePacer::get_send_interval(TimePoint now) const {
+  const Duration round_trip = std::max(round_trip_, now - probe_time_.value_or(now));
+  return std::min(round_trip / kPacketsPerRoundTrip, kMaximumSendInterval);
+}
+
+void FramePacer::send_held_frames() {
+  loop_.cancel_timer(std::exchange(send_timer_, TimerId()));
+  const TimePoint now = loop_.get_time();
+  next_send_time_ = now + get_send_interval(now);
+  held_byte_count_ = 0;
+  for (SplicedString& frame : std::exchange(held_frames_, {}))
+    connection_.send_frame(std::move(frame));
+}
+
+}  // namespace reelfs::rpc
