@@ -40,7 +40,7 @@ struct FsckOptions {
   Duration recheck_delay = 2s;
   // How long an intent may exist, or a chunk copy be missing, before that counts as damage.
   Duration settle_timeout = 20s;
-  // The number of shards that are scanned at a time.
+  // The number of shards that are scanned at a time, or one per four nodes if that is more.
   size_t parallel_shard_count = 16;
   size_t maximum_finding_count = 1000;
   // Receives one line of text at a time, about once per second.

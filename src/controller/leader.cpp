@@ -20,6 +20,10 @@ constexpr size_t kMaximumHeldReportCount = 128;
 // A report counts as recent for this many report intervals, plus the time of a failover.
 constexpr int kRecentReportIntervals = 3;
 constexpr Duration kFailoverAllowance = 1s;
+constexpr int kSilentReportIntervals = 2;
+constexpr int kSilenceChecksPerReportInterval = 4;
+// If more than this fraction of the nodes is silent, the fault is probably the controller's.
+constexpr size_t kSilentNodeDivisor = 3;
 constexpr Duration kControllerCallTimeout = 1s;
 // Shards do not count their inodes, because one counter row would be written by every create.
 constexpr uint64_t kEstimatedBytesPerInode = 150;
@@ -71,6 +75,13 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   ReportNodeResponse response{.usage = usage_};
   if (version < get_map().version) response.update = get_update(version);
   co_return response;
+}
+
+Task<Result<ReportAndListSilentNodesResponse>> Leader::handle_request(
+    ReportAndListSilentNodesRequest request) {
+  CO_ASSIGN_OR_RETURN(ReportNodeResponse report,
+                      co_await handle_request(std::move(request.report)));
+  co_return ReportAndListSilentNodesResponse{std::move(report), silent_nodes_};
 }
 
 Task<Result<rpc::Empty>> Leader::handle_request(ReportRequestRatesRequest request) {
@@ -165,6 +176,7 @@ MapUpdate Leader::get_update(MapVersion base_version) {
 Task<> Leader::run_planning() {
   while (!(co_await load_rows()).has_value()) co_await sleep_for(options_.report_interval);
   tasks_.spawn_task(watch_chunk_moves());
+  tasks_.spawn_task(watch_silent_nodes());
   tasks_.spawn_task(store_balanced_rates());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
@@ -275,6 +287,20 @@ Task<> Leader::direct_shard_leaders() {
         router_.call_leader(shard, SetShardNodesRequest{std::move(nodes)}, kControllerCallTimeout));
   }
   co_await wait_for_all(std::move(calls));
+}
+
+Task<> Leader::watch_silent_nodes() {
+  while (true) {
+    co_await sleep_for(options_.report_interval / kSilenceChecksPerReportInterval);
+    const TimePoint cutoff_time =
+        get_loop().get_time() - kSilentReportIntervals * options_.report_interval;
+    silent_nodes_.clear();
+    for (const NodeInfo& node : get_map().nodes) {
+      if (node.state != NodeState::kRemoved && nodes_[node.id.value].report_time < cutoff_time)
+        silent_nodes_.push_back(node.id);
+    }
+    if (silent_nodes_.size() > nodes_.size() / kSilentNodeDivisor) silent_nodes_.clear();
+  }
 }
 
 Task<> Leader::watch_chunk_moves() {

@@ -28,6 +28,8 @@ class Leader {
   void stop_tasks();
 
   Task<Result<ReportNodeResponse>> handle_request(ReportNodeRequest request);
+  Task<Result<ReportAndListSilentNodesResponse>> handle_request(
+      ReportAndListSilentNodesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportRequestRatesRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
@@ -59,6 +61,7 @@ class Leader {
   void summarize_usage();
   Task<> direct_shard_leaders();
   Task<> watch_chunk_moves();
+  Task<> watch_silent_nodes();
 
   std::shared_ptr<storage::Leadership> leadership_;
   ShardRouter& router_;
@@ -72,6 +75,7 @@ class Leader {
   Semaphore change_mutex_{1};
   // Indexed by NodeId.
   std::vector<NodeRecord> nodes_;
+  std::vector<NodeId> silent_nodes_;
   std::optional<FileSystemUsage> usage_;
   // The moving chunk groups that were found complete, with their members at that time.
   std::vector<ChunkGroupInfo> copied_groups_;

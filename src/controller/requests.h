@@ -31,6 +31,20 @@ struct ReportNodeRequest {
   NodeStatus status;
 };
 
+struct ReportAndListSilentNodesResponse {
+  ReportNodeResponse report;
+  // The nodes that have missed a report, in ascending order.
+  std::vector<NodeId> silent_nodes;
+};
+
+// Like ReportNodeRequest, which only a controller of an earlier release needs.
+struct ReportAndListSilentNodesRequest {
+  static constexpr MethodId kMethod{119};
+  using Response = ReportAndListSilentNodesResponse;
+
+  ReportNodeRequest report;
+};
+
 // From a lane to the controller shard, for the shards that the lane leads.
 struct ReportRequestRatesRequest {
   static constexpr MethodId kMethod{115};

@@ -19,7 +19,7 @@ constexpr int kMaximumSilenceDoublings = 2;
 constexpr Duration kSlowPeerDuration = 2s;
 // Consensus has few connections and must resume soon after a partition, so its timeout is constant.
 constexpr int kSilenceTimeoutsPerConsensusConnection = 4;
-// Pacing starts when this many calls are older than a tick. One long poll does not start it.
+// The round trip is measured for pacing while this many calls are older than a tick.
 constexpr size_t kSlowCallsForPacing = 4;
 constexpr Duration kMinimumReconnectDelay = 5ms;
 constexpr Duration kMaximumReconnectDelay = 100ms;
@@ -51,6 +51,15 @@ bool Channel::is_healthy() {
   background_probe_end_time_ = environment_.loop.get_time() + kBackgroundProbeDuration;
   start_monitoring();
   return false;
+}
+
+void Channel::assume_health(bool is_peer_healthy) {
+  if (!calls_.is_empty()) return;
+  if (!is_peer_healthy) {
+    failure_ = {ErrorCode::kUnavailable, fmt::format("{} was reported to be silent", address_)};
+  } else if (!connection_) {
+    failure_.reset();
+  }
 }
 
 Task<Result<Bytes>> Channel::call_encoded(MethodId method, SplicedString frame, Duration timeout) {
@@ -217,8 +226,7 @@ void Channel::handle_tick() {
     const bool is_late = now - tick_due_time_ > get_tick_interval();
     if (connection_ && !is_late) count_silent_tick();
     // One probe per silence timeout: more would add load to a peer that is slow from overload.
-    if (!connection_ || (silent_tick_count_ % kTicksPerSilenceTimeout == 1 && !pacer_))
-      send_probe();
+    if (!connection_ || silent_tick_count_ % kTicksPerSilenceTimeout == 1) send_probe();
   }
   schedule_tick(get_tick_interval());
 }
@@ -227,9 +235,8 @@ void Channel::update_pacing() {
   const CallId last_old_call = std::exchange(last_call_before_tick_, calls_.get_last_id());
   if (connection_ && traffic_class_ == TrafficClass::kMetadata &&
       calls_.has_calls_up_to(last_old_call, kSlowCallsForPacing)) {
-    record_coverage("rpc.frames_paced");
     if (!pacer_) pacer_.emplace(environment_.loop, *connection_);
-    if (!pacer_->is_probe_outstanding()) send_probe();
+    if (calls_.get_last_id() != last_old_call && !pacer_->is_probe_outstanding()) send_probe();
   } else if (pacer_) {
     pacer_->send_held_frames();
     pacer_.reset();

@@ -2,15 +2,24 @@
 
 #include <algorithm>
 
+#include "runtime/test_hooks.h"
+
 namespace reelfs::rpc {
 namespace {
 
+// A connection with a shorter round trip is not paced.
+constexpr Duration kCongestedRoundTrip = 32ms;
 constexpr int kPacketsPerRoundTrip = 4;
 constexpr Duration kMaximumSendInterval = 400ms;
 
 }  // namespace
 
 void FramePacer::send_frame(SplicedString frame) {
+  if (held_frames_.empty() && get_send_interval(loop_.get_time()) == Duration()) {
+    connection_.send_frame(std::move(frame));
+    return;
+  }
+  record_coverage("rpc.frame_held");
   held_byte_count_ += frame.size();
   held_frames_.push_back(std::move(frame));
   if (send_timer_ != TimerId()) return;
@@ -19,11 +28,15 @@ void FramePacer::send_frame(SplicedString frame) {
 }
 
 void FramePacer::record_probe_reply() {
-  if (probe_time_) round_trip_ = loop_.get_time() - *std::exchange(probe_time_, std::nullopt);
+  if (!probe_time_) return;
+  const Duration sample = loop_.get_time() - *std::exchange(probe_time_, std::nullopt);
+  round_trip_ = std::min(sample, std::exchange(last_round_trip_, sample));
+  if (round_trip_ < kCongestedRoundTrip) send_held_frames();
 }
 
 Duration FramePacer::get_send_interval(TimePoint now) const {
   const Duration round_trip = std::max(round_trip_, now - probe_time_.value_or(now));
+  if (round_trip < kCongestedRoundTrip) return {};
   return std::min(round_trip / kPacketsPerRoundTrip, kMaximumSendInterval);
 }
 

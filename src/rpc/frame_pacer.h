@@ -32,7 +32,9 @@ class FramePacer {
   EventLoop& loop_;
   Connection& connection_;
   std::optional<TimePoint> probe_time_;
+  // The lesser of the last two, so that one slow probe has no lasting effect.
   Duration round_trip_{};
+  Duration last_round_trip_{};
   TimePoint next_send_time_;
   std::vector<SplicedString> held_frames_;
   size_t held_byte_count_ = 0;

@@ -146,9 +146,7 @@ Task<> NodeAgent::run_reports() {
 Task<std::optional<ClusterMap>> NodeAgent::send_report() {
   controller::ReportNodeRequest request{context_.options.cluster_id, co_await collect_status()};
   if (needs_whole_map_) request.status.map_version = MapVersion();
-  auto response = co_await router_.call_leader(
-      kControllerShard, std::move(request),
-      context_.options.controller.report_interval + kReportTimeoutMargin);
+  auto response = co_await call_controller(std::move(request));
   if (!response) co_return co_await fetch_map_from_peer();
   if (response->usage) context_.usage.set_value(response->usage);
   if (!response->update) co_return std::nullopt;
@@ -157,6 +155,25 @@ Task<std::optional<ClusterMap>> NodeAgent::send_report() {
   needs_whole_map_ = !map.has_value();
   if (!map) co_return std::nullopt;
   co_return std::move(*map);
+}
+
+Task<Result<controller::ReportNodeResponse>> NodeAgent::call_controller(
+    controller::ReportNodeRequest request) {
+  const Duration timeout = context_.options.controller.report_interval + kReportTimeoutMargin;
+  auto response = co_await router_.call_leader(
+      kControllerShard, controller::ReportAndListSilentNodesRequest{request}, timeout);
+  if (has_error(response, ErrorCode::kNotSupported)) {
+    co_return co_await router_.call_leader(kControllerShard, std::move(request), timeout);
+  }
+  CO_RETURN_IF_ERROR(response);
+  if (response->silent_nodes != silent_nodes_) {
+    silent_nodes_ = std::move(response->silent_nodes);
+    co_await call_on_lanes(lanes_, [nodes = silent_nodes_](Lane& lane) {
+      lane.get_router().set_silent_nodes(nodes);
+      return true;
+    });
+  }
+  co_return std::move(response->report);
 }
 
 // The controller may be down, or may have moved to nodes that the local map does not name. Asking

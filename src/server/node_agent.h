@@ -30,6 +30,8 @@ class NodeAgent {
   Task<> run_reports();
   // Returns the newer map that the controller, or else another node, has.
   Task<std::optional<ClusterMap>> send_report();
+  Task<Result<controller::ReportNodeResponse>> call_controller(
+      controller::ReportNodeRequest request);
   Task<std::optional<ClusterMap>> fetch_map_from_peer();
   Task<> install_map(ClusterMap map);
   Task<> store_map();
@@ -42,6 +44,7 @@ class NodeAgent {
   TimePoint start_time_;
   // The map that the data directory should have, until it has been stored.
   std::shared_ptr<const ClusterMap> unstored_map_;
+  std::vector<NodeId> silent_nodes_;
   bool needs_whole_map_ = false;
   TaskScope tasks_;
 };

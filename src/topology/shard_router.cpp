@@ -53,6 +53,19 @@ void ShardRouter::set_leader(ShardId shard, NodeId leader) {
     set_path(*route, find_path(leader, get_map().get_lane(shard)));
 }
 
+void ShardRouter::set_silent_nodes(std::vector<NodeId> nodes) {
+  std::vector<NodeId> changed_nodes;
+  std::ranges::set_symmetric_difference(nodes, silent_nodes_, std::back_inserter(changed_nodes));
+  silent_nodes_ = std::move(nodes);
+  for (const NodeId node : changed_nodes) {
+    if (node == own_node_) continue;
+    for (LaneIndex lane; lane.value < get_map().metadata_lane_count; lane = lane.get_next()) {
+      if (rpc::Channel* channel = find_channel(node, lane))
+        channel->assume_health(!std::ranges::binary_search(silent_nodes_, node));
+    }
+  }
+}
+
 void ShardRouter::set_path(Route& route, Path path) {
   route.path = path;
   ++route.generation;

@@ -84,6 +84,9 @@ class ShardRouter {
   [[nodiscard]] bool is_shard_reachable(ShardId shard) const;
   // Directs the following and the waiting calls for `shard` to `leader`.
   void set_leader(ShardId shard, NodeId leader);
+  // Avoids `nodes`, which is sorted, until they answer a probe or a later call omits them.
+  // Otherwise each lane would wait for the silence timeout when it first calls one of them.
+  void set_silent_nodes(std::vector<NodeId> nodes);
 
  private:
   // How requests reach one lane of a node.
@@ -161,6 +164,7 @@ class ShardRouter {
   NodeId own_node_;
   // Index 0 is the controller, and index 1 + id a metadata shard. Filled on first use.
   std::vector<std::unique_ptr<Route>> routes_;
+  std::vector<NodeId> silent_nodes_;
   TaskScope searches_;
 };
 

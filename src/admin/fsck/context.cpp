@@ -11,6 +11,7 @@ namespace reelfs::admin::fsck {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
+constexpr size_t kNodesPerWorker = 4;
 
 Task<> visit_next_shards(ShardId& next_shard, size_t shard_count,
                          const std::function<Task<Status>(ShardId)>& function, Status& outcome) {
@@ -42,7 +43,9 @@ Task<Status> Context::visit_shards(size_t shard_count,
   ShardId next_shard;
   Status outcome;
   std::vector<Task<>> workers;
-  while (workers.size() < std::max<size_t>(options_.parallel_shard_count, 1)) {
+  const size_t worker_count = std::max({options_.parallel_shard_count, size_t{1},
+                                        connection_.get_map().nodes.size() / kNodesPerWorker});
+  while (workers.size() < worker_count) {
     workers.push_back(visit_next_shards(next_shard, shard_count, function, outcome));
   }
   co_await wait_for_all(std::move(workers));

@@ -51,5 +51,22 @@ TEST_F(LargeClusterTest, HotShardIsNotOverloadedByHandshakes) {
   EXPECT_LT(run_peak(500, 2500, 1s).longest_stall, 400ms);
 }
 
+TEST_F(LargeClusterTest, LanesLearnOfASilentNodeWithoutCallingIt) {
+  const NodeId silent_node(20);
+  cluster_.get_host(silent_node).cut_power();
+  simulator_.run_for(4s);
+  // Shard 20 prefers that node. Waiting for the silence timeout would take 400 ms.
+  const SimulatedClient client = cluster_.start_client();
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+    if (node == silent_node) continue;
+    const GetAttributesRequest request{make_shard_scoped_id<InodeId>(ShardId(20), 1000)};
+    EXPECT_TRUE(has_error(
+        simulator_.run_task(client.process.get_main_loop(),
+                            client.client.call_node(cluster_.get_address(node), request, 100ms)),
+        ErrorCode::kStaleInode))
+        << node.value;
+  }
+}
+
 }  // namespace
 }  // namespace reelfs::simulation

@@ -238,6 +238,15 @@ CO_TEST_F(EndpointTest, CallsShareFewerPacketsWhenThePeerCannotKeepUp) {
   for (const auto& reply : replies) CO_ASSERT_OK(co_await reply.get_value());
 }
 
+CO_TEST_F(EndpointTest, LongPollsDoNotDelayOtherCalls) {
+  for (int index = 0; index < 10; ++index)
+    start_on_loop(simulator_.get_test_process().get_main_loop(), call_echo(2s));
+  for (const Duration end_time = simulator_.get_time() + 1s; simulator_.get_time() < end_time;)
+    CO_ASSERT_OK(co_await call_echo());
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("rpc.frame_held"), 0);
+  co_await sleep_for(2s);
+}
+
 CO_TEST_F(EndpointTest, ClosedConnectionIsReportedAtOnce) {
   int close_count = 0;
   channel_.set_close_handler([&] { ++close_count; });
