@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/options.h>
 #include <rocksdb/perf_level.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
@@ -25,6 +26,12 @@ constexpr uint64_t kMinimumBlobSize = 4096;
 constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
 // A table file has at most this much in the disk's queue, where it delays the Raft log's fdatasync.
 constexpr uint64_t kBytesPerSync = uint64_t{256} << 10;
+// Obsolete files are truncated in steps. On a file system that discards freed blocks, deleting a
+// whole file delays the log's fdatasync by over 10 ms, and a compaction deletes many.
+constexpr uint64_t kDeletionStepBytes = uint64_t{2} << 20;
+constexpr int64_t kDeletedBytesPerSecond = int64_t{256} << 20;
+// Files are deleted at once while the waiting ones exceed this fraction of all files.
+constexpr double kMaximumObsoleteFraction = 0.75;
 
 // A table file with this many tombstones in a window of rows, or in this proportion overall, is
 // compacted at once, so that deleted rows return their space and stop slowing down scans.
@@ -94,6 +101,10 @@ rocksdb::Options make_database_options(const CacheSizes& sizes) {
   options.bytes_per_sync = kBytesPerSync;
   options.strict_bytes_per_sync = true;
   options.writable_file_max_buffer_size = kBytesPerSync;
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, /*info_log=*/nullptr, /*trash_dir=*/"", kDeletedBytesPerSecond,
+      /*delete_existing_trash=*/false, /*status=*/nullptr, kMaximumObsoleteFraction,
+      kDeletionStepBytes));
   options.enable_blob_files = true;
   options.min_blob_size = kMinimumBlobSize;
   options.enable_blob_garbage_collection = true;
