@@ -10,6 +10,7 @@
 
 // Read by jemalloc. A lane allocates and frees in batches of hundreds of requests, which overflow
 // thread caches of the default size.
+// NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" const char* const malloc_conf =
     "lg_tcache_nslots_mul:3,tcache_nslots_small_min:64,tcache_nslots_small_max:1024,"
     "tcache_gc_incr_bytes:1048576";

@@ -25,7 +25,7 @@ struct FreeListOwner {
 }  // namespace
 
 void* allocate_new_frame(size_t size_class) {
-  thread_local const FreeListOwner owner;
+  thread_local FreeListOwner owner;
   return ::operator new(get_class_size(size_class));
 }
 
