@@ -143,7 +143,11 @@ void Channel::receive_frame(const Bytes& frame) {
   silent_tick_count_ = 0;
   silence_timeout_count_ = 0;
   environment_.clock.observe_time(header->hybrid_time);
-  if (header->kind == FrameKind::kProbeReply && pacer_) pacer_->record_probe_reply();
+  if (header->kind == FrameKind::kProbeReply && pacer_) {
+    pacer_->record_probe_reply();
+    // If only that probe was slow, the next one ends the pacing.
+    if (pacer_->is_congested()) send_probe();
+  }
   if (header->kind != FrameKind::kResponse) return;
   if (PendingCall* call = calls_.find_call(header->call)) {
     call->complete_call(frame.get_slice(kFrameHeaderSize));
@@ -236,7 +240,7 @@ void Channel::update_pacing() {
   if (connection_ && traffic_class_ == TrafficClass::kMetadata &&
       calls_.has_calls_up_to(last_old_call, kSlowCallsForPacing)) {
     if (!pacer_) pacer_.emplace(environment_.loop, *connection_);
-    if (calls_.get_last_id() != last_old_call && !pacer_->is_probe_outstanding()) send_probe();
+    if (calls_.get_last_id() != last_old_call) send_probe();
   } else if (pacer_) {
     pacer_->send_held_frames();
     pacer_.reset();
@@ -244,6 +248,8 @@ void Channel::update_pacing() {
 }
 
 void Channel::send_probe() {
+  // Replies do not name their probes, so a second one would falsify the round trip.
+  if (pacer_ && pacer_->is_probe_outstanding()) return;
   if (send_frame({FrameKind::kProbe}, allocate_frame()) && pacer_) {
     // Holding the probe would add the send interval to the round trip.
     pacer_->send_held_frames();

@@ -29,10 +29,11 @@ void FramePacer::send_frame(SplicedString frame) {
 
 void FramePacer::record_probe_reply() {
   if (!probe_time_) return;
-  const Duration sample = loop_.get_time() - *std::exchange(probe_time_, std::nullopt);
-  round_trip_ = std::min(sample, std::exchange(last_round_trip_, sample));
-  if (round_trip_ < kCongestedRoundTrip) send_held_frames();
+  round_trip_ = loop_.get_time() - *std::exchange(probe_time_, std::nullopt);
+  if (!is_congested()) send_held_frames();
 }
+
+bool FramePacer::is_congested() const { return round_trip_ >= kCongestedRoundTrip; }
 
 Duration FramePacer::get_send_interval(TimePoint now) const {
   const Duration round_trip = std::max(round_trip_, now - probe_time_.value_or(now));

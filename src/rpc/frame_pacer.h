@@ -23,8 +23,10 @@ class FramePacer {
   [[nodiscard]] size_t get_held_byte_count() const { return held_byte_count_; }
 
   [[nodiscard]] bool is_probe_outstanding() const { return probe_time_.has_value(); }
-  void record_probe() { probe_time_ = probe_time_.value_or(loop_.get_time()); }
+  void record_probe() { probe_time_ = loop_.get_time(); }
   void record_probe_reply();
+  // True if the last answered probe was slow.
+  [[nodiscard]] bool is_congested() const;
 
  private:
   [[nodiscard]] Duration get_send_interval(TimePoint now) const;
@@ -32,9 +34,7 @@ class FramePacer {
   EventLoop& loop_;
   Connection& connection_;
   std::optional<TimePoint> probe_time_;
-  // The lesser of the last two, so that one slow probe has no lasting effect.
   Duration round_trip_{};
-  Duration last_round_trip_{};
   TimePoint next_send_time_;
   std::vector<SplicedString> held_frames_;
   size_t held_byte_count_ = 0;
