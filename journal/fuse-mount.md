@@ -129,6 +129,26 @@ read under a lock could have stopped at the old size.
 Not built: `FOPEN_DIRECT_IO` for every file, which gives up the page cache for textures, and shared mappings before
 Linux 6.6.
 
+## Zeros behind the end of a truncated file
+
+The promise check found a lock holder that read 262,144 bytes from a file of 109,062, which another mount had truncated under the
+previous lock. It needed a second reader on the holder's mount, and occurred in 26 of 594 rounds at 36ffa06. The lock dropped the pages
+but left the kernel's size, below which a read asks for no attributes. Only a short reply then lowers it, and
+`fuse_read_update_size` ignores that reply if the attributes have changed since its request. The other reader's empty reply is such
+a change.
+
+| Option | Verdict |
+|---|---|
+| `FUSE_CAP_AUTO_INVAL_DATA` | A getattr before every cached read, and the kernel can ignore its reply for the same reason. |
+| Fail a doubtful read, so that the kernel repeats it | It repeats only read-ahead. The second failure reaches the application. |
+| `fstat` the caller's descriptor through `/proc` | An open has no descriptor yet, and it needs the right to trace the caller. |
+| Look the file up through the mount point | Chosen. `statx` without a sync also shows whether the kernel has taken the size. |
+
+The lookup is needed only after a smaller size has been seen. A lock's reply has no attributes, so a lock on a file that is open for
+reading and not empty now costs one more read. The thread that makes the lookup has its own descriptor table: otherwise a daemon that is
+killed meanwhile could not close the device. With the reproducer, 15 of 1,287 rounds failed before and 0 of 1,696 after.
+`LockOrOpenAfterRemoteTruncationSeesNoZeros` failed in four of four runs before.
+
 ## A live directory that the kernel marked as dead
 
 The promise check on separate machines found two renames in 571,410 calls that returned ENOENT for a name that existed. The

@@ -6,7 +6,7 @@ Task<> announce_file_size(MountState& state, Attributes attributes) {
   const std::optional<KernelNodeId> id = state.nodes.find_file(attributes.inode);
   if (!id) co_return;
   KernelNode* node = &state.nodes.get_node(*id);
-  node->file_size.lower_size(attributes.size);
+  node->file_size.observe_size(attributes.size);
   if (node->file_size.get_size() == attributes.size) co_return;
 
   // Without a readable handle the reply may raise the size, because an open drops changed pages.

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstring>
+#include <thread>
 
 #include "fuse/mount_state.h"
 #include "runtime/future.h"
@@ -16,6 +18,9 @@
 namespace reelfs::fuse {
 namespace {
 
+constexpr size_t kLookupThreadCount = 4;
+constexpr size_t kInvalidationThreadCount = 4;
+constexpr size_t kReplyThreadCount = 2;
 constexpr size_t kRequestHeaderCapacity = 4096;
 constexpr size_t kRequestBufferSize = kMaximumTransferSize + kRequestHeaderCapacity;
 // Keeps a busy device from delaying the replies that arrive from the cluster.
@@ -32,6 +37,12 @@ ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data
 }
 
 }  // namespace
+
+KernelConnection::KernelConnection(MountState& state, Process& process)
+    : state_(state),
+      lookup_pool_(process.create_worker_pool("size-lookup", kLookupThreadCount)),
+      invalidation_pool_(process.create_worker_pool("invalidate", kInvalidationThreadCount)),
+      reply_pool_(process.create_worker_pool("read-reply", kReplyThreadCount)) {}
 
 KernelConnection::~KernelConnection() {
   watcher_.reset();
@@ -71,7 +82,7 @@ Status KernelConnection::mount_device(const std::string& mount_point,
 }
 
 Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
-  return run_invalidation([session = session_, node, offset] {
+  return run_on_worker(invalidation_pool_, [session = session_, node, offset] {
     fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
   });
 }
@@ -80,7 +91,7 @@ Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
 // bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
 // overwrite a newer one in a dirty page.
 Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
-  return run_invalidation([session = session_, node, offset = size - 1] {
+  return run_on_worker(invalidation_pool_, [session = session_, node, offset = size - 1] {
     struct {
       fuse_out_header header;
       fuse_notify_store_out store;
@@ -93,11 +104,27 @@ Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
   });
 }
 
-// The kernel waits for the pages' pending reads and writes, which the event loop must answer.
-Task<> KernelConnection::run_invalidation(Callback notify_kernel) {
+Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string path) {
+  const auto size = std::make_shared<std::optional<uint64_t>>();
+  co_await run_on_worker(lookup_pool_, [path = std::move(path), size] {
+    // A thread that shared the device's descriptor would keep a killed daemon from closing it, and
+    // wait for its reply for ever.
+    std::thread([&] {
+      close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+      struct statx attributes = {};
+      if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) == 0) {
+        *size = attributes.stx_size;
+      }
+    }).join();
+  });
+  co_return *size;
+}
+
+// `work` blocks in the kernel until the event loop has answered other requests.
+Task<> KernelConnection::run_on_worker(WorkerPool& pool, Callback work) {
   const Future<bool> completion;
   ++pending_work_count_;
-  invalidation_pool_.submit_work(std::move(notify_kernel), [this, completion] {
+  pool.submit_work(std::move(work), [this, completion] {
     finish_work();
     completion.set_value(true);
   });

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "fuse/node_table.h"
+#include "runtime/process.h"
 #include "runtime/real/poller.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -23,10 +24,7 @@ struct MountState;
 // unmounts.
 class KernelConnection {
  public:
-  // `invalidation_pool` runs the calls that block in the kernel. They wait for replies to reads, so
-  // `reply_pool` must be another pool.
-  KernelConnection(MountState& state, WorkerPool& invalidation_pool, WorkerPool& reply_pool)
-      : state_(state), invalidation_pool_(invalidation_pool), reply_pool_(reply_pool) {}
+  KernelConnection(MountState& state, Process& process);
   KernelConnection(const KernelConnection&) = delete;
   KernelConnection& operator=(const KernelConnection&) = delete;
   // Requires that every request is answered and wait_for_workers has returned.
@@ -50,6 +48,8 @@ class KernelConnection {
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
   // the attributes in the replies to earlier requests.
   Task<> raise_file_size(KernelNodeId node, uint64_t size);
+  // Looks up `path` in this mount, and returns the kernel's size of the file without a getattr.
+  Task<std::optional<uint64_t>> read_cached_size(std::string path);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
   Task<> wait_for_workers();
@@ -57,13 +57,15 @@ class KernelConnection {
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
 
-  Task<> run_invalidation(Callback notify_kernel);
+  Task<> run_on_worker(WorkerPool& pool, Callback work);
   void finish_work();
   void watch_device();
   void read_requests();
   void record_initialization(size_t request_size);
 
   MountState& state_;
+  // Each pool's work can wait in the kernel for that of the next one.
+  WorkerPool& lookup_pool_;
   WorkerPool& invalidation_pool_;
   WorkerPool& reply_pool_;
   fuse_session* session_ = nullptr;

@@ -3,6 +3,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "fuse/file_shrinkage.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -45,11 +46,15 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
     CO_ASSIGN_OR_RETURN(const auto conflict, co_await open->file->set_lock(lock));
     if (conflict) co_return make_error(ErrorCode::kLockConflict);
   }
+  if (lock.type == LockType::kUnlock) co_return Status();
   // The new holder must read what the previous one wrote.
   MountState& state = request.get_state();
-  if (lock.type != LockType::kUnlock && state.nodes.get_node(node).page_cache.may_have_pages()) {
-    co_await state.kernel.invalidate_pages(node, 0);
+  const KernelNode& locked_node = state.nodes.get_node(node);
+  if (locked_node.file_size.may_have_readable_bytes()) {
+    CO_RETURN_IF_ERROR(co_await open->session->get_attributes(locked_node.inode));
+    co_await lower_kernel_file_size(state, node, *open->file);
   }
+  if (locked_node.page_cache.may_have_pages()) co_await state.kernel.invalidate_pages(node, 0);
   co_return Status();
 }
 

@@ -18,8 +18,6 @@
 namespace reelfs::fuse {
 namespace {
 
-constexpr size_t kInvalidationThreadCount = 4;
-constexpr size_t kReplyThreadCount = 2;
 // Bounds the kernel's concurrent read-ahead, write-back and release requests.
 constexpr unsigned kMaximumBackgroundRequests = 256;
 constexpr Duration kCloseTimeout = 30s;
@@ -94,11 +92,8 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
   const BlockedSignals stop_signals{SIGTERM, SIGINT, SIGHUP};
   ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
   EventLoop& loop = process->create_loop("mount");
-  WorkerPool& pool = process->create_worker_pool("invalidate", kInvalidationThreadCount);
-  WorkerPool& reply_pool = process->create_worker_pool("read-reply", kReplyThreadCount);
-  std::unique_ptr<MountState> state = run_on_loop(loop, [&] {
-    return std::make_unique<MountState>(options, process->get_network(), pool, reply_pool);
-  });
+  std::unique_ptr<MountState> state =
+      run_on_loop(loop, [&] { return std::make_unique<MountState>(options, *process); });
 
   const Status start_status = run_task_on_loop(loop, start_serving(*state, pthread_self()));
   if (start_status) {

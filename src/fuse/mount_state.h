@@ -59,12 +59,11 @@ class HandleTable {
 
 // Everything that the operations of one mount share. It belongs to one event loop.
 struct MountState {
-  MountState(MountOptions mount_options, Network& network, WorkerPool& invalidation_pool,
-             WorkerPool& reply_pool)
+  MountState(MountOptions mount_options, Process& process)
       : options(std::move(mount_options)),
-        client(network, options.client),
+        client(process.get_network(), options.client),
         sessions(client),
-        kernel(*this, invalidation_pool, reply_pool) {
+        kernel(*this, process) {
     client.get_proofs().enable_eviction(
         [this](InodeId inode) { return nodes.find_file(inode).has_value(); });
   }

@@ -4,6 +4,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
+#include "fuse/file_shrinkage.h"
 #include "fuse/link_protection.h"
 #include "fuse/special_file_access.h"
 #include "protocol/conditional_operations.h"
@@ -145,7 +146,11 @@ void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* nodes) {
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
-    dispatch_request(handle, serve_lookup, make_name(parent, name));
+    if (const auto inode = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
+      dispatch_request(handle, serve_size_lookup, make_name(parent, name), *inode);
+    } else {
+      dispatch_request(handle, serve_lookup, make_name(parent, name));
+    }
   };
   operations.forget_multi = forget_nodes;
   operations.forget = [](fuse_req_t handle, fuse_ino_t node, uint64_t lookup_count) {

@@ -76,6 +76,11 @@ void Request::reply_with_alias(const KernelName& name, const Attributes& attribu
               .attr = convert_to_stat(attributes)});
 }
 
+void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes) {
+  send_entry({.ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
+              .attr = convert_to_stat(attributes)});
+}
+
 void Request::send_entry(const fuse_entry_param& entry) {
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
     state_.nodes.forget_lookups(KernelNodeId(entry.ino), 1);

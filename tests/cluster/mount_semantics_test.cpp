@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "cluster/cluster_fixture.h"
@@ -159,6 +160,38 @@ TEST_F(MountSemanticsTest, ReadersOfGrowingFileNeverSeeZeros) {
   }
   readers.clear();
   EXPECT_EQ(zero_read_count, 0);
+}
+
+TEST_F(MountSemanticsTest, LockOrOpenAfterRemoteTruncationSeesNoZeros) {
+  constexpr size_t kLargestSize = size_t{1} << 20;
+  const FileDescriptor writer = open_file("b/file");
+  const FileDescriptor holder = open_file("a/file");
+  // Their empty replies make the kernel ignore the end of the file that another read finds.
+  const auto read_at_random = [&](const std::stop_token& stop, unsigned seed) {
+    std::minstd_rand generator(seed);
+    std::array<char, 4096> buffer = {};
+    while (!stop.stop_requested()) {
+      const auto offset = static_cast<off_t>(generator() % kLargestSize);
+      ASSERT_GE(pread(holder.get_value(), buffer.data(), buffer.size(), offset), 0);
+      std::this_thread::sleep_for(generator() % 1000 * 1us);
+    }
+  };
+  const std::array readers = {std::jthread(read_at_random, 1), std::jthread(read_at_random, 2),
+                              std::jthread(read_at_random, 3)};
+  for (size_t round = 1; round <= 150; ++round) {
+    ASSERT_TRUE(write_file_text(writer, std::string(kLargestSize, 'x')));
+    ASSERT_EQ(fsync(writer.get_value()), 0);
+    ASSERT_EQ(read_file_text(open_file("a/file")).size(), kLargestSize);
+    const size_t size = round * 1000;
+    ASSERT_EQ(ftruncate(writer.get_value(), static_cast<off_t>(size)), 0);
+    if (round % 3 == 0) {
+      ASSERT_EQ(read_file_text(open_file("a/file")).size(), size);
+      continue;
+    }
+    ASSERT_EQ(lock_range(holder, F_SETLKW, F_WRLCK), 0);
+    ASSERT_EQ(read_file_text(holder).size(), size);
+    ASSERT_EQ(lock_range(holder, F_SETLK, F_UNLCK), 0);
+  }
 }
 
 TEST_F(MountSemanticsTest, StatLosesNoStoreToAMapping) {
