@@ -132,10 +132,9 @@ Linux 6.6.
 ## Zeros behind the end of a truncated file
 
 The promise check found a lock holder that read 262,144 bytes from a file of 109,062, which another mount had truncated under the
-previous lock. It needed a second reader on the holder's mount, and occurred in 26 of 594 rounds at 36ffa06. The lock dropped the pages
+previous lock. That occurred in 26 of 594 rounds at 36ffa06 beside other readers, and in 70 of 662 with one large read. The lock dropped the pages
 but left the kernel's size, below which a read asks for no attributes. Only a short reply then lowers it, and
-`fuse_read_update_size` ignores that reply if the attributes have changed since its request. The other reader's empty reply is such
-a change.
+`fuse_read_update_size` ignores that reply if the attributes have changed since its request. An empty reply to another reader, or to read-ahead, is such a change.
 
 | Option | Verdict |
 |---|---|
@@ -144,10 +143,17 @@ a change.
 | `fstat` the caller's descriptor through `/proc` | An open has no descriptor yet, and it needs the right to trace the caller. |
 | Look the file up through the mount point | Chosen. `statx` without a sync also shows whether the kernel has taken the size. |
 
-The lookup is needed only after a smaller size has been seen. A lock's reply has no attributes, so a lock on a file that is open for
-reading and not empty now costs one more read. The thread that makes the lookup has its own descriptor table: otherwise a daemon that is
-killed meanwhile could not close the device. With the reproducer, 15 of 1,287 rounds failed before and 0 of 1,696 after.
+The first fix made the lookup only after a smaller size. The checker then showed that `sendfile` under a lock always stopped at an
+earlier, smaller size, since it sends no getattr. So the lookup follows any change of the size that this mount did not make. A lock's
+reply has no attributes, so a lock on a file that is open for reading costs one more read. The thread that makes the lookup has its own descriptor table: otherwise a daemon that is
+killed meanwhile could not close the device. With the reproducer, 15 of 1,287 rounds failed before and 0 of 2,154 after, in eight ways of reading.
 `LockOrOpenAfterRemoteTruncationSeesNoZeros` failed in four of four runs before.
+
+## Two winners of one rename, again
+
+The recorder found one such rename in 733,037 calls, and a reproducer 534 in 3,109 rounds at 36ffa06. If the loser's entry for the
+destination is stale, the kernel looks that name up twice. The first lookup overwrote the mount's record of the source, so the second
+was not recognized as the source's inode. A record now also keeps what the last lookup of another name found.
 
 ## A live directory that the kernel marked as dead
 

@@ -6,7 +6,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
-#include "fuse/file_shrinkage.h"
+#include "fuse/size_refresh.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -62,7 +62,9 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   Credentials credentials = request.read_credentials();
   CO_ASSIGN_OR_RETURN(auto file,
                       co_await session.open_file(credentials, request.get_inode(node), options));
-  if (!options.truncates) co_await lower_kernel_file_size(request.get_state(), node, *file);
+  if (!options.truncates && (file_info.flags & O_ACCMODE) != O_WRONLY) {
+    co_await refresh_kernel_file_size(request.get_state(), node, *file);
+  }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
   if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
     unregister_handle(request.get_state(), HandleId(file_info.fh));

@@ -15,7 +15,7 @@ namespace reelfs::fuse {
 using HandleId = StrongId<struct HandleIdTag, uint64_t>;
 
 // What the mount knows about the kernel's size of one file, and about the reads that depend on it;
-// see file_growth.h and file_shrinkage.h.
+// see file_growth.h and size_refresh.h.
 class KernelFileSize {
  public:
   // The kernel's size is at least this, and no page has padding below it.
@@ -29,21 +29,26 @@ class KernelFileSize {
     if (size >= size_) return;
     size_ = size;
     ++shrink_count_;
+    ++change_count_;
   }
   // Records the size of the newest attributes, which the kernel may be told from now on.
   void observe_size(uint64_t size) {
     lower_size(size);
-    if (size < std::exchange(newest_size_, size)) ++shrink_count_;
+    if (size < newest_size_) ++shrink_count_;
+    if (size != std::exchange(newest_size_, size)) ++change_count_;
   }
   // The kernel takes the size of a truncation unconditionally.
   void record_truncation(uint64_t size) {
     size_ = newest_size_ = size;
-    confirm_shrink(++shrink_count_);
+    ++shrink_count_;
+    confirm_change(change_count_);
   }
-  // True if the kernel's size may exceed the newest one.
-  [[nodiscard]] bool has_unconfirmed_shrink() const { return confirmed_count_ < shrink_count_; }
-  void confirm_shrink(uint64_t shrink_count) {
-    confirmed_count_ = std::max(confirmed_count_, shrink_count);
+
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
+  // True if the kernel's size may differ from the newest one.
+  [[nodiscard]] bool has_unconfirmed_change() const { return confirmed_count_ < change_count_; }
+  void confirm_change(uint64_t change_count) {
+    confirmed_count_ = std::max(confirmed_count_, change_count);
   }
 
   // The kernel asks for the attributes before each read that reaches beyond its size.
@@ -61,14 +66,11 @@ class KernelFileSize {
   }
   [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
 
-  [[nodiscard]] bool may_have_readable_bytes() const {
-    return has_readable_handle() && (newest_size_ > 0 || has_unconfirmed_shrink());
-  }
-
  private:
   uint64_t size_ = 0;
   uint64_t newest_size_ = 0;
   uint64_t shrink_count_ = 0;
+  uint64_t change_count_ = 0;
   uint64_t confirmed_count_ = 0;
   absl::flat_hash_set<pid_t> readers_;
   absl::flat_hash_set<HandleId> readable_handles_;

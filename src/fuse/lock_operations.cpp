@@ -3,7 +3,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
-#include "fuse/file_shrinkage.h"
+#include "fuse/size_refresh.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -50,9 +50,9 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
   // The new holder must read what the previous one wrote.
   MountState& state = request.get_state();
   const KernelNode& locked_node = state.nodes.get_node(node);
-  if (locked_node.file_size.may_have_readable_bytes()) {
+  if (locked_node.file_size.has_readable_handle()) {
     CO_RETURN_IF_ERROR(co_await open->session->get_attributes(locked_node.inode));
-    co_await lower_kernel_file_size(state, node, *open->file);
+    co_await refresh_kernel_file_size(state, node, *open->file);
   }
   if (locked_node.page_cache.may_have_pages()) co_await state.kernel.invalidate_pages(node, 0);
   co_return Status();

@@ -26,16 +26,17 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
                                         const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
   const bool is_retry = take_retry_lookup(thread_id, name) && is_directory;
-  const Lookup* last = find_lookup(thread_id);
-  // The source stays recorded, because the kernel may look the destination up twice.
-  if (last != nullptr && last->inode == attributes.inode && last->name != name &&
-      is_rename_call(co_await read_system_call(thread_id))) {
-    co_return true;
+  InodeId previous_inode;
+  if (const Lookup* last = find_lookup(thread_id)) {
+    previous_inode = last->name != name ? last->inode : last->previous_inode;
   }
+  const bool needs_alias = is_retry || (previous_inode == attributes.inode &&
+                                        is_rename_call(co_await read_system_call(thread_id)));
   if (current_lookups_.size() >= kThreadsPerGeneration)
     older_lookups_ = std::exchange(current_lookups_, {});
-  current_lookups_[thread_id] = {name, attributes.inode, is_directory && !is_retry};
-  co_return is_retry;
+  current_lookups_[thread_id] = {name, attributes.inode, previous_inode,
+                                 is_directory && !needs_alias};
+  co_return needs_alias;
 }
 
 std::optional<InodeId> LookupHistory::take_directory(pid_t thread_id, const KernelName& name) {

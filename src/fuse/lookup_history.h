@@ -33,6 +33,8 @@ class LookupHistory {
   struct Lookup {
     KernelName name;
     InodeId inode;
+    // What the last lookup of another name found. The kernel may look a destination up twice.
+    InodeId previous_inode;
     bool is_directory = false;
   };
   struct Retry {

@@ -8,52 +8,17 @@
 #include <atomic>
 #include <csignal>
 #include <future>
-#include <random>
 #include <thread>
 
-#include "cluster/cluster_fixture.h"
-#include "runtime/real/file_descriptor.h"
+#include "cluster/mount_semantics_fixture.h"
 #include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
 namespace {
 
-// Returns 0, or the errno of a failed system call.
-int get_error_number(ssize_t result) { return result < 0 ? errno : 0; }
-
-int lock_range(const FileDescriptor& file, int command, int16_t type, off_t start = 0,
-               off_t length = 0) {
-  struct flock lock = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
-  return get_error_number(fcntl(file.get_value(), command, &lock));
-}
-
 int lock_file(const FileDescriptor& file, int operation) {
   return get_error_number(flock(file.get_value(), operation));
 }
-
-std::string read_file_text(const FileDescriptor& file) {
-  std::string text(size_t{1} << 20, '\0');
-  const ssize_t size = pread(file.get_value(), text.data(), text.size(), 0);
-  return size < 0 ? std::generic_category().message(errno) : text.substr(0, size);
-}
-
-bool write_file_text(const FileDescriptor& file, std::string_view text, off_t offset = 0) {
-  return std::cmp_equal(pwrite(file.get_value(), text.data(), text.size(), offset), text.size());
-}
-
-class MountSemanticsTest : public ClusterFixture {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(start_cluster(3));
-    ASSERT_TRUE(mount_through_node(0, "a"));
-    ASSERT_TRUE(mount_through_node(1, "b"));
-  }
-
-  [[nodiscard]] FileDescriptor open_file(const std::string& path,
-                                         int flags = O_RDWR | O_CREAT) const {
-    return FileDescriptor(open(get_path(path).c_str(), flags | O_CLOEXEC, 0644));
-  }
-};
 
 TEST_F(MountSemanticsTest, LocksExcludeOtherMountAndSurviveNodeFailure) {
   FileDescriptor holder = open_file("a/file");
@@ -95,126 +60,6 @@ TEST_F(MountSemanticsTest, SignalInterruptsBlockedLock) {
   EXPECT_EQ(lock_range(holder, F_SETLK, F_UNLCK), 0);
   waiter.join();
   EXPECT_EQ(error_number, EINTR);
-}
-
-TEST_F(MountSemanticsTest, CounterUnderLockLosesNoIncrement) {
-  constexpr int kIncrementCount = 100;
-  ASSERT_TRUE(run_script("printf 0 >a/counter"));
-  const auto increment_counter = [&](const std::string& path) {
-    const FileDescriptor file = open_file(path);
-    for (int index = 0; index < kIncrementCount; ++index) {
-      EXPECT_EQ(lock_range(file, F_SETLKW, F_WRLCK), 0);
-      EXPECT_TRUE(write_file_text(file, std::to_string(std::stoi(read_file_text(file)) + 1)));
-      EXPECT_EQ(lock_range(file, F_SETLK, F_UNLCK), 0);
-    }
-  };
-  auto other_mount = std::async(std::launch::async, increment_counter, "b/counter");
-  increment_counter("a/counter");
-  other_mount.get();
-  EXPECT_EQ(read_file_text(open_file("a/counter")), std::to_string(2 * kIncrementCount));
-}
-
-TEST_F(MountSemanticsTest, AppendsOfTwoMountsStayWhole) {
-  constexpr size_t kRecordCount = 60;
-  // Records cross page boundaries.
-  constexpr size_t kRecordSize = 5000;
-  const FileDescriptor reader = open_file("a/log");
-  const auto append_records = [&](const std::string& path, char letter) {
-    const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND);
-    for (size_t index = 0; index < kRecordCount; ++index) {
-      EXPECT_TRUE(write_file_text(file, std::string(kRecordSize, letter)));
-      EXPECT_EQ(read_file_text(reader).find('\0'), std::string::npos);
-    }
-  };
-  auto other_mount = std::async(std::launch::async, append_records, "b/log", 'b');
-  append_records("a/log", 'a');
-  other_mount.get();
-  const std::string log = read_file_text(open_file("a/log"));
-  ASSERT_EQ(log.size(), 2 * kRecordCount * kRecordSize);
-  for (size_t offset = 0; offset < log.size(); offset += kRecordSize) {
-    ASSERT_TRUE(log.substr(offset, kRecordSize) == std::string(kRecordSize, log[offset])) << offset;
-  }
-}
-
-TEST_F(MountSemanticsTest, ReadersOfGrowingFileNeverSeeZeros) {
-  constexpr size_t kRecordCount = 1000;
-  constexpr size_t kRecordSize = 100;
-  constexpr size_t kReaderCount = 6;
-  const FileDescriptor writer = open_file("b/log", O_WRONLY | O_CREAT | O_APPEND);
-  std::atomic<size_t> zero_read_count = 0;
-  const auto follow_file = [&](const std::stop_token& stop) {
-    const FileDescriptor reader = open_file("a/log", O_RDONLY);
-    std::array<char, 2 * kRecordSize> buffer = {};
-    for (off_t offset = 0; !stop.stop_requested();) {
-      const ssize_t size = pread(reader.get_value(), buffer.data(), buffer.size(), offset);
-      ASSERT_GE(size, 0);
-      if (std::string_view(buffer.data(), size).find('\0') != std::string::npos) ++zero_read_count;
-      // Reading the last byte again keeps the last page in the cache.
-      offset += std::max<ssize_t>(size - 1, 0);
-    }
-  };
-  std::vector<std::jthread> readers(kReaderCount);
-  for (std::jthread& reader : readers) reader = std::jthread(follow_file);
-  for (size_t index = 0; index < kRecordCount; ++index) {
-    ASSERT_TRUE(write_file_text(writer, std::string(kRecordSize, 'x')));
-  }
-  readers.clear();
-  EXPECT_EQ(zero_read_count, 0);
-}
-
-TEST_F(MountSemanticsTest, LockOrOpenAfterRemoteTruncationSeesNoZeros) {
-  constexpr size_t kLargestSize = size_t{1} << 20;
-  const FileDescriptor writer = open_file("b/file");
-  const FileDescriptor holder = open_file("a/file");
-  // Their empty replies make the kernel ignore the end of the file that another read finds.
-  const auto read_at_random = [&](const std::stop_token& stop, unsigned seed) {
-    std::minstd_rand generator(seed);
-    std::array<char, 4096> buffer = {};
-    while (!stop.stop_requested()) {
-      const auto offset = static_cast<off_t>(generator() % kLargestSize);
-      ASSERT_GE(pread(holder.get_value(), buffer.data(), buffer.size(), offset), 0);
-      std::this_thread::sleep_for(generator() % 1000 * 1us);
-    }
-  };
-  const std::array readers = {std::jthread(read_at_random, 1), std::jthread(read_at_random, 2),
-                              std::jthread(read_at_random, 3)};
-  for (size_t round = 1; round <= 150; ++round) {
-    ASSERT_TRUE(write_file_text(writer, std::string(kLargestSize, 'x')));
-    ASSERT_EQ(fsync(writer.get_value()), 0);
-    ASSERT_EQ(read_file_text(open_file("a/file")).size(), kLargestSize);
-    const size_t size = round * 1000;
-    ASSERT_EQ(ftruncate(writer.get_value(), static_cast<off_t>(size)), 0);
-    if (round % 3 == 0) {
-      ASSERT_EQ(read_file_text(open_file("a/file")).size(), size);
-      continue;
-    }
-    ASSERT_EQ(lock_range(holder, F_SETLKW, F_WRLCK), 0);
-    ASSERT_EQ(read_file_text(holder).size(), size);
-    ASSERT_EQ(lock_range(holder, F_SETLK, F_UNLCK), 0);
-  }
-}
-
-TEST_F(MountSemanticsTest, StatLosesNoStoreToAMapping) {
-  constexpr size_t kSize = 4096;
-  for (int round = 0; round < 20; ++round) {
-    const std::string name = fmt::format("mapped{}", round);
-    const FileDescriptor file = open_file("a/" + name);
-    ASSERT_EQ(fallocate(file.get_value(), 0, 0, kSize), 0);
-    void* mapping = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get_value(), 0);
-    ASSERT_NE(mapping, MAP_FAILED);
-    auto* bytes = static_cast<volatile char*>(mapping);
-    bytes[kSize - 1] = 'x';
-    {
-      const std::jthread writer([&](const std::stop_token& stop) {
-        while (!stop.stop_requested()) bytes[0] = 'y';
-      });
-      struct stat attributes = {};
-      ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
-    }
-    ASSERT_EQ(msync(mapping, kSize, MS_SYNC), 0);
-    ASSERT_EQ(munmap(mapping, kSize), 0);
-    EXPECT_EQ(read_file_text(open_file("b/" + name)).back(), 'x');
-  }
 }
 
 TEST_F(MountSemanticsTest, UnlinkedFileStaysUsableWhileUnheldOneIsReclaimed) {
@@ -308,6 +153,26 @@ TEST_F(MountSemanticsTest, OnlyOneOfTwoMountsWinsTheSameRename) {
     std::this_thread::sleep_for(index % 100 * 30us);
     const int second_result = claim_job(second);
     ASSERT_EQ(first_result.get() + second_result, ENOENT) << source;
+  }
+}
+
+TEST_F(MountSemanticsTest, OnlyOneOfTwoMountsReplacesADestinationWithAStaleEntry) {
+  const FileDescriptor first = open_file("a", O_PATH);
+  const FileDescriptor second = open_file("b", O_PATH);
+  const auto rename_to_claimed = [](const FileDescriptor& mount, const char* source) {
+    return get_error_number(renameat(mount.get_value(), source, mount.get_value(), "claimed"));
+  };
+  ASSERT_EQ(mknodat(first.get_value(), "claimed", S_IFREG, 0), 0);
+  for (int round = 0; round < 300; ++round) {
+    // The second kernel's entry becomes stale, so its rename looks the destination up twice.
+    ASSERT_EQ(faccessat(second.get_value(), "claimed", F_OK, 0), 0);
+    ASSERT_EQ(mknodat(first.get_value(), "other", S_IFREG, 0), 0);
+    ASSERT_EQ(rename_to_claimed(first, "other"), 0);
+    ASSERT_EQ(mknodat(first.get_value(), "job", S_IFREG, 0), 0);
+    auto first_result = std::async(std::launch::async, rename_to_claimed, std::cref(first), "job");
+    std::this_thread::sleep_for(round % 100 * 20us);
+    const int second_result = rename_to_claimed(second, "job");
+    ASSERT_EQ(first_result.get() + second_result, ENOENT) << round;
   }
 }
 

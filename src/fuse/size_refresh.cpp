@@ -1,4 +1,4 @@
-#include "fuse/file_shrinkage.h"
+#include "fuse/size_refresh.h"
 
 #include <absl/strings/numbers.h>
 #include <unistd.h>
@@ -9,18 +9,20 @@
 
 namespace reelfs::fuse {
 
-Task<> lower_kernel_file_size(MountState& state, KernelNodeId id, const client::OpenFile& file) {
+Task<> refresh_kernel_file_size(MountState& state, KernelNodeId id, const client::OpenFile& file) {
   // The handle, or the pending open, keeps the node.
   KernelFileSize& file_size = state.nodes.get_node(id).file_size;
-  file_size.observe_size(file.get_known_size());
-  if (!file_size.has_unconfirmed_shrink()) co_return;
-  const uint64_t shrink_count = file_size.get_shrink_count();
+  const uint64_t start_size = file.get_known_size();
+  file_size.observe_size(start_size);
+  if (!file_size.has_unconfirmed_change()) co_return;
+  const uint64_t change_count = file_size.get_change_count();
   const std::string path = fmt::format("{}/{:0{}}", state.options.mount_point,
                                        file.get_inode().value, kMaximumNameLength + 1);
-  // The kernel can ignore the reply to this lookup too.
+  // The kernel can ignore the reply to this lookup too. The file may keep changing meanwhile.
   while (const std::optional<uint64_t> kernel_size = co_await state.kernel.read_cached_size(path)) {
-    if (*kernel_size > file.get_known_size()) continue;
-    file_size.confirm_shrink(shrink_count);
+    const uint64_t size = file.get_known_size();
+    if (*kernel_size < std::min(start_size, size) || *kernel_size > size) continue;
+    file_size.confirm_change(change_count);
     break;
   }
 }
