@@ -78,6 +78,10 @@ class Coordinator {
     CO_ASSIGN_OR_RETURN(const auto inodes,
                         co_await exchange_values(group_, context_.dataset.list_inodes()));
     if (!is_first_process()) CO_RETURN_IF_ERROR(context_.dataset.adopt_inodes(inodes.front()));
+    // Agents may move shots, so every process must have finished its lookups first.
+    CO_ASSIGN_OR_RETURN(
+        has_succeeded, co_await agree_on_success(co_await run_phase(&LoopRunner::look_up_dataset)));
+    if (!has_succeeded) co_return Status();
     // This exchange is also the barrier at which the processes start together.
     CO_ASSIGN_OR_RETURN(has_succeeded,
                         co_await agree_on_success(co_await run_phase(&LoopRunner::create_agents)));
@@ -103,8 +107,10 @@ class Coordinator {
   [[nodiscard]] bool is_first_process() const { return context_.options.process_index == 0; }
 
   Task<bool> run_loads() {
-    const TimePoint start = get_loop().get_time() + kStartDelay;
+    const TimePoint start = get_loop().get_time() + kStartDelay + context_.options.warm_up;
     const TimePoint end = start + context_.options.duration;
+    result_.start_time =
+        get_loop().get_wall_time().time_since_epoch() + (start - get_loop().get_time());
     TaskScope meters;
     meters.spawn_task(measure_cpu(environment_.read_server_cpu, start, end, result_.server_cpu));
     meters.spawn_task(measure_cpu(environment_.read_client_cpu, start, end, result_.client_cpu));

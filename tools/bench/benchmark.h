@@ -30,6 +30,8 @@ struct RunResult {
   Measurements measurements;
   // The directory below the root that holds the run's files. Empty for an untimed workload.
   std::string top_directory;
+  // The start of the measurement on the wall clock, since the Unix epoch.
+  Duration start_time{};
   // Including the sessions of the loads beside the main one.
   size_t total_session_count = 0;
   uint64_t frame_size = 0;

@@ -27,18 +27,27 @@ void assign_inode(Node& node, InodeId inode) {
   }
 }
 
-Task<bool> create_remaining_nodes(CheckedSession& session,
-                                  std::span<const std::unique_ptr<Node>>& remaining) {
+Task<bool> create_node(CheckedSession& session, Node& node) {
+  node.entry.directory = get_parent_inode(node);
+  const std::optional<InodeId> inode =
+      co_await (node.info.type == FileType::kRegular
+                    ? session.write_new_file(node.entry, node.get_content())
+                    : session.create_entry(node.entry, node.info.type, node.symlink_target));
+  if (inode) assign_inode(node, *inode);
+  co_return inode.has_value();
+}
+
+Task<bool> look_up_node(CheckedSession& session, Node& node) {
+  return session.check_lookup(node.entry, node.info);
+}
+
+Task<bool> visit_remaining_nodes(CheckedSession& session,
+                                 std::span<const std::unique_ptr<Node>>& remaining,
+                                 Task<bool> (*visit)(CheckedSession&, Node&)) {
   while (!remaining.empty()) {
     Node& node = *remaining.front();
     remaining = remaining.subspan(1);
-    node.entry.directory = get_parent_inode(node);
-    const std::optional<InodeId> inode =
-        co_await (node.info.type == FileType::kRegular
-                      ? session.write_new_file(node.entry, node.get_content())
-                      : session.create_entry(node.entry, node.info.type, node.symlink_target));
-    if (!inode) co_return false;
-    assign_inode(node, *inode);
+    if (!co_await visit(session, node)) co_return false;
   }
   co_return true;
 }
@@ -146,12 +155,21 @@ void Dataset::add_shots(size_t count) {
 }
 
 Task<bool> Dataset::create_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions) {
+  return visit_nodes(sessions, create_node);
+}
+
+Task<bool> Dataset::look_up_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions) {
+  return visit_nodes(sessions, look_up_node);
+}
+
+Task<bool> Dataset::visit_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions,
+                                Task<bool> (*visit)(CheckedSession&, Node&)) {
   for (const auto& level : levels_) {
     std::span<const std::unique_ptr<Node>> remaining = level;
     std::vector<Task<bool>> tasks;
     tasks.reserve(kSetupConcurrency);
     for (size_t index = 0; index < kSetupConcurrency; ++index) {
-      tasks.push_back(create_remaining_nodes(*sessions[index % sessions.size()], remaining));
+      tasks.push_back(visit_remaining_nodes(*sessions[index % sessions.size()], remaining, visit));
     }
     if (std::ranges::count(co_await wait_for_all(std::move(tasks)), false) > 0) co_return false;
   }

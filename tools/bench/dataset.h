@@ -72,6 +72,8 @@ class Dataset {
   // The inodes of all nodes. Another process passes them to adopt_inodes instead of creating nodes.
   [[nodiscard]] std::vector<InodeId> list_inodes() const;
   Status adopt_inodes(std::span<const InodeId> inodes);
+  // Follows adopt_inodes, because an NFS client can use only the handles that it has received.
+  Task<bool> look_up_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions);
 
   const Node& choose_texture(Random& random) const;
   [[nodiscard]] const std::string& get_top_directory_name() const { return top_->entry.name; }
@@ -96,6 +98,9 @@ class Dataset {
   NodeSet add_textures(const TextureClass& texture_class, size_t count,
                        std::optional<uint64_t> fixed_size);
   void add_shots(size_t count);
+  // Visits the nodes concurrently, but each after its parent.
+  Task<bool> visit_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions,
+                         Task<bool> (*visit)(CheckedSession&, Node&));
 
   Random random_;
   uint64_t run_id_;

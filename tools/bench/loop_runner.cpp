@@ -88,8 +88,17 @@ Task<bool> LoopRunner::open_sessions() {
 
 Task<bool> LoopRunner::create_dataset() {
   if (loop_index_ != 0) co_return true;
-  co_await run_while_progressing("setup", discard_result(context_.dataset.create_nodes(sessions_)),
-                                 context_.options.progress_timeout);
+  co_return co_await run_setup(discard_result(context_.dataset.create_nodes(sessions_)));
+}
+
+Task<bool> LoopRunner::look_up_dataset() {
+  const size_t loops_per_process = context_.loop_count / context_.options.process_count;
+  if (loop_index_ == 0 || loop_index_ % loops_per_process != 0 || sessions_.empty()) co_return true;
+  co_return co_await run_setup(discard_result(context_.dataset.look_up_nodes(sessions_)));
+}
+
+Task<bool> LoopRunner::run_setup(Task<> task) {
+  co_await run_while_progressing("setup", std::move(task), context_.options.progress_timeout);
   co_return get_measurements().errors.count + get_measurements().violations.count == 0;
 }
 
@@ -108,9 +117,7 @@ Task<bool> LoopRunner::create_agents() {
   std::vector<Task<>> tasks;
   tasks.reserve(agents_.size());
   for (const auto& agent : agents_) tasks.push_back(agent->prepare_run());
-  co_await run_while_progressing("setup", wait_for_all(std::move(tasks)),
-                                 context_.options.progress_timeout);
-  co_return get_measurements().errors.count + get_measurements().violations.count == 0;
+  co_return co_await run_setup(wait_for_all(std::move(tasks)));
 }
 
 TimePoint LoopRunner::take_due_time(Schedule& schedule) {
@@ -141,15 +148,16 @@ Task<> LoopRunner::run_agent(size_t index, TimePoint start, TimePoint end) {
 }
 
 Task<bool> LoopRunner::run_loads(TimePoint start, TimePoint end) {
+  const TimePoint load_start = start - context_.options.warm_up;
   for (Schedule& schedule : schedules_) {
-    schedule.next_due_time = start;
+    schedule.next_due_time = load_start;
     if (schedule.rate > 0) take_due_time(schedule);
   }
   recorder_.start_run(start, end);
   std::vector<Task<>> tasks;
   tasks.reserve(agents_.size());
   for (size_t index = 0; index < agents_.size(); ++index) {
-    tasks.push_back(run_agent(index, start, end));
+    tasks.push_back(run_agent(index, load_start, end));
   }
   const bool has_finished = co_await run_while_progressing(
       "the run", wait_for_all(std::move(tasks)), context_.options.progress_timeout, end);

@@ -29,6 +29,8 @@ class LoopRunner {
   Task<bool> open_sessions();
   // Has an effect only on the first loop.
   Task<bool> create_dataset();
+  // Has an effect only on the first loop of each other process.
+  Task<bool> look_up_dataset();
   Task<bool> create_agents();
   // Returns when the operations that were started before `end` have finished.
   Task<bool> run_loads(TimePoint start, TimePoint end);
@@ -52,6 +54,7 @@ class LoopRunner {
   };
 
   Task<> open_remaining_sessions(size_t& next_index);
+  Task<bool> run_setup(Task<> task);
   Task<> run_agent(size_t index, TimePoint start, TimePoint end);
   TimePoint take_due_time(Schedule& schedule);
   // Cancels `task` if no call finishes for `timeout` after `grace_end`.

@@ -13,6 +13,8 @@ struct Options {
   // The sessions of the main load. The loads beside it have their own.
   size_t session_count = 64;
   Duration duration = 10s;
+  // The load runs for this long before the measurement starts.
+  Duration warm_up{};
   // Operations per second of the main load, or 0 for a closed loop.
   double rate = 0;
   uint64_t seed = 1;

@@ -46,8 +46,8 @@ void Recorder::start_run(TimePoint start, TimePoint end) {
 }
 
 void Recorder::record_latency(Metric metric, TimePoint due_time) {
-  if (!is_running_) return;
-  const TimePoint now = std::max(get_loop().get_time(), start_);
+  const TimePoint now = get_loop().get_time();
+  if (!is_running_ || now < start_) return;
   MetricSamples& samples = measurements_.metrics[static_cast<size_t>(metric)];
   samples.latency.add_sample(now - due_time);
   if (now < end_) ++samples.count_within_run;
@@ -61,8 +61,8 @@ void Recorder::record_latency(Metric metric, TimePoint due_time) {
 
 void Recorder::record_call(TimePoint start_time, uint64_t read_bytes, uint64_t written_bytes) {
   record_progress();
-  if (!is_running_) return;
   const TimePoint now = get_loop().get_time();
+  if (!is_running_ || now < start_) return;
   measurements_.longest_stall = std::max(measurements_.longest_stall, now - start_time);
   if (now >= end_) return;
   measurements_.read_bytes += read_bytes;

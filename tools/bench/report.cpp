@@ -21,16 +21,22 @@ double compute_rate(uint64_t count, const Options& options) {
   return static_cast<double>(count) / std::chrono::duration<double>(options.duration).count();
 }
 
+Duration compute_window_p999(const std::vector<TimelineSecond>& timeline,
+                             Histogram TimelineSecond::* series, size_t first_index) {
+  Histogram window;
+  const size_t end_index = std::min(first_index + kFaultWindowSeconds, timeline.size());
+  for (size_t index = first_index; index < end_index; ++index) {
+    window.merge_from(timeline[index].*series);
+  }
+  return window.get_quantile(0.999);
+}
+
 // Returns the highest p99.9 of any ten consecutive seconds, which is that of the worst fault.
 Duration compute_worst_window_p999(const std::vector<TimelineSecond>& timeline,
                                    Histogram TimelineSecond::* series) {
   Duration worst{};
-  for (size_t end = std::min(kFaultWindowSeconds, timeline.size()); end <= timeline.size(); ++end) {
-    Histogram window;
-    for (size_t index = end - std::min(end, kFaultWindowSeconds); index < end; ++index) {
-      window.merge_from(timeline[index].*series);
-    }
-    worst = std::max(worst, window.get_quantile(0.999));
+  for (size_t index = 0; index == 0 || index + kFaultWindowSeconds <= timeline.size(); ++index) {
+    worst = std::max(worst, compute_window_p999(timeline, series, index));
   }
   return worst;
 }
@@ -47,12 +53,17 @@ Json describe_metric(const MetricSamples& samples, const Options& options) {
 Json describe_timeline(const std::vector<TimelineSecond>& timeline) {
   Json seconds = Json::array();
   for (const auto& [operations, publishes] : timeline) {
+    const auto describe_window = [&, index = seconds.size()](Histogram TimelineSecond::* series) {
+      return convert_to_milliseconds(compute_window_p999(timeline, series, index));
+    };
     Json& second = seconds.emplace_back(
         Json{{"operation_count", operations.get_count()},
              {"p99_ms", convert_to_milliseconds(operations.get_quantile(0.99))},
-             {"max_ms", convert_to_milliseconds(operations.get_maximum())}});
+             {"max_ms", convert_to_milliseconds(operations.get_maximum())},
+             {"next_10s_p999_ms", describe_window(&TimelineSecond::operations)}});
     if (publishes.get_count() == 0) continue;
     second["publish_p99_ms"] = convert_to_milliseconds(publishes.get_quantile(0.99));
+    second["publish_next_10s_p999_ms"] = describe_window(&TimelineSecond::publishes);
   }
   return seconds;
 }
@@ -92,6 +103,7 @@ Json describe_configuration(const Options& options, const ClientLayout& layout,
           {"sessions_per_connection", layout.sessions_per_connection},
           {"event_loops", layout.loop_count},
           {"duration_seconds", std::chrono::duration<double>(options.duration).count()},
+          {"warm_up_seconds", std::chrono::duration<double>(options.warm_up).count()},
           {"rate", options.rate},
           {"seed", options.seed},
           {"frame_size", result.frame_size},
@@ -121,6 +133,8 @@ std::string format_json_report(const Options& options, const ClientLayout& layou
   }
   report["violations"] = measured.violations.messages;
   report["errors"] = measured.errors.messages;
+  report["start_unix_seconds"] =
+      round_figure(std::chrono::duration<double>(result.start_time).count());
   report["timeline"] = describe_timeline(measured.timeline);
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -26,6 +26,7 @@ struct BenchArguments {
   std::string protocol = "native";
   std::vector<std::string> nfs_addresses;
   double duration_seconds = 10;
+  double warm_up_seconds = 0;
   // 0 selects the default.
   size_t loop_count = 0;
   size_t sessions_per_connection = 0;
@@ -93,6 +94,8 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
 Status run_bench(BenchArguments arguments) {
   arguments.options.duration =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
+  arguments.options.warm_up =
+      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.warm_up_seconds));
   const size_t own_loop_count = choose_loop_count(arguments);
   ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, own_loop_count));
   const size_t loop_count = own_loop_count * arguments.options.process_count;
@@ -167,6 +170,8 @@ void add_bench_command(CLI::App& app) {
   add_config_option(command, arguments->config_path, "A client.toml whose root is not squashed");
   command.add_option("--duration", arguments->duration_seconds, "Seconds of measured load")
       ->check(CLI::Range(0.001, 1e6));
+  command.add_option("--warm-up", arguments->warm_up_seconds, "Seconds of load before that")
+      ->check(CLI::Range(0.0, 1e6));
   add_load_options(command, arguments->options);
   command
       .add_option("--protocol", arguments->protocol, "nfs is NFSv4.1, one connection per session")

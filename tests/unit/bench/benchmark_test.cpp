@@ -86,6 +86,14 @@ CO_TEST_F(BenchmarkTest, EveryWorkloadPassesOnCorrectFileSystem) {
   }
 }
 
+CO_TEST_F(BenchmarkTest, WarmUpIsNotMeasured) {
+  options_.rate = 1000;
+  options_.warm_up = 2s;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-create"));
+  EXPECT_NEAR(result.measurements.get_metric(Metric::kOperation).latency.get_count(), 500, 100);
+  EXPECT_EQ(result.measurements.violations.count, 0);
+}
+
 CO_TEST_F(BenchmarkTest, DetectsEachDefect) {
   EXPECT_GT(co_await count_violations("hot-create", Defect::kLostCreate), 0);
   EXPECT_GT(co_await count_violations("hot-publish", Defect::kLostRename), 0);
