@@ -26,7 +26,7 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kNodeDirectoryRefreshInterval = 60s;
 // The controller moves busy leaders, and a wrong prediction loads the former leader. So a client
 // also refreshes after this many direct requests per shard, which bounds the relative cost.
-constexpr size_t kDirectRequestsPerShardAndRefresh = 128;
+constexpr size_t kDirectRequestsPerShardAndRefresh = 16;
 constexpr Duration kMinimumRefreshInterval = 1s;
 
 // Returns a delay between `delay` and 1.5 times `delay`, so that clients do not act in step.
@@ -55,7 +55,7 @@ Task<Status> Client::discover_nodes(std::optional<Duration> timeout) {
 }
 
 Route Client::create_route() {
-  if (!std::exchange(is_own_route_shared_, true)) return own_route_;
+  if (route_count_++ == 0) return own_route_;
   return {.seed = get_loop().generate_random()};
 }
 
@@ -72,7 +72,9 @@ void Client::count_forwarded_request() {
     window_end_time_ = now + 1s;
     window_request_count_ = 0;
   }
-  is_routing_direct_ = ++window_request_count_ >= *direct_routing_threshold_ ||
+  // So many routes have connections to most lanes anyway.
+  const bool has_many_routes = route_count_ >= cluster_lane_count_;
+  is_routing_direct_ = ++window_request_count_ >= *direct_routing_threshold_ || has_many_routes ||
                        should_force_path("client.route_directly");
 }
 
@@ -83,10 +85,27 @@ ShardId Client::locate_entry(const EntryName& entry, bool is_mutation) {
   return shard;
 }
 
-bool Client::should_forward_read(ShardId shard, uint32_t read_hash) {
+// The gateways of a hot read are the leaders' lanes of consecutive shards, which all clients derive
+// from the key.
+std::optional<ShardId> Client::locate_read(ShardId shard, uint32_t read_hash) {
   const size_t lane_index = locator_.find_leader(shard).value_or(0) * metadata_lane_count_ +
                             shard.value % metadata_lane_count_;
-  return hot_reads_.should_forward(read_hash, lane_index, cluster_lane_count_);
+  const size_t gateway_count = hot_reads_.count_read(read_hash, lane_index, cluster_lane_count_);
+  if (gateway_count == 0) return shard;
+  if (gateway_count >= std::min(cluster_lane_count_, locator_.get_shard_count()))
+    return std::nullopt;
+  return ShardId((read_hash + get_loop().generate_random() % gateway_count) %
+                 locator_.get_shard_count());
+}
+
+// A new file is on the shard of its entry, so it reveals a split at no cost.
+void Client::check_prediction(const EntryName& entry, ShardId shard,
+                              const CreateResponse& response) {
+  if (response.was_created && response.attributes.type == FileType::kRegular &&
+      get_home_shard(response.attributes.inode) != shard &&
+      locator_.record_misprediction(entry.directory, get_loop().get_time())) {
+    scope_.spawn_task(fetch_layout(entry.directory));
+  }
 }
 
 Task<> Client::fetch_layout(InodeId directory) {

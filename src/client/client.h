@@ -31,8 +31,9 @@ struct ClientOptions {
   // False to use only the addresses above.
   bool discovers_nodes = true;
   // Each session uses one lane, which forwards, until the client sends this many requests in one
-  // second per metadata lane of the cluster. From then on requests go straight to the leader of
-  // their shard, which takes a connection to each lane, unless an option above restricts the nodes.
+  // second per metadata lane of the cluster, or has had as many sessions as there are lanes. From
+  // then on requests go straight to the leader of their shard, which takes a connection to each
+  // lane, unless an option above restricts the nodes.
   size_t direct_routing_rate = 32;
   // Shown to administrators.
   std::string name;
@@ -140,7 +141,8 @@ class Client {
 
   void count_forwarded_request();
   ShardId locate_entry(const EntryName& entry, bool is_mutation);
-  bool should_forward_read(ShardId shard, uint32_t read_hash);
+  std::optional<ShardId> locate_read(ShardId shard, uint32_t read_hash);
+  void check_prediction(const EntryName& entry, ShardId shard, const CreateResponse& response);
   Task<> fetch_layout(InodeId directory);
   size_t select_first_node(Route& route, CallTraits traits);
 
@@ -166,7 +168,7 @@ class Client {
   std::shared_ptr<ProofTable> proofs_ =
       options_.proofs ? options_.proofs : std::make_shared<ProofTable>();
   Route own_route_;
-  bool is_own_route_shared_ = false;
+  size_t route_count_ = 0;
   bool is_routing_direct_ = false;
   // The requests per second that start direct routing, or nothing if it is not allowed.
   std::optional<size_t> direct_routing_threshold_;
@@ -206,6 +208,9 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   if (*final_reply) proofs_->record_proofs(**final_reply);
+  if constexpr (std::is_same_v<Request, CreateRequest>) {
+    if (*final_reply && traits.shard) check_prediction(request.entry, *traits.shard, **final_reply);
+  }
   co_return std::move(*final_reply);
 }
 
@@ -223,8 +228,7 @@ std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& re
     shard = get_home_shard(request.directory);
   }
   const std::optional<uint32_t> read_hash = hash_mergeable_read(request);
-  if (shard && read_hash && should_forward_read(*shard, *read_hash)) return std::nullopt;
-  return shard;
+  return shard && read_hash ? locate_read(*shard, *read_hash) : shard;
 }
 
 template <typename Request>

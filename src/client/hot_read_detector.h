@@ -26,9 +26,10 @@ std::optional<uint32_t> hash_mergeable_read(const ReadRequest& request);
 // journal/hot-reads.md.
 class HotReadDetector {
  public:
-  // Counts a read whose leader is on lane `lane_index` of the cluster. Returns true if the read is
-  // popular, so that a gateway can merge it with others, and that lane has had more than its share.
-  bool should_forward(uint32_t read_hash, size_t lane_index, size_t lane_count);
+  // Counts a read whose leader is on lane `lane_index` of the cluster. If the read is popular, and
+  // that lane has had more than its share, returns the number of gateways that should share such
+  // reads: few enough to merge many of them, and enough that none is overloaded. Otherwise 0.
+  size_t count_read(uint32_t read_hash, size_t lane_index, size_t lane_count);
 
  private:
   // Allocated by the first read, so that a client that always forwards has none.

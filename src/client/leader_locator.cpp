@@ -45,6 +45,13 @@ LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry,
   return location;
 }
 
+bool LeaderLocator::record_misprediction(InodeId directory, TimePoint now) {
+  const auto tracked = directories_.find(directory);
+  if (tracked == directories_.end() || now < tracked->second.next_correction_time) return false;
+  tracked->second.next_correction_time = now + kCorrectionInterval;
+  return true;
+}
+
 void LeaderLocator::store_layout(InodeId directory, DirectoryLayout layout) {
   // Partitions never merge, so a layout that is not longer is not newer.
   const auto tracked = directories_.find(directory);

@@ -27,6 +27,9 @@ class LeaderLocator {
   [[nodiscard]] std::optional<size_t> find_leader(ShardId shard) const;
   [[nodiscard]] size_t get_shard_count() const { return leader_indexes_.size(); }
   EntryLocation locate_entry(const EntryName& entry, bool is_mutation, TimePoint now);
+  // Called when a prediction for `directory` has proved wrong. Returns true if the caller should
+  // fetch its layout.
+  bool record_misprediction(InodeId directory, TimePoint now);
   void store_layout(InodeId directory, DirectoryLayout layout);
 
  private:
@@ -37,6 +40,8 @@ class LeaderLocator {
   // An unsplit directory that this client changes this often may split at any time, and every
   // request sent to its home shard afterwards delays the others. Its interval stays at the minimum.
   static constexpr Duration kBusyMutationInterval = 2ms;
+  // The requests in flight are mispredicted too, and need no fetch of their own.
+  static constexpr Duration kCorrectionInterval = 250ms;
   static constexpr size_t kDirectoryCapacity = 8192;
 
   struct TrackedDirectory {
@@ -45,6 +50,7 @@ class LeaderLocator {
     uint32_t fetch_interval = kMinimumFetchInterval;
     uint32_t mutation_count = 0;
     TimePoint first_request_time;
+    TimePoint next_correction_time;
   };
 
   HashKey name_hash_key_{};

@@ -246,6 +246,16 @@ TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
   EXPECT_EQ(count_queries(1), 0);
 }
 
+TEST_F(TransactionTest, ClientLearnsOfASplitFromTheShardOfANewFile) {
+  const InodeId directory = create_remote_directory(kRootInode);
+  split_directory(directory);
+  TestClient client(cluster_, {.direct_routing_rate = 0, .metadata_cache_bytes = 0});
+  for (int index = 0; index < 6; ++index) client.create_file(directory, fmt::format("a{}", index));
+  const uint64_t query_count = get_coverage("metadata.previous_owners_consulted");
+  for (int index = 0; index < 16; ++index) client.create_file(directory, fmt::format("b{}", index));
+  EXPECT_EQ(get_coverage("metadata.previous_owners_consulted"), query_count);
+}
+
 TEST_F(TransactionTest, RacingMovesNeverCloseACycle) {
   for (int round = 0; round < 20; ++round) {
     EXPECT_EQ(race_cycle(2), 1);

@@ -119,6 +119,32 @@ CO_TEST_F(FailoverTest, SendsReadsToLeaderExceptHotOnes) {
   }
 }
 
+CO_TEST_F(FailoverTest, ClientWithARoutePerLaneSendsItsFirstRequestsToLeaders) {
+  state.directory.leader_indexes = {0};
+  Client client(simulator_.get_test_process().get_network(), {.addresses = {"node0:1"}});
+  CO_ASSERT_OK(co_await client.discover_nodes());
+  std::vector<Route> routes(20);
+  for (Route& route : routes) route = client.create_route();
+  const int previous_count = state.request_counts["node0:1"];
+  for (Route& route : routes) {
+    CO_ASSERT_OK(co_await client.call(route, GetAttributesRequest{InodeId(1)}));
+  }
+  EXPECT_GE(state.request_counts["node0:1"] - previous_count, std::ssize(routes));
+}
+
+TEST(HotReadDetectorTest, GatewayCountFollowsTheShareOfAKey) {
+  constexpr size_t kLaneCount = 100;
+  HotReadDetector detector;
+  size_t gateway_count = 0;
+  // Key 0 has 5% of the reads, which is the even share of five lanes.
+  for (uint32_t index = 0; index <= 6000; ++index) {
+    const uint32_t key = index % 20 == 0 ? 0 : 1 + (index % 1000);
+    gateway_count = detector.count_read(key, key % kLaneCount, kLaneCount);
+    if (key != 0) EXPECT_EQ(gateway_count, 0);
+  }
+  EXPECT_EQ(gateway_count, 21);
+}
+
 CO_TEST_F(FailoverTest, DoesNotHedgeBehindTheBacklogOfAShardThatAnswers) {
   state.directory.leader_indexes = {0};
   state.mutation_delay = 600ms;
