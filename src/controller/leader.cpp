@@ -90,6 +90,11 @@ Task<Result<rpc::Empty>> Leader::handle_request(ReportRequestRatesRequest reques
   co_return rpc::Empty{};
 }
 
+Task<Result<rpc::Empty>> Leader::handle_request(ReportLatencyRequest request) {
+  slow_nodes_.record_latency(request.node, request.latency);
+  co_return rpc::Empty{};
+}
+
 Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
   NodeId node;
@@ -178,6 +183,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(watch_chunk_moves());
   tasks_.spawn_task(watch_silent_nodes());
   tasks_.spawn_task(store_balanced_rates());
+  tasks_.spawn_task(watch_latencies());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_heard_from_nodes()) continue;
@@ -218,6 +224,15 @@ Task<> Leader::store_balanced_rates() {
   }
 }
 
+Task<> Leader::watch_latencies() {
+  while (true) {
+    co_await sleep_for(options_.latency_interval);
+    slow_nodes_.update_nodes(
+        std::ranges::count(get_map().nodes, NodeState::kActive, &NodeInfo::state),
+        get_loop().get_time());
+  }
+}
+
 // A forced recovery of the controller shard can lose versions that nodes already use.
 Task<> Leader::adopt_newer_map() {
   const auto get_version = [](const NodeRecord& node) {
@@ -246,7 +261,8 @@ bool Leader::has_heard_from_nodes() const {
 }
 
 Observation Leader::observe_cluster() const {
-  Observation observation{.balanced_rates = balanced_rates_.get_rates()};
+  Observation observation{.balanced_rates = balanced_rates_.get_rates(),
+                          .slow_nodes = slow_nodes_.list_slow_nodes()};
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
     const bool is_recent = node.status && silence < get_report_lifetime(options_);

@@ -11,6 +11,7 @@
 #include "controller/observation.h"
 #include "controller/options.h"
 #include "controller/requests.h"
+#include "controller/slow_nodes.h"
 #include "runtime/semaphore.h"
 #include "storage/leadership.h"
 #include "topology/shard_router.h"
@@ -31,6 +32,7 @@ class Leader {
   Task<Result<ReportAndListSilentNodesResponse>> handle_request(
       ReportAndListSilentNodesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportRequestRatesRequest request);
+  Task<Result<rpc::Empty>> handle_request(ReportLatencyRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
@@ -55,6 +57,7 @@ class Leader {
   Task<> run_planning();
   Task<Status> load_rows();
   Task<> store_balanced_rates();
+  Task<> watch_latencies();
   Task<> adopt_newer_map();
   [[nodiscard]] bool has_heard_from_nodes() const;
   [[nodiscard]] Observation observe_cluster() const;
@@ -81,6 +84,7 @@ class Leader {
   std::vector<ChunkGroupInfo> copied_groups_;
   RequestRates peak_rates_;
   BalancedRates balanced_rates_;
+  SlowNodeDetector slow_nodes_;
   TaskScope tasks_;
 };
 

@@ -12,9 +12,11 @@ constexpr double kLeaderChangePenalty = 1.2;
 
 }  // namespace
 
-LeaderBalancer::LeaderBalancer(const ClusterMap& map, std::span<const double> request_weights)
+LeaderBalancer::LeaderBalancer(const ClusterMap& map, std::span<const double> request_weights,
+                               const std::set<NodeId>& slow_nodes)
     : map_(map),
       request_weights_(request_weights),
+      slow_nodes_(slow_nodes),
       node_loads_(map.nodes.size()),
       lane_loads_(map.nodes.size() * map.metadata_lane_count) {
   for (const ShardInfo& shard : map.shards) add_load(shard, 1);
@@ -26,8 +28,9 @@ void LeaderBalancer::rebalance_leader(ShardInfo& shard) {
 }
 
 void LeaderBalancer::place_leader(ShardInfo& shard) {
-  const auto leader = std::ranges::min_element(
-      shard.replicas, {}, [&](NodeId node) { return compute_cost(shard, node); });
+  const auto leader = std::ranges::min_element(shard.replicas, {}, [&](NodeId node) {
+    return std::pair(slow_nodes_.contains(node), compute_cost(shard, node));
+  });
   std::iter_swap(shard.replicas.begin(), leader);
   add_load(shard, 1);
 }

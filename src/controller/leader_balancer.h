@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -8,11 +9,13 @@
 namespace reelfs::controller {
 
 // Chooses preferred leaders. Idle shards even out the number that each node leads, and busy ones
-// the requests of the nodes and of their lanes, of which one can saturate alone.
+// the requests of the nodes and of their lanes, of which one can saturate alone. A slow node leads
+// only the shards that have no other replica.
 class LeaderBalancer {
  public:
-  // See compute_request_weights. Both arguments must outlive this object.
-  LeaderBalancer(const ClusterMap& map, std::span<const double> request_weights);
+  // See compute_request_weights. The arguments must outlive this object.
+  LeaderBalancer(const ClusterMap& map, std::span<const double> request_weights,
+                 const std::set<NodeId>& slow_nodes);
 
   // Moves the least loaded replica of a shard of the map to the front.
   void rebalance_leader(ShardInfo& shard);
@@ -37,6 +40,7 @@ class LeaderBalancer {
 
   const ClusterMap& map_;
   std::span<const double> request_weights_;
+  const std::set<NodeId>& slow_nodes_;
   std::vector<Load> node_loads_;
   std::vector<Load> lane_loads_;
 };

@@ -9,6 +9,7 @@ namespace reelfs::controller {
 namespace {
 
 constexpr size_t kSustainedIntervalCount = 3;
+constexpr int64_t kMinimumRoundCount = 50;
 
 RequestRates find_sustained_rates(const std::deque<RequestRates>& recent_rates) {
   RequestRates sustained_rates;
@@ -41,6 +42,22 @@ Task<> report_request_rates_forever(ShardRouter& router, ControllerOptions optio
     // The next report replaces a lost one. A controller of release 0.1.0 refuses the method.
     static_cast<void>(
         co_await router.call_leader(kControllerShard, std::move(request), options.report_interval));
+  }
+}
+
+Task<> report_latency_forever(ShardRouter& router, ControllerOptions options, NodeId node,
+                              raft::Host& host) {
+  std::deque<Duration> recent_latencies(kSustainedIntervalCount);
+  while (true) {
+    co_await sleep_for(options.latency_interval);
+    const auto [total_time, round_count] = host.take_read_round_times();
+    recent_latencies.pop_front();
+    recent_latencies.push_back(round_count < kMinimumRoundCount ? 0s : total_time / round_count);
+    const Duration latency = std::ranges::min(recent_latencies);
+    if (latency == 0s) continue;
+    // The next report replaces a lost one. An older controller refuses the method.
+    static_cast<void>(co_await router.call_leader(
+        kControllerShard, ReportLatencyRequest{node, latency}, options.report_interval));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "controller/options.h"
+#include "raft/host.h"
 #include "topology/shard_router.h"
 
 namespace reelfs::controller {
@@ -15,5 +16,10 @@ using TakeRequestCounts = std::function<std::map<ShardId, uint64_t>()>;
 // that a short burst moves nothing. An idle lane sends nothing.
 Task<> report_request_rates_forever(ShardRouter& router, ControllerOptions options,
                                     TakeRequestCounts take_request_counts);
+
+// Sends the controller the lowest mean latency that the ReadIndex rounds of `host` had in the last
+// three latency intervals, if there were enough in each.
+Task<> report_latency_forever(ShardRouter& router, ControllerOptions options, NodeId node,
+                              raft::Host& host);
 
 }  // namespace reelfs::controller

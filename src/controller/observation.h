@@ -42,6 +42,7 @@ struct Observation {
   // The moving chunk groups whose new member has every chunk.
   std::set<ChunkGroupId> copied_groups;
   RequestRates balanced_rates;
+  std::set<NodeId> slow_nodes;
 };
 
 }  // namespace reelfs::controller

@@ -15,6 +15,8 @@ struct ControllerOptions {
   uint32_t maximum_moves_per_node = 2;
   // The period of request rate measurements.
   Duration load_interval = 10s;
+  // The period of the latency measurements by which slow nodes are found.
+  Duration latency_interval = 4s;
   // Shard requests per second and node. The weight of requests fades below this mean rate.
   uint64_t busy_node_request_rate = 2000;
   // A larger shard gets no new directories, and a new shard is added in its stead.

@@ -108,7 +108,7 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
   }
   Balancer balancer(map, observation, std::move(sets), Placement::Layout::kCopysets,
                     options.maximum_moves_per_node);
-  LeaderBalancer leader_balancer(map, request_weights);
+  LeaderBalancer leader_balancer(map, request_weights, observation.slow_nodes);
   balance_leaders(map, observation, leader_balancer);
   add_shards(map, observation, balancer, leader_balancer);
   balancer.evacuate_nodes();

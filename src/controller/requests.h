@@ -53,6 +53,15 @@ struct ReportRequestRatesRequest {
   RequestRates rates;
 };
 
+// From a busy lane to the controller shard. See SlowNodeDetector.
+struct ReportLatencyRequest {
+  static constexpr MethodId kMethod{118};
+  using Response = rpc::Empty;
+
+  NodeId node;
+  Duration latency{};
+};
+
 // From an administrator to the controller shard. Returns the existing id if `address` is in the
 // map.
 struct AddNodeRequest {

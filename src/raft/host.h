@@ -27,6 +27,12 @@ struct HostOptions {
   Duration tick_interval = 50ms;
 };
 
+// The time from the first read of each confirmed ReadIndex round to its confirmation.
+struct ReadRoundTimes {
+  Duration total_time{};
+  int64_t round_count = 0;
+};
+
 // The Raft groups of one lane. It exchanges messages with the same lane of other nodes.
 //
 // A replica is created by bootstrap_group or by a message of its group, and destroys itself when
@@ -62,6 +68,8 @@ class Host {
   [[nodiscard]] virtual std::vector<GroupStatus> get_group_statuses() const = 0;
   // True while a log write has been outstanding for so long that the host gives up its leaderships.
   [[nodiscard]] virtual bool is_disk_stalled() const = 0;
+  // Covers all groups since the last call.
+  virtual ReadRoundTimes take_read_round_times() = 0;
 };
 
 }  // namespace reelfs::raft

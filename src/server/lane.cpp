@@ -123,6 +123,8 @@ void Lane::start_metadata_services() {
   replica_scrubber_.emplace(router_, replicas, options.chunks.maintenance.scrub_period);
   tasks_.spawn_task(controller::report_request_rates_forever(
       router_, options.controller, [this] { return metadata_service_->take_request_counts(); }));
+  tasks_.spawn_task(controller::report_latency_forever(router_, options.controller, options.node,
+                                                       replicas.get_host()));
 }
 
 void Lane::start_data_services() {

@@ -112,9 +112,13 @@ void ReplicaSupervisor::supervise_leadership(const raft::GroupStatus& status) {
   Duration delay = options_.leadership_return_delay;
   if (status.role == raft::Role::kLeader && shard != nullptr) {
     preferred_node = shard->replicas.front();
-    if (preferred_node != options_.node && !is_reachable(status, preferred_node) &&
-        shard->replicas.size() > 1) {
+    if (preferred_node == options_.node) {
+      preferred_terms_[status.shard] = status.term;
+    } else if (!is_reachable(status, preferred_node) && shard->replicas.size() > 1) {
       preferred_node = choose_fallback_leader(router_.get_map(), *shard);
+      delay /= kChecksPerReturnDelay;
+    } else if (preferred_terms_[status.shard] == status.term) {
+      // The controller has chosen another leader, to which the clients already send.
       delay /= kChecksPerReturnDelay;
     }
   }

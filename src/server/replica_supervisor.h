@@ -50,6 +50,8 @@ class ReplicaSupervisor {
   // This shard and later ones were created after the process started.
   std::optional<ShardId> first_new_shard_;
   std::map<ShardId, PreferredReplica> preferred_replicas_;
+  // The last term in which this node both led a shard and was its preferred leader.
+  std::map<ShardId, Term> preferred_terms_;
   std::map<ShardId, uint64_t> byte_counts_;
   TaskScope tasks_;
 };

@@ -14,6 +14,8 @@ namespace {
 
 // Further reads share the next round, which bounds the packet rate under load.
 constexpr uint64_t kMaximumRoundsInFlight = 2;
+// A round goes to all followers this often, which shows the ones that answer first.
+constexpr TickCount kFullReadRoundTicks = 20;
 // A transfer waits this long for an instant without uncommitted entries, whose proposers would not
 // learn their outcome.
 constexpr TickCount kTransferDrainTicks = 2;
@@ -126,6 +128,7 @@ void Leader::advance_tick() {
   last_index_at_previous_tick_ = std::exchange(last_index_at_tick_, log_.get_last_index());
   must_resend_round_ = confirmed_round_ < sent_round_at_tick_;
   sent_round_at_tick_ = sent_round_;
+  ++ticks_since_full_round_;
   if (transfer_ && ++transfer_->elapsed_ticks > kTransferTicks) transfer_.reset();
 }
 
@@ -153,12 +156,16 @@ void Leader::send_read_requests() {
   };
   auto needed_count =
       static_cast<ptrdiff_t>(get_quorum_size(log_.get_configuration().voters.size()) - 1);
-  const bool asks_all =
-      is_resend || std::ranges::count_if(followers_, is_responsive) < needed_count;
-  for (Progress& follower : followers_) {
-    if (asks_all ? !follower.is_voter : !is_responsive(follower) || needed_count-- <= 0) continue;
-    follower.sent_read_round = sent_round_;
-    output_.messages.push_back({follower.member, {term_, ReadRequest{sent_round_}}});
+  const bool asks_all = is_resend || ticks_since_full_round_ >= kFullReadRoundTicks ||
+                        std::ranges::count_if(followers_, is_responsive) < needed_count;
+  if (asks_all) ticks_since_full_round_ = 0;
+  for (const bool is_slow_reader : {false, true}) {
+    for (Progress& follower : followers_) {
+      if (follower.is_slow_reader != is_slow_reader) continue;
+      if (asks_all ? !follower.is_voter : !is_responsive(follower) || needed_count-- <= 0) continue;
+      follower.sent_read_round = sent_round_;
+      output_.messages.push_back({follower.member, {term_, ReadRequest{sent_round_}}});
+    }
   }
   advance_confirmed_round();
 }
@@ -166,6 +173,7 @@ void Leader::send_read_requests() {
 void Leader::handle_read_response(Member sender, const ReadResponse& response) {
   Progress* follower = find_mutable_follower(sender);
   if (follower == nullptr || response.round > sent_round_) return;
+  follower->is_slow_reader = response.round <= confirmed_round_;
   follower->read_round = std::max(follower->read_round, response.round);
   advance_confirmed_round();
 }

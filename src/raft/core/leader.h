@@ -108,6 +108,7 @@ class Leader {
   ReadRound sent_round_;
   ReadRound confirmed_round_;
   ReadRound sent_round_at_tick_;
+  TickCount ticks_since_full_round_ = 0;
   bool must_resend_round_ = false;
 };
 

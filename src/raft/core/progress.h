@@ -59,6 +59,8 @@ struct Progress {
   // The latest round that was sent to the follower, and the latest that it confirmed.
   ReadRound sent_read_round;
   ReadRound read_round;
+  // Its latest confirmation came after the round already had a quorum.
+  bool is_slow_reader = false;
 
   bool has_responded = false;
   TickCount silent_ticks = 0;

@@ -70,6 +70,7 @@ void LaneHost::receive_batch(MessageBatch batch) {
     }
   }
   if (batch.heartbeat) receive_heartbeat(batch.sender, peer, *batch.heartbeat);
+  if (peers_.has_queued_batches()) schedule_flush();
 }
 
 void LaneHost::receive_heartbeat(Member sender, const Peer& peer, const Heartbeat& heartbeat) {

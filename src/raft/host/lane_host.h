@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "raft/host.h"
@@ -21,6 +22,9 @@ class LaneHost final : public Host {
   [[nodiscard]] Group* find_group(ShardId shard) override { return find_replica(shard); }
   [[nodiscard]] std::vector<GroupStatus> get_group_statuses() const override;
   [[nodiscard]] bool is_disk_stalled() const override;
+  ReadRoundTimes take_read_round_times() override {
+    return std::exchange(context_.read_round_times, {});
+  }
 
  private:
   // What remains of a replica. It distinguishes a removal from a rollback to a time before the

@@ -1,5 +1,6 @@
 #include "raft/host/peer_table.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -18,6 +19,11 @@ size_t estimate_message_size(const GroupMessage& message) {
     for (const Entry& entry : request->entries) byte_count += get_entry_size(entry);
   }
   return byte_count;
+}
+
+template <typename Body>
+bool has_body(const GroupMessage& message) {
+  return std::holds_alternative<Body>(message.message.body);
 }
 
 }  // namespace
@@ -48,6 +54,7 @@ void PeerTable::begin_tick() {
   ++tick_;
   for (auto& [node, peer] : peers_) {
     peer.is_watched = false;
+    release_reads(node, peer);
     for (GroupLinks* links : {&peer.led_groups, &peer.followed_groups}) {
       links->digest = 0;
       links->shards.clear();
@@ -79,7 +86,14 @@ const Peer& PeerTable::record_batch(const MessageBatch& batch) {
   if (batch.heartbeat && batch.heartbeat->requests_heartbeats) {
     peer.answer_end_tick = tick_ + kElectionTicks;
   }
+  if (std::ranges::any_of(batch.messages, has_body<ReadResponse>))
+    release_reads(batch.sender.node, peer);
   return peer;
+}
+
+void PeerTable::release_reads(NodeId node, Peer& peer) {
+  peer.is_read_in_flight = false;
+  if (!peer.batch.messages.empty()) mark_queued(node, peer);
 }
 
 bool PeerTable::has_recent_contact(const Peer& peer) const {
@@ -123,7 +137,10 @@ void PeerTable::send_batches() {
   for (const NodeId node : queued_nodes_) {
     Peer& peer = peers_[node];
     peer.is_batch_queued = false;
-    if (peer.batch.heartbeat || !peer.batch.messages.empty()) send_batch(node, peer);
+    const bool can_wait = peer.is_read_in_flight
+                              ? std::ranges::all_of(peer.batch.messages, has_body<ReadRequest>)
+                              : peer.batch.messages.empty();
+    if (peer.batch.heartbeat || !can_wait) send_batch(node, peer);
   }
   queued_nodes_.clear();
 }
@@ -134,6 +151,7 @@ void PeerTable::send_batch(NodeId node, Peer& peer) {
   if (batch.heartbeat || !has_recent_contact(peer)) batch.sender_address = options_.own_address;
   if (peer.channel == nullptr) update_address(node, peer);
   if (peer.channel != nullptr) peer.channel->send_message(batch);
+  peer.is_read_in_flight |= std::ranges::any_of(batch.messages, has_body<ReadRequest>);
   batch.messages.clear();
   batch.heartbeat.reset();
   batch.sender_address.clear();

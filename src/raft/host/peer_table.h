@@ -39,6 +39,8 @@ struct Peer {
   MessageBatch batch;
   size_t batch_byte_count = 0;
   bool is_batch_queued = false;
+  // True from a ReadRequest to the peer until its next ReadResponse, or until the next tick.
+  bool is_read_in_flight = false;
 };
 
 // Batches the messages of a lane per peer, and exchanges heartbeats with the peers that it watches.
@@ -63,6 +65,8 @@ class PeerTable {
 
   void queue_message(NodeId node, GroupMessage message);
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
+  // A batch that has only ReadRequests is held while an earlier one is in flight, so the groups of
+  // a lane share one packet per round trip.
   void send_batches();
   // Returns nullptr if the address of `node` is unknown.
   rpc::Channel* find_bulk_channel(NodeId node);
@@ -70,6 +74,7 @@ class PeerTable {
  private:
   [[nodiscard]] bool has_recent_contact(const Peer& peer) const;
   void update_address(NodeId node, Peer& peer);
+  void release_reads(NodeId node, Peer& peer);
   void mark_queued(NodeId node, Peer& peer);
   void send_batch(NodeId node, Peer& peer);
 

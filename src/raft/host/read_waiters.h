@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "raft/core/messages.h"
+#include "raft/host.h"
+#include "runtime/event_loop.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::raft {
@@ -14,6 +16,7 @@ class ReadWaiters {
   // Shared with the waiting tasks, which may resume after the replica is gone.
   struct Round {
     ReadRound id;
+    TimePoint start_time = get_loop().get_time();
     bool is_confirmed = false;
     WaitList waiters;
   };
@@ -26,8 +29,10 @@ class ReadWaiters {
     }
     return rounds_.back();
   }
-  void confirm_rounds(ReadRound last) {
+  void confirm_rounds(ReadRound last, ReadRoundTimes& times) {
     for (; !rounds_.empty() && rounds_.front()->id <= last; rounds_.pop_front()) {
+      times.total_time += get_loop().get_time() - rounds_.front()->start_time;
+      ++times.round_count;
       rounds_.front()->is_confirmed = true;
       rounds_.front()->waiters.notify_all();
     }

@@ -124,7 +124,7 @@ void Replica::notify_state_machine() {
   const Leader* leader = core_.get_leader();
   if (leader == nullptr || leadership_term_ != core_.get_term()) end_leadership();
   if (leadership_term_) {
-    read_waiters_.confirm_rounds(leader->get_confirmed_round());
+    read_waiters_.confirm_rounds(leader->get_confirmed_round(), context_.read_round_times);
     const LogIndex commit_index = core_.get_log().get_commit_index();
     if (std::exchange(reported_commit_index_, commit_index) < commit_index) {
       state_machine_->on_commit(commit_index);

@@ -17,6 +17,7 @@ struct ReplicaContext {
   // Makes the host call Replica::flush_output for a shard before the loop waits.
   std::function<void(ShardId)> schedule_flush;
   size_t snapshot_transfer_count = 0;
+  ReadRoundTimes read_round_times;
 };
 
 }  // namespace reelfs::raft

@@ -73,6 +73,38 @@ TEST_F(HostTest, IdleGroupsAddNoTrafficAndKeepTheirLeaders) {
   }
 }
 
+TEST_F(HostTest, ReadsOfManyGroupsSharePackets) {
+  constexpr uint32_t kGroupCount = 50;
+  for (uint32_t shard = 100; shard < 100 + kGroupCount; ++shard) {
+    cluster_.bootstrap_group(ShardId(shard), {0, 1, 2});
+  }
+  cluster_.get_network().set_conditions({.minimum_delay = 2ms, .maximum_delay = 2ms});
+  // A packet per read would be twice as many as node 0 can process.
+  cluster_.get_machine(0).get_packet_queue().set_costs({.packet = 200us});
+  std::vector<Future<Status>> reads;
+  for (uint32_t index = 0; index < 1000; ++index) {
+    reads.push_back(cluster_.start_read(0, ShardId(100 + (index % kGroupCount))));
+    run_for(200us);
+  }
+  run_for(1s);
+  const ReadRoundTimes times = cluster_.get_host(0).take_read_round_times();
+  EXPECT_LT(times.total_time / times.round_count, 8ms);
+}
+
+TEST_F(HostTest, LoneReadsAvoidASlowFollower) {
+  for (const size_t slow_node : {1, 2}) {
+    PacketQueue& queue = cluster_.get_machine(slow_node).get_packet_queue();
+    queue.set_costs({.packet = 5ms});
+    for (int index = 0; index < 30; ++index) {
+      const Future<Status> read = cluster_.start_read(0, kShard);
+      run_for(100ms);
+      const ReadRoundTimes times = cluster_.get_host(0).take_read_round_times();
+      if (index >= 15) EXPECT_LT(times.total_time / times.round_count, 5ms) << slow_node;
+    }
+    queue.set_costs({});
+  }
+}
+
 TEST_F(HostTest, IdleGroupRecoversFromLostMessages) {
   cluster_.get_network().set_conditions({.loss_probability = 1});
   cluster_.propose_payload(0, kShard, "entry");

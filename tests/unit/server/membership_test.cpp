@@ -81,13 +81,43 @@ TEST_F(MembershipTest, GrowsFromThreeToEightNodesUnderLoad) {
 }
 
 // Keeps the shards of `directories` busy, and creates nothing on other shards.
-Task<> look_up_names_forever(client::Client& client, std::vector<InodeId> directories) {
+Task<> look_up_names_forever(client::Client& client, std::vector<InodeId> directories,
+                             Duration pause = {}) {
   client::Route route;
   for (uint64_t round = 0;; ++round) {
     for (const InodeId directory : directories) {
       static_cast<void>(
           co_await client.call(route, LookupRequest{.entry = {directory, std::to_string(round)}}));
     }
+    if (pause > Duration()) co_await sleep_for(pause);
+  }
+}
+
+TEST_F(MembershipTest, SlowNodeLeadsNoShard) {
+  simulation::ClusterOptions options = make_options(6);
+  options.node.controller.latency_interval = 1s;
+  start_cluster(options);
+  std::map<ShardId, InodeId> directories;
+  for (int index = 0; directories.size() < collect_status().map->shards.size(); ++index) {
+    const InodeId directory =
+        run_client(client::create_directories(*session_, {}, fmt::format("/{}", index))).value();
+    directories[get_home_shard(directory)] = directory;
+  }
+  const simulation::SimulatedClient reader = cluster_->start_client({.direct_routing_rate = 0});
+  SimulatedLoop& loop = reader.process.get_main_loop();
+  ASSERT_TRUE(is_ok(simulator_.run_task(loop, reader.client.discover_nodes())));
+  cluster_->get_host(NodeId(2)).get_packet_queue().set_costs({.packet = 1ms});
+  for (const auto& [shard, directory] : directories) {
+    start_on_loop(loop, look_up_names_forever(reader.client, {directory}, 5ms));
+  }
+  // Less than the detection and a whole leadership_return_delay.
+  simulator_.run_for(8s);
+  const admin::ClusterStatus status = collect_status();
+  for (size_t node = 0; node < 6; ++node) {
+    EXPECT_EQ(
+        std::ranges::any_of(status.nodes[node]->replicas, &controller::ReplicaStatus::is_serving),
+        node != 2)
+        << node;
   }
 }
 

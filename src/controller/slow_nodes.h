@@ -1,0 +1,32 @@
+// Finds the nodes that work but answer slowly, so that they lead no shard. See
+// journal/slow-nodes.md.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace reelfs::controller {
+
+class SlowNodeDetector {
+ public:
+  // A node without leaderships reports nothing, so it gets them back after this time and is judged
+  // again. It is longer than BalancedRates::kHoldTime, for the same reason.
+  static constexpr Duration kHoldTime = 15min;
+
+  // `latency` is that of the ReadIndex rounds of one lane of `node`.
+  void record_latency(NodeId node, Duration latency);
+  // Judges the latencies that were recorded since the last call, in a cluster of `node_count`
+  // active nodes.
+  void update_nodes(size_t node_count, TimePoint now);
+  [[nodiscard]] std::set<NodeId> list_slow_nodes() const;
+
+ private:
+  // Of the fastest lane. One slow lane has a hot shard, which would be as slow on another node.
+  std::map<NodeId, Duration> latencies_;
+  std::map<NodeId, TimePoint> hold_end_times_;
+};
+
+}  // namespace reelfs::controller
