@@ -149,6 +149,10 @@ reply has no attributes, so a lock on a file that is open for reading costs one 
 killed meanwhile could not close the device. With the reproducer, 15 of 1,287 rounds failed before and 0 of 2,154 after, in eight ways of reading.
 `LockOrOpenAfterRemoteTruncationSeesNoZeros` failed in four of four runs before.
 
+That version repeated the lookup until the kernel took it. A reviewer made an `open` wait for 3.5 s, until a local writer had exited:
+each write makes the kernel ignore the pending replies. A second attempt therefore calls `utimensat` on the same name, which the mount
+answers without a change. The kernel applies that reply unconditionally, under the inode's lock.
+
 ## Two winners of one rename, again
 
 The recorder found one such rename in 733,037 calls, and a reproducer 534 in 3,109 rounds at 36ffa06. If the loser's entry for the

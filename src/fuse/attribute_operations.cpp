@@ -124,6 +124,11 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setattr = [](fuse_req_t handle, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
+    // See KernelConnection::read_cached_size.
+    if (is_own_thread(fuse_req_ctx(handle)->pid)) {
+      dispatch_request(handle, serve_get_attributes, KernelNodeId(node), false);
+      return;
+    }
     dispatch_request(handle, serve_set_attributes, KernelNodeId(node),
                      convert_to_changes(*values, field_mask),
                      file != nullptr ? std::optional(HandleId(file->fh)) : std::nullopt);

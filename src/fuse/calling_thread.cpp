@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -51,6 +52,8 @@ Task<std::string> read_system_call(pid_t thread_id) {
   }
   co_return std::string();
 }
+
+bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
 
 // The kernel makes SIGKILL pending in every thread of such a process.
 bool is_thread_killed(pid_t thread_id) {

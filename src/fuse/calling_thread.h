@@ -14,6 +14,9 @@ namespace reelfs::fuse {
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
 
+// True if the thread belongs to the daemon.
+[[nodiscard]] bool is_own_thread(pid_t thread_id);
+
 // True if a signal is terminating the thread's process.
 [[nodiscard]] bool is_thread_killed(pid_t thread_id);
 

@@ -104,13 +104,15 @@ Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
   });
 }
 
-Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string path) {
+Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string path,
+                                                                 bool sends_setattr) {
   const auto size = std::make_shared<std::optional<uint64_t>>();
-  co_await run_on_worker(lookup_pool_, [path = std::move(path), size] {
+  co_await run_on_worker(lookup_pool_, [path = std::move(path), sends_setattr, size] {
     // A thread that shared the device's descriptor would keep a killed daemon from closing it, and
     // wait for its reply for ever.
     std::thread([&] {
       close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+      if (sends_setattr) utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
       struct statx attributes = {};
       if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) == 0) {
         *size = attributes.stx_size;

@@ -49,7 +49,8 @@ class KernelConnection {
   // the attributes in the replies to earlier requests.
   Task<> raise_file_size(KernelNodeId node, uint64_t size);
   // Looks up `path` in this mount, and returns the kernel's size of the file without a getattr.
-  Task<std::optional<uint64_t>> read_cached_size(std::string path);
+  // With `sends_setattr` it first makes the kernel send one, which the mount answers as a getattr.
+  Task<std::optional<uint64_t>> read_cached_size(std::string path, bool sends_setattr);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
   Task<> wait_for_workers();

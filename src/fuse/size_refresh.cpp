@@ -1,13 +1,15 @@
 #include "fuse/size_refresh.h"
 
 #include <absl/strings/numbers.h>
-#include <unistd.h>
-
-#include <csignal>
 
 #include "fuse/file_growth.h"
 
 namespace reelfs::fuse {
+namespace {
+
+constexpr int kMaximumRefreshAttemptCount = 16;
+
+}  // namespace
 
 Task<> refresh_kernel_file_size(MountState& state, KernelNodeId id, const client::OpenFile& file) {
   // The handle, or the pending open, keeps the node.
@@ -18,18 +20,23 @@ Task<> refresh_kernel_file_size(MountState& state, KernelNodeId id, const client
   const uint64_t change_count = file_size.get_change_count();
   const std::string path = fmt::format("{}/{:0{}}", state.options.mount_point,
                                        file.get_inode().value, kMaximumNameLength + 1);
-  // The kernel can ignore the reply to this lookup too. The file may keep changing meanwhile.
-  while (const std::optional<uint64_t> kernel_size = co_await state.kernel.read_cached_size(path)) {
+  // The kernel ignores the reply to a lookup that overlaps a write, but never that to a setattr.
+  // The first attempt omits the setattr, which inotify reports and a read-only mount refuses.
+  for (int attempt = 0; attempt < kMaximumRefreshAttemptCount; ++attempt) {
+    const auto kernel_size = co_await state.kernel.read_cached_size(path, attempt > 0);
+    if (!kernel_size) co_return;
+    // The file may keep changing meanwhile.
     const uint64_t size = file.get_known_size();
-    if (*kernel_size < std::min(start_size, size) || *kernel_size > size) continue;
-    file_size.confirm_change(change_count);
-    break;
+    if (*kernel_size >= std::min(start_size, size) && *kernel_size <= size) {
+      file_size.confirm_change(change_count);
+      co_return;
+    }
   }
 }
 
 std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name) {
   InodeId inode;
-  if (name.size() <= kMaximumNameLength || tgkill(getpid(), thread_id, 0) != 0 ||
+  if (name.size() <= kMaximumNameLength || !is_own_thread(thread_id) ||
       !absl::SimpleAtoi({name.data(), name.size()}, &inode.value)) {
     return std::nullopt;
   }

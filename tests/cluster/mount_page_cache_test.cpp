@@ -119,6 +119,24 @@ TEST_F(MountSemanticsTest, LockHolderSplicesWhatAnotherMountHasAdded) {
   EXPECT_EQ(read_file_text(copy), "added");
 }
 
+TEST_F(MountSemanticsTest, OpenAfterRemoteChangeSeesTheSizeBesideALocalWriter) {
+  const FileDescriptor file = open_file("a/file");
+  const FileDescriptor remote = open_file("b/file");
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  ASSERT_TRUE(write_file_text(file, "x"));
+  // Each write makes the kernel ignore the attributes in the pending replies to lookups.
+  const std::jthread writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ASSERT_TRUE(write_file_text(file, "x"));
+  });
+  for (ssize_t size = 2; size < 30; ++size) {
+    ASSERT_EQ(ftruncate(remote.get_value(), size), 0);
+    const FileDescriptor reader = open_file("a/file", O_RDONLY);
+    ASSERT_EQ(sendfile(copy.get_value(), reader.get_value(), nullptr, 4096), size);
+    ASSERT_EQ(ftruncate(remote.get_value(), 1), 0);
+    ASSERT_EQ(sendfile(copy.get_value(), open_file("a/file").get_value(), nullptr, 4096), 1);
+  }
+}
+
 TEST_F(MountSemanticsTest, StatLosesNoStoreToAMapping) {
   constexpr size_t kSize = 4096;
   for (int round = 0; round < 20; ++round) {

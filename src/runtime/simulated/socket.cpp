@@ -154,9 +154,10 @@ void SimulatedSocket::queue_arrived_packet(Packet packet) {
     return;
   }
   const Duration delay = charge_packet(packet) - scheduler.get_time();
-  scheduler.schedule_event(delay, [self = shared_from_this(), packet = std::move(packet)]() mutable {
-    self->receive_packet(std::move(packet));
-  });
+  scheduler.schedule_event(delay,
+                           [self = shared_from_this(), packet = std::move(packet)]() mutable {
+                             self->receive_packet(std::move(packet));
+                           });
 }
 
 void SimulatedSocket::receive_packet(Packet packet) {

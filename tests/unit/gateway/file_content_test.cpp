@@ -177,11 +177,11 @@ CO_TEST_F(FileContentTest, DeferredErasureHidesOldDataAndKeepsNewData) {
   EXPECT_TRUE(is_error(co_await seek_offset(inode, 0, false), ErrorCode::kBeyondEndOfFile));
   EXPECT_EQ(co_await count_rows(Table::kPendingErasure), 1);
 
-  CO_ASSERT_OK(co_await write_data(inode, 100 * kBlockSize - 2, "y"));
+  CO_ASSERT_OK(co_await write_data(inode, 190 * kBlockSize - 2, "y"));
   EXPECT_GT(get_coverage_count("file.edit_awaits_erasure"), 0);
   co_await restart_leader(kRootShard);
   co_await sleep_for(2s);
-  EXPECT_EQ(co_await read_data(inode, 100 * kBlockSize - 2, 2), std::string("y\0", 2));
+  EXPECT_EQ(co_await read_data(inode, 190 * kBlockSize - 2, 2), std::string("y\0", 2));
   EXPECT_EQ(co_await count_rows(Table::kBlock), 1);
   EXPECT_EQ(co_await count_rows(Table::kPendingErasure), 0);
   EXPECT_EQ((co_await session_->get_attributes(inode)).value().allocated_bytes, 1);
