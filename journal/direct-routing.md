@@ -39,3 +39,15 @@ full bucket takes 8 names with the same 60 bits. Users of a mount do not see the
 record (request-records.md): 184,000 reads at one shard for 8,000 sessions and 24 partitions. If the client knew from a
 committed layout that a shard owned the name before it first sent the request, no earlier owner can have run it.
 `RequestId::prior_owner` says so. Its gain was not measured apart from direct routing.
+
+## Changes after the runs on 48 machines
+
+[Those runs](separate-machines.md) showed three delays. The gains were measured together, except where stated.
+
+- **Forwarding kept itself going.** Turning direct took 3,072 requests in one second, which a client whose requests wait for
+  96 x 96 new connections between lanes does not reach. A cold cluster served 56,000 to 190,000 of 250,000 requests in its first
+  second, and operations waited for 1 to 4 s. A client with a session per lane has most connections anyway, so it now starts
+  direct: 242,000 to 246,000 in the first second.
+- **A split of a little-used directory was noticed after 256 requests**, 35 s for a shot. The inode number of a new file names
+  the shard of its entry, so a wrong prediction now fetches the layout at once.
+- **A moved leader was noticed after 128 requests per shard**, 10 s at that load. It is now 16.

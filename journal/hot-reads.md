@@ -87,3 +87,16 @@ The ten client loops are the likely limit at 12 nodes. With the client cache on,
 `ClientThatKnowsASplitSavesTheQueryToThePreviousOwner` made its client fetch a layout by looking up one name 64 times. That now
 counts as a hot read, which fetches no layout, so the test looks up 64 different names. It injects no fault, and its assertions
 are the same.
+
+## A few gateways per key
+
+With 96 lanes, a key of 16,000 reads/s reached each gateway 170 times a second, about once per round trip, so little was merged
+and each read cost a second hop. The reads of a key now go to four gateways per even lane share that the key has, and all
+clients choose the same ones. `peak` at 250,000/s on 48 machines, one run of 10 s each, in this order:
+
+| Hot reads go to | `getattr` p50, ms | Packets sent or received by the busiest node per second |
+|---|---|---|
+| The session's gateway | 27 | 28,900 |
+| A few gateways (chosen) | 18 | 22,300 |
+| The leader | 23 | 40,300 |
+| The session's gateway, again | 26 | 30,700 |
