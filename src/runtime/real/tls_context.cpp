@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "runtime/real/vector_gcm_provider.h"
 
 namespace reelfs {
 namespace {
@@ -39,6 +40,7 @@ int select_protocol(SSL* /*session*/, const unsigned char** selected, unsigned c
 
 Result<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
   TlsContext result;
+  ASSIGN_OR_RETURN(result.library_, create_openssl_library());
   OSSL_LIB_CTX* const library = result.library_.get();
   ASSIGN_OR_RETURN(result.own_identity_, verify_credentials(credentials));
   ASSIGN_OR_RETURN(const auto authorities,

@@ -2,7 +2,6 @@
 
 #include "runtime/real/credentials.h"
 #include "runtime/real/openssl_support.h"
-#include "runtime/real/vector_gcm_provider.h"
 
 namespace reelfs {
 
@@ -28,7 +27,7 @@ class TlsContext {
 
   [[nodiscard]] std::unique_ptr<TlsSession> create_session() const;
 
-  std::shared_ptr<OSSL_LIB_CTX> library_ = create_openssl_library();
+  std::shared_ptr<OSSL_LIB_CTX> library_;
   OpenSslPointer<SSL_CTX> context_;
   PeerIdentity own_identity_;
 };

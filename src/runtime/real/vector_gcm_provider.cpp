@@ -1,9 +1,5 @@
 #include "runtime/real/vector_gcm_provider.h"
 
-#include "base/check.h"
-#include "runtime/real/openssl_support.h"
-
-#ifdef __x86_64__
 #include <intel-ipsec-mb.h>
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
@@ -15,6 +11,9 @@
 #include <cstring>
 #include <optional>
 
+#include "base/check.h"
+#include "runtime/real/openssl_support.h"
+
 namespace reelfs {
 namespace {
 
@@ -22,17 +21,14 @@ constexpr size_t kGcmKeySize = 16;
 constexpr size_t kGcmNonceSize = 12;
 constexpr size_t kGcmTagSize = 16;
 
-// Returns nullptr without the vector instructions. Its GCM functions keep no state in it.
-const IMB_MGR* get_vector_functions() {
-  static const IMB_MGR* const kFunctions = []() -> IMB_MGR* {
-    if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) != IMB_CPUFLAGS_AVX512_T2)
-      return nullptr;
+// The library selects its functions for the processor. Those for GCM keep no state in the manager.
+IMB_MGR* get_cipher_manager() {
+  static IMB_MGR* const kManager = [] {
     IMB_MGR* const manager = alloc_mb_mgr(0);
-    if (manager == nullptr) return nullptr;
-    init_mb_mgr_avx512(manager);
-    return imb_get_errno(manager) == 0 ? manager : nullptr;
+    init_mb_mgr_auto(manager, nullptr);
+    return manager;
   }();
-  return kFunctions;
+  return kManager;
 }
 
 // One direction of a connection. It accepts only the order of calls that TLS 1.3 makes for a
@@ -116,7 +112,7 @@ class GcmCipher {
 
   // The library requires this alignment, but its header declares it only if LINUX is defined.
   alignas(64) gcm_key_data key_{};
-  const IMB_MGR* functions_ = get_vector_functions();
+  const IMB_MGR* functions_ = get_cipher_manager();
   std::array<uint8_t, kGcmNonceSize> nonce_{};
   std::array<uint8_t, SSL3_RT_HEADER_LENGTH> record_header_{};
   Tag computed_tag_{};
@@ -221,9 +217,12 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /
 
 }  // namespace
 
-std::shared_ptr<OSSL_LIB_CTX> create_openssl_library() {
+Result<std::shared_ptr<OSSL_LIB_CTX>> create_openssl_library() {
+  if ((imb_get_feature_flags() & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) {
+    return make_error(ErrorCode::kNotSupported,
+                      "TLS needs a processor with AES-NI, PCLMULQDQ and SSE 4.2");
+  }
   OSSL_LIB_CTX* const library = OSSL_LIB_CTX_new();
-  if (get_vector_functions() == nullptr) return {library, OSSL_LIB_CTX_free};
   OSSL_PROVIDER_add_builtin(library, "reelfs", initialize_provider);
   const std::array providers{OSSL_PROVIDER_load(library, "default"),
                              OSSL_PROVIDER_load(library, "reelfs")};
@@ -231,15 +230,10 @@ std::shared_ptr<OSSL_LIB_CTX> create_openssl_library() {
   REELFS_CHECK(providers[0] != nullptr && providers[1] != nullptr &&
                    EVP_set_default_properties(library, "?provider=reelfs") == 1,
                "cannot load the OpenSSL providers: {}", take_openssl_error());
-  return {library, [providers](OSSL_LIB_CTX* context) {
-            for (OSSL_PROVIDER* const provider : providers) OSSL_PROVIDER_unload(provider);
-            OSSL_LIB_CTX_free(context);
-          }};
+  return std::shared_ptr<OSSL_LIB_CTX>(library, [providers](OSSL_LIB_CTX* context) {
+    for (OSSL_PROVIDER* const provider : providers) OSSL_PROVIDER_unload(provider);
+    OSSL_LIB_CTX_free(context);
+  });
 }
 
 }  // namespace reelfs
-#else
-std::shared_ptr<OSSL_LIB_CTX> reelfs::create_openssl_library() {
-  return {OSSL_LIB_CTX_new(), OSSL_LIB_CTX_free};
-}
-#endif
