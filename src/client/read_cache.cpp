@@ -38,7 +38,7 @@ Task<Result<ReadResponse>> ReadCache::read_range(uint64_t offset, size_t length,
   const uint64_t index = offset / kBlockSize;
   const bool continues_run = offset == next_offset_ || blocks_.contains(index);
   if (!continues_run) blocks_.clear();
-  blocks_.erase(blocks_.begin(), blocks_.lower_bound(index));
+  drop_consumed_blocks(index);
   sequential_bytes_ = continues_run ? sequential_bytes_ + length : 0;
   next_offset_ = offset + length;
   if (sequential_bytes_ > kSequentialThreshold) start_read_ahead(index, file_size);
@@ -54,6 +54,15 @@ Task<Result<ReadResponse>> ReadCache::read_range(uint64_t offset, size_t length,
     record_coverage("client.read_ahead_failed");
   }
   co_return co_await fetch_range_(offset, static_cast<uint32_t>(length));
+}
+
+// A concurrent read that waits for an earlier block may continue into the next one, and would end
+// the run if that were gone.
+void ReadCache::drop_consumed_blocks(uint64_t end_index) {
+  while (!blocks_.empty() && blocks_.begin()->first < end_index &&
+         blocks_.begin()->second.use_count() == 1) {
+    blocks_.erase(blocks_.begin());
+  }
 }
 
 void ReadCache::start_read_ahead(uint64_t first_index, uint64_t file_size) {

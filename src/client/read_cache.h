@@ -42,6 +42,7 @@ class ReadCache {
     WaitList waiters;
   };
 
+  void drop_consumed_blocks(uint64_t end_index);
   void start_read_ahead(uint64_t first_index, uint64_t file_size);
   Task<> fetch_block(uint64_t index, std::shared_ptr<Block> block);
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "client/write_buffer.h"
+#include "runtime/wait_for_all.h"
 #include "unit/client/fake_cluster.h"
 
 namespace reelfs::client {
@@ -140,6 +141,20 @@ CO_TEST_F(OpenFileTest, SequentialReadFetchesEachBlockOnce) {
                 state.content.substr(offset, 200'000));
   }
   EXPECT_EQ(state.read_count, 1 + 11);
+}
+
+// The kernel's read-ahead sends such reads.
+CO_TEST_F(OpenFileTest, ConcurrentReadsAcrossBlockBoundariesFetchEachBlockOnce) {
+  constexpr int kBlockCount = 8;
+  state.replace_content(std::string(kBlockCount * kMebibyte, 'x'));
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  std::vector<Task<Result<Bytes>>> reads;
+  reads.push_back(file->read_at(0, kMebibyte / 2));
+  for (uint64_t index = 0; index + 1 < kBlockCount; ++index) {
+    reads.push_back(file->read_at(index * kMebibyte + kMebibyte / 2, kMebibyte));
+  }
+  for (const auto& data : co_await wait_for_all(std::move(reads))) EXPECT_TRUE(is_ok(data));
+  EXPECT_EQ(state.read_count, kBlockCount);
 }
 
 CO_TEST_F(OpenFileTest, LockOrLaterOpenInvalidatesCachedContent) {
