@@ -89,12 +89,14 @@ struct ChunkStore::Components {
 
 Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(Process& process,
                                                            storage::KeyValueStore& index_store,
-                                                           const StoreOptions& options) {
+                                                           const StoreOptions& options,
+                                                           LogEntryCounter count_log_entries) {
   auto store = std::make_unique<Components>(process, index_store, options);
   ASSIGN_OR_RETURN(const SegmentId next_segment, recover_segments(store->files, store->index));
   RETURN_IF_ERROR(store->space.refresh_usage());
-  store->writer = std::make_unique<BatchWriter>(process, store->files, store->index, store->space,
-                                                next_segment, options);
+  store->writer =
+      std::make_unique<BatchWriter>(process, store->files, store->index, store->space, next_segment,
+                                    options, std::move(count_log_entries));
   store->reclaimer = std::make_unique<SegmentReclaimer>(store->files, store->index, store->space,
                                                         *store->writer, options);
   return std::unique_ptr<ChunkStore>(new ChunkStore(std::move(store)));

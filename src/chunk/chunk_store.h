@@ -7,6 +7,7 @@
 #include "chunk/messages.h"
 #include "chunk/options.h"
 #include "chunk/store/segment_format.h"
+#include "chunk/store/write_back_limiter.h"
 #include "runtime/process.h"
 #include "runtime/task.h"
 #include "storage/key_value_store.h"
@@ -21,7 +22,8 @@ class ChunkStore {
   // start with the byte 0xfc.
   static Result<std::unique_ptr<ChunkStore>> open_store(Process& process,
                                                         storage::KeyValueStore& index_store,
-                                                        const StoreOptions& options = {});
+                                                        const StoreOptions& options = {},
+                                                        LogEntryCounter count_log_entries = {});
   ~ChunkStore();
 
   // Stores `data` durably, in place of an existing copy. Fails with kNoSpace rather than use the

@@ -10,10 +10,14 @@ namespace reelfs::chunk {
 
 struct StoreOptions {
   uint64_t segment_bytes = uint64_t{256} << 20;
-  // At most writer_count batches are unsynced at a time. Their total size bounds the delay that
-  // file data adds to an fdatasync of the metadata log; see journal/chunk-store.md.
-  size_t batch_bytes = size_t{1} << 20;
-  size_t writer_count = 3;
+  // Each writer has one fdatasync per batch.
+  size_t batch_bytes = size_t{4} << 20;
+  size_t writer_count = 8;
+  // The file data in the queue of the device, which delays the commits of the metadata log. The
+  // second applies while the backlog of chunks never empties and the log has many entries besides
+  // theirs. See journal/file-data-speed.md.
+  uint64_t normal_depth_bytes = uint64_t{6} << 20;
+  uint64_t contended_depth_bytes = uint64_t{512} << 10;
   size_t reader_count = 8;
   // Writes beyond this backlog get kUnavailable.
   size_t queue_bytes = size_t{256} << 20;

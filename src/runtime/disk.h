@@ -24,6 +24,9 @@ class File {
   virtual Status write_at(uint64_t offset, std::span<const std::string_view> buffers) = 0;
   // fdatasync. After a failure, the content written since the last success is undefined.
   virtual Status sync_data() = 0;
+  // Waits until the device has received the cached writes to a range, which are not yet durable. A
+  // failure counts as one of sync_data, which does not report it again.
+  virtual Status write_back_range(uint64_t /*offset*/, uint64_t /*length*/) { return {}; }
   // Reserves disk space and extends the file with zeros to at least `size` bytes.
   virtual Status allocate_space(uint64_t size) = 0;
   virtual Status set_size(uint64_t size) = 0;

@@ -127,8 +127,9 @@ class AssembledNode final : public Node {
     ASSIGN_OR_RETURN(context_.storage, storage::NodeStorage::open_storage(
                                            context_.process, std::move(store), storage_options));
     ASSIGN_OR_RETURN(context_.chunk_store,
-                     chunk::ChunkStore::open_store(context_.process, context_.storage->get_store(),
-                                                   options.chunks.store));
+                     chunk::ChunkStore::open_store(
+                         context_.process, context_.storage->get_store(), options.chunks.store,
+                         [&storage = *context_.storage] { return storage.get_log_entry_count(); }));
     if (manifest.initial_disk == DiskId()) return {};
     manifest.initial_disk = DiskId();
     return store_manifest(context_.process.get_data_disk(), manifest);

@@ -7,13 +7,15 @@
 namespace reelfs::chunk {
 
 BatchWriter::BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
-                         SegmentId next_segment, const StoreOptions& options)
+                         SegmentId next_segment, const StoreOptions& options,
+                         LogEntryCounter count_log_entries)
     : process_(process),
       files_(files),
       index_(index),
       space_(space),
       options_(options),
       pool_(process.create_worker_pool("chunk-write", options.writer_count)),
+      limiter_(options, std::move(count_log_entries)),
       next_segment_(next_segment) {}
 
 Task<Status> BatchWriter::append_chunk(ChunkReference chunk, Bytes data,
@@ -68,7 +70,7 @@ std::vector<BatchWriter::Request> BatchWriter::take_batch() {
     queue_.pop_front();
   }
   queued_bytes_ -= byte_count + batch.size() * sizeof(Request);
-  if (batch.empty()) --active_writer_count_;
+  if (batch.empty() && --active_writer_count_ == 0) limiter_.record_empty_backlog();
   return batch;
 }
 
@@ -124,10 +126,12 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
   const std::string encoded_header = encode_batch_header(header);
   buffers.front() = encoded_header;
   const StoredBatch batch = locate_chunks(std::move(header), encoded_header.size());
-  RETURN_IF_ERROR(segment.file->write_at(segment.size, buffers));
+  RETURN_IF_ERROR(limiter_.write_to_cache(*segment.file, segment.size, buffers));
 
   if (!is_bug_planted("chunk.acknowledge_before_sync")) {
-    if (Status status = segment.file->sync_data(); !status) {
+    Status status = limiter_.write_back_range(*segment.file, segment.size, batch.end_offset);
+    if (status) status = segment.file->sync_data();
+    if (!status) {
       has_failed_ = true;
       process_.exit_with_error(fmt::format("fdatasync of chunk segment {} failed: {}", segment.id,
                                            describe_error(status.error())));

@@ -10,18 +10,20 @@
 #include "chunk/store/chunk_index.h"
 #include "chunk/store/disk_space.h"
 #include "chunk/store/segment_files.h"
+#include "chunk/store/write_back_limiter.h"
 #include "runtime/future.h"
 #include "runtime/process.h"
 
 namespace reelfs::chunk {
 
 // Appends chunks to segments with group commit. Each of a few writer threads takes the queued
-// chunks of all event loops, appends them to its own segment with one write call and one fdatasync,
-// and indexes them. One writer's write overlaps another's sync. Thread-safe.
+// chunks of all event loops, appends them to its own segment with one fdatasync, and indexes
+// them. One writer's write overlaps another's sync. Thread-safe.
 class BatchWriter {
  public:
   BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
-              SegmentId next_segment, const StoreOptions& options);
+              SegmentId next_segment, const StoreOptions& options,
+              LogEntryCounter count_log_entries);
 
   // `relocated_checksums` is set if compaction is moving the chunk. It keeps its checksums, so that
   // damage stays detectable, and may use half of the reserve.
@@ -66,6 +68,7 @@ class BatchWriter {
   DiskSpace& space_;
   const StoreOptions options_;
   WorkerPool& pool_;
+  WriteBackLimiter limiter_;
 
   std::mutex mutex_;
   std::deque<Request> queue_;

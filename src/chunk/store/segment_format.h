@@ -26,7 +26,7 @@ struct BatchEntry {
   BlockChecksums checksums;
 };
 
-// Precedes the data of the chunks that one write call appended.
+// Precedes the data of the chunks that one fdatasync covers.
 struct BatchHeader {
   // The header's own position, which distinguishes it from stale disk content.
   SegmentId segment;

@@ -31,13 +31,12 @@ ClusterId read_cluster_id(ConfigReader& reader) {
   return cluster;
 }
 
-// A depth of 64 MiB doubled the rate of 64 streams. It is not the default because a commit on the
-// same disk waits behind that data; see journal/file-data-speed.md.
+// A fixed depth suits a node whose log has its own device; see journal/file-data-speed.md.
 void set_chunk_write_depth(chunk::ChunkOptions& chunks, size_t depth_mib) {
-  constexpr size_t kMaximumWriterCount = 8;
   const size_t depth_bytes = depth_mib << 20;
-  chunks.store.writer_count = std::min(depth_mib, kMaximumWriterCount);
-  chunks.store.batch_bytes = depth_bytes / chunks.store.writer_count;
+  chunks.store.normal_depth_bytes = chunks.store.contended_depth_bytes = depth_bytes;
+  chunks.store.batch_bytes =
+      std::max(chunks.store.batch_bytes, depth_bytes / chunks.store.writer_count);
   chunks.client.outstanding_write_bytes =
       std::max(chunks.client.outstanding_write_bytes, depth_bytes);
 }

@@ -140,6 +140,7 @@ bool SegmentedLog::write_submissions() {
     for (Completion& completion : batch_completions_) {
       completion.loop->post_from_any_thread(std::move(completion.on_durable));
     }
+    for (const LogWrite& write : batch_writes_) entry_count_ += write.entries.size();
     batch_completions_.clear();
     batch_writes_.clear();
     if (record_writer_->get_tail().segment != old_segment) {

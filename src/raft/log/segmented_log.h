@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -30,6 +31,9 @@ class SegmentedLog final : public SharedLog {
 
   // For another writer on the disk that got kNoSpace and will retry. Blocks.
   void release_reserved_space() { reserve_.release_space(); }
+
+  // The number of entries written since the log was opened.
+  [[nodiscard]] uint64_t get_entry_count() const { return entry_count_; }
 
   [[nodiscard]] DiskId get_disk_id() const override { return identity_.disk; }
   [[nodiscard]] std::vector<ShardId> list_recovered_shards() const override {
@@ -78,6 +82,7 @@ class SegmentedLog final : public SharedLog {
   SegmentSet segments_;
   EntryDirectory directory_;
   std::vector<ShardId> recovered_shards_;
+  std::atomic<uint64_t> entry_count_ = 0;
 
   // Used by the writer's thread.
   std::optional<RecordWriter> record_writer_;

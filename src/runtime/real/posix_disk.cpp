@@ -110,6 +110,14 @@ class PosixFile final : public File {
     return check_disk_call(fdatasync(descriptor_.get_value()), "sync", path_);
   }
 
+  Status write_back_range(uint64_t offset, uint64_t length) override {
+    return check_disk_call(
+        sync_file_range(
+            descriptor_.get_value(), static_cast<off_t>(offset), static_cast<off_t>(length),
+            SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER),
+        "write back", path_);
+  }
+
   Status allocate_space(uint64_t size) override {
     if (size == 0) return {};
     int error_number = EINTR;

@@ -48,6 +48,7 @@ TEST_F(ConfigTest, GeneratedServerConfigLoadsWithPathsRelativeToItself) {
 TEST_F(ConfigTest, ChunkWriteDepthIsDividedAmongTheWriters) {
   const chunk::ChunkOptions chunks =
       load_edited_config("node_id", "chunk_write_depth_mib = 64\nnode_id").value().node.chunks;
+  EXPECT_EQ(chunks.store.contended_depth_bytes, size_t{64} << 20);
   EXPECT_EQ(chunks.store.writer_count * chunks.store.batch_bytes, size_t{64} << 20);
   EXPECT_EQ(chunks.client.outstanding_write_bytes, size_t{64} << 20);
 }
