@@ -1,5 +1,7 @@
 #include "runtime/real/vector_gcm_provider.h"
 
+// The old names of the library are macros, of which SHA1 conflicts with OpenSSL.
+#define NO_COMPAT_IMB_API_053
 #include <intel-ipsec-mb.h>
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
