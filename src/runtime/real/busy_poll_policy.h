@@ -10,7 +10,7 @@ namespace reelfs {
 
 // Decides whether a thread that has run out of work polls before it sleeps. Polling spares the next
 // event a wake-up, which is most of the latency of a lone request. It is useless if that event is
-// far off, unnecessary if the thread is mostly busy, and harmful if other threads need the core.
+// far off, and harmful if other threads need the core.
 class BusyPollPolicy {
  public:
   // A wait polls for at most `limit`. Zero disables polling.
@@ -20,9 +20,8 @@ class BusyPollPolicy {
   TimePoint begin_wait(TimePoint now) {
     add_sample(average_work_, now - last_change_time_, kLoadWeight);
     last_change_time_ = now;
-    const bool polls =
-        recent_wait_ < limit_ && average_work_ < average_wait_ && now >= contention_end_time_;
-    return polls ? now + limit_ : now;
+    if (recent_wait_ >= limit_ || now < contention_end_time_) return now;
+    return now + (average_work_ < average_wait_ ? limit_ : std::min(limit_, kBusyThreadLimit));
   }
 
   void end_wait(TimePoint now) {
@@ -51,6 +50,8 @@ class BusyPollPolicy {
   }
 
  private:
+  // A mostly busy thread polls for about as long as a sleep and its wake-up would take.
+  static constexpr Duration kBusyThreadLimit = 125us;
   static constexpr int kRecentWeight = 2;
   static constexpr int kLoadWeight = 32;
   // Longer than a poll or a short job of another thread, and shorter than a time slice.

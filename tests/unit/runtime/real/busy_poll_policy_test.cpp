@@ -23,12 +23,17 @@ class BusyPollPolicyTest : public testing::Test {
   TimePoint now_{3600s};
 };
 
-TEST_F(BusyPollPolicyTest, PollsOnlyForCloseEventsOfAMostlyIdleThread) {
+TEST_F(BusyPollPolicyTest, PollsOnlyForCloseEvents) {
   EXPECT_FALSE(run_cycles(100, 50us, 50ms));
   EXPECT_TRUE(run_cycles(3, 50us, 200us));
-  EXPECT_FALSE(run_cycles(100, 300us, 100us));
-  EXPECT_TRUE(run_cycles(100, 50us, 200us));
   EXPECT_FALSE(run_cycles(2, 50us, 50ms));
+}
+
+TEST_F(BusyPollPolicyTest, AMostlyBusyThreadPollsForLess) {
+  run_cycles(100, 300us, 100us);
+  EXPECT_EQ(policy_.begin_wait(now_), now_ + 125us);
+  run_cycles(100, 50us, 200us);
+  EXPECT_EQ(policy_.begin_wait(now_), now_ + 500us);
 }
 
 TEST_F(BusyPollPolicyTest, PausesAfterAnotherThreadHasTakenTheCore) {
