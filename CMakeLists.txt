@@ -5,10 +5,17 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(REELFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty for none")
+# Saves about 8% of the servers' CPU (journal/metadata-speed.md). Off by default, because each link
+# of reelfs then takes minutes of CPU. The Makefile turns it on.
+option(REELFS_LTO "Optimize the program reelfs at link time" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers
                     -Wno-missing-field-initializers -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=lld-19)
+if(REELFS_LTO)
+  # The objects also contain machine code, which the tests and tools link.
+  set(lto_options -O3 -flto=thin -ffat-lto-objects)
+endif()
 if(REELFS_SANITIZERS)
   add_compile_options(-fsanitize=${REELFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${REELFS_SANITIZERS})

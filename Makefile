@@ -50,7 +50,7 @@ clean: stop
 	rm -rf build
 
 release-tree: build-packages
-	cmake --preset release $(CONFIGURE_OPTIONS) >/dev/null
+	cmake --preset release $(CONFIGURE_OPTIONS) -DREELFS_LTO=ON >/dev/null
 
 build-packages:
 	scripts/install-packages build

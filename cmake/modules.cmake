@@ -6,6 +6,7 @@ function(add_reelfs_module name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(reelfs_${name} STATIC ${sources})
   target_include_directories(reelfs_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
+  target_compile_options(reelfs_${name} PRIVATE ${lto_options})
   target_link_libraries(reelfs_${name} PUBLIC ${ARG_DEPENDS})
 
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/${name}/*.cpp)

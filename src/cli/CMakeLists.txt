@@ -12,6 +12,9 @@ target_include_directories(reelfs_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 add_executable(reelfs main.cpp)
 target_link_libraries(reelfs PRIVATE reelfs_cli absl::failure_signal_handler absl::stacktrace
   absl::symbolize)
+if(REELFS_LTO)
+  target_link_options(reelfs PRIVATE ${lto_options} -Wl,--fat-lto-objects)
+endif()
 set_target_properties(reelfs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # The sanitizers bring their own allocators.
 if(NOT REELFS_SANITIZERS)
