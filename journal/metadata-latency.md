@@ -133,3 +133,5 @@ intervals). Table flushes that share a core with a lane are not ruled out.
 `epoll` 7%), the gateway and shard code of reads 12% and of creates 8%, the row cache 6%, RPC and Raft 8%, and the threads of
 the log and RocksDB 16%. No function of reelfs has more than 3%. A create's 63 to 77 us are 30% RocksDB's threads once
 compaction has begun.
+
+[Server CPU, and the causes of the slow seconds](metadata-cpu-and-tail.md) continues from here.
