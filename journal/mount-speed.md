@@ -33,8 +33,8 @@ peers before reelfs in each. Medians, against those of e1fc8b0 below, which did 
 The peers' figures moved too. CephFS took 6,897 ms for `tar x`, against 4,843 in its single earlier run, and made 904
 renames/s, against 18.
 
-In between, the mount gained [path leases, cached listings and whole small directories](leases.md), whose own gains were not
-measured, and adaptive polling by default. The runs without polling had only these three workloads:
+In between, the mount gained [path leases, cached listings and whole small directories](leases.md), whose own gains are
+[below](#the-gain-of-each-part-of-the-clients-cache), and adaptive polling by default. The runs without polling had only these three workloads:
 
 | Operations/s | `--busy-poll 0` | Default | Ratio of medians |
 |---|---|---|---|
@@ -177,13 +177,23 @@ Two ways to drop them were rejected without being built:
 - **Answering from old state when `/proc` shows the caller inside `rename`.** The daemon cannot tell the last component from the
   others without reading the caller's memory, and a wrong guess is a wrong `ENOTDIR` or `ENOENT`.
 
-## Changes whose own gain was not measured
+## The gain of each part of the client's cache
 
-All the figures above include these, and no run on the quiet machine lacks them.
+One part at a time was switched off in a build just after d65c86d, on a quiet machine, in three rounds. Commands are in ms, on the
+1,501 entries of `scripts/time-commands`.
 
-- After two missed lookups in a directory that was just listed, the client takes the lease and reads that page again
-  with attributes. This replaces `--readdirplus`, which charged every listing for a lease.
-- Bulk transfers are striped over six gateways by offset. In a profile of 8 MiB frames, one data lane had 30% of all
-  samples and another 4%.
-- The encoder reserves room behind a large value, where the next field used to cause a second copy.
-- The lease penalty starts again after a lease that lasted 5 s. Workloads of 3 s are too short for that.
+| Switched off | `ls -lR` | Import, again | `tar x` | `stat`, 1000/s | `list_directory`, 1000/s |
+|---|---|---|---|---|---|
+| Nothing | 529, 482, 543 | 398, 316, 309 | 5,690, 6,199, 5,979 | 95, 100, 93 | 93, 90, 94 |
+| Reading a listed page again with attributes | 507, 645, 552 | 310, 309, 281 | | 99, 92, 102 | **53, 50, 40** |
+| Reading a small directory whole | 429, 450, 541 | 364, 264, 316 | | **82, 82, 67** | 93, 87, 94 |
+| Cached listings | 459, 512, 439 | 304, 424, 248 | | 102, 91, 107 | 94, 90, 92 |
+| Path leases | 495, 498, 462 | 265, 281, 299 | **6,278, 7,624, 8,368** | 108, 105, 108 | 101, 85, 78 |
+| The whole cache | 2,075, 2,669, 2,631 | 984, 1,266, 1,107 | 5,886, 6,314, 7,075 | 26, 21, 23 | 24, 20, 17 |
+
+The cache as a whole gains 3.5 to 5 times on reads. **Cached listings show no gain here**, where a round trip is 0.4 ms. They stay
+because a warm launch is meant to send no request. The gain of path leases on `tar x` is doubtful, since it is faster again without
+any cache, and `stat` was a tenth faster without them.
+
+Without striping of bulk transfers over six gateways, `read_frame` ran at 460, 474 and 492/s against 335, 529 and 602: no clear
+difference with 64 streams. The room that the encoder reserves behind a large value was never measured by itself.
