@@ -57,7 +57,10 @@ void Channel::assume_health(bool is_peer_healthy) {
   if (!calls_.is_empty()) return;
   if (!is_peer_healthy) {
     failure_ = {ErrorCode::kUnavailable, fmt::format("{} was reported to be silent", address_)};
-  } else if (!connection_) {
+  } else if (connection_) {
+    // Starts the probes that end a failure.
+    static_cast<void>(is_healthy());
+  } else {
     failure_.reset();
   }
 }

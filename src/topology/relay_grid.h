@@ -14,8 +14,8 @@ inline constexpr size_t kMaximumFullMeshNodeCount = 128;
 // the destination's column, and from there to the destination. A node therefore has about 2 sqrt(n)
 // peers, and the calls of all nodes to a hot shard share as many connections.
 //
-// Returns the relays from `sender` to `destination`, the preferred one first. The others are in the
-// same column. An entry that is `destination` stands for a direct call.
+// Returns the relays from `sender` to `destination`, the preferred one first. The others are the
+// rest of its column. An entry that is `destination` stands for a direct call.
 std::vector<NodeId> list_grid_relays(const ClusterMap& map, NodeId sender, NodeId destination);
 
 }  // namespace reelfs

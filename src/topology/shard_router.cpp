@@ -15,6 +15,7 @@ constexpr Duration kReplicaRetryDelay = 20ms;
 constexpr Duration kGridRetryDelay = 100ms;
 // After this many refusals a search tries the next grid relay, which may need a new connection.
 constexpr size_t kRefusalsPerGridRelay = 3;
+constexpr size_t kSearchedGridRelayCount = 3;
 constexpr Duration kMapPollInterval = 20ms;
 constexpr Duration kInitialBackoff = 1ms;
 constexpr uint32_t kMaximumBackoffDoublings = 7;
@@ -217,7 +218,7 @@ Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
     const TimePoint start_time = get_loop().get_time();
     Duration retry_delay = kReplicaRetryDelay;
     Path path =
-        find_path(node, get_map().get_lane(route.shard), refusal_count / kRefusalsPerGridRelay);
+        find_path(node, get_map().get_lane(route.shard), refusal_count / kRefusalsPerGridRelay % kSearchedGridRelayCount);
     if (!path.is_known()) co_return;
     if (!path.check_health()) path.relay = find_relay(route.shard);
     if (path.check_health()) {
