@@ -9,6 +9,8 @@ namespace {
 
 // A connection with a shorter round trip is not paced.
 constexpr Duration kCongestedRoundTrip = 32ms;
+// A packet with this many frames costs little per frame, so more waiting would only add latency.
+constexpr size_t kFullPacketFrameCount = 16;
 constexpr int kPacketsPerRoundTrip = 4;
 constexpr Duration kMaximumSendInterval = 400ms;
 
@@ -22,7 +24,8 @@ void FramePacer::send_frame(SplicedString frame) {
   record_coverage("rpc.frame_held");
   held_byte_count_ += frame.size();
   held_frames_.push_back(std::move(frame));
-  if (send_timer_ != TimerId()) return;
+  if (held_frames_.size() >= kFullPacketFrameCount) send_held_frames();
+  if (held_frames_.empty() || send_timer_ != TimerId()) return;
   send_timer_ =
       loop_.start_timer(next_send_time_ - loop_.get_time(), [this] { send_held_frames(); });
 }

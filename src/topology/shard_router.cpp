@@ -217,8 +217,8 @@ Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
   while (true) {
     const TimePoint start_time = get_loop().get_time();
     Duration retry_delay = kReplicaRetryDelay;
-    Path path =
-        find_path(node, get_map().get_lane(route.shard), refusal_count / kRefusalsPerGridRelay % kSearchedGridRelayCount);
+    Path path = find_path(node, get_map().get_lane(route.shard),
+                          refusal_count / kRefusalsPerGridRelay % kSearchedGridRelayCount);
     if (!path.is_known()) co_return;
     if (!path.check_health()) path.relay = find_relay(route.shard);
     if (path.check_health()) {
