@@ -107,7 +107,7 @@ Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
 
 Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
-  if (!has_heard_from_nodes()) {
+  if (!has_awaited_node_reports()) {
     co_return make_error(ErrorCode::kUnavailable, "the controller is waiting for node reports");
   }
   CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) {
@@ -186,7 +186,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(watch_latencies());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
-    if (!has_heard_from_nodes()) continue;
+    if (!has_awaited_node_reports()) continue;
     summarize_usage();
     co_await adopt_newer_map();
     static_cast<void>(co_await change_map([&](ClusterMap& map) {
@@ -252,7 +252,7 @@ Task<> Leader::adopt_newer_map() {
   }));
 }
 
-bool Leader::has_heard_from_nodes() const {
+bool Leader::has_awaited_node_reports() const {
   return get_loop().get_time() - start_time_ >= get_report_lifetime(options_) ||
          std::ranges::all_of(get_map().nodes, [&](const NodeInfo& node) {
            return nodes_[node.id.value].status || node.state == NodeState::kDead ||

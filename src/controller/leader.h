@@ -59,7 +59,7 @@ class Leader {
   Task<> store_balanced_rates();
   Task<> watch_latencies();
   Task<> adopt_newer_map();
-  [[nodiscard]] bool has_heard_from_nodes() const;
+  [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;
   void summarize_usage();
   Task<> direct_shard_leaders();

@@ -21,7 +21,7 @@ struct ChunkUse {
   Finding finding;
 };
 
-std::optional<Finding> judge_copies(const ChunkUse& use,
+std::optional<Finding> check_copies(const ChunkUse& use,
                                     const std::vector<chunk::CopyReport>& copies) {
   constexpr std::array kStateNames = {"intact", "missing", "corrupt", "unreachable"};
   bool is_damaged = copies.empty();
@@ -92,7 +92,7 @@ class ChunkCheck {
     const auto reports = co_await chunk::verify_chunk_copies(
         connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks));
     for (size_t index = 0; index < uses.size(); ++index) {
-      std::optional<Finding> finding = judge_copies(uses[index], reports[index]);
+      std::optional<Finding> finding = check_copies(uses[index], reports[index]);
       if (!finding) continue;
       if (suspects_.size() == kMaximumSuspectChunkCount) {
         is_truncated_ = true;
