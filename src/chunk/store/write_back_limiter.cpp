@@ -46,7 +46,9 @@ Status WriteBackLimiter::write_back_range(File& file, uint64_t begin, uint64_t e
   acquire_permit(end - begin);
   Status status;
   while (status && begin < end) {
-    const uint64_t piece_end = std::min(get_piece_end(begin), end);
+    // An unaligned remainder of about one piece is not worth two round trips to the device.
+    const bool is_last = end - begin < get_piece_bytes() + kMinimumLimitedBytes;
+    const uint64_t piece_end = is_last ? end : std::min(get_piece_end(begin), end);
     status = file.write_back_range(begin, piece_end - begin);
     begin = piece_end;
   }
@@ -92,9 +94,14 @@ void WriteBackLimiter::set_depth(uint64_t depth_bytes) {
   piece_bytes_ = depth_bytes / permit_count_;
 }
 
-uint64_t WriteBackLimiter::get_piece_end(uint64_t offset) {
+uint64_t WriteBackLimiter::get_piece_bytes() {
   const std::lock_guard lock(mutex_);
-  return (offset / piece_bytes_ + 1) * piece_bytes_;
+  return piece_bytes_;
+}
+
+uint64_t WriteBackLimiter::get_piece_end(uint64_t offset) {
+  const uint64_t piece_bytes = get_piece_bytes();
+  return (offset / piece_bytes + 1) * piece_bytes;
 }
 
 }  // namespace reelfs::chunk

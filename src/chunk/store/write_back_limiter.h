@@ -33,6 +33,7 @@ class WriteBackLimiter {
   void release_permit();
   void sample_load(uint64_t byte_count);
   void set_depth(uint64_t depth_bytes);
+  uint64_t get_piece_bytes();
   uint64_t get_piece_end(uint64_t offset);
 
   const StoreOptions options_;
