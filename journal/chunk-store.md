@@ -1,6 +1,6 @@
 # Chunk store: segments, index and the write path
 
-Batches are now 1 MiB and go through the page cache; [the speed of file data](file-data-speed.md) has the later measurements.
+Batches are now 4 MiB and go through the page cache; [the speed of file data](file-data-speed.md) has the later measurements.
 
 ## Problem
 
