@@ -21,6 +21,7 @@ a graded weight, which leaves some shards, and so the p99, on the slow node.
 | Attempt | Result on 48 machines | Now |
 |---|---|---|
 | Slow above 1.6 times the median | The load moved to the next nodes of the ring, which then counted as slow too (19, 20, 21; 1, 2, 3). They filled the limit of eight, and a node at 27 ms against a median of 4 could no longer be added | 2.5 times |
+| The list only in memory | The balancer moved the controller shard twice in 5 s, and each new leader undid the moves | A row of that shard |
 | Intervals of 10 s | 40 s from the start of the load to the first move | 4 s |
 | The usual 5 s before a leadership returns | Clients sent to the new leader, which forwarded to the old one | 0.5 to 1 s if the map itself has changed |
 
@@ -31,4 +32,6 @@ look slow. Once a second a round now goes to all followers, and the others go to
 
 - Its own gain on real machines was not isolated: the slow machines differ in every cluster and every minute.
 - The two other members of a slow node's copyset get up to half as much load again.
-- A load without reads gives no measurement. A new leader of the controller forgets the list.
+- A load without reads gives no measurement.
+- A follower does not answer a ReadIndex request for a replica that is missing or unverified. The lone reads of other groups
+  to that follower can then wait for one tick, 50 ms, because a lane has one batch of reads in flight per follower.

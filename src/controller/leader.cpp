@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kMapKey = "map";
 // The key is stored, so it keeps its original spelling.
 constexpr std::string_view kBalancedRatesKey = "peak_rates";
+constexpr std::string_view kSlowNodesKey = "slow_nodes";
 constexpr size_t kRecentMapCount = 8;
 // The sender of a held report probes the connection seven times per second. A larger cluster
 // therefore polls for the map, which also spreads the nodes' updates over a report interval.
@@ -203,6 +204,9 @@ Task<Status> Leader::load_rows() {
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     map = view.get_row<ClusterMap>(kMapKey);
     peak_rates_ = view.get_row<RequestRates>(kBalancedRatesKey).value_or(RequestRates());
+    if (const auto nodes = view.get_row<std::vector<NodeId>>(kSlowNodesKey)) {
+      slow_nodes_.restore_nodes(*nodes, get_loop().get_time());
+    }
     return Status();
   }));
   publish_map(std::move(map).value_or(router_.get_map()));
@@ -227,9 +231,17 @@ Task<> Leader::store_balanced_rates() {
 Task<> Leader::watch_latencies() {
   while (true) {
     co_await sleep_for(options_.latency_interval);
+    const std::set<NodeId> previous_nodes = slow_nodes_.list_slow_nodes();
     slow_nodes_.update_nodes(
         std::ranges::count(get_map().nodes, NodeState::kActive, &NodeInfo::state),
         get_loop().get_time());
+    const std::set<NodeId> nodes = slow_nodes_.list_slow_nodes();
+    if (nodes == previous_nodes) continue;
+    // Without the row, the next leader would give the slow nodes their leaderships back.
+    static_cast<void>(co_await leadership_->execute_step([&](storage::View& view) {
+      view.put_row(kSlowNodesKey, std::vector(nodes.begin(), nodes.end()));
+      return Status();
+    }));
   }
 }
 

@@ -18,8 +18,8 @@
 
 namespace reelfs::controller {
 
-// The controller during one term of kControllerShard. The map and the peak request rates are the
-// shard's rows; reports and timers are in memory and start afresh in each term.
+// The controller during one term of kControllerShard. The map, the peak request rates and the slow
+// nodes are the shard's rows; reports and timers are in memory and start afresh in each term.
 class Leader {
  public:
   Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& router,

@@ -19,6 +19,10 @@ constexpr size_t kNodesPerSlowNode = 6;
 
 }  // namespace
 
+void SlowNodeDetector::restore_nodes(const std::vector<NodeId>& nodes, TimePoint now) {
+  for (const NodeId node : nodes) hold_end_times_[node] = now + kHoldTime;
+}
+
 void SlowNodeDetector::record_latency(NodeId node, Duration latency) {
   Duration& lowest_latency = latencies_.try_emplace(node, latency).first->second;
   lowest_latency = std::min(lowest_latency, latency);

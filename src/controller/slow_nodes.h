@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -12,13 +13,15 @@ namespace reelfs::controller {
 
 class SlowNodeDetector {
  public:
-  // A node without leaderships reports nothing, so it gets them back after this time and is judged
-  // again. It is longer than BalancedRates::kHoldTime, for the same reason.
+  // A node without leaderships reports nothing, so it gets them back after this time and is
+  // measured again. It is longer than BalancedRates::kHoldTime, for the same reason.
   static constexpr Duration kHoldTime = 15min;
 
+  // Takes over the nodes of an earlier leader of the controller, for a whole kHoldTime.
+  void restore_nodes(const std::vector<NodeId>& nodes, TimePoint now);
   // `latency` is that of the ReadIndex rounds of one lane of `node`.
   void record_latency(NodeId node, Duration latency);
-  // Judges the latencies that were recorded since the last call, in a cluster of `node_count`
+  // Evaluates the latencies that were recorded since the last call, in a cluster of `node_count`
   // active nodes.
   void update_nodes(size_t node_count, TimePoint now);
   [[nodiscard]] std::set<NodeId> list_slow_nodes() const;

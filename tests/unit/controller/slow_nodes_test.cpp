@@ -13,7 +13,8 @@ class SlowNodeDetectorTest : public testing::Test {
   static constexpr uint32_t kNodeCount = 12;
 
   // The nodes from 0 on report `latencies`, and the others `usual_latency`.
-  std::set<NodeId> judge_latencies(const std::vector<Duration>& latencies, Duration usual_latency) {
+  std::set<NodeId> evaluate_latencies(const std::vector<Duration>& latencies,
+                                      Duration usual_latency) {
     for (uint32_t node = 0; node < kNodeCount; ++node) {
       detector_.record_latency(NodeId(node),
                                node < latencies.size() ? latencies[node] : usual_latency);
@@ -27,18 +28,18 @@ class SlowNodeDetectorTest : public testing::Test {
 };
 
 TEST_F(SlowNodeDetectorTest, HoldsTheSlowestSixthUntilTheHoldTimeEnds) {
-  EXPECT_THAT(judge_latencies({20ms, 40ms, 30ms}, 4ms), ElementsAre(NodeId(1), NodeId(2)));
+  EXPECT_THAT(evaluate_latencies({20ms, 40ms, 30ms}, 4ms), ElementsAre(NodeId(1), NodeId(2)));
   now_ += SlowNodeDetector::kHoldTime - 1s;
-  EXPECT_THAT(judge_latencies({20ms}, 4ms), ElementsAre(NodeId(1), NodeId(2)));
+  EXPECT_THAT(evaluate_latencies({20ms}, 4ms), ElementsAre(NodeId(1), NodeId(2)));
   now_ += 1s;
-  EXPECT_THAT(judge_latencies({20ms}, 4ms), ElementsAre(NodeId(0)));
+  EXPECT_THAT(evaluate_latencies({20ms}, 4ms), ElementsAre(NodeId(0)));
 }
 
 TEST_F(SlowNodeDetectorTest, IgnoresSmallExcessesHotLanesAndFewReports) {
-  EXPECT_THAT(judge_latencies({9ms}, 4ms), IsEmpty());
-  EXPECT_THAT(judge_latencies({1ms}, 100us), IsEmpty());
+  EXPECT_THAT(evaluate_latencies({9ms}, 4ms), IsEmpty());
+  EXPECT_THAT(evaluate_latencies({1ms}, 100us), IsEmpty());
   detector_.record_latency(NodeId(0), 4ms);
-  EXPECT_THAT(judge_latencies({40ms}, 4ms), IsEmpty());
+  EXPECT_THAT(evaluate_latencies({40ms}, 4ms), IsEmpty());
   for (uint32_t node = 0; node < kNodeCount / 2; ++node) {
     detector_.record_latency(NodeId(node), node == 0 ? 40ms : 4ms);
   }

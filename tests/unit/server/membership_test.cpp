@@ -119,6 +119,18 @@ TEST_F(MembershipTest, SlowNodeLeadsNoShard) {
         node != 2)
         << node;
   }
+
+  // The next leader of the controller shard knows the slow node too.
+  const NodeId controller_node = status.map->controller.replicas.front();
+  cluster_->get_host(NodeId(2)).get_packet_queue().set_costs({});
+  cluster_->get_host(controller_node).kill_process();
+  simulator_.run_for(1s);
+  cluster_->start_node(controller_node);
+  simulator_.run_for(8s);
+  const admin::ClusterStatus later_status = collect_status();
+  for (const ShardInfo& shard : later_status.map->shards) {
+    EXPECT_NE(shard.replicas.front(), NodeId(2));
+  }
 }
 
 TEST_F(MembershipTest, GrowthSpreadsAnExistingWorkingSetOnceAndClientsFollowIt) {
