@@ -47,12 +47,18 @@ TEST_F(SplitTest, CookieContinuesListingAfterSplitAndRemovalOfItsEntry) {
   EXPECT_EQ(listed_names, original_names);
 }
 
-TEST_F(SplitTest, SplitSucceedsWhenAPrepareTakesLongerThanItsUsualTimeout) {
-  simulator_.get_network().set_conditions({.minimum_delay = 140ms, .maximum_delay = 140ms});
-  for (uint32_t index = 0; index < 2 * kSplitThreshold; ++index)
-    client_.create_file(directory_, std::to_string(index));
-  EXPECT_EQ(get_coverage("metadata.directory_split"), 1);
-  simulator_.get_network().set_conditions({});
+TEST(SlowSplitTest, SucceedsWhenAPrepareTakesLongerThanItsUsualTimeout) {
+  Simulator simulator;
+  // Enough shards that every attempt finds remote ones that have not timed out yet.
+  ClusterOptions options{.node_count = 5, .specification = {.shards_per_node = 12}};
+  options.node.metadata.splits = {.partition_limit = 16, .entry_threshold = 8};
+  SimulatedCluster cluster(simulator, options);
+  ASSERT_TRUE(is_ok(cluster.wait_until_healthy()));
+  TestClient client(cluster, {.metadata_cache_bytes = 0});
+  // A prepare takes two round trips.
+  simulator.get_network().set_conditions({.minimum_delay = 140ms, .maximum_delay = 140ms});
+  for (int index = 0; index < 24; ++index) client.create_file(kRootInode, std::to_string(index));
+  EXPECT_EQ(simulator.get_hooks().get_coverage_count("metadata.directory_split"), 1);
 }
 
 TEST_F(SplitTest, ChangeCounterAndTimeRiseWithEveryCreate) {
