@@ -60,7 +60,13 @@ Returning them to the client would take a third of the frames, but clients of 0.
 It was not built.
 
 **Separate machines still miss the limit.** On 12 nodes of 2 cores at ac9edb8 the stall at 40,000/s was 729, 129 and 716 ms,
-although the splits took 30, 19 and 19 ms. The cause was not found, and the pinned nodes above do not reproduce it.
+although the splits took 30, 19 and 19 ms. The changes against [overload](large-clusters.md#options) made no difference: 656 and 245 ms before,
+and 137 to 631 in eight runs after. Warm connections and an older cluster made none either. The stall follows the backlog that the home
+lane can collect, so it is probably the forwarding described above, on a slower lane:
+
+| Sessions, creates/s | 8,000, 10,000 | 8,000, 20,000 | 1,000, 40,000 |
+|---|---|---|---|
+| Longest stall, ms | 63 | 122, 128 | 100, 126 |
 
 ## Moves saturate a lane below the rate threshold
 

@@ -63,9 +63,18 @@ with the controller's first replicas had 4 cores. The build was ac9edb8 with 466
 A machine was destroyed twice: first the one with the controller's leader, then the one with its successor and the root's
 shard. With `dead_node_timeout_seconds = 20` the cluster was healthy again within 37 and 35 s. It held almost no data.
 
-**The stall of 400 ms recurs.** In every second after the fault, some operation took 420 to 470 ms, at 48 nodes too. The
-explanation, from the code: each gateway lane learns by itself, on its first call, that the old leader is silent, and at
-400 operations/s most lanes make that call late.
+**The stall of 400 ms recurred** in every second after the fault, at 48 nodes too. Each lane learned by itself, on its first
+call, that the old leader was silent. The reply to a node's report now lists the nodes that have not reported for 2 s (df02933).
+In the simulation, with 200 nodes, three power cuts and 400 operations/s, the slowest operation of each second took:
+
+| Build | ms |
+|---|---|
+| Before | 430, 423, 415, 429, 420, 421, 421, 434 |
+| With the grid below | 543, 426, 432, 419, 426, 269, 266, 412 |
+| With the list too, and a connection per session | 269, 450, 262, 41, 37, 33, 45, 36 |
+
+On the 200 machines below it was 704, 455, 427, 427, 109, 51 after the loss of the controller's leader, and 745, 675, 450, 142 after
+that of another machine. A client still finds out by itself, in 250 ms.
 
 ### Collapse at 5,000 operations/s
 
@@ -82,8 +91,65 @@ probes it 15 times per second, silent channels are replaced and their calls go t
 hedge through further gateways, all of which needs handshakes.
 
 Fewer probes helped but did not cure it. The rate then fell when the hot directory reached the size for its first split, which
-failed 23 times, each after about a second. **This is open.** A client below the rate for direct routing spreads its
-sessions over all gateways, so the requests for a hot shard arrive on up to 2,000 connections without any batching. Not
-tried: fewer gateways per client, longer probe intervals for a peer that answers, and a backoff for replacing connections.
+failed 23 times, each after about a second.
 
-`fsck` of that cluster was stopped after 45 s, unfinished. It visits 16 of the 8,000 shards at a time.
+### Reproducing it
+
+Simulated hosts got a FIFO queue with a cost per packet, and another with a cost per handshake (`PacketCosts`), and `peak`
+ran on them with 2,000 sessions at 5,000/s. Requests themselves still cost nothing. That showed two separate loops:
+
+- **Handshakes.** Each of up to 2,000 lanes connects to a hot leader. The handshakes queue for longer than the silence timeout, so each lane
+  also connects to both followers, and later replaces its connections.
+- **Packets.** Once packets queue for longer than the silence timeout, no call lasts until its answer, and each is sent again.
+  A split needs four passes through the same queue in 500 ms.
+
+### Options
+
+| Option | Result |
+|---|---|
+| A bounded set of gateways per client | Not built. It helps a load generator with many sessions per client, but 8,000 mounts would still use every lane. |
+| A budget for hedges | Not built. Useless hedges during an election would use up the budget just when a cut-off gateway needs one, and hedges triple a closed population at most. |
+| A grid of relays above 128 nodes | Chosen. It costs a hop, and needs no new message. |
+| Pacing: four packets per round trip of a probe, once that exceeds 32 ms | Chosen |
+| Doubling the silence timeout of a slow peer, which also delays the replacement of its connection | Chosen |
+| Doubling the prepare timeout of a split that ran out of it | Chosen |
+
+Each cell is one simulated run: operations/s, and the longest stall in s. The columns are cumulative.
+
+| Nodes; us per packet and per handshake | Before | Grid | Pacing | Both doublings |
+|---|---|---|---|---|
+| 1,000; 60, 2,500 | 5,006; 1.6 | 5,010; 0.14 | | |
+| 250; 120, 2,500 | 3,953; 17, no split | 5,008; 0.10 | | |
+| 144; 300, 2,500 | Queues of 5 s and growing | 1,096; 16 | 4,921; 3.5, no split | 4,995; 4.6, split |
+| 12; 50, 2,500; `hot-create` at 40,000/s | 20,998; 1.6 | | | 39,146; 0.69 |
+| 48; 150, 2,500; closed loop | 5,029; 8.8 | | | 9,314; 5.7 |
+
+The final code gave 3,928, 5,007 and 5,009 with three seeds of the third row, 38,923 in the fourth, and only 5,268 with a stall of 8.7 s in the
+last. Hosts that slow still stall for seconds, and 768 clients that connect to three such hosts at once still get no session in 30 s.
+
+What went wrong on the way:
+
+- Pacing by the lesser of two round trips, with a second probe outstanding, took the third row down to 2,876 to 4,338. A reply does
+  not name its probe, so the round trip was underestimated.
+- With three relays per destination and then a direct call, the controller's leader had 1,038 sockets after the start of 1,000 nodes. With the whole
+  column it had 444, and 181 two minutes later.
+- Pacing without a limit on the frames per packet [prolonged the slowdown of a growing cluster](separate-machines.md#open-problems).
+
+### On 200 machines
+
+[Benchmarks](../docs/benchmarks.md#1000-nodes) has the figures, which precede the limit of 16 frames per paced packet. With five nodes per machine instead of eight,
+the old build (36ffa06) did not collapse at 5,000/s, so the comparison is at 15,000/s too. One run each:
+
+| Offered | 36ffa06 | 41a64a7 |
+|---|---|---|
+| 5,000/s | 4,982/s, p99 438 ms, stall 1.7 s | 4,981/s, p99 51 ms, stall 0.29 s |
+| 15,000/s for 12 s | Stopped after 42 s, unfinished | 14,961/s, p99 1.9 s, stall 3.4 s; finished in 20 s |
+
+The splits took 192 and 232 ms at 5,000/s, 869 ms after one failure at 15,000/s, and 720 ms at 40,000/s. **Stalls of up to 8.5 s remain**
+around the first split; at 40,000/s they lasted until 7 s after it, and that was not examined. Whether the 110,000/s are the limit of the
+servers or of the 8 client machines was not established either.
+
+**Idle sockets.** The node that was examined had outgoing connections to 51 others. That matches its 24 chunk groups, whose members are scattered over up to 48
+partners; in a cluster of 48 nodes the same partners repeat. It was left, because it does not grow further and scattering makes repair parallel.
+
+**`fsck`** did not finish in 45 s while it visited 16 of the 8,000 shards at a time. With one per four nodes it took 10 s and 86 MiB.

@@ -135,7 +135,15 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
 
 ## Open problems
 
-- **Growth first slows a saturated cluster down**, for 20 s and with a stall of 11.7 s. It was not diagnosed. The guess is that
-  the three old nodes send every snapshot, and smaller batches to more peers, before any load has left them.
-- [A hot shard collapses in a cluster of 1,000 small nodes](large-clusters.md#collapse-at-5000-operationss).
+- **Growth first slows a saturated cluster down.** The two old machines that were sampled were 4 to 18% idle meanwhile, and did not wait for their disks, so the
+  moves compete for their CPU. Thousands of operations/s per 5 s, from the start of the new nodes:
+
+  | Build | Rates | Longest stall, s |
+  |---|---|---|
+  | 36ffa06 | 49, 44, 39, 32, 46, 52, 64, 94 | 4.2 |
+  | 41a64a7 with 7a5e503, without pacing | 63, 39, 41, 46, 66, 93, 76, 104, 149 | 4.3 |
+  | The same with pacing, twice | 42, 38, 50, 35, 33, 45, 50, 56 and 58, 46, 51, 29, 35, 40, 45, 50, 58 | 5.2 and 4.1 |
+  | With at most 16 frames per paced packet (fae12fb), twice | 57, 45, 44, 46, 40, 65, 115, 102, 97 and 54, 50, 33, 43, 51, 54, 86, 87, 86 | 3.1 and 4.3 |
+
+- [The stall of a split](directory-splits.md#the-stall-of-a-split) on 2-core machines, and [with 1,000 nodes](large-clusters.md#on-200-machines).
 - Not run: NFS and mounts.
