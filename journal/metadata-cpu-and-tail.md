@@ -5,6 +5,32 @@ This continues [the tail and the lone request](metadata-latency.md). "Open" is `
 clients, with the builds alternating. Profiles and traces are from a busy machine, on which two identical clusters side by
 side differed by up to 25%, so only their proportions are used.
 
+## Results
+
+7b03957, which includes other work on TLS and on the packets of reads, alternated with release 0.1.0. Its virtual CPUs waited
+52, 2 and 1 s for the host in rounds of 102 s, and those of 0.1.0 waited 15, 1 and 0 s in rounds of 29 s.
+
+| | Goal | 0.1.0 | 7b03957 |
+|---|---|---|---|
+| Open, 60 s: publish p50 | | | 8.1, 6.0, 5.8 |
+| Publish p99 | about 4, **missed** | | 24, 16, 13 |
+| Publish p99.9 | | | 52, 51, 47 |
+| Seconds with a publish p99 above 40 | | | 4, 3, 3 |
+| Longest wait of any operation | | | 165, 233, 157 |
+| CPU per operation, us, polling included | | | 61, 60, 61 |
+| Closed, 6 s: 1000 operations/s | | 401, 370, 574 | 477, 586, 638 |
+| CPU per operation, us | 20, **missed** | 33.9, 36.5, 24.6 | 29.1, 25.2, 23.1 |
+| `hot-create --sessions 8000`, 6 s: 1000/s | | 221, 214, 281 | 252, 284, 258 |
+| CPU per create, us | 60, **missed** | 71, 74, 59 | 69, 63, 66 |
+| `hot-publish --sessions 8000`, 5 s: 1000/s | | 52, 54, 63 | 59, 63, 75 |
+| CPU per publish, us | | 285, 277, 240 | 269, 260, 227 |
+
+The same build of 0.1.0 varies by 27% to 48% in CPU per `peak` operation and per create between these rounds, so each figure
+also measures the host. Creates took 49 to 65 us in runs of 3 s on another host, below. The 7% by which `hot-publish` seemed to
+be slower than in 0.1.0 is well inside that variation, and no cause was found: on a third host 36ffa06 made 63, 63 and 66
+thousand per second, as 0.1.0 had. On the busy machine, where lanes waited for a core for 60 to 250 ms per second, one open run
+of 60 s held its rate with a publish p99 of 145.
+
 ## The slow seconds
 
 **The host takes the CPUs.** Beside each second's publish p99, the run recorded the largest steal time of any vCPU. One open
@@ -51,8 +77,8 @@ longest wait for a mutex 6 ms. While the guest had idle cores, lanes waited for 
 leader still sorts its tables on the event loop: with default options a table has at most 2.7 MiB, about 20,000 rows. Pinning and
 priorities were not tried.
 
-**Not explained.** Some seconds have a p99 above 100 without steal time, even now: 1 of 57 with polling, and 4 of 57
-without. Probably a whole lane is then too slow for its share, for up to 2 s. The guest has no hardware counters that could show a busy
+**Not explained.** Some seconds have a p99 above 100 without steal time, even now: 1 of 57 with polling, 4 of 57 without,
+and 1 of 180 in the runs of 60 s. Probably a whole lane is then too slow for its share, for up to 2 s. The guest has no hardware counters that could show a busy
 sibling hyperthread or a page fault in the host.
 
 ## Why the publish p99 is not 4 ms
@@ -86,7 +112,7 @@ Then, in runs of 3 s:
 | `-O2`, with `MALLOC_CONF=thp:always,metadata_thp:always` | 28.0, 24.6, 28.9, 29.9, 23.2, 23.3 | 53.8, 63.5, 50.7 |
 
 Both gain about 8%, though `-O2` ran first in each round, which may have cost it something. The objects carry machine code beside the bitcode, so only the link of `reelfs` pays for LTO, and the tests
-that start real nodes run that program. Huge pages were not adopted: they raised a node's peak memory from 190 to 350 MiB, and
+that start real nodes run that program. That link takes 5 minutes of CPU on the busy machine. Huge pages were not adopted: they raised a node's peak memory from 190 to 350 MiB, and
 would do the like to every mount.
 
 **Debian's RocksDB is built with assertions.** The failure below revealed it. Each insertion into a memtable verifies its
