@@ -81,12 +81,7 @@ No fault was found in the path leases, the listing cache, the NFS reader, lock r
 write-back tables, log retention, chunk collection, the balancer or hedging. No message or row of release 0.1.0 gained a
 field, the log's format is the same, and the sender of each new method tolerates its refusal. All includes point downward.
 
-## Open
-
 The NFS cache, which no fault test ran and which repeated the lease logic of the client, was removed after the review.
-
-- `raise_file_size` relies on the kernel raising the size before it copies the data, which the FUSE protocol does not
-  promise. The protocol has no other way to raise it without touching a page.
 
 # Review after commit 36ffa06
 
@@ -106,3 +101,50 @@ declaration mentions, and through the list of all words in identifiers.
 A new leader sorts its write-back tables on the event loop, in the scans of its recovery. A table has at most 8 MiB. In a
 loop outside the server, on a busy machine, the first scan of 4 MiB (20,000 rows) took 3.8 to 4.5 ms, and of 16 MiB 18 to
 25 ms. That is small beside an election, so it stays.
+
+# Review of 4f6e3a9 to 32c8da1
+
+By a model that had written none of the code. It read the changes of `src/`, `tools/` and `tests/`, except those that only
+rename, and only parts of the history recorder's NFS client and of the command line's new checks.
+
+## An open that starved
+
+The first version of the size refresh repeated its lookup until the kernel had taken the size. The kernel ignores the reply to a
+lookup that overlaps a write. So with one process in a `pwrite` loop, an `open` on the same mount after a remote truncation
+took 0.3 to 0.6 s, and once 3.5 s, until the writer exited. The loop also had no end after an expiry of the session.
+
+965585a makes the kernel send a setattr, and bounds the attempts. The same opens then took 5 to 17 ms. In 448 remote
+truncations beside a local writer and a dirty mapping, each open saw the exact size, and no store was lost.
+
+## Other findings
+
+| Finding | Outcome |
+|---|---|
+| A lock call returned the error of its getattr while it held the lock | Fixed in 965585a |
+| A channel kept the failure that the controller had reported until its next use, so a grid relay could refuse a recall long after the node's return | Probed at once since 7a5e503 |
+| `DeferredErasureHidesOldDataAndKeepsNewData` writes to block 190 instead of 100 | No weaker: it still asserts that the write waits for the erasure. Why the erasure began to pass block 100 first was not bisected. |
+
+No fault was found in the AES-GCM provider, the inherited idle times of sessions, the frame pool, the spawning of tasks, the
+held ReadIndex requests, the write-back limiter or the conditional removal of directories. No fault test was eased. Each new
+message has its own method, and the nodes tolerate its refusal.
+
+| Run | Commit | Result |
+|---|---|---|
+| 400 seeds from 770001 | df02933 | No failure |
+| 100 seeds from 880001, with AddressSanitizer | 30e9ce1 | No failure |
+| `scripts/check-upgrade` from 10135bf and from 36ffa06, without LTO | 1c3d462 | Both pass |
+| The SSE, AVX, AVX2 and AVX-512 code of the AES-GCM library against OpenSSL, in place, 1 to 16,400 bytes | libipsec-mb 1.3 | Same text and tags |
+
+# Open
+
+These were found by reading, and have not been reproduced.
+
+- `raise_file_size` relies on the kernel raising the size before it copies the data, and the size refresh on the kernel taking
+  the size from the reply to any setattr. The FUSE protocol promises neither, and has no other way.
+- After 16 attempts, a size refresh lets the open or lock succeed with the old size, and logs nothing.
+- A connection to a silent peer is replaced after up to 4.8 s instead of 1.6 s, because the silence timeout doubles. After a
+  long partition, a new connection can therefore wait about 2 s for the kernel to retransmit its SYN, instead of 1 s.
+- A ReadIndex request that gets no response delays the lone reads of other groups by up to one tick
+  ([slow-nodes.md](slow-nodes.md)).
+- Each new leader of the controller holds the slow nodes for another 15 minutes. While its leader changes more often, a node
+  that has recovered leads no shard.
