@@ -19,7 +19,9 @@ passes the source to the kernel. A shutdown of a machine that holds the mount an
 Four nodes of 0.1.0 were restarted one by one with this release, under `render`, `move`, `hot-publish`, NFS publishes and
 a mount of 0.1.0, and `render` of this release. Two runs had no error, stalls of at most 0.9 s, and a clean `fsck`.
 A decoder refuses an appended field, so an upgrade fails as soon as a message gains one. `scripts/check-upgrade` now
-repeats the check.
+repeats the check. It passed from both 10135bf and 36ffa06 to aead2e3, and again to 32c8da1, where each run read back over
+62,000 frames and 320 files of mounts. It does not cover more than four nodes, a fault during the upgrade, or new clients of
+old nodes.
 
 ## Replacing the authority
 
