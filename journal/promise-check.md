@@ -58,8 +58,6 @@ but a scope is not checked beyond its first violation.
 | 600 IOPS, 500 publishing sessions, 4 power losses of all nodes and 1 of two | 100,222 | 176,992 | 8.2 s (namespace calls) |
 | After the fixes: power loss of all and of one, a pause | 91,962 | 147 | One node: 0.5 s. Pause: 1.0 s. All: 5.1 s (library calls). |
 
-Not covered on real processes: session expiry, stalled or corrupt disks, membership changes under the recorder, and NFS.
-
 ## Second review, and the runs after the last fixes
 
 Another reader went through transactions, leases, ReadIndex, the controller's moves, the relay and NFS resends.
@@ -123,7 +121,7 @@ were not run on separate machines.
 5 servers of 4 cores with 3 replicas, and clients of 8 and 4 cores. Traffic is tunneled, with round trips of about 3 ms.
 In the first three runs, one client ran three mounts and two recorders: one with every workload, and one with only `lease`
 and `path_lease`. The other ran `render`, `storm`, `hot-publish` with 1 KiB and 200 KiB, `hot-publish` and `move` over NFS,
-and `client_load` on two kernel NFS clients behind HAProxy. The recorder does not speak NFS, so NFS was checked by those
+and `client_load` on two kernel NFS clients behind HAProxy. The recorder did not speak NFS then, so NFS was checked by those
 programs and not for linearizability.
 
 | Commit | Faults | Recorded calls | Violations | Frames read back | Longest stall of a `bench` call |
@@ -159,3 +157,80 @@ Several suites ran at a time on a shared machine. Every `fsck` was clean.
 A first run with seed 42 failed with "node 4 has exited by itself", and its history was not checked. The node was under
 SIGSTOP for a backup when the shell that had started the script in the background exited. A stopped `sleep` that was
 started in the same way disappeared too, and a running one did not. The run in the table was in the foreground.
+
+## Fourth check: NFS, split directories and file sizes
+
+A model that had written none of the system ran the check.
+
+### What the earlier histories lacked
+
+| Gap | Change |
+|---|---|
+| No NFS worker beside a mount, or on separate machines | The `nfs-` scopes. An open NFS file is now a `WorkloadFile`, which removed a second implementation of the lock workload, and added content, truncation, blocking locks and held frames. |
+| No NFS probe of a minority | Sessions that are opened before the isolation, and never resend. A session that is opened later would fail at SEQUENCE and test nothing. |
+| No split directory: the workloads are far below the thresholds, and only the simulation lowers them | Unrecorded creates and removals of 200 names at once. In 5 of 12 `hot_directory` scopes of one run, files then came from 10 shards; in the others, from one. |
+| No replica move | `drain_node` |
+| A history of more than about 800,000 calls could be written but not read | Each operation has its own decoder. |
+
+Four faults were put into the NFS front end of a real cluster, each for one isolation and one kill (about 68,000 calls):
+
+| Fault | Violations, all in `nfs-` scopes |
+|---|---|
+| A resend gets a new request id | 6. It is also a planted bug of the simulation. |
+| LOCK ignores a conflict | 2 |
+| Attributes are cached for 50 ms | 2 |
+| Retries last 6 s instead of 1.5 s | 0. It breaks no promise: a node without a quorum closes its NFS connections after about 1.5 s anyway. So no control shows that an NFS probe can fail. |
+
+### Findings
+
+Both wrong answers were in the mount, were in 36ffa06 too, and needed no fault. [fuse-mount.md](fuse-mount.md) has the fixes.
+
+| Finding | Found by | Before the fix | At 32c8da1 |
+|---|---|---|---|
+| A lock holder read zeros behind the end of a file that another mount had truncated. `sendfile` stopped at the old size of one that had grown. | A file with a version and a checksum, which mounts pass around under a lock, and change with writes, truncations, holes and mappings | Zeros: 70 of 662 rounds. `sendfile`: all 1,300. | 0 of 6,960 |
+| Two mounts won the same rename, or an exchange was lost, if the destination's dentry was stale. | The recorder, once in 733,037 calls | 590 of 3,313 rounds; 0 of 5,114 with fresh dentries | 0 of 570 |
+
+The recorder cannot find the first, because `content` has no scope on mounts and the lock workload's file has a fixed size.
+The program that found it had passed 9,143 handoffs before it failed.
+
+The following are now documented, and not changed:
+
+- Over NFS, Linux 6.1 loses close-to-open consistency while another process of the machine keeps the file open. Two guests lost
+  857 of 2,740 updates, and with NFS-Ganesha 857 of 2,927. Without that process, or with a lock on the
+  file itself, neither server had a failure. `actimeo=0` only made it rarer.
+- `chmod` of a directory that another mount kept replacing returned ESTALE in 31 of 6,919 calls.
+- The loser of two racing renames with `RENAME_NOREPLACE` can get EEXIST instead of ENOENT: 2 of 7,151 random races on stale
+  dentries, each compared with every serial order on a tmpfs. Nothing else differed after the fix.
+
+These found nothing:
+
+| Test | Size |
+|---|---|
+| Races by path: replaced files, symbolic links and directories; `O_EXCL`, `mkdir`, links and attributes as mutexes; interrupted and killed lock waiters | 55,509 rounds in one run |
+| Counters in long-lived shared mappings, under a lock, on three mounts | 5,593 increments |
+| Listings and lookups of two kernel NFS clients and a mount that all change one directory, split or not | 2,267 listings |
+| A mount that is paused until it expires, with locks, buffered writes, dirty mappings and a second descriptor | Every write under a lost lock got EIO |
+| One node with flipped or zeroed table blocks, a missing table, a truncated manifest, a damaged log or damaged chunks | No wrong answer. The node exits, except for chunks. Where it did not start, the restored others waited for it, as documented. |
+| The relay grid, forced on for 9 nodes, under faults | 360,057 calls |
+| 3 nodes under ThreadSanitizer at 1c3d462, every default fault | 266,974 calls, no report |
+
+A mount by a user other than root was not tested. Two runs filled the tmpfs that they shared with fsx, and the checker reported their
+ENOSPC as violations, as it must.
+
+### One machine, at 32c8da1
+
+The suites ran at the same time, on a tmpfs, beside idle-priority seeds.
+
+| Suite | Result |
+|---|---|
+| `scripts/check-promises --nodes 5`, seed 101 | 178,983 calls, no violation |
+| 6 nodes with 5 replicas, with `drain_node`, seed 102 | 413,118 calls, no violation |
+| `fill_disks`, seed 104 | 83,821 calls, no violation |
+| Clients and mounts of 36ffa06, and servers that are upgraded at random restarts, seed 103 | 752,939 calls. One violation, on an old mount: a rename without effect beside an exchange, which is the signature of the finding above. The script stopped before `fsck`. |
+| pjdfstest | 8,798 of 8,798 |
+| fsx, ten instances on three mounts of five nodes, 8 minutes | 822,953 operations and 83 node kills, no mismatch |
+| fsstress, nine processes beside it | 427,662 logged operations; no EIO, ESTALE, ELOOP or hang; the mounts listed the same tree |
+| pynfs | 172 of 183, with [the same failures](nfs-conformance.md) |
+| Connectathon: basic, general, special and lock | All pass |
+| fsx over NFS, three instances, `nconnect=4` | 235,742 operations and 53 node kills, no mismatch |
+| Handoffs between two kernel NFS clients and a mount | 20,187 handoffs and 15 node kills, no failure |
