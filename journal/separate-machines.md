@@ -1,5 +1,8 @@
 # Runs on separate machines
 
+[Benchmarks](../docs/benchmarks.md#separate-machines) has the current figures. [The publish p99](#the-publish-p99-on-48-nodes)
+explains them; the sections before it record the first runs, on older builds.
+
 ## Hardware and method
 
 Virtual machines with 8 cores (AMD EPYC on the one checked) and 32 GiB, three copies, TLS. Traffic goes through a
@@ -33,7 +36,7 @@ the faults and after the repair on B) and was clean. One run did not finish; see
 
 **250,000/s is met. The publish p99 of 50 ms is missed, even at 10,000/s, and 1,000,000/s is not reached.** A publish is at
 least six serial round trips, which is 42 ms at 7 ms each. A closed loop of 9,500 sessions at 17 ms cannot exceed 560,000/s.
-At 250,000/s a node handled 92,000 TCP segments/s (median) and used 0.63 to 1.03 cores, so no node is central.
+At 250,000/s a node handled 92,000 TCP segments/s (median; this also counts the tunnel's own connections) and used 0.63 to 1.03 cores, so no node is central.
 
 **Faults**, in one run of 68 s at 250,000/s with one lane. It served 249,900/s, with publishes at 34 / 131 / 365. The longest
 stall was 954 ms. The worst p99.9 of any ten seconds was 631 ms, and 647 ms for publishes.
@@ -77,8 +80,8 @@ More `hot-create` runs are in [directory-splits.md](directory-splits.md).
 | 48 | 338,000/s | 116 | 0.67 to 0.96 | 77,500/s |
 
 **The target of 70% of the throughput per node is missed: 22% is kept from 6 to 48.** With a fixed number of sessions this
-measures latency, not capacity, and CPU per operation rises as batches shrink. A run that scales the sessions and client
-machines with the nodes was not made. The 6-node run had 21 unplanned elections and one machine with twice the system load.
+measures latency, not capacity, and CPU per operation rises as batches shrink. [Later runs](#throughput) scale the sessions and client
+machines with the nodes. The 6-node run had 21 unplanned elections and one machine with twice the system load.
 
 ## Failover storm (12 nodes)
 
@@ -133,8 +136,97 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
   machines had gone from 183,000/s to 170,000/s.
 - The longest stalls during the repairs were 386, 502 and 388 ms.
 
+## The publish p99 on 48 nodes
+
+48 servers with 8 cores, and 48 clients with one loop each. Five sets of machines were used, which differ more than most changes
+do, so only runs within a set compare. Sets 1 to 3 had clients with 2 cores, and sets 4 and 5 with 4.
+
+### The network's roofline
+
+A plain TCP echo of 128 bytes, from every client to every server. A chain is six echoes in series, as in a publish.
+
+| Echoes per second and server | Set | Chain goes to | One echo | Chain |
+|---|---|---|---|---|
+| 400 | 1 | Random servers | 2.3 / 9.4 / 18 | 14 / 32 / 46 |
+| 5,500, as the requests of `peak` alone | 1 | Random servers | 2.8 / 17 / 30 | 18 / 52 / 67 |
+| 12,300 | 1 | Random servers | 5.2 / 29 / 38 | 34 / 98 / 138 |
+| 5,500 | 2 | One server | 2.4 / 11 / 20 | 15 / 56 / 81 |
+| 400 | 5 | One server | 2.4 / 6.6 / 11 | 12 / 29 / 41 |
+| 5,500, three runs, the last two beside leftover servers | 5 | One server | | p99 of 46, 71, 38 |
+
+Latency rises with packets long before any thread is saturated: at 16,000 packets/s in each direction the tunnel's process used
+0.6 cores, and the whole machine 3.1, of which reelfs had 1.2. **The tail is that of the worst machines.** In set 2 one lost 4
+cores to its host for a whole run. Echoes through it took 50 to 200 ms, and the publish p99 was 328.
+
+### Packets
+
+Sent per second by one node with one lane, at 5,200 operations/s, with an experimental limit of one batch of reads per 3 ms:
+
+| Connections | With data | Only an ACK |
+|---|---|---|
+| Clients | 5,040 | 1,600 |
+| Raft | 2,460 | 1,170 |
+| Forwarded reads and transactions | 850 | 200 |
+
+Raft uses one connection per direction, so its ACKs cannot ride on replies. The median node retransmitted at most one segment per second.
+
+### Changes
+
+| Change | Its own gain |
+|---|---|
+| [Direct routing from the start](direct-routing.md#changes-after-the-runs-on-48-machines) | The backlog of a cold start, 1 to 4 s, is gone |
+| [A few gateways per hot key](hot-reads.md#a-few-gateways-per-key) | `getattr` p50 from 26 to 18; a quarter fewer packets at the busiest node |
+| A lane has one batch of ReadIndex requests in flight per follower | **None shown on the machines**: 14,600 packets/s without it and 14,900 with it. In the simulation, with 50 groups on a node that is short of packets, a round fell from 71 ms to under 8 |
+| [Leaders leave slow nodes](slow-nodes.md), and reads avoid slow followers | Not isolated. In set 4 the p99 of single seconds fell from about 120 to about 65 after three nodes were marked |
+
+The runs at 250,000/s without faults, with the default options unless noted:
+
+| Set | Build | Seconds | Publish |
+|---|---|---|---|
+| 1 | 36ffa06 | 10, twice | 39 / 176 / 389; 53 / 500 / 1,032 |
+| 1 | With a few gateways per key | 10 | 36 / 201 / 381 |
+| 1 | The same without polling; also with reads every 3 ms; also with one lane | 14 | 44 / 344 / 557; 33 / 401 / 705; 26 / 127 / 320 |
+| 2 | Also direct from the start | 12 | 33 / 86 / 154 |
+| 2 | Also batches of reads and the first rule for slow nodes | 75; 30 | 31 / 164 / 324; 40 / 328 / 557 |
+| 2 | The same with one lane | 75 | 36 / 418 / 713 |
+| 3 | Nearly e8dee25 | 55 | 19 / 67 / 106 |
+| 4 | aead2e3, one lane; two lanes | 20; 65 | 21 / 117 / 234; 24 / 100 / 191 |
+| 5 | 362c93e, before these changes | 60 | 28 / 176 / 365 |
+| 5 | 32c8da1 | 20, three times | 17 / 54 / 152; 28 / 248 / 389; 24 / 99 / 203 |
+
+Old and new were not alternated three times: the script failed to stop the old servers, which spoiled five runs. Three runs of
+60 s and a fault run at 32c8da1 then left no result, because a timeout of the script ended their verification, which lists the
+hot directory at about 100,000 entries/s.
+
+One lane sends about 15% fewer packets and had no better p99 in sets 2 and 4, so the default stays at two. Turning off polling
+saved 0.3 cores and no latency. Holding back TCP's ACKs was not tried, because small segments would then wait for the congestion
+window. On one busy machine, three alternating runs of 4 s showed no loss in a closed loop (183, 298, 297 against 306, 323, 304
+thousand/s), and **more CPU per operation** at 250,000/s (38, 38, 39 against 42, 42, 41 us).
+
+### Throughput
+
+A closed loop of 9,500 sessions gave 442,000/s in set 3, and 395,000/s and 408,000/s in set 5, against 434,000/s and 493,000/s
+for build B with one lane and 12 clients. 1,000,000/s would need a mean of 9.5 ms, which is the median at a quarter of that load.
+With 38,000 sessions, set 3 reached 968,000/s, and set 4 802,000/s, or 904,000/s with one lane.
+
+The median node sent 21,000 to 23,000 packets/s at every cluster size, at 0.5 packets per operation with 6 nodes and 1.4 with 48. A
+client has a connection per lane, and its 800 sessions put 67 requests on each of 12, but 8 on each of 96.
+
+### NFS and mounts
+
+The benchmark had never run NFS from several processes: only the first had the file handles. With 9,500 clients on their own
+connections, every request is forwarded and nothing is batched. Set 4 served 147,000/s of 250,000/s, at 22,500 packets/s per node.
+At 100,000/s the publishes queued; their 125 sessions suffice only below 125 ms per publish.
+
+The mounts' script of set 5 started before the benchmark's tree existed, so the figure with mounts is from set 3.
+
 ## Open problems
 
+- **The publish p99 worsens after about 40 s of load**, from about 50 to about 85 in set 3, and in the second and third runs of set 5.
+  The balancer begins to move shards then, and the most popular shot splits, after which half of its renames span two shards.
+  The two were not separated, from each other or from the machines.
+- 153,600 sessions on 48 nodes stalled for 15.6 s, and 38,400 for 1.0 to 2.0 s. The first was not diagnosed.
+- At saturation the moves beside `peak` take seconds, and fall below their rate.
 - **Growth first slows a saturated cluster down.** The two old machines that were sampled were 4 to 18% idle meanwhile, and did not wait for their disks, so the
   moves compete for their CPU. Thousands of operations/s per 5 s, from the start of the new nodes:
 
@@ -146,4 +238,3 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
   | With at most 16 frames per paced packet (fae12fb), twice | 57, 45, 44, 46, 40, 65, 115, 102, 97 and 54, 50, 33, 43, 51, 54, 86, 87, 86 | 3.1 and 4.3 |
 
 - [The stall of a split](directory-splits.md#the-stall-of-a-split) on 2-core machines, and [with 1,000 nodes](large-clusters.md#on-200-machines).
-- Not run: NFS and mounts.
