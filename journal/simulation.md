@@ -40,3 +40,10 @@ The first guess for the last one was a stale leader hint in the router of `fsck`
 
 **After release 0.1.0.** Of 14,000 seeds from 2,000,000 at 50da8d4, four failed with [a lock that was never granted](placement.md).
 59,500 seeds from 2,014,000 then passed at 5d8e663. The later conditional deletions are sent only by mounts, so no seed runs them.
+
+**100,000 seeds on one build.** Seeds 4,000,000 to 4,099,999 ran at 32c8da1, with 254 million checked calls. None gave a wrong answer
+or lost data, but two, 4077239 and 4078510, ended with shards that had no leader for ever. In both, a disk was wiped, `status` reported
+health a moment after the node's restart, and the injector then took another node's disk or power. `status` asked only whether each node
+had a current voter. That is also true while the old disk is still a fourth voter, or its removal has not reached the followers, and
+the group then survives no further loss. An operator who waits for health between two nodes could have done the same. `status` now
+excludes both states; which one each seed was in was not traced. With that change alone both seeds pass, and the injector is unchanged.

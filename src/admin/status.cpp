@@ -38,7 +38,7 @@ bool is_voter_current(const ClusterStatus& status, const raft::GroupStatus& lead
     return false;
   return std::ranges::any_of(leader.followers, [&](const raft::FollowerStatus& follower) {
     return follower.member == voter && follower.is_reachable && follower.is_verified &&
-           !follower.needs_snapshot &&
+           !follower.needs_snapshot && follower.match_index >= leader.configuration_index &&
            follower.match_index.value + kCurrentReplicaLag >= leader.commit_index.value;
   });
 }
@@ -92,10 +92,14 @@ ShardHealth evaluate_shard(const ClusterStatus& status, const ShardInfo& shard,
   }
   ShardHealth health{
       .shard = shard.id, .leader = leader->group.self.node, .byte_count = leader->byte_count};
-  for (const raft::Member& voter : leader->group.configuration.voters) {
+  const std::vector<raft::Member>& voters = leader->group.configuration.voters;
+  for (const raft::Member& voter : voters) {
     health.voters.push_back(voter.node);
-    if (is_voter_current(status, leader->group, voter))
+    // While a replaced disk is still a voter beside the new one, the quorum needs all other voters.
+    if (std::ranges::count(voters, voter.node, &raft::Member::node) == 1 &&
+        is_voter_current(status, leader->group, voter)) {
       health.current_replicas.push_back(voter.node);
+    }
   }
   return health;
 }

@@ -60,6 +60,16 @@ TEST_F(StatusTest, NamesAStalledDisk) {
               HasSubstr("the disk of node 2 (node2:7000) is stalled"));
 }
 
+TEST_F(StatusTest, IsDegradedWhileAReplacedDiskIsStillAVoter) {
+  ClusterStatus status = collect_status();
+  raft::GroupStatus& leader = status.nodes[0]->replicas[0].group;
+  ASSERT_EQ(leader.role, raft::Role::kLeader);
+  leader.configuration.voters.push_back({.node = NodeId(2)});
+  status = evaluate_status(status.map, status.nodes, {});
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_THAT(format_status_text(status), HasSubstr("node 2 (node2:7000) is catching up"));
+}
+
 TEST_F(StatusTest, DoesNotSuggestRecoveryDuringAnElection) {
   ClusterStatus status = collect_status();
   status.nodes[1] = make_error(ErrorCode::kUnavailable);
