@@ -97,7 +97,7 @@ and added nodes need shards to take. 8 lanes were worse when open: a p99 of 32, 
 ## Runs on a contended host
 
 These runs of 5bbce17 waited 480, 315 and 125 s for the host's CPUs, in rounds of 131 to 151 s. The last column has the medians
-of 228298d with little contention. With waits of 6 to 13 s in rounds of 62 s, [da0ca4e](../docs/benchmarks.md#goals) met every
+of 228298d with little contention. With waits of 6 to 13 s in rounds of 62 s, [da0ca4e](baseline.md#da0ca4e-against-010) met every
 floor below on its medians, in runs that were mostly shorter. Only its `hot-publish` rate was clearly below that of 0.1.0: by
 7%, with 9% more server CPU per frame (268 against 247 us). The cause is unknown.
 

@@ -13,8 +13,21 @@ round trip.
 
 ## Side by side at 75fbd58
 
-[Benchmarks](../docs/benchmarks.md#against-other-file-systems) has all runs: three rounds on a quiet 32-core machine, with the
-peers before reelfs in each. Medians, against those of e1fc8b0 below, which did not alternate with them:
+[Benchmarks](../docs/benchmarks.md#against-other-file-systems) has the current figures. These are three rounds on a quiet 32-core
+machine, with the peers before reelfs in each, in operations per second:
+
+| | reelfs | CephFS | GlusterFS | MooseFS | Target | Verdict on the medians |
+|---|---|---|---|---|---|---|
+| `create_shared` | 5,302; 4,635; 5,274 | 652; 660; 597 | 1,627; 1,543; 1,324 | 8,956; 11,129; 10,580 | Floor: the better of CephFS and GlusterFS. Goal: 2 x that | Goal met: 3.4 x |
+| `create_private` | 26,001; 18,732; 25,914 | 2,904; 3,717; 3,035 | 2,819; 2,544; 2,414 | Not run | The same | Goal met: 8.5 x |
+| `rename_cross_directory` | 3,258; 2,927; 3,463 | 1,096; 904; 878 | 1,774; 1,815; 1,676 | Not run | The same | **Floor only**: 1.8 x |
+| `publish_frame:4` | 1,998; 2,062; 2,151 | 268; 248; 265 | 641; 644; 554 | 1,746; 1,624; 1,389 | The same, and 2 x MooseFS | Goal met: 3.2 x. **Missed** for MooseFS: 1.3 x |
+| `stat` | 112,116; 107,055; 111,913 | 19,727; 27,213; 24,685 | 84,891; 80,683; 90,720 | Not run | Floor: 2 x CephFS. Goal: 10 x | **Floor only**: 4.5 x |
+| `list_directory` | 100,324; 100,367; 103,792 | 23,247; 23,019; 20,866 | 64,340; 120,742; 91,658 | Not run | The same | **Floor only**: 4.4 x |
+| `publish_frame:8192` | 60; 47; 43 | 65; 62; 54 | 85; 96; 86 | 35; 38; 38 | Floor: the best peer | **Missed**: 0.55 x |
+| `read_frame` | 465; 411; 490 | Not run | 345; 362; 416 | 436; 508; 603 | The same | **Missed**: 0.9 x |
+
+Medians, against those of e1fc8b0 below, which did not alternate with them:
 
 | | e1fc8b0 | 75fbd58 | Verdict |
 |---|---|---|---|

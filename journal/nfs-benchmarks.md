@@ -96,3 +96,17 @@ Without it, `render` has 1.4 times NFS-Ganesha's rate, and misses the goal of 2.
   giving the data lanes more of them.
 - `tar x` through a kernel client takes 1.7 times as long as on NFS-Ganesha (2.5 in another run), with a quarter fewer
   round trips. Half of them are SETATTR, and each is a replicated commit here. That cause was not confirmed by a profile.
+
+## Side by side on a busy machine
+
+Alternating runs of 4 or 5 s at a load average of 22 to 47. The build is 3813117, or 73ab6f3 (a) or 33029aa (b), which had the
+cache. With 3,000 sessions, NFS-Ganesha's slowest calls take most of the run. In the
+[runs without other load](../docs/benchmarks.md#nfs), NFS-Ganesha was twice as fast in `peak` and `hot-publish`.
+
+| Workload | Sessions | reelfs, per second | NFS-Ganesha, per second | Ratio of medians; the goal is 2 |
+|---|---|---|---|---|
+| `render` | 128 | 201; 224; 188 | 131; 141; 141 | **1.4** |
+| `peak` | 256 | 70,960; 59,804; 54,619 | 8,672; 9,632; 8,384 | 6.9 |
+| `hot-create` (b) | 3,000 | 68,992; 46,527; 50,003 | 1,886; 151; 258 | Above 25 |
+| `hot-create` (a), one run | 32 | 9,951 | 4,026 | 2.5 |
+| `hot-publish` (b) | 256 | 13,008; 12,492; 13,602 | 775; 713; 621 | 18 |
