@@ -234,3 +234,34 @@ The suites ran at the same time, on a tmpfs, beside idle-priority seeds.
 | Connectathon: basic, general, special and lock | All pass |
 | fsx over NFS, three instances, `nconnect=4` | 235,742 operations and 53 node kills, no mismatch |
 | Handoffs between two kernel NFS clients and a mount | 20,187 handoffs and 15 node kills, no failure |
+
+### Separate machines, at 32c8da1
+
+5 servers of 4 cores with 3 replicas, and 3 clients of 8 cores. Traffic is tunneled, with round trips of about 3 ms, and speeds
+vary between runs. In the second run the servers used 81 to 94% of their cores. Two clients each ran three mounts, a recorder with
+NFS workers, and the programs above. The third ran `render`, `storm` and `hot-publish` (1 KiB, 1,200 KiB, and over NFS). The four runs
+took 130 to 200 s each, on one cluster.
+
+| Faults | Recorded calls | Violations | Frames read back | Longest stall of a `bench` call |
+|---|---|---|---|---|
+| Random: 5 power losses of all nodes for 2 s, 8 of one, 9 kills | 1,322,913 | 0 | 83,653 | 4.7 s |
+| Random: 9 one-way and 11 other partitions, 8 pauses of servers and clients, 4 jumps of wall clocks by days, packet loss | 1,247,935 | 29 of ENOSPC, below; no other | 83,107 | 5.3 s |
+| 2 isolations, a recorder cut off for 55 s, disks at 30 and 600 IOPS, 2 power losses of all nodes and 1 of one, a destroyed and replaced node | 1,296,581 | 1 of ESTALE, below | 80,750 | 4.6 s |
+| Random, beginning while that node caught up: 4 power losses of all nodes and 4 of one, 5 partitions, a pause | 723,962 | 0 | 56,313 | 5.6 s |
+
+NFS workers made 767,513 of the calls, including those that they pass to the library. Every manifest was read back after its run
+and again at the end, and no frame was lost. The final `fsck` was clean. Of 142 probes, 132 were refused within 3.02 s, among them
+all 12 over NFS; the other 10 were answered after their isolation had ended. 24,520 handoffs between two machines, 2,771 truncations
+under a lock and 2,708 racing renames had no failure. No directory died in 200 racing deletions or in the renames of a directory onto
+itself, so the third check's fixes hold here too.
+
+- **The disks of 8 GiB filled** at the end of the second run, after 400 s with a fault every 6 to 8 s. The load wrote about 23 MB/s
+  over old frames. Usage was about 4 GiB per node after the first run, and about 2 GiB two and a half minutes after the second, so
+  reclamation lagged for as long as the faults lasted. The cause was not traced. The recorders had not been told to expect ENOSPC.
+  With the histories' flag for full disks set afterwards, neither has a violation. `bench` reported its failed writes, extra names in three
+  directories, and appends at offsets below the expected ones, which is what refused writes would leave. The later runs wrote less.
+- **A mount's rename of a directory onto its own name returned ESTALE**, while another client replaced that directory, moved
+  the new one away, and an NFS worker created a third. It is the kernel's single retry again, and is not fixed. `docs/guarantees.md` had
+  named only moves, and now names replacements too. The rest of that scope was not checked.
+
+Two shorter runs at 7b03957, with most of these faults, had 1,568,365 calls and no violation.
