@@ -128,3 +128,9 @@ that erased shards aborted the process in five of six runs. A batch with a range
 the log and of RocksDB 13%, lookups in RocksDB 3%, listings 3%, the row cache 3%, applying rows 3%, copies 3%, allocation 3%.
 The rest is about 20 coroutines per request, none above 0.5%. Confirming a lane's leadership before it decodes a batch of reads
 would let each read finish without a suspension. That is the largest idea left, and was not built.
+
+## New terms in shards that a killed node did not lead
+
+Under a saturating `hot-create` with a kill, such shards had 3, 7 and 7 new terms at 32c8da1, against 1, 0 and 0 at 36ffa06. The first
+guess, the rule for slow nodes, cannot apply to fewer than six nodes. Four runs on a busy machine, with every new leader and every
+transfer logged, made 144,000 to 193,000 files/s and had no such term. The cause remains unknown.
