@@ -47,3 +47,4 @@ health a moment after the node's restart, and the injector then took another nod
 had a current voter. That is also true while the old disk is still a fourth voter, or its removal has not reached the followers, and
 the group then survives no further loss. An operator who waits for health between two nodes could have done the same. `status` now
 excludes both states; which one each seed was in was not traced. With that change alone both seeds pass, and the injector is unchanged.
+So do 60,000 seeds of the same range at e41f60b, those two included; the others were not run again.
