@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::raft {
