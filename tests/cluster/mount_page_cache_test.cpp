@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/time.h"
 #include "cluster/mount_semantics_fixture.h"
 
 namespace reelfs::cluster_test {
