@@ -45,3 +45,9 @@ At 74,000 lines the sanitized build was the largest part. User CPU seconds for t
 | The same with outlined AddressSanitizer checks (chosen) | 62 |
 | `-O1 -fno-inline` | 75 |
 | `-O0`, rejected because the simulation tests would run unoptimized | 45 |
+
+## Two tests chose the same ports
+
+A run failed because two local clusters, created within 60 ms of each other, both found ports 8184 to 8191 free. Nothing holds a port
+between that check and the server's start, or while a test keeps a node down. Each cluster test now has its own network namespace.
+Retrying with other ports would not have covered the second case, and a registry of ports would be state that only tests need.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/local_cluster/node_records.h"
+#include "cluster/private_network.h"
 #include "cluster/shell.h"
 #include "support/temporary_directory.h"
 
@@ -39,6 +40,7 @@ class ClusterFixture : public testing::Test {
  private:
   void destroy_cluster() const;
 
+  PrivateNetwork network_;
   TemporaryDirectory directory_;
   std::vector<std::string> mount_names_;
 };

@@ -1,16 +1,10 @@
-#include <unistd.h>
-
-#include "cluster/cluster_fixture.h"
+#include "cluster/linux_guest_fixture.h"
 
 namespace reelfs::cluster_test {
 namespace {
 
-class NfsFailoverTest : public ClusterFixture {
+class NfsFailoverTest : public LinuxGuestFixture {
  protected:
-  void SetUp() override {
-    if (geteuid() != 0) GTEST_SKIP() << "network namespaces and Linux guests need root";
-  }
-
   // Prints the stalls, which are measurements and not limits.
   void run_scenario(std::string_view mode) const {
     const ShellResult result = run_shell(

@@ -3,13 +3,13 @@
 
 #include <future>
 
-#include "cluster/cluster_fixture.h"
+#include "cluster/linux_guest_fixture.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace reelfs::cluster_test {
 namespace {
 
-class NfsMountTest : public ClusterFixture {
+class NfsMountTest : public LinuxGuestFixture {
  protected:
   void SetUp() override {
     ASSERT_TRUE(start_cluster(3));
