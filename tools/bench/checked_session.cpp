@@ -184,13 +184,13 @@ Task<std::optional<InodeId>> CheckedSession::create_entry(const EntryName& entry
   co_return std::nullopt;
 }
 
-Task<std::optional<InodeId>> CheckedSession::write_new_file(const EntryName& entry,
-                                                            FileContent content) {
+Task<std::optional<WrittenFile>> CheckedSession::write_new_file(const EntryName& entry,
+                                                                FileContent content) {
   const TimePoint start_time = get_loop().get_time();
-  const Result<InodeId> inode = co_await session_->write_new_file(entry, pattern_, content);
-  recorder_.record_call(start_time, 0, inode ? content.size : 0);
-  if (inode) co_return *inode;
-  report_error(describe_call("write", entry), inode.error());
+  const Result<WrittenFile> file = co_await session_->write_new_file(entry, pattern_, content);
+  recorder_.record_call(start_time, 0, file ? content.size : 0);
+  if (file) co_return *file;
+  report_error(describe_call("write", entry), file.error());
   co_return std::nullopt;
 }
 

@@ -42,7 +42,7 @@ class CheckedSession {
   Task<std::optional<InodeId>> create_or_find_entry(const EntryName& entry, FileType type);
   Task<std::optional<InodeId>> create_entry(const EntryName& entry, FileType type,
                                             std::string_view symlink_target = {});
-  Task<std::optional<InodeId>> write_new_file(const EntryName& entry, FileContent content);
+  Task<std::optional<WrittenFile>> write_new_file(const EntryName& entry, FileContent content);
   Task<RenameOutcome> rename_entry(const EntryName& source, const EntryName& destination,
                                    bool may_form_loop = false);
 

@@ -29,10 +29,12 @@ void assign_inode(Node& node, InodeId inode) {
 
 Task<bool> create_node(CheckedSession& session, Node& node) {
   node.entry.directory = get_parent_inode(node);
-  const std::optional<InodeId> inode =
-      co_await (node.info.type == FileType::kRegular
-                    ? session.write_new_file(node.entry, node.get_content())
-                    : session.create_entry(node.entry, node.info.type, node.symlink_target));
+  std::optional<InodeId> inode;
+  if (node.info.type != FileType::kRegular) {
+    inode = co_await session.create_entry(node.entry, node.info.type, node.symlink_target);
+  } else if (const auto file = co_await session.write_new_file(node.entry, node.get_content())) {
+    inode = file->inode;
+  }
   if (inode) assign_inode(node, *inode);
   co_return inode.has_value();
 }

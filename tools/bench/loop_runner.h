@@ -64,7 +64,7 @@ class LoopRunner {
   RunContext context_;
   size_t loop_index_;
   Random random_;
-  Recorder recorder_;
+  Recorder recorder_{context_.options};
   std::unique_ptr<Connector> connector_;
   // Indexed by load.
   std::vector<Schedule> schedules_;

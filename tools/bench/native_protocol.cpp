@@ -55,14 +55,15 @@ class NativeSession final : public ProtocolSession {
     co_return attributes.inode;
   }
 
-  Task<Result<InodeId>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
-                                       FileContent content) override {
+  Task<Result<WrittenFile>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
+                                           FileContent content) override {
     CO_ASSIGN_OR_RETURN(const auto file, co_await session_->create_file({}, entry));
+    const TimePoint creation_time = get_loop().get_time();
     for (uint64_t offset = 0; offset < content.size; offset += ContentPattern::kBlockSize) {
       CO_RETURN_IF_ERROR(co_await file->write_at(offset, pattern.get_block(content, offset)));
     }
     CO_RETURN_IF_ERROR(co_await file->close_file());
-    co_return file->get_inode();
+    co_return WrittenFile{file->get_inode(), creation_time};
   }
 
   Task<Status> read_file(InodeId inode, DataVisitor visitor) override {

@@ -70,17 +70,18 @@ class NfsSession final : public ProtocolSession {
     co_return record_object(std::move(object)).inode;
   }
 
-  Task<Result<InodeId>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
-                                       FileContent content) override {
+  Task<Result<WrittenFile>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
+                                           FileContent content) override {
     CO_ASSIGN_OR_RETURN(nfs_client::OpenFile file,
                         co_await nfs_client::create_file(*session_, get_entry(entry), kFileMode));
+    const TimePoint creation_time = get_loop().get_time();
     for (uint64_t offset = 0; offset < content.size; offset += ContentPattern::kBlockSize) {
       const Bytes block = pattern.get_block(content, offset);
       CO_RETURN_IF_ERROR(co_await nfs_client::write_data(*session_, file, offset, block.get_view(),
                                                          offset + block.size() == content.size));
     }
     CO_RETURN_IF_ERROR(co_await nfs_client::close_file(*session_, file));
-    co_return record_object(std::move(file.object)).inode;
+    co_return WrittenFile{record_object(std::move(file.object)).inode, creation_time};
   }
 
   Task<Status> read_file(InodeId inode, DataVisitor visitor) override {

@@ -33,6 +33,8 @@ struct Options {
   double publish_rate = 1000;
   // Workloads record their acknowledged frames in this file, and `verify` reads it.
   std::string manifest_path;
+  // If set, the measurements list every publish, for the caller to write to this file.
+  std::string publish_trace_path;
   // Processes with the same group name, and otherwise equal options, share the sessions and the
   // rates of one run. They must have equally many event loops.
   std::string group_name;

@@ -25,6 +25,12 @@ struct FileInfo {
   friend bool operator==(const FileInfo&, const FileInfo&) = default;
 };
 
+struct WrittenFile {
+  InodeId inode;
+  // When the reply to the create arrived.
+  TimePoint creation_time;
+};
+
 using DataVisitor = absl::FunctionRef<void(uint64_t offset, std::string_view data)>;
 using EntryVisitor = absl::FunctionRef<void(std::string_view name, InodeId inode)>;
 
@@ -52,9 +58,9 @@ class ProtocolSession {
   virtual Task<Result<InodeId>> create_entry(const EntryName& entry, FileType type,
                                              std::string_view symlink_target) = 0;
   // Exclusively creates, writes and closes a file.
-  virtual Task<Result<InodeId>> write_new_file(const EntryName& entry,
-                                               const ContentPattern& pattern,
-                                               FileContent content) = 0;
+  virtual Task<Result<WrittenFile>> write_new_file(const EntryName& entry,
+                                                   const ContentPattern& pattern,
+                                                   FileContent content) = 0;
   // Opens the file, passes each of its bytes to `visitor` once, and closes it.
   virtual Task<Status> read_file(InodeId inode, DataVisitor visitor) = 0;
   virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;

@@ -31,6 +31,7 @@ void Measurements::merge_from(const Measurements& other) {
     timeline[index].operations.merge_from(other.timeline[index].operations);
     timeline[index].publishes.merge_from(other.timeline[index].publishes);
   }
+  publish_trace.insert(publish_trace.end(), other.publish_trace.begin(), other.publish_trace.end());
   longest_stall = std::max(longest_stall, other.longest_stall);
   read_bytes += other.read_bytes;
   written_bytes += other.written_bytes;
@@ -57,6 +58,22 @@ void Recorder::record_latency(Metric metric, TimePoint due_time) {
   if (index >= measurements_.timeline.size()) measurements_.timeline.resize(index + 1);
   TimelineSecond& second = measurements_.timeline[index];
   (metric == Metric::kOperation ? second.operations : second.publishes).add_sample(now - due_time);
+}
+
+void Recorder::record_publish(PublishSample sample, TimePoint due_time) {
+  const TimePoint now = get_loop().get_time();
+  if (!is_running_ || now < start_) return;
+  record_latency(
+      sample.is_name_derived ? Metric::kPublishDerivedName : Metric::kPublishUnrelatedName,
+      due_time);
+  record_latency(Metric::kPublishStartDelay, now - sample.start_delay);
+  record_latency(Metric::kPublishCreate, now - sample.create_duration);
+  record_latency(Metric::kPublishWrite, now - sample.write_duration);
+  record_latency(Metric::kPublishRename, now - sample.rename_duration);
+  if (options_.publish_trace_path.empty()) return;
+  sample.due_time = due_time - start_;
+  sample.process_index = options_.process_index;
+  measurements_.publish_trace.push_back(sample);
 }
 
 void Recorder::record_call(TimePoint start_time, uint64_t read_bytes, uint64_t written_bytes) {

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "bench/histogram.h"
+#include "bench/options.h"
 
 namespace reelfs::bench {
 
@@ -16,6 +18,10 @@ enum class Metric : uint8_t {
   kPublish,
   kPublishDerivedName,
   kPublishUnrelatedName,
+  kPublishStartDelay,
+  kPublishCreate,
+  kPublishWrite,
+  kPublishRename,
   kMove,
   kRejectedMove,
   kLaunch,
@@ -30,6 +36,10 @@ inline constexpr std::array kMetricNames = {"operation",
                                             "publish",
                                             "publish_derived_name",
                                             "publish_unrelated_name",
+                                            "publish_start_delay",
+                                            "publish_create",
+                                            "publish_write",
+                                            "publish_rename",
                                             "move",
                                             "rejected_move",
                                             "launch",
@@ -52,6 +62,22 @@ struct TimelineSecond {
   Histogram publishes;
 };
 
+// One publish, with the durations of its steps.
+struct PublishSample {
+  InodeId directory;
+  InodeId inode;
+  bool is_name_derived = false;
+  // The time for which the load generator was late, or had no free session.
+  Duration start_delay{};
+  Duration create_duration{};
+  // Includes the close.
+  Duration write_duration{};
+  Duration rename_duration{};
+  // The recorder assigns these two. The time counts from the start of the run.
+  Duration due_time{};
+  uint64_t process_index = 0;
+};
+
 // A count of failures with the messages of the first ones.
 struct FailureLog {
   void add_failure(std::string message);
@@ -69,6 +95,8 @@ struct Measurements {
 
   std::array<MetricSamples, kMetricNames.size()> metrics;
   std::vector<TimelineSecond> timeline;
+  // Empty unless Options::publish_trace_path is set.
+  std::vector<PublishSample> publish_trace;
   // The longest wait for one ProtocolSession call.
   Duration longest_stall{};
   uint64_t read_bytes = 0;
@@ -84,11 +112,15 @@ struct Measurements {
 // Collects the measurements of one event loop. Outside the run it records only failures.
 class Recorder {
  public:
+  explicit Recorder(const Options& options) : options_(options) {}
+
   void start_run(TimePoint start, TimePoint end);
   void stop_run() { is_running_ = false; }
 
   // Records an operation that was due at `due_time` and has finished now.
   void record_latency(Metric metric, TimePoint due_time);
+  // Records the steps of a publish that was due at `due_time` and has finished now.
+  void record_publish(PublishSample sample, TimePoint due_time);
   // Records a ProtocolSession call that has finished now.
   void record_call(TimePoint start_time, uint64_t read_bytes = 0, uint64_t written_bytes = 0);
   void record_progress() { ++progress_count_; }
@@ -96,6 +128,7 @@ class Recorder {
   Measurements& get_measurements() { return measurements_; }
 
  private:
+  const Options& options_;
   Measurements measurements_;
   TimePoint start_;
   TimePoint end_;

@@ -165,4 +165,18 @@ std::string format_text_report(const Options& options, const ClientLayout& layou
   return text;
 }
 
+std::string format_publish_trace(const Measurements& measurements) {
+  std::string text =
+      "due_us,process,directory,shard,is_name_derived,start_delay_us,create_us,write_us,rename_"
+      "us\n";
+  for (const PublishSample& sample : measurements.publish_trace) {
+    text +=
+        fmt::format("{},{},{},{},{:d},{},{},{},{}\n", sample.due_time / 1us, sample.process_index,
+                    sample.directory, get_home_shard(sample.inode), sample.is_name_derived,
+                    sample.start_delay / 1us, sample.create_duration / 1us,
+                    sample.write_duration / 1us, sample.rename_duration / 1us);
+  }
+  return text;
+}
+
 }  // namespace reelfs::bench

@@ -19,4 +19,7 @@ std::string format_json_report(const Options& options, const ClientLayout& layou
 std::string format_text_report(const Options& options, const ClientLayout& layout,
                                const RunResult& result);
 
+// Returns a CSV table with a header line and one line per publish.
+[[nodiscard]] std::string format_publish_trace(const Measurements& measurements);
+
 }  // namespace reelfs::bench

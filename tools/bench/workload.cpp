@@ -10,11 +10,13 @@ constexpr uint64_t kPeakFrameSize = 16 << 10;
 constexpr uint64_t kHotFrameSize = 1 << 10;
 constexpr size_t kToolDirectoryCount = 256;
 constexpr size_t kShotCount = 128;
-// A load beside the main one has enough sessions for operations of this mean duration.
-constexpr double kSideOperationSeconds = 0.125;
+// The operations per second of one session beside the main load. Publishes stand for independent
+// workers, so each event loop needs so many sessions that a due publish finds a free one.
+constexpr double kSideMoveRatePerSession = 8;
+constexpr double kSidePublishRatePerSession = 1;
 
-size_t get_side_session_count(double rate) {
-  return static_cast<size_t>(std::ceil(rate * kSideOperationSeconds));
+size_t get_side_session_count(double rate, double rate_per_session) {
+  return static_cast<size_t>(std::ceil(rate / rate_per_session));
 }
 
 PublishOptions configure_publishing(Workload& workload, const Options& options,
@@ -37,11 +39,12 @@ void add_side_moves(Workload& workload, const Options& options) {
   workload.shape.shot_count = kShotCount;
   workload.shot_locations.resize(kShotCount);
   if (options.move_rate <= 0) return;
-  workload.loads.push_back({Metric::kMove,
-                            std::min(get_side_session_count(options.move_rate), kShotCount),
-                            options.move_rate, [&workload](const AgentContext& context) {
-                              return make_move_agent(context, workload.shot_locations, false);
-                            }});
+  workload.loads.push_back(
+      {Metric::kMove,
+       std::min(get_side_session_count(options.move_rate, kSideMoveRatePerSession), kShotCount),
+       options.move_rate, [&workload](const AgentContext& context) {
+         return make_move_agent(context, workload.shot_locations, false);
+       }});
 }
 
 void define_render(Workload& workload, const Options& options) {
@@ -59,7 +62,8 @@ void define_peak(Workload& workload, const Options& options) {
   add_main_load(workload, options, make_peak_agent);
   add_side_moves(workload, options);
   if (options.publish_rate <= 0) return;
-  const size_t session_count = get_side_session_count(options.publish_rate);
+  const size_t session_count =
+      get_side_session_count(options.publish_rate, kSidePublishRatePerSession);
   const PublishOptions publishing =
       configure_publishing(workload, options, kPeakFrameSize, session_count);
   workload.loads.push_back({Metric::kPublish, session_count, options.publish_rate,

@@ -1,6 +1,7 @@
 #include <array>
 
 #include "bench/agents.h"
+#include "runtime/event_loop.h"
 
 namespace reelfs::bench {
 namespace {
@@ -41,16 +42,23 @@ class PublishAgent final : public Agent {
                               is_name_derived ? fmt::format(".{}.tmp", frame.entry.name)
                                               : fmt::format("w{:016x}", context_.random())};
     CheckedSession& session = context_.session;
-    const std::optional<InodeId> inode =
+    const TimePoint start_time = get_loop().get_time();
+    const std::optional<WrittenFile> file =
         co_await session.write_new_file(temporary, frame.get_content(frame.version + 1));
-    if (!inode ||
-        co_await session.rename_entry(temporary, frame.entry) != RenameOutcome::kRenamed) {
+    const TimePoint close_time = get_loop().get_time();
+    if (!file || co_await session.rename_entry(temporary, frame.entry) != RenameOutcome::kRenamed) {
       co_return false;
     }
-    published.inode = *inode;
+    published.inode = file->inode;
     ++frame.version;
-    session.get_recorder().record_latency(
-        is_name_derived ? Metric::kPublishDerivedName : Metric::kPublishUnrelatedName, due_time);
+    session.get_recorder().record_publish({.directory = frame.entry.directory,
+                                           .inode = file->inode,
+                                           .is_name_derived = is_name_derived,
+                                           .start_delay = start_time - due_time,
+                                           .create_duration = file->creation_time - start_time,
+                                           .write_duration = close_time - file->creation_time,
+                                           .rename_duration = get_loop().get_time() - close_time},
+                                          due_time);
     co_return append_to_manifest(frame);
   }
 

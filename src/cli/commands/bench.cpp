@@ -1,3 +1,4 @@
+#include <fstream>
 #include <thread>
 
 #include "bench/cpu_meter.h"
@@ -91,6 +92,14 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
   return result;
 }
 
+Status write_publish_trace(const std::string& path, const bench::Measurements& measurements) {
+  if (path.empty()) return {};
+  std::ofstream stream(path);
+  stream << bench::format_publish_trace(measurements) << std::flush;
+  if (!stream) return make_error(ErrorCode::kIoError, "cannot write --publish-trace {}", path);
+  return {};
+}
+
 Status run_bench(BenchArguments arguments) {
   arguments.options.duration =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
@@ -109,6 +118,7 @@ Status run_bench(BenchArguments arguments) {
   } else {
     fmt::print("{}", bench::format_text_report(arguments.options, layout, result));
   }
+  RETURN_IF_ERROR(write_publish_trace(arguments.options.publish_trace_path, result.measurements));
   if (result.measurements.violations.count + result.measurements.errors.count == 0) return {};
   return make_reported_error();
 }
@@ -182,6 +192,8 @@ void add_bench_command(CLI::App& app) {
       ->type_name("IP:PORT");
   command.add_option("--manifest", arguments->options.manifest_path,
                      "File in which to record the acknowledged frames");
+  command.add_option("--publish-trace", arguments->options.publish_trace_path,
+                     "CSV file that gets the shard and the step durations of every publish");
   command
       .add_option("--loops", arguments->loop_count, "Event loops; 0 chooses by cores and sessions")
       ->check(CLI::Range(0, 1024));

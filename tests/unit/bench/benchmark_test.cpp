@@ -94,6 +94,19 @@ CO_TEST_F(BenchmarkTest, WarmUpIsNotMeasured) {
   EXPECT_EQ(result.measurements.violations.count, 0);
 }
 
+CO_TEST_F(BenchmarkTest, PublishTraceHasTheStepsOfEveryPublishOfAllProcesses) {
+  options_.session_count = 18;
+  options_.publish_trace_path = "trace.csv";
+  const Measurements measured = co_await run_in_three_processes("hot-publish");
+  const uint64_t publish_count = measured.get_metric(Metric::kOperation).latency.get_count();
+  EXPECT_EQ(std::ranges::count(format_publish_trace(measured), '\n'), publish_count + 1);
+  EXPECT_EQ(measured.get_metric(Metric::kPublishRename).latency.get_count(), publish_count);
+  EXPECT_GT(std::ranges::count(measured.publish_trace, 1, &PublishSample::process_index), 0);
+  for (const PublishSample& sample : measured.publish_trace) {
+    EXPECT_GE(std::min(sample.create_duration, sample.rename_duration), state_.latency);
+  }
+}
+
 CO_TEST_F(BenchmarkTest, DetectsEachDefect) {
   EXPECT_GT(co_await count_violations("hot-create", Defect::kLostCreate), 0);
   EXPECT_GT(co_await count_violations("hot-publish", Defect::kLostRename), 0);

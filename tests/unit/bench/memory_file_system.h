@@ -99,15 +99,16 @@ class MemorySession final : public ProtocolSession {
     co_return inode;
   }
 
-  Task<Result<InodeId>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
-                                       FileContent content) override {
+  Task<Result<WrittenFile>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
+                                           FileContent content) override {
     CO_ASSIGN_OR_RETURN(const InodeId inode, co_await create_entry(entry, FileType::kRegular, {}));
+    const TimePoint creation_time = get_loop().get_time();
     if (state_.should_fail(Defect::kCorruptWrite)) ++content.seed;
     state_.files[inode].size = content.size;
     for (uint64_t offset = 0; offset < content.size; offset += ContentPattern::kBlockSize) {
       state_.files[inode].blocks.push_back(pattern.get_block(content, offset));
     }
-    co_return inode;
+    co_return WrittenFile{inode, creation_time};
   }
 
   Task<Status> read_file(InodeId inode, DataVisitor visitor) override {
