@@ -17,6 +17,8 @@ class DirectoryRouter {
   explicit DirectoryRouter(ShardRouter& router);
 
   [[nodiscard]] HashedName hash_entry(const EntryName& entry) const;
+  // Returns the owner according to the cached layout.
+  [[nodiscard]] ShardId find_owner(InodeId directory, NameHash hash) const;
 
   // Stores the shard that answered in `owner`.
   template <typename Request>
@@ -34,7 +36,6 @@ class DirectoryRouter {
   }
 
  private:
-  [[nodiscard]] ShardId find_owner(InodeId directory, NameHash hash) const;
   // Returns when the cached owner of `hash` is worth a new attempt.
   Task<Status> correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
                               TimePoint deadline);

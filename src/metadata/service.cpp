@@ -6,6 +6,7 @@
 #include "metadata/nfs/leader_state.h"
 #include "metadata/operations/operations.h"
 #include "metadata/operations/peek_handlers.h"
+#include "metadata/operations/rename_source.h"
 #include "metadata/session/handlers.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
@@ -33,6 +34,7 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler<ReserveInodesRequest>([](ShardLeader& leader, ReserveInodesRequest) {
     return leader.get_inode_allocator().reserve_range();
   });
+  service.register_handler(prepare_rename_source);
   service.register_handler(probe_shard);
   service.register_handler(peek_entry);
   service.register_handler(peek_inode);

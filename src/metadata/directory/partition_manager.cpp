@@ -212,9 +212,10 @@ Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(
 }
 
 Task<Status> PartitionManager::commit_plan(const Plan& plan, LockHolder& locks) {
+  Attempt attempt(leader_);
   CO_ASSIGN_OR_RETURN(const storage::StepReceipt receipt,
                       co_await leader_.get_coordinator().propose_plan(
-                          plan, locks, [](storage::View&) { return Status(); }));
+                          attempt, plan, locks, [](storage::View&) { return Status(); }));
   co_return co_await leader_.get_leadership().confirm_step(receipt);
 }
 

@@ -4,6 +4,7 @@
 
 #include "metadata/directory/entry_reads.h"
 #include "metadata/directory/partition_manager.h"
+#include "metadata/operations/rename_source.h"
 #include "metadata/service.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -60,7 +61,7 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
                           &receipt));
   if (history.reply) co_return ProposedReply{std::move(*history.reply), receipt};
 
-  Planner planner(leader, id, history.adoption);
+  Planner planner(leader, id, history.adoption, age, failed_plan.has_value());
   EncodedReply reply = co_await plan_function(planner);
   // Recording this reply here would claim that the slot's next request is new to every partition.
   if (planner.get_previous_reply()) co_return ProposedReply{*planner.get_previous_reply()};
@@ -76,8 +77,8 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
     record_reply(view, id, load_adoption_counter(view), reply);
     return {};
   };
-  Result<storage::StepReceipt> commit =
-      co_await leader.get_coordinator().propose_plan(planner.get_plan(), locks, record_request);
+  Result<storage::StepReceipt> commit = co_await leader.get_coordinator().propose_plan(
+      planner.get_attempt(), planner.get_plan(), locks, record_request);
   if (commit.has_value()) co_return ProposedReply{std::move(reply), *commit};
   failed_plan = std::move(planner.get_plan());
   co_return make_error(std::move(commit.error()));
@@ -107,6 +108,28 @@ Task<Result<ObservedEntry>> Planner::read_entry(HashedName name) {
                           name.directory, name.hash, PeekEntryRequest{name}, &shard));
   plan_.add_check(shard, CheckEntry{name, state});
   co_return ObservedEntry{shard, std::move(name), state};
+}
+
+Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
+                                                        const Credentials& credentials) {
+  DirectoryRouter& router = leader_.get_service().get_directory_router();
+  const ShardId shard = router.find_owner(name.directory, name.hash);
+  if (is_retry_ || shard == leader_.get_shard_id() ||
+      should_force_path("metadata.peek_rename_source")) {
+    co_return co_await read_entry(std::move(name));
+  }
+  const Result<RenameSource> source = co_await leader_.get_router().call_leader(
+      shard, PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name},
+      kPrepareTimeout);
+  if (!source.has_value()) {
+    // The request may have left an intent, for which the read would wait.
+    attempt_.abandon_id();
+    co_return co_await read_entry(std::move(name));
+  }
+  if (source->intent)
+    attempt_.adopt_intent(*source->intent, make_source_steps(shard, name, source->state));
+  plan_.add_check(shard, CheckEntry{name, source->state});
+  co_return ObservedEntry{shard, std::move(name), source->state};
 }
 
 Task<Result<InodeSnapshot>> Planner::read_inode(InodeId inode) {

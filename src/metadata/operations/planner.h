@@ -23,13 +23,21 @@ struct ObservedEntry {
 // The state of one attempt.
 class Planner {
  public:
-  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption)
-      : leader_(leader), id_(id), adoption_(adoption), plan_(leader.get_shard_id()) {}
+  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption, Age age, bool is_retry)
+      : leader_(leader),
+        id_(id),
+        adoption_(adoption),
+        age_(age),
+        is_retry_(is_retry),
+        plan_(leader.get_shard_id()) {}
 
   // Reads the entry by which the request was routed. If the request has already run on a previous
   // owner of the entry, this fails and get_previous_reply has the reply.
   Task<Result<ObservedEntry>> read_own_entry(HashedName name);
   Task<Result<ObservedEntry>> read_entry(HashedName name);
+  // Like read_entry, for the source of a rename to a free name. The source's shard may prepare its
+  // steps at once, so the plan must read nothing else if the source is a file.
+  Task<Result<ObservedEntry>> read_rename_source(HashedName name, const Credentials& credentials);
   Task<Result<InodeSnapshot>> read_inode(InodeId inode);
   // Like read_inode for the target of an entry. If the inode is gone, so is the entry: kConflict.
   Task<Result<InodeSnapshot>> read_target(const EntryTarget& target);
@@ -37,6 +45,7 @@ class Planner {
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
 
   [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
+  [[nodiscard]] Attempt& get_attempt() { return attempt_; }
   [[nodiscard]] Plan& get_plan() { return plan_; }
   [[nodiscard]] const std::optional<EncodedReply>& get_previous_reply() const {
     return previous_reply_;
@@ -49,6 +58,9 @@ class Planner {
   ShardLeader& leader_;
   RequestId id_;
   AdoptionNumber adoption_;
+  Age age_;
+  bool is_retry_;
+  Attempt attempt_{leader_};
   Plan plan_;
   std::optional<EncodedReply> previous_reply_;
 };

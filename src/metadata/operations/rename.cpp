@@ -64,11 +64,22 @@ Task<Status> plan_move(Planner& planner, const Credentials& credentials, const E
                          kAccessWrite);
 }
 
+Task<Result<ObservedEntry>> read_source(Planner& planner, const RenameRequest& request,
+                                        const ObservedEntry& destination) {
+  HashedName name = hash_entry(planner.get_leader(), request.source);
+  // A replaced inode or an idle partition can add a participant.
+  if (request.mode == RenameMode::kExchange || destination.state.target ||
+      destination.state.is_partition_idle || !check_insertion(request.credentials, destination)) {
+    return planner.read_entry(std::move(name));
+  }
+  return planner.read_rename_source(std::move(name), request.credentials);
+}
+
 Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& request,
                                      const ObservedEntry& destination) {
   const Credentials& credentials = request.credentials;
-  CO_ASSIGN_OR_RETURN(const ObservedEntry source, co_await planner.read_entry(hash_entry(
-                                                      planner.get_leader(), request.source)));
+  CO_ASSIGN_OR_RETURN(const ObservedEntry source,
+                      co_await read_source(planner, request, destination));
   CO_RETURN_IF_ERROR(check_search_access(credentials, source));
   CO_RETURN_IF_ERROR(check_search_access(credentials, destination));
   const std::optional<EntryTarget>& moved = source.state.target;

@@ -51,6 +51,19 @@ std::vector<const ShardSteps*> Plan::list_locked_steps() const {
   return locked_steps;
 }
 
+void Attempt::abandon_id() {
+  if (id_) leader_.get_coordinator().pending_attempts_.erase(id_->id.counter);
+  id_.reset();
+}
+
+AttemptId Attempt::get_id() {
+  if (!id_) {
+    id_ = {leader_.issue_id()};
+    leader_.get_coordinator().pending_attempts_.insert(id_->id.counter);
+  }
+  return *id_;
+}
+
 Task<Status> Coordinator::recover_state() {
   CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> rows,
                       co_await leader_.scan_table(Table::kCommitRecord));
@@ -62,22 +75,26 @@ Task<Status> Coordinator::recover_state() {
   co_return {};
 }
 
-Task<Result<storage::StepReceipt>> Coordinator::propose_plan(const Plan& plan, LockHolder& locks,
+Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, const Plan& plan,
+                                                             LockHolder& locks,
                                                              CommitFunction on_commit) {
   absl::Cleanup release_locks = [&] { locks.release_locks(); };
-  if (!plan.remote_steps_.empty()) CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
-  const bool is_distributed = std::ranges::any_of(plan.remote_steps_, needs_intent);
+  CommitRecord record;
+  if (attempt.early_intent_) {
+    record.intents.push_back(attempt.early_intent_->id);
+  } else if (!plan.remote_steps_.empty()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
+  }
+  const bool is_distributed =
+      attempt.early_intent_ || std::ranges::any_of(plan.remote_steps_, needs_intent);
+  Status status;
   // The attempt dies with this term, so the coordinator's own locks need not be logged.
   if (LockClaims claims = list_claims(plan.local_steps_); !locks.holds_claims(claims)) {
-    CO_RETURN_IF_ERROR(
-        co_await locks.acquire_locks(std::move(claims), WaitPolicy::kWaitForAny, kLockTimeout));
+    const WaitPolicy policy =
+        attempt.early_intent_ ? WaitPolicy::kWaitForYounger : WaitPolicy::kWaitForAny;
+    status = co_await locks.acquire_locks(std::move(claims), policy, kLockTimeout);
   }
-  const AttemptId attempt{leader_.issue_id()};
-  const absl::Cleanup end_attempt = [&] { pending_attempts_.erase(attempt.id.counter); };
-  CommitRecord record;
-  Status status;
-  if (is_distributed) {
-    pending_attempts_.insert(attempt.id.counter);
+  if (status.has_value() && is_distributed) {
     status = co_await prepare_intents(plan, attempt, locks.get_age(), record.intents);
     reach_crash_point("metadata.before_commit");
   }
@@ -96,7 +113,7 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(const Plan& plan, L
               leader_.get_leases().admit_change(list_changed_leases(view, plan.local_steps_)));
           RETURN_IF_ERROR(on_commit(view));
           RETURN_IF_ERROR(apply_effects(leader_, view, plan.local_steps_, record.commit_time));
-          if (is_distributed) view.insert_row(make_commit_key(attempt), record);
+          if (is_distributed) view.insert_row(make_commit_key(attempt.get_id()), record);
           return {};
         },
         &receipt);
@@ -107,7 +124,8 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(const Plan& plan, L
       co_await abort_intents(std::move(record.intents));
     co_return make_error(std::move(status.error()));
   }
-  if (is_distributed) leader_.spawn_task(finish_commit(attempt, std::move(record), receipt));
+  if (is_distributed)
+    leader_.spawn_task(finish_commit(attempt.get_id(), std::move(record), receipt));
   co_return receipt;
 }
 
@@ -134,14 +152,21 @@ Task<Status> Coordinator::wait_for_participants(const Plan& plan) {
   co_return {};
 }
 
-Task<Status> Coordinator::prepare_intents(const Plan& plan, AttemptId attempt, Age age,
+Task<Status> Coordinator::prepare_intents(const Plan& plan, Attempt& attempt, Age age,
                                           std::vector<IntentId>& intents) {
+  const auto& early_intent = attempt.early_intent_;
+  const auto is_prepared = [&](const ShardSteps& steps) {
+    return early_intent && encode_value(steps) == encode_value(early_intent->steps);
+  };
+  if (early_intent && std::ranges::none_of(plan.remote_steps_, is_prepared)) {
+    co_return make_error(ErrorCode::kConflict);
+  }
   std::vector<Task<Result<IntentId>>> calls;
   calls.reserve(plan.remote_steps_.size());
   for (const ShardSteps& steps : plan.remote_steps_) {
-    if (!needs_intent(steps)) continue;
+    if (!needs_intent(steps) || is_prepared(steps)) continue;
     calls.push_back(leader_.get_router().call_leader(
-        steps.shard, PrepareRequest{{attempt, age, steps}}, plan.prepare_timeout_));
+        steps.shard, PrepareRequest{{attempt.get_id(), age, steps}}, plan.prepare_timeout_));
   }
   Status status;
   for (const Result<IntentId>& intent : co_await wait_for_all(std::move(calls))) {

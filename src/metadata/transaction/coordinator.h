@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <vector>
 
 #include "metadata/transaction/rows.h"
@@ -37,6 +38,37 @@ class Plan {
   Duration prepare_timeout_;
 };
 
+// One try to commit a plan. Its participants are told that it is pending until it is destroyed.
+class Attempt {
+ public:
+  explicit Attempt(ShardLeader& leader) : leader_(leader) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() { abandon_id(); }
+
+  // The first call issues the id, so an attempt without participants has none.
+  AttemptId get_id();
+  // The intents with the present id are aborted, unless the attempt has committed.
+  void abandon_id();
+  // Takes over an intent that was prepared before the plan was complete. The attempt aborts unless
+  // the plan has exactly `steps` for that shard.
+  void adopt_intent(IntentId intent, ShardSteps steps) {
+    early_intent_ = {intent, std::move(steps)};
+  }
+
+ private:
+  friend class Coordinator;
+
+  struct EarlyIntent {
+    IntentId id;
+    ShardSteps steps;
+  };
+
+  ShardLeader& leader_;
+  std::optional<AttemptId> id_;
+  std::optional<EarlyIntent> early_intent_;
+};
+
 // Commits plans. A plan on this shard alone is one log entry. Otherwise the other shards log
 // intents in parallel, those with only ancestor checks then validate them, and this shard then logs
 // the commit with its own effects.
@@ -49,19 +81,21 @@ class Coordinator {
   // Resumes the resolution of transactions that earlier leaders committed.
   Task<Status> recover_state();
 
-  // Makes one attempt, and returns when its commit is proposed; the caller confirms the receipt.
+  // Returns when the commit of `attempt` is proposed; the caller confirms the receipt.
   // `locks` gives the age. Locks that it holds are kept if they include all that the plan needs
   // here; all are released on return. `on_commit` runs in the commit's step, and its error aborts.
   // After kNotLeader the outcome is unknown; after any other error the attempt has aborted.
-  Task<Result<storage::StepReceipt>> propose_plan(const Plan& plan, LockHolder& locks,
-                                                  CommitFunction on_commit);
+  Task<Result<storage::StepReceipt>> propose_plan(Attempt& attempt, const Plan& plan,
+                                                  LockHolder& locks, CommitFunction on_commit);
 
   Task<Result<Outcome>> get_outcome(GetOutcomeRequest request);
 
  private:
+  friend class Attempt;
+
   Task<Status> wait_for_participants(const Plan& plan);
   // Appends the intents that were logged to `intents`, also if another participant fails.
-  Task<Status> prepare_intents(const Plan& plan, AttemptId attempt, Age age,
+  Task<Status> prepare_intents(const Plan& plan, Attempt& attempt, Age age,
                                std::vector<IntentId>& intents);
   Task<Status> validate_ancestors(const Plan& plan, Age age);
   Task<> abort_intents(std::vector<IntentId> intents);

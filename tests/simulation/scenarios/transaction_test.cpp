@@ -256,6 +256,33 @@ TEST_F(TransactionTest, ClientLearnsOfASplitFromTheShardOfANewFile) {
   EXPECT_EQ(get_coverage("metadata.previous_owners_consulted"), query_count);
 }
 
+TEST_F(TransactionTest, FileRenameBetweenShardsTakesFourRoundTrips) {
+  constexpr Duration kRoundTrip = 10ms;
+  const std::shared_ptr<const ClusterMap> map = get_cluster_map();
+  const auto get_leader = [&](InodeId inode) {
+    return map->find_shard(get_home_shard(inode))->replicas.front();
+  };
+  InodeId source = kRootInode;
+  while (get_leader(source) == get_leader(kRootInode)) source = create_remote_directory(kRootInode);
+  simulator_.run_for(30s);
+  simulator_.get_network().set_conditions(
+      {.minimum_delay = kRoundTrip / 2, .maximum_delay = kRoundTrip / 2});
+  const auto measure_rename = [&](const std::string& name) {
+    const InodeId file = client_.create_file(source, name);
+    const Duration start_time = simulator_.get_time();
+    EXPECT_TRUE(
+        is_ok(client_.run_task(session_.rename_entry({}, {source, name}, {kRootInode, name}))));
+    const Duration duration = simulator_.get_time() - start_time;
+    EXPECT_EQ(client_.find_inode(source, name), InodeId());
+    EXPECT_EQ(client_.find_inode(kRootInode, name), file);
+    return duration;
+  };
+  // A client with a route per lane sends to the leaders. The first rename opens the connections.
+  for (int count = 0; count < 16; ++count) session_.get_client().create_route();
+  measure_rename("first");
+  EXPECT_EQ(measure_rename("second") / kRoundTrip, 4);
+}
+
 TEST_F(TransactionTest, RacingMovesNeverCloseACycle) {
   for (int round = 0; round < 20; ++round) {
     EXPECT_EQ(race_cycle(2), 1);

@@ -1,0 +1,35 @@
+// Reads the source of a rename and prepares its removal in one request, which saves a file that
+// moves between two shards one of five round trips.
+#pragma once
+
+#include <optional>
+
+#include "metadata/transaction/rows.h"
+
+namespace reelfs::metadata {
+
+struct RenameSource {
+  EntryState state;
+  // Has the steps of make_source_steps. Absent if the rename needs other steps or further reads.
+  std::optional<IntentId> intent;
+};
+
+// A PeekEntryRequest that is also a PrepareRequest if possible. Earlier releases refuse it.
+struct PrepareRenameSourceRequest {
+  static constexpr MethodId kMethod{405};
+  using Response = RenameSource;
+
+  AttemptId attempt;
+  Age age;
+  Credentials credentials;
+  HashedName entry;
+};
+
+// Returns the steps on `shard` of a rename that moves the file at `entry` to another shard.
+[[nodiscard]] ShardSteps make_source_steps(ShardId shard, const HashedName& entry,
+                                           const EntryState& state);
+
+Task<Result<RenameSource>> prepare_rename_source(ShardLeader& leader,
+                                                 PrepareRenameSourceRequest request);
+
+}  // namespace reelfs::metadata
