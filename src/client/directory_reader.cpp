@@ -63,7 +63,8 @@ Task<Status> DirectoryReader::fetch_page(DirectoryCookie cookie) {
   end_cookie_ = page.entries.empty() ? cookie : page.entries.back().cookie;
   entries_.clear();
   for (DirectoryEntry& entry : page.entries) {
-    if (returned_links_.insert_link(entry.inode, entry.link)) {
+    if (returned_links_.insert_link(entry.inode, assign_replacement_flag(entry.link, false)) ||
+        has_replacement_flag(entry.link)) {
       entries_.push_back(std::move(entry));
     } else {
       record_coverage("client.renamed_entry_listed_again");

@@ -30,10 +30,11 @@ class LinkSet {
 
 // One listing of a directory, in bounded memory. Calls must not overlap.
 //
-// A link that keeps its name during the whole listing is returned exactly once. A link that is
-// renamed meanwhile is returned at most once, under any of its names. The second guarantee covers
-// every link that LinkSet stores: at least the first 1.8 million, and up to 115 million when the
-// inode numbers are dense, as they are in a directory that was filled quickly.
+// A name that exists during the whole listing is returned exactly once, even if a rename replaces
+// its target. A link that is renamed to unused names meanwhile is returned at most once, under any
+// of them. The second guarantee covers every link that LinkSet stores: at least the first 1.8
+// million, and up to 115 million when the inode numbers are dense, as they are in a directory that
+// was filled quickly.
 class DirectoryReader {
  public:
   DirectoryReader(Session& session, Credentials credentials, InodeId directory,

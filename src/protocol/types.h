@@ -31,8 +31,14 @@ using SequenceNumber = StrongId<struct SequenceNumberTag, uint64_t>;
 // A position in a directory, valid on every node and after its entry is gone. 0 is the start.
 // Cookies of entries are at least 3 and below 2^63.
 using DirectoryCookie = StrongId<struct DirectoryCookieTag, uint64_t>;
-// Distinguishes the links to one inode. A rename preserves it.
+// Distinguishes the links to one inode. A rename preserves it, except for the lowest bit: the
+// replacement flag, which is set if the link's name existed before the link was renamed to it.
 using LinkId = StrongId<struct LinkIdTag, uint64_t>;
+
+constexpr bool has_replacement_flag(LinkId link) { return (link.value & 1) != 0; }
+constexpr LinkId assign_replacement_flag(LinkId link, bool is_set) {
+  return LinkId((link.value & ~uint64_t{1}) | (is_set ? 1 : 0));
+}
 
 // A MAC that a gateway gave to a client, and that the client hands back; see protocol/proofs.h.
 using Proof = StrongId<struct ProofTag, uint64_t>;

@@ -12,6 +12,8 @@ struct NameChange {
   // If the operation succeeded, the name existed, or was absent, right after it.
   bool adds_name = false;
   bool removes_name = false;
+  // If the name existed, it still does, with another target.
+  bool replaces_target = false;
 };
 
 using NameChanges = std::vector<NameChange>;
@@ -25,8 +27,10 @@ std::map<InodeId, DirectoryChanges> collect_name_changes(const OperationList& op
   std::map<InodeId, DirectoryChanges> changes;
   for (const Operation* operation : operations) {
     if (operation->has_failed()) continue;
-    const auto add_change = [&](const EntryName& entry, bool adds_name, bool removes_name) {
-      changes[entry.directory][entry.name].push_back({operation, adds_name, removes_name});
+    const auto add_change = [&](const EntryName& entry, bool adds_name, bool removes_name,
+                                bool replaces_target = false) {
+      changes[entry.directory][entry.name].push_back(
+          {operation, adds_name, removes_name, replaces_target});
     };
     if (const auto* create = std::get_if<CreateCall>(&operation->call)) {
       add_change(create->entry, true, false);
@@ -37,21 +41,27 @@ std::map<InodeId, DirectoryChanges> collect_name_changes(const OperationList& op
     } else if (const auto* rename = std::get_if<RenameCall>(&operation->call)) {
       const bool is_same_name = rename->source.directory == rename->destination.directory &&
                                 rename->source.name == rename->destination.name;
-      add_change(rename->destination, true, false);
-      add_change(rename->source, false,
-                 rename->mode != RenameMode::kExchange && !has_hard_links && !is_same_name);
+      add_change(rename->destination, true, false,
+                 !is_same_name && rename->mode != RenameMode::kNoReplace);
+      if (is_same_name) continue;
+      const bool is_exchange = rename->mode == RenameMode::kExchange;
+      add_change(rename->source, false, !is_exchange && !has_hard_links, is_exchange);
     }
   }
   return changes;
 }
 
-// Returns the operation that added the name if it is certain that nothing changed it from then
-// until the end of `listing`.
-const Operation* find_stable_addition(const NameChanges& changes, Interval listing) {
+enum class Stability : uint8_t { kName, kTarget };
+
+// Returns the operation that added the name if it is certain that nothing removed it, and with
+// kTarget that nothing replaced its target, from then until the end of `listing`.
+const Operation* find_stable_addition(const NameChanges& changes, Interval listing,
+                                      Stability stability) {
   for (const NameChange& addition : changes) {
     const Operation& added = *addition.operation;
     if (!addition.adds_name || added.get_effect_deadline() > listing.start) continue;
     const auto may_follow = [&](const NameChange& other) {
+      if (stability == Stability::kName && (other.adds_name || other.replaces_target)) return false;
       return &other != &addition && other.operation->time.start < listing.end &&
              other.operation->get_effect_deadline() > added.time.start;
     };
@@ -73,6 +83,21 @@ bool may_exist_during(const NameChanges& changes, Interval listing) {
   });
 }
 
+// Whether a rename during `listing` may have given another target to the name while it existed.
+bool may_be_replaced_during(const NameChanges& changes, Interval listing) {
+  return std::ranges::any_of(changes, [&](const NameChange& change) {
+    const Operation& operation = *change.operation;
+    const Interval effect{operation.time.start, operation.get_effect_deadline()};
+    if (!change.replaces_target || effect.start > listing.end || effect.end < listing.start) {
+      return false;
+    }
+    NameChanges other_changes = changes;
+    std::erase_if(other_changes,
+                  [&](const NameChange& other) { return other.operation == &operation; });
+    return may_exist_during(other_changes, effect);
+  });
+}
+
 std::optional<std::string> check_listing(const Operation& listing,
                                          const DirectoryChanges& changes) {
   const std::optional<Error>& error = listing.outcome->error;
@@ -81,16 +106,20 @@ std::optional<std::string> check_listing(const Operation& listing,
   std::set<std::pair<InodeId, LinkId>> links;
   for (const auto& [name, inode, link] : listing.outcome->entries) {
     if (!inodes.emplace(name, inode).second) return fmt::format("'{}' appears twice", name);
-    if (!links.emplace(inode, link).second) return fmt::format("'{}' has a second name", name);
     const auto found = changes.find(name);
     if (found == changes.end() || !may_exist_during(found->second, listing.time)) {
       return fmt::format("'{}' did not exist", name);
     }
+    if (!links.emplace(inode, link).second &&
+        !may_be_replaced_during(found->second, listing.time)) {
+      return fmt::format("'{}' has a second name", name);
+    }
   }
   for (const auto& [name, name_changes] : changes) {
-    const Operation* addition = find_stable_addition(name_changes, listing.time);
-    if (addition == nullptr) continue;
     const auto listed = inodes.find(name);
+    const Operation* addition = find_stable_addition(
+        name_changes, listing.time, listed == inodes.end() ? Stability::kName : Stability::kTarget);
+    if (addition == nullptr) continue;
     const std::optional<ObservedInode>& added = addition->outcome->inode;
     if (listed == inodes.end() || (added && added->inode != listed->second)) {
       return fmt::format("'{}' is missing or wrong after {}", name, describe_operation(*addition));

@@ -18,8 +18,8 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
     co_return make_error(ErrorCode::kNoSpace);
 
   planner.get_plan().add_effect(get_home_shard(request.inode), AddToLinkCount{request.inode, 1});
-  planner.set_entry(entry,
-                    EntryTarget{request.inode, row.type, LinkId(get_loop().generate_random())});
+  const LinkId link = assign_replacement_flag(LinkId(get_loop().generate_random()), false);
+  planner.set_entry(entry, EntryTarget{request.inode, row.type, link});
   ++row.link_count;
   row.change_time = planner.get_leader().get_time();
   co_return make_attributes(request.inode, row);

@@ -50,7 +50,8 @@ Task<Status> check_destination(Planner& planner, const RenameRequest& request,
 // Plans that `target`, now in `old_directory`, gets the name of `destination`.
 Task<Status> plan_move(Planner& planner, const Credentials& credentials, const EntryTarget& target,
                        InodeId old_directory, const ObservedEntry& destination) {
-  planner.set_entry(destination, target);
+  const LinkId link = assign_replacement_flag(target.link, destination.state.target.has_value());
+  planner.set_entry(destination, EntryTarget{target.inode, target.type, link});
   const ShardId shard = get_home_shard(target.inode);
   if (!is_directory_target(target) || old_directory == destination.name.directory) {
     planner.get_plan().add_effect(shard, AddToLinkCount{target.inode, 0});

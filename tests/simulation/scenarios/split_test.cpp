@@ -1,4 +1,5 @@
 // Directories with several partitions.
+#include "client/directory_reader.h"
 #include "runtime/wait_for_all.h"
 #include "simulation/scenarios/file_system_test.h"
 
@@ -45,6 +46,37 @@ TEST_F(SplitTest, CookieContinuesListingAfterSplitAndRemovalOfItsEntry) {
     if (!is_last_page) request.cookie = page.entries.back().cookie;
   }
   EXPECT_EQ(listed_names, original_names);
+}
+
+TEST_F(SplitTest, ListingKeepsReplacedNameButOmitsNewNameOfAListedLink) {
+  std::vector<std::string> names;
+  for (uint32_t index = 0; index < ReadDirectoryRequest::kMaximumEntryCount + 3; ++index)
+    client_.create_file(directory_, std::to_string(index));
+  const auto entries = client_.run_task(client::list_directory(session_, {}, directory_)).value();
+  std::ranges::transform(entries, std::back_inserter(names), &DirectoryEntry::name);
+  const auto rename_file = [&](const std::string& source, const std::string& destination) {
+    ASSERT_TRUE(is_ok(client_.run_task(
+        session_.rename_entry({}, {directory_, source}, {directory_, destination}))));
+  };
+
+  client::DirectoryReader reader(session_, {}, directory_);
+  std::vector<std::string> listed_names;
+  const auto read_page = [&] {
+    const auto page = client_.run_task(reader.read_next_entries()).value();
+    std::ranges::transform(page, std::back_inserter(listed_names), &DirectoryEntry::name);
+    return !page.empty();
+  };
+  while (listed_names.size() < 2) ASSERT_TRUE(read_page());
+  const std::string unused_name = names.back();
+  names.pop_back();
+  ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, unused_name}))));
+  rename_file(names[0], names.back());
+  rename_file(names.back(), unused_name);
+  names.pop_back();
+  rename_file(names[1], names.back());
+  while (read_page()) {
+  }
+  EXPECT_EQ(listed_names, names);
 }
 
 TEST(SlowSplitTest, SucceedsWhenAPrepareTakesLongerThanItsUsualTimeout) {

@@ -137,6 +137,30 @@ TEST_F(CheckHistoryTest, DetectsWrongListings) {
   expect_violation("did not exist");
 }
 
+TEST_F(CheckHistoryTest, ListingMustContainNameWhoseTargetIsReplaced) {
+  for (const RenameMode mode : {RenameMode::kReplace, RenameMode::kExchange}) {
+    begin_scope(ScopeKind::kNamespace);
+    add_operation(1, 2, CreateCall{{kTop, "frame"}}, make_file(1));
+    add_operation(1, 2, CreateCall{{kTop, "temporary"}}, make_file(2));
+    add_operation(4, 5, RenameCall{{kTop, "temporary"}, {kTop, "frame"}, mode});
+    add_operation(3, 6, ListCall{kTop},
+                  {.entries = {make_entry("temporary", 2), make_entry("frame", 2)}});
+    expect_valid();
+    get_last_operation().outcome->entries.pop_back();
+    expect_violation("'frame' is missing");
+  }
+}
+
+TEST_F(CheckHistoryTest, DetectsSecondNameThatWasRemovedBeforeTheRename) {
+  add_operation(1, 2, CreateCall{{kTop, "frame"}}, make_file(1));
+  add_operation(1, 2, CreateCall{{kTop, "temporary"}}, make_file(2));
+  add_operation(4, 5, RemoveCall{{kTop, "frame"}});
+  add_operation(6, 7, RenameCall{{kTop, "temporary"}, {kTop, "frame"}});
+  add_operation(3, 8, ListCall{kTop},
+                {.entries = {make_entry("temporary", 2), make_entry("frame", 2)}});
+  expect_violation("second name");
+}
+
 TEST_F(CheckHistoryTest, DetectsLostWriteAndRepeatedAppend) {
   begin_scope(ScopeKind::kFile);
   add_operation(1, 2, WriteCall{1, Bytes("ab")});

@@ -95,11 +95,11 @@ CO_TEST_F(SessionTest, IdleSessionLearnsOfExpiry) {
 }
 
 CO_TEST_F(SessionTest, ListingOmitsSecondNameOfRenamedEntryButKeepsHardLinks) {
-  state.entries = {make_entry("old", 10, 3), make_entry("b", 11, 4), make_entry("link", 11, 9, 1)};
+  state.entries = {make_entry("old", 10, 3), make_entry("b", 11, 4), make_entry("link", 11, 9, 2)};
   DirectoryReader reader(*session_, {}, kRootInode);
   CO_ASSERT_OK_AND_ASSIGN(auto page, co_await reader.read_next_entries());
   EXPECT_THAT(get_entry_names(page), ElementsAre("old", "b"));
-  state.entries = {make_entry("b", 11, 4), make_entry("new", 10, 5), make_entry("link", 11, 9, 1)};
+  state.entries = {make_entry("b", 11, 4), make_entry("new", 10, 5), make_entry("link", 11, 9, 2)};
   CO_ASSERT_OK_AND_ASSIGN(page, co_await reader.read_next_entries());
   EXPECT_THAT(get_entry_names(page), ElementsAre("link"));
   CO_ASSERT_OK_AND_ASSIGN(page, co_await reader.read_next_entries());

@@ -63,7 +63,8 @@ class NamespaceCaller {
         co_await client::list_directory(session_, credentials_, call.directory, with_attributes);
     Outcome outcome = convert_to_outcome(entries);
     for (const DirectoryEntry& entry : entries.value_or(std::vector<DirectoryEntry>())) {
-      outcome.add_listed_entry({entry.name, entry.inode, entry.link});
+      outcome.add_listed_entry(
+          {entry.name, entry.inode, assign_replacement_flag(entry.link, false)});
     }
     co_return outcome;
   }
