@@ -100,7 +100,7 @@ servers send 215,000 data packets per second and receive 300,000. Larger batches
 | Write-back tables sized in advance, and their slots prefetched | Applying rows fell from 6.1% to 4.4% of `hot-create`, and from 3.6% to 2.8% of closed |
 | No `pwritev` of an empty buffer | Two of five system calls per log record. Not timed |
 | A jitter in the write-back delay | All 72 replicas of three nodes were written in the same instant. Not timed |
-| The log's writer polls | None that is clear. The p50 of a lone create: 0.53, 0.54, 0.48 before, and 0.55, 0.48, 0.58 after |
+| The log's writer polls | None that is clear. The p50 of a lone create: 0.53, 0.54, 0.48 before, and 0.55, 0.48, 0.58 after. It was removed after 6c77af8: in four alternating runs that p50 was 0.59, 0.57, 0.55, 0.51 with it and 0.54, 0.51, 0.53, 0.56 without, at a fifth less CPU |
 | All of these, bdde129 against 36ffa06 | Closed: 27.4, 27.4, 24.9 against 28.6, 26.7, 27.2 us, within the noise. Create: 58.6, 56.2, 59.5 against 63.2, 61.9, 63.5 us |
 
 Then, in runs of 3 s:

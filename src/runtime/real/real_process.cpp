@@ -80,7 +80,7 @@ EventLoop& RealProcess::create_loop(const std::string& name) {
 
 WorkerPool& RealProcess::create_worker_pool(const std::string& name, size_t thread_count) {
   const std::scoped_lock lock(mutex_);
-  return *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count, busy_poll_limit_));
+  return *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count));
 }
 
 Network& RealProcess::get_network() {

@@ -32,7 +32,7 @@ struct RealProcessOptions {
   // Existing directories, required by get_data_disk and get_volatile_disk.
   std::filesystem::path data_directory;
   std::filesystem::path volatile_directory;
-  // The longest time for which a thread polls before it sleeps. See BusyPollPolicy.
+  // The longest time for which an event loop polls before it sleeps. See BusyPollPolicy.
   Duration busy_poll_limit{};
 };
 

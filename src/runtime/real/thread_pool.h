@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -15,8 +14,7 @@ namespace reelfs {
 
 class ThreadPool final : public WorkerPool {
  public:
-  // A pool of one thread polls for its next job as an event loop does, for up to `busy_poll_limit`.
-  ThreadPool(const std::string& name, size_t thread_count, Duration busy_poll_limit = {});
+  ThreadPool(const std::string& name, size_t thread_count);
   ~ThreadPool() override { stop_threads(); }
 
   void submit_work(Callback work, Callback completion) override;
@@ -34,13 +32,11 @@ class ThreadPool final : public WorkerPool {
 
   // Returns nullopt when the pool stops.
   std::optional<Job> wait_for_job();
-  void run_jobs(Duration busy_poll_limit);
+  void run_jobs();
 
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::deque<Job> jobs_;
-  // Lets a thread poll without the mutex.
-  std::atomic<bool> has_jobs_ = false;
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };
