@@ -36,16 +36,19 @@ Status record_history(Arguments arguments) {
       run_on_loop(loop, [&] { return new Recording(*kProcess, arguments.recording); });
   RETURN_IF_ERROR(run_task_on_loop(loop, kRecording->start_workloads()));
   std::cout << "recording\n" << std::flush;
+  // A failed event fails the command, but the history is still written.
+  Status event_status;
   for (std::string line; std::getline(std::cin, line);) {
-    RETURN_IF_ERROR(run_task_on_loop(loop, kRecording->apply_event(line)));
+    Status status = run_task_on_loop(loop, kRecording->apply_event(line));
+    if (event_status) event_status = std::move(status);
     std::cout << "applied\n" << std::flush;
   }
-  Status status = run_task_on_loop(loop, kRecording->finish_workloads());
+  const Status status = run_task_on_loop(loop, kRecording->finish_workloads());
   std::ofstream file(arguments.history_path, std::ios::binary);
   file << run_on_loop(loop, [&] { return checker::encode_history(kRecording->get_history()); });
   if (!file.flush())
     return make_error(ErrorCode::kIoError, "cannot write {}", arguments.history_path);
-  return status;
+  return status ? event_status : status;
 }
 
 // Prints, for each kind of call, its counts and its longest duration.
