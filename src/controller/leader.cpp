@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view kMapKey = "map";
 // The key is stored, so it keeps its original spelling.
 constexpr std::string_view kBalancedRatesKey = "peak_rates";
-constexpr std::string_view kSlowNodesKey = "slow_nodes";
+constexpr std::string_view kSlowNodesKey = "slow_node_holds";
 constexpr size_t kRecentMapCount = 8;
 // The sender of a held report probes the connection seven times per second. A larger cluster
 // therefore polls for the map, which also spreads the nodes' updates over a report interval.
@@ -204,8 +204,8 @@ Task<Status> Leader::load_rows() {
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     map = view.get_row<ClusterMap>(kMapKey);
     peak_rates_ = view.get_row<RequestRates>(kBalancedRatesKey).value_or(RequestRates());
-    if (const auto nodes = view.get_row<std::vector<NodeId>>(kSlowNodesKey)) {
-      slow_nodes_.restore_nodes(*nodes, get_loop().get_time());
+    if (const auto holds = view.get_row<SlowNodeDetector::Holds>(kSlowNodesKey)) {
+      slow_nodes_.restore_holds(*holds, get_loop().get_time());
     }
     return Status();
   }));
@@ -219,8 +219,12 @@ Task<> Leader::store_balanced_rates() {
   while (true) {
     co_await sleep_for(options_.load_interval);
     decay_peak_rates(peak_rates_);
-    if (!balanced_rates_.update_rates(peak_rates_, get_map().nodes.size(), get_loop().get_time()))
+    const bool is_node_overloaded =
+        find_highest_movable_rate(get_map(), peak_rates_) > options_.overloaded_node_request_rate;
+    if (!balanced_rates_.update_rates(peak_rates_, get_map().nodes.size(), is_node_overloaded,
+                                      get_loop().get_time())) {
       continue;
+    }
     static_cast<void>(co_await leadership_->execute_step([&](storage::View& view) {
       view.put_row(kBalancedRatesKey, balanced_rates_.get_rates());
       return Status();
@@ -229,17 +233,17 @@ Task<> Leader::store_balanced_rates() {
 }
 
 Task<> Leader::watch_latencies() {
+  SlowNodeDetector::Holds stored_holds = slow_nodes_.list_holds(get_loop().get_time());
   while (true) {
     co_await sleep_for(options_.latency_interval);
-    const std::set<NodeId> previous_nodes = slow_nodes_.list_slow_nodes();
     slow_nodes_.update_nodes(
         std::ranges::count(get_map().nodes, NodeState::kActive, &NodeInfo::state),
         get_loop().get_time());
-    const std::set<NodeId> nodes = slow_nodes_.list_slow_nodes();
-    if (nodes == previous_nodes) continue;
+    const SlowNodeDetector::Holds holds = slow_nodes_.list_holds(get_loop().get_time());
+    if (std::exchange(stored_holds, holds) == holds) continue;
     // Without the row, the next leader would give the slow nodes their leaderships back.
     static_cast<void>(co_await leadership_->execute_step([&](storage::View& view) {
-      view.put_row(kSlowNodesKey, std::vector(nodes.begin(), nodes.end()));
+      view.put_row(kSlowNodesKey, holds);
       return Status();
     }));
   }

@@ -19,6 +19,9 @@ struct ControllerOptions {
   Duration latency_interval = 4s;
   // Shard requests per second and node. The weight of requests fades below this mean rate.
   uint64_t busy_node_request_rate = 2000;
+  // New request rates are balanced only if the shards that one node leads, without the busiest,
+  // have more requests per second than this. One lane saturates at 20,000 to 50,000.
+  uint64_t overloaded_node_request_rate = 10'000;
   // A larger shard gets no new directories, and a new shard is added in its stead.
   uint64_t maximum_shard_bytes = uint64_t{16} << 30;
 };

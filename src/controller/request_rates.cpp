@@ -27,11 +27,27 @@ void decay_peak_rates(RequestRates& peak_rates) {
   std::erase_if(peak_rates, [](const auto& entry) { return entry.second == 0; });
 }
 
-bool BalancedRates::update_rates(const RequestRates& peak_rates, size_t node_count, TimePoint now) {
-  if (now - update_time_ < kHoldTime && node_count == node_count_ &&
-      sum_rates(peak_rates) <= 2 * sum_rates(rates_)) {
-    return false;
+uint64_t find_highest_movable_rate(const ClusterMap& map, const RequestRates& rates) {
+  std::vector<uint64_t> movable_rates(map.nodes.size());
+  std::vector<uint64_t> busiest_shard_rates(map.nodes.size());
+  for (const auto& [shard, rate] : rates) {
+    if (shard.value >= map.shards.size()) continue;
+    const size_t index = map.shards[shard.value].replicas.front().value;
+    movable_rates[index] += std::min(busiest_shard_rates[index], rate);
+    busiest_shard_rates[index] = std::max(busiest_shard_rates[index], rate);
   }
+  return std::ranges::max(movable_rates);
+}
+
+bool BalancedRates::update_rates(const RequestRates& peak_rates, size_t node_count,
+                                 bool is_node_overloaded, TimePoint now) {
+  const bool has_hold_ended = now - update_time_ >= kHoldTime;
+  const uint64_t peak_sum = sum_rates(peak_rates);
+  const uint64_t balanced_sum = sum_rates(rates_);
+  const bool is_due = is_node_overloaded ? has_hold_ended || node_count != node_count_ ||
+                                               peak_sum > 2 * balanced_sum
+                                         : has_hold_ended && 2 * peak_sum < balanced_sum;
+  if (!is_due) return false;
   node_count_ = node_count;
   update_time_ = now;
   return std::exchange(rates_, peak_rates) != peak_rates;

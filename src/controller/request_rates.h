@@ -19,8 +19,12 @@ void raise_peak_rates(RequestRates& peak_rates, const RequestRates& rates);
 // Called once per load interval. 88 calls halve the rates.
 void decay_peak_rates(RequestRates& peak_rates);
 
+// Returns the highest rate of which moves could relieve one node. That excludes the node's busiest
+// shard, which would load any other node as much.
+[[nodiscard]] uint64_t find_highest_movable_rate(const ClusterMap& map, const RequestRates& rates);
+
 // The rates that the controller balances. They change rarely, because each move of a leader
-// delays its shard's requests and empties its row cache.
+// delays its shard's requests, empties its row cache and gives a lane more followers to send to.
 class BalancedRates {
  public:
   static constexpr Duration kHoldTime = 5min;
@@ -29,9 +33,11 @@ class BalancedRates {
   BalancedRates(RequestRates rates, size_t node_count, TimePoint now)
       : rates_(std::move(rates)), node_count_(node_count), update_time_(now) {}
 
-  // Takes `peak_rates` after kHoldTime, or if their sum has doubled, or if nodes were added.
+  // If `is_node_overloaded`, takes `peak_rates` after kHoldTime, or if their sum has doubled, or if
+  // nodes were added. Otherwise takes them only after kHoldTime and if their sum has halved.
   // Returns whether the rates have changed.
-  bool update_rates(const RequestRates& peak_rates, size_t node_count, TimePoint now);
+  bool update_rates(const RequestRates& peak_rates, size_t node_count, bool is_node_overloaded,
+                    TimePoint now);
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
 
  private:

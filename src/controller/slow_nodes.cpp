@@ -19,8 +19,16 @@ constexpr size_t kNodesPerSlowNode = 6;
 
 }  // namespace
 
-void SlowNodeDetector::restore_nodes(const std::vector<NodeId>& nodes, TimePoint now) {
-  for (const NodeId node : nodes) hold_end_times_[node] = now + kHoldTime;
+SlowNodeDetector::Holds SlowNodeDetector::list_holds(TimePoint now) const {
+  Holds holds;
+  for (const auto& [node, end_time] : hold_end_times_) {
+    holds[node] = std::chrono::floor<std::chrono::minutes>(std::max(end_time, now) - now);
+  }
+  return holds;
+}
+
+void SlowNodeDetector::restore_holds(const Holds& holds, TimePoint now) {
+  for (const auto& [node, remaining_time] : holds) hold_end_times_[node] = now + remaining_time;
 }
 
 void SlowNodeDetector::record_latency(NodeId node, Duration latency) {

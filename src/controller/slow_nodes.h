@@ -17,8 +17,13 @@ class SlowNodeDetector {
   // measured again. It is longer than BalancedRates::kHoldTime, for the same reason.
   static constexpr Duration kHoldTime = 15min;
 
-  // Takes over the nodes of an earlier leader of the controller, for a whole kHoldTime.
-  void restore_nodes(const std::vector<NodeId>& nodes, TimePoint now);
+  // The remaining hold time of each slow node. It is rounded down to minutes, so that it changes
+  // rarely and no change of the controller's leader extends it.
+  using Holds = std::map<NodeId, Duration>;
+
+  [[nodiscard]] Holds list_holds(TimePoint now) const;
+  // Takes over the holds of an earlier leader of the controller.
+  void restore_holds(const Holds& holds, TimePoint now);
   // `latency` is that of the ReadIndex rounds of one lane of `node`.
   void record_latency(NodeId node, Duration latency);
   // Evaluates the latencies that were recorded since the last call, in a cluster of `node_count`

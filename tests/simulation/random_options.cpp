@@ -72,6 +72,8 @@ ClusterOptions generate_cluster_options(Random& random) {
   if (random.generate_bool(0.25)) shorten_collection_delays(options.node);
   options.node.controller.load_interval = random.choose_value<Duration>({500ms, 10s});
   options.node.controller.busy_node_request_rate = random.choose_value<uint64_t>({1, 2000});
+  options.node.controller.overloaded_node_request_rate =
+      options.node.controller.busy_node_request_rate - 1;
   return options;
 }
 

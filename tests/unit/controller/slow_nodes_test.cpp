@@ -35,6 +35,16 @@ TEST_F(SlowNodeDetectorTest, HoldsTheSlowestSixthUntilTheHoldTimeEnds) {
   EXPECT_THAT(evaluate_latencies({20ms}, 4ms), ElementsAre(NodeId(0)));
 }
 
+TEST_F(SlowNodeDetectorTest, NewControllerLeaderDoesNotExtendAHold) {
+  EXPECT_THAT(evaluate_latencies({20ms}, 4ms), ElementsAre(NodeId(0)));
+  now_ += SlowNodeDetector::kHoldTime - 90s;
+  const SlowNodeDetector::Holds holds = std::exchange(detector_, {}).list_holds(now_);
+  detector_.restore_holds(holds, now_);
+  EXPECT_THAT(evaluate_latencies({}, 4ms), ElementsAre(NodeId(0)));
+  now_ += 90s;
+  EXPECT_THAT(evaluate_latencies({}, 4ms), IsEmpty());
+}
+
 TEST_F(SlowNodeDetectorTest, IgnoresSmallExcessesHotLanesAndFewReports) {
   EXPECT_THAT(evaluate_latencies({9ms}, 4ms), IsEmpty());
   EXPECT_THAT(evaluate_latencies({1ms}, 100us), IsEmpty());

@@ -138,6 +138,7 @@ TEST_F(MembershipTest, GrowthSpreadsAnExistingWorkingSetOnceAndClientsFollowIt) 
   options.specification.shards_per_node = 4;
   options.node.controller.load_interval = 1s;
   options.node.controller.busy_node_request_rate = 10;
+  options.node.controller.overloaded_node_request_rate = 10;
   start_cluster(options);
   std::map<ShardId, InodeId> directories;
   for (int index = 0; directories.size() < 12; ++index) {
