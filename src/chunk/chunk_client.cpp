@@ -73,13 +73,8 @@ Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offse
 }
 
 void ChunkClient::send_garbage_hints(std::span<const ChunkReference> chunks) {
-  std::map<NodeId, std::vector<ChunkReference>> chunks_by_node;
-  for (const ChunkReference& chunk : chunks) {
-    for (const NodeId node : get_group_members(components_->peers.get_map(), chunk.group)) {
-      chunks_by_node[node].push_back(chunk);
-    }
-  }
-  for (const auto& [node, node_chunks] : chunks_by_node) {
+  for (const auto& [node, node_chunks] :
+       group_chunks_by_member(components_->peers.get_map(), chunks)) {
     send_garbage_hints_to_node(components_->peers, node, node_chunks);
   }
 }

@@ -4,6 +4,7 @@
 #include "chunk/maintenance/compactor.h"
 #include "chunk/maintenance/garbage_collector.h"
 #include "chunk/maintenance/scrubber.h"
+#include "chunk/validation.h"
 
 namespace reelfs::chunk {
 
@@ -16,8 +17,8 @@ struct ChunkMaintenance::Components {
 
   void register_handlers(rpc::Endpoint& endpoint) {
     endpoint.register_message_handler<GarbageHintMessage>(
-        PeerRole::kNode, [this](GarbageHintMessage message, rpc::CallContext) {
-          collector.add_candidates(std::move(message.chunks), Duration::zero());
+        PeerRole::kNode, [this](const GarbageHintMessage& message, rpc::CallContext) {
+          collector.add_hints(message.chunks);
         });
     endpoint.register_message_handler<RepairHintMessage>(
         PeerRole::kNode, [this](RepairHintMessage message, rpc::CallContext) {
@@ -26,6 +27,10 @@ struct ChunkMaintenance::Components {
     endpoint.register_handler<ScheduleRepairRequest>(
         PeerRole::kNode,
         [this](ScheduleRepairRequest, rpc::CallContext) { return schedule_repair(); });
+    endpoint.register_handler<FindUndeletedChunksRequest>(
+        PeerRole::kNode, [this](FindUndeletedChunksRequest request, rpc::CallContext) {
+          return find_undeleted_chunks(std::move(request.chunks));
+        });
     endpoint.register_handler<FindIncompleteGroupsRequest>(
         PeerRole::kAdministrator, [this](FindIncompleteGroupsRequest request, rpc::CallContext) {
           return anti_entropy.find_incomplete_groups(std::move(request));
@@ -37,11 +42,20 @@ struct ChunkMaintenance::Components {
     co_return rpc::Empty();
   }
 
+  Task<Result<ChunkList>> find_undeleted_chunks(ChunkList chunks) {
+    CO_RETURN_IF_ERROR(check_list_length(chunks.size()));
+    CO_ASSIGN_OR_RETURN(UndeletedChunks found,
+                        co_await context.store.find_undeleted_chunks(std::move(chunks)));
+    collector.add_hints(found.stored_chunks);
+    std::ranges::copy(found.unflushed_chunks, std::back_inserter(found.stored_chunks));
+    co_return std::move(found.stored_chunks);
+  }
+
   void start_tasks() {
     tasks.spawn_task(anti_entropy.run_rounds_forever());
     tasks.spawn_task(repairer.repair_suspects_forever());
     tasks.spawn_task(collector.check_candidates_forever());
-    tasks.spawn_task(collector.add_newest_chunks());
+    tasks.spawn_task(collector.track_segments_forever());
     tasks.spawn_task(collector.sweep_forever());
     tasks.spawn_task(scrub_forever(context));
     tasks.spawn_task(compact_forever(context.store, context.options));

@@ -83,7 +83,6 @@ struct ChunkStore::Components {
   std::unique_ptr<SegmentReclaimer> reclaimer;
 
   std::atomic<uint64_t> write_count = 0;
-  BoundedChunkList new_chunks;
   BoundedChunkList damaged_chunks;
 };
 
@@ -114,9 +113,7 @@ Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
     co_return make_error(ErrorCode::kInvalidArgument, "chunk.size={} differs from data size {}",
                          chunk.size, data.size());
   }
-  CO_RETURN_IF_ERROR(co_await components_->writer->append_chunk(chunk, std::move(data)));
-  components_->new_chunks.append_chunk(chunk);
-  co_return Status();
+  co_return co_await components_->writer->append_chunk(chunk, std::move(data));
 }
 
 Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length) {
@@ -138,7 +135,15 @@ Task<CopyState> ChunkStore::verify_chunk(ChunkReference chunk) {
   co_return has_error(data, ErrorCode::kNotFound) ? CopyState::kMissing : CopyState::kCorrupt;
 }
 
-Task<Status> ChunkStore::delete_chunks(std::vector<ChunkReference> chunks) {
+Task<Result<UndeletedChunks>> ChunkStore::find_undeleted_chunks(
+    std::vector<ChunkReference> chunks) {
+  return run_blocking(components_->maintenance_pool, [this, chunks = std::move(chunks)] {
+    return components_->reclaimer->find_undeleted_chunks(chunks);
+  });
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkStore::delete_chunks(
+    std::vector<ChunkReference> chunks) {
   return run_blocking(components_->maintenance_pool, [this, chunks = std::move(chunks)] {
     return components_->reclaimer->delete_chunks(chunks);
   });
@@ -178,8 +183,16 @@ BucketDigests ChunkStore::get_bucket_digests(ChunkGroupId group) {
   return components_->index.get_bucket_digests(group);
 }
 
-std::vector<ChunkReference> ChunkStore::take_new_chunks() {
-  return components_->new_chunks.take_chunks();
+ChunksBySegment ChunkStore::take_new_chunks() { return components_->writer->take_new_chunks(); }
+
+std::set<SegmentId> ChunkStore::list_unchecked_segments() {
+  return components_->index.list_unchecked_segments();
+}
+
+Task<Status> ChunkStore::mark_segments_checked(std::vector<SegmentId> segments) {
+  return run_blocking(components_->maintenance_pool, [this, segments = std::move(segments)] {
+    return components_->index.mark_segments_checked(segments);
+  });
 }
 
 std::vector<ChunkReference> ChunkStore::take_damaged_chunks() {
@@ -202,17 +215,6 @@ uint64_t ChunkStore::get_available_bytes() { return components_->space.get_avail
 Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
   return run_blocking(components_->maintenance_pool,
                       [this] { return components_->reclaimer->reclaim_segments(); });
-}
-
-std::vector<SegmentId> ChunkStore::list_newest_segments(uint64_t chunk_count) {
-  const std::map<SegmentId, SegmentSummary> summaries = components_->index.get_segments();
-  std::vector<SegmentId> segments;
-  for (auto entry = summaries.rbegin(); entry != summaries.rend() && chunk_count > 0; ++entry) {
-    if (!entry->second.is_sealed) continue;
-    segments.push_back(entry->first);
-    chunk_count -= std::min(chunk_count, entry->second.chunk_count);
-  }
-  return segments;
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::list_segment_chunks(SegmentId segment) {

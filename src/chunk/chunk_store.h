@@ -6,7 +6,7 @@
 
 #include "chunk/messages.h"
 #include "chunk/options.h"
-#include "chunk/store/segment_format.h"
+#include "chunk/store/segment_reclaimer.h"
 #include "chunk/store/write_back_limiter.h"
 #include "runtime/process.h"
 #include "runtime/task.h"
@@ -32,8 +32,9 @@ class ChunkStore {
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
   Task<CopyState> verify_chunk(ChunkReference chunk);
-  // A crash can undo a deletion until the next reclaim_segments.
-  Task<Status> delete_chunks(std::vector<ChunkReference> chunks);
+  // Returns those of `chunks` that existed. A crash can undo this until the next reclaim_segments.
+  Task<Result<std::vector<ChunkReference>>> delete_chunks(std::vector<ChunkReference> chunks);
+  Task<Result<UndeletedChunks>> find_undeleted_chunks(std::vector<ChunkReference> chunks);
 
   Task<Result<std::vector<ChunkReference>>> list_chunks(ChunkRange range, size_t limit);
   // Returns those of `chunks` that are not in the index.
@@ -43,9 +44,14 @@ class ChunkStore {
   [[nodiscard]] uint64_t get_group_byte_count(ChunkGroupId group);
   [[nodiscard]] Digest get_group_digest(ChunkGroupId group);
   [[nodiscard]] BucketDigests get_bucket_digests(ChunkGroupId group);
-  // Return the chunks that were written, or that could not be read, since the last call. The lists
-  // are bounded and may be incomplete.
-  std::vector<ChunkReference> take_new_chunks();
+  // Returns the chunks that were written or relocated since the last call.
+  ChunksBySegment take_new_chunks();
+  // Returns the sealed or removed segments that were not passed to mark_segments_checked, also
+  // before a restart. take_new_chunks has their chunks, or has returned them.
+  [[nodiscard]] std::set<SegmentId> list_unchecked_segments();
+  // A crash that undoes an earlier deletion undoes this too.
+  Task<Status> mark_segments_checked(std::vector<SegmentId> segments);
+  // Returns the chunks that could not be read since the last call. The list may be incomplete.
   std::vector<ChunkReference> take_damaged_chunks();
 
   // The disk figures are those of the last write or reclaim_segments.
@@ -57,8 +63,6 @@ class ChunkStore {
   // Removes the segments without live chunks, and flushes the index if a checkpoint is due. Returns
   // the segments that are worth compacting, the sparsest first.
   Task<Result<std::vector<SegmentId>>> reclaim_segments();
-  // Returns the fewest sealed segments that have the newest `chunk_count` chunks, the newest first.
-  [[nodiscard]] std::vector<SegmentId> list_newest_segments(uint64_t chunk_count);
   // Returns the live chunks of a sealed segment.
   Task<Result<std::vector<ChunkReference>>> list_segment_chunks(SegmentId segment);
   // Moves a chunk to the end of an open segment, unless it is deleted meanwhile.

@@ -129,4 +129,13 @@ struct FindIncompleteGroupsRequest {
   std::vector<NodeId> unreachable_nodes;
 };
 
+// Returns those of `chunks` that the receiver stores, or would store again after a crash. Acts as a
+// GarbageHintMessage for the former.
+struct FindUndeletedChunksRequest {
+  static constexpr MethodId kMethod{224};
+  using Response = std::vector<ChunkReference>;
+
+  std::vector<ChunkReference> chunks;
+};
+
 }  // namespace reelfs::chunk

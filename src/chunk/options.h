@@ -63,9 +63,8 @@ struct MaintenanceOptions {
 
   // A chunk that is not committed within this time may be collected, and must then be rewritten.
   Duration abandoned_write_delay = 30s;
-  // This many of the newest chunks are checked after a start. It exceeds what a disk receives
-  // during abandoned_write_delay and the retries.
-  uint64_t restart_check_chunk_count = 65536;
+  // Further chunks that await a check are not kept in memory, and are found again later.
+  size_t candidate_limit = size_t{1} << 20;
   Duration garbage_retry_delay = 10s;
   // The pause between two passes.
   Duration sweep_period = 10min;

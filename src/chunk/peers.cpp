@@ -35,6 +35,17 @@ std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node
   return groups;
 }
 
+std::map<NodeId, std::vector<ChunkReference>> group_chunks_by_member(
+    const ClusterMap& map, std::span<const ChunkReference> chunks) {
+  std::map<NodeId, std::vector<ChunkReference>> chunks_by_node;
+  for (const ChunkReference& chunk : chunks) {
+    for (const NodeId node : get_group_members(map, chunk.group)) {
+      chunks_by_node[node].push_back(chunk);
+    }
+  }
+  return chunks_by_node;
+}
+
 rpc::Channel& Peers::get_data_channel(NodeId node) const {
   const ClusterMap& map = get_map();
   const uint16_t first_lane = map.metadata_lane_count;

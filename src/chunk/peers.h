@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+#include <span>
 #include <vector>
 
+#include "chunk/chunk_reference.h"
 #include "rpc/endpoint.h"
 #include "topology/cluster_map.h"
 
@@ -33,6 +36,8 @@ const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId
 std::vector<NodeId> list_group_holders(const ClusterMap& map, ChunkGroupId group);
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node);
 std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node);
+std::map<NodeId, std::vector<ChunkReference>> group_chunks_by_member(
+    const ClusterMap& map, std::span<const ChunkReference> chunks);
 
 // The channels from one lane to the chunk servers of the cluster.
 class Peers {

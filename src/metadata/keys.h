@@ -40,6 +40,8 @@ enum class Table : uint8_t {
   kUnpurgedSessions = 67,    // none: IntervalSet
   kIdleSession = 68,         // session: Duration
   kExpiryClock = 69,         // none: ExpiryClockRow
+  kReclamationCycle = 70,    // none: ReclamationCycleRow
+  kOrphanPage = 71,          // page index: std::vector<InodeId>
   // Tables 96 to 127 belong to NFS clients.
   kNfsClient = 96,       // session: ClientRow
   kNfsFileStates = 97,   // inode, session: FileStates

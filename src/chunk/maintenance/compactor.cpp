@@ -8,6 +8,10 @@
 namespace reelfs::chunk {
 namespace {
 
+// The first pass comes after this fraction of the period, and the pause then doubles. A node that
+// restarts often would otherwise neither make a deletion durable nor remove a segment.
+constexpr int kFirstPassDivisor = 5;
+
 Task<Status> evacuate_segment(ChunkStore& store, Throttle& throttle, SegmentId segment) {
   CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks,
                       co_await store.list_segment_chunks(segment));
@@ -34,9 +38,10 @@ Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, Ti
 Task<> compact_forever(ChunkStore& store, MaintenanceOptions options) {
   Throttle throttle(options.compaction_bytes_per_second);
   Result<bool> has_emptied_segment = false;
+  Duration pause = options.compaction_period / kFirstPassDivisor;
   while (true) {
-    co_await sleep_for(has_emptied_segment.value_or(false) ? options.poll_period
-                                                           : options.compaction_period);
+    co_await sleep_for(has_emptied_segment.value_or(false) ? options.poll_period : pause);
+    pause = std::min(2 * pause, options.compaction_period);
     has_emptied_segment = co_await run_compaction_pass(
         store, throttle, get_loop().get_time() + options.compaction_period);
     if (!has_emptied_segment) {

@@ -3,54 +3,103 @@
 #include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
-namespace {
 
-constexpr size_t kMaximumCandidateCount = 1U << 20;
-
-}  // namespace
-
-void GarbageCollector::add_candidates(ChunkList chunks, Duration delay) {
-  chunks.resize(std::min(chunks.size(), kMaximumCandidateCount - candidate_count_));
+void GarbageCollector::add_candidates(const ChunkList& chunks, SegmentId segment, Duration delay) {
   if (chunks.empty()) return;
+  if (candidate_count_ >= context_.options.candidate_limit) {
+    if (segment != kNoSegment) unlisted_segments_.insert(segment);
+    return;
+  }
+  CandidateList candidates;
+  candidates.reserve(chunks.size());
+  for (const ChunkReference& chunk : chunks) candidates.push_back({chunk, segment});
   candidate_count_ += chunks.size();
-  candidates_by_due_time_.emplace(get_loop().get_time() + delay, std::move(chunks));
+  candidate_counts_by_segment_[segment] += chunks.size();
+  schedule_candidates(std::move(candidates), delay);
 }
 
-ChunkList GarbageCollector::take_due_candidates() {
-  ChunkList chunks;
+void GarbageCollector::schedule_candidates(CandidateList candidates, Duration delay) {
+  if (candidates.empty()) return;
+  candidates_by_due_time_.emplace(get_loop().get_time() + delay, std::move(candidates));
+}
+
+GarbageCollector::CandidateList GarbageCollector::take_due_candidates() {
+  CandidateList candidates;
   const auto end = candidates_by_due_time_.upper_bound(get_loop().get_time());
   for (auto position = candidates_by_due_time_.begin(); position != end; ++position) {
-    chunks.insert(chunks.end(), position->second.begin(), position->second.end());
+    candidates.insert(candidates.end(), position->second.begin(), position->second.end());
   }
   candidates_by_due_time_.erase(candidates_by_due_time_.begin(), end);
-  candidate_count_ -= chunks.size();
   // In inode order, a page concerns few shards.
-  std::ranges::sort(chunks);
-  chunks.erase(std::ranges::unique(chunks).begin(), chunks.end());
-  return chunks;
+  std::ranges::sort(candidates);
+  return candidates;
+}
+
+Task<> GarbageCollector::track_segments_forever() {
+  while (true) {
+    // In this order, because a segment's last chunks are reported as new before it is sealed.
+    const std::set<SegmentId> unchecked_segments = context_.store.list_unchecked_segments();
+    for (const auto& [segment, chunks] : context_.store.take_new_chunks()) {
+      add_candidates(chunks, segment, context_.options.abandoned_write_delay);
+    }
+    std::vector<SegmentId> checked_segments;
+    for (const SegmentId segment : unchecked_segments) {
+      if (unlisted_segments_.contains(segment)) {
+        co_await list_segment(segment);
+      } else if (!candidate_counts_by_segment_.contains(segment)) {
+        checked_segments.push_back(segment);
+      }
+    }
+    if (!checked_segments.empty()) {
+      static_cast<void>(co_await context_.store.mark_segments_checked(std::move(checked_segments)));
+    }
+    co_await sleep_for(context_.options.poll_period);
+  }
+}
+
+// The chunks are due at once, so that a node which restarts often still checks them. The shard's
+// grace period protects a write that is still in progress.
+Task<> GarbageCollector::list_segment(SegmentId segment) {
+  if (candidate_count_ >= context_.options.candidate_limit) co_return;
+  const Result<ChunkList> chunks = co_await context_.store.list_segment_chunks(segment);
+  if (!chunks) co_return;
+  record_coverage("chunk.unchecked_segment_listed");
+  unlisted_segments_.erase(segment);
+  add_candidates(*chunks, segment, Duration::zero());
 }
 
 Task<> GarbageCollector::check_candidates_forever() {
   const MaintenanceOptions& options = context_.options;
   while (true) {
     co_await sleep_for(options.poll_period);
-    add_candidates(context_.store.take_new_chunks(), options.abandoned_write_delay);
-    const ChunkList due_chunks = take_due_candidates();
-    for (std::span remaining(due_chunks); !remaining.empty();) {
+    const CandidateList candidates = take_due_candidates();
+    for (std::span remaining(candidates); !remaining.empty();) {
       const auto page = remaining.first(std::min(remaining.size(), options.page_chunk_count));
-      co_await collect_chunks(page, /*fences_writers=*/true, options.garbage_retry_delay);
+      co_await check_page(page);
       remaining = remaining.subspan(page.size());
     }
   }
 }
 
-Task<> GarbageCollector::add_newest_chunks() {
-  const MaintenanceOptions& options = context_.options;
-  for (const SegmentId segment :
-       context_.store.list_newest_segments(options.restart_check_chunk_count)) {
-    Result<ChunkList> chunks = co_await context_.store.list_segment_chunks(segment);
-    if (chunks) add_candidates(std::move(*chunks), options.abandoned_write_delay);
+Task<> GarbageCollector::check_page(std::span<const Candidate> page) {
+  ChunkList chunks;
+  chunks.reserve(page.size());
+  for (const Candidate& candidate : page) chunks.push_back(candidate.chunk);
+  const std::vector<bool> needs_check = co_await collect_chunks(chunks, /*fences_writers=*/true);
+  CandidateList retried_candidates;
+  for (size_t index = 0; index < page.size(); ++index) {
+    const Candidate& candidate = page[index];
+    const bool is_duplicate = index > 0 && page[index - 1] == candidate;
+    if (needs_check[index] && !is_duplicate) {
+      retried_candidates.push_back(candidate);
+      continue;
+    }
+    --candidate_count_;
+    if (--candidate_counts_by_segment_[candidate.segment] == 0) {
+      candidate_counts_by_segment_.erase(candidate.segment);
+    }
   }
+  schedule_candidates(std::move(retried_candidates), context_.options.garbage_retry_delay);
 }
 
 Task<> GarbageCollector::sweep_forever() {
@@ -63,32 +112,37 @@ Task<> GarbageCollector::sweep_forever() {
 
 Task<Status> GarbageCollector::sweep_page(ChunkList chunks) {
   co_await sweep_throttle_.consume_units(chunks.size());
-  // The page may include writes in progress, which get the usual time to commit.
-  co_await collect_chunks(chunks, /*fences_writers=*/false, context_.options.abandoned_write_delay);
+  const std::vector<bool> needs_check = co_await collect_chunks(chunks, /*fences_writers=*/false);
+  ChunkList undecided_chunks;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    if (needs_check[index]) undecided_chunks.push_back(chunks[index]);
+  }
+  // They may be writes in progress, which get the usual time to commit.
+  add_candidates(undecided_chunks, kNoSegment, context_.options.abandoned_write_delay);
   co_return Status();
 }
 
-Task<> GarbageCollector::collect_chunks(std::span<const ChunkReference> chunks, bool fences_writers,
-                                        Duration retry_delay) {
+Task<std::vector<bool>> GarbageCollector::collect_chunks(const ChunkList& chunks,
+                                                         bool fences_writers) {
   const auto verdicts = co_await context_.query_verdicts(chunks, fences_writers);
   ChunkList garbage;
-  ChunkList undecided_chunks;
+  std::vector<bool> needs_check(chunks.size());
   for (size_t index = 0; index < chunks.size(); ++index) {
     if (verdicts[index] == ChunkVerdict::kUnreferenced) {
       garbage.push_back(chunks[index]);
-    } else if (verdicts[index] != ChunkVerdict::kReferenced) {
-      undecided_chunks.push_back(chunks[index]);
+    } else {
+      needs_check[index] = verdicts[index] != ChunkVerdict::kReferenced;
     }
   }
-  add_candidates(std::move(undecided_chunks), retry_delay);
-  if (garbage.empty()) co_return;
+  if (garbage.empty()) co_return needs_check;
   record_coverage("chunk.garbage_deleted");
-  if (!co_await context_.store.delete_chunks(garbage)) {
-    add_candidates(std::move(garbage), retry_delay);
-    co_return;
-  }
-  context_.counters.collected_chunk_count += garbage.size();
-  for (const ChunkReference& chunk : garbage) context_.counters.collected_bytes += chunk.size;
+  const Result<ChunkList> deleted_chunks =
+      co_await context_.store.delete_chunks(std::move(garbage));
+  if (!deleted_chunks) co_return std::vector<bool>(chunks.size(), true);
+  context_.counters.collected_chunk_count += deleted_chunks->size();
+  for (const ChunkReference& chunk : *deleted_chunks)
+    context_.counters.collected_bytes += chunk.size;
+  co_return needs_check;
 }
 
 }  // namespace reelfs::chunk

@@ -47,7 +47,8 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
   }
   if (!is_on_all_members) co_return Status();
   record_coverage("chunk.handed_over");
-  co_return co_await context_.store.delete_chunks({chunk});
+  CO_RETURN_IF_ERROR(co_await context_.store.delete_chunks({chunk}));
+  co_return Status();
 }
 
 Task<Status> GroupHandover::ensure_copy(NodeId node, ChunkReference chunk,

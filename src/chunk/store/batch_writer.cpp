@@ -139,7 +139,16 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
     }
   }
   segment.size = batch.end_offset;
-  return index_.add_batch(segment.id, batch, is_relocation);
+  RETURN_IF_ERROR(index_.add_batch(segment.id, batch, is_relocation));
+  const std::lock_guard lock(mutex_);
+  std::vector<ChunkReference>& new_chunks = new_chunks_[segment.id];
+  for (const Request& request : requests) new_chunks.push_back(request.chunk);
+  return {};
+}
+
+ChunksBySegment BatchWriter::take_new_chunks() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(new_chunks_, {});
 }
 
 Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment() {

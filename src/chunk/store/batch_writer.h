@@ -16,6 +16,8 @@
 
 namespace reelfs::chunk {
 
+using ChunksBySegment = std::map<SegmentId, std::vector<ChunkReference>>;
+
 // Appends chunks to segments with group commit. Each of a few writer threads takes the queued
 // chunks of all event loops, appends them to its own segment with one fdatasync, and indexes
 // them. One writer's write overlaps another's sync. Thread-safe.
@@ -32,6 +34,8 @@ class BatchWriter {
 
   // Seals the open segments that no writer is using and that satisfy `should_seal`. Blocks.
   void seal_idle_segments(const std::function<bool(const SegmentSummary&)>& should_seal);
+  // See ChunkStore.
+  ChunksBySegment take_new_chunks();
 
  private:
   struct Request {
@@ -75,6 +79,7 @@ class BatchWriter {
   size_t queued_bytes_ = 0;
   size_t active_writer_count_ = 0;
   std::vector<OpenSegment> idle_segments_;
+  ChunksBySegment new_chunks_;
   SegmentId next_segment_;
   // Set by a failed fdatasync, after which the process is ending.
   std::atomic<bool> has_failed_ = false;

@@ -20,6 +20,10 @@ std::string make_segment_key(SegmentId segment) {
   return make_index_key(IndexTable::kSegment, {segment.value});
 }
 
+std::string make_unchecked_segment_key(SegmentId segment) {
+  return make_index_key(IndexTable::kUncheckedSegment, {segment.value});
+}
+
 std::string make_bucket_start_key(ChunkGroupId group, size_t bucket) {
   if (bucket == kBucketCount)
     return make_index_key(IndexTable::kChunk, {uint64_t{group.value} + 1});
@@ -39,12 +43,17 @@ class ChunkIndex::Update {
     return position->second;
   }
 
-  // Erases the chunk if `location` is nullptr.
-  Status set_location(const ChunkReference& chunk, const ChunkLocation* location,
-                      bool requires_existence) {
+  void mark_segment_unchecked(SegmentId segment) {
+    const std::lock_guard lock(index_.summary_mutex_);
+    if (!index_.unchecked_segments_.contains(segment)) unchecked_segment_ = segment;
+  }
+
+  // Erases the chunk if `location` is nullptr. Returns whether it existed.
+  Result<bool> set_location(const ChunkReference& chunk, const ChunkLocation* location,
+                            bool requires_existence) {
     std::string key = make_chunk_key(chunk.group, chunk.id);
     ASSIGN_OR_RETURN(const std::optional<ChunkLocation> previous, find_location(key, chunk));
-    if (!previous && requires_existence) return {};
+    if (!previous && requires_existence) return false;
     BucketSummary& bucket = edit_bucket(chunk.group, get_bucket(chunk.id));
     if (previous) {
       bucket.byte_count -= previous->size;
@@ -62,7 +71,7 @@ class ChunkIndex::Update {
       bucket.digest ^= compute_keyed_hash(kDigestHashKey, key);
     }
     locations_.insert_or_assign(std::move(key), location);
-    return {};
+    return previous.has_value();
   }
 
   Status commit_changes() {
@@ -72,6 +81,7 @@ class ChunkIndex::Update {
     for (const auto& [bucket, summary] : buckets_) {
       index_.buckets_[bucket.first][bucket.second] = summary;
     }
+    if (unchecked_segment_) index_.unchecked_segments_.insert(*unchecked_segment_);
     index_.unflushed_chunk_count_ += locations_.size();
     return {};
   }
@@ -110,6 +120,7 @@ class ChunkIndex::Update {
       batch->put_value(make_index_key(IndexTable::kBucket, {bucket.first.value, bucket.second}),
                        encode_value(summary));
     }
+    if (unchecked_segment_) batch->put_value(make_unchecked_segment_key(*unchecked_segment_), {});
     return batch->commit_writes();
   }
 
@@ -118,6 +129,7 @@ class ChunkIndex::Update {
   std::map<std::string, const ChunkLocation*> locations_;
   std::map<SegmentId, SegmentSummary> segments_;
   std::map<std::pair<ChunkGroupId, BucketIndex>, BucketSummary> buckets_;
+  std::optional<SegmentId> unchecked_segment_;
 };
 
 Status ChunkIndex::load_summaries() {
@@ -126,6 +138,10 @@ Status ChunkIndex::load_summaries() {
     ASSIGN_OR_RETURN(const SegmentSummary summary, decode_value<SegmentSummary>(row.value));
     set_segment(SegmentId(parse_index_key(row.key, 0)), summary);
     return {};
+  }));
+  RETURN_IF_ERROR(visit_table(IndexTable::kUncheckedSegment, [this](const storage::Row& row) {
+    unchecked_segments_.emplace(parse_index_key(row.key, 0));
+    return Status();
   }));
   return visit_table(IndexTable::kBucket, [this](const storage::Row& row) -> Status {
     auto& buckets = buckets_[ChunkGroupId(parse_index_key(row.key, 0))];
@@ -203,6 +219,7 @@ Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
                              const std::vector<bool>& is_relocation) {
   Update update(*this);
   update.edit_segment(segment).size = batch.end_offset;
+  update.mark_segment_unchecked(segment);
   for (size_t index = 0; index < batch.chunks.size(); ++index) {
     const auto& [chunk, location] = batch.chunks[index];
     RETURN_IF_ERROR(
@@ -211,12 +228,17 @@ Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
   return update.commit_changes();
 }
 
-Status ChunkIndex::erase_chunks(std::span<const ChunkReference> chunks) {
+Result<std::vector<ChunkReference>> ChunkIndex::erase_chunks(
+    std::span<const ChunkReference> chunks) {
   Update update(*this);
+  std::vector<ChunkReference> erased_chunks;
   for (const ChunkReference& chunk : chunks) {
-    RETURN_IF_ERROR(update.set_location(chunk, nullptr, /*requires_existence=*/true));
+    ASSIGN_OR_RETURN(const bool has_existed,
+                     update.set_location(chunk, nullptr, /*requires_existence=*/true));
+    if (has_existed) erased_chunks.push_back(chunk);
   }
-  return update.commit_changes();
+  RETURN_IF_ERROR(update.commit_changes());
+  return erased_chunks;
 }
 
 Status ChunkIndex::seal_segment(SegmentId segment) {
@@ -227,6 +249,15 @@ Status ChunkIndex::seal_segment(SegmentId segment) {
   }
   update.edit_segment(segment);
   return update.commit_changes();
+}
+
+Status ChunkIndex::mark_segments_checked(const std::vector<SegmentId>& segments) {
+  const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
+  for (const SegmentId segment : segments) batch->erase_row(make_unchecked_segment_key(segment));
+  RETURN_IF_ERROR(batch->commit_writes());
+  const std::lock_guard lock(summary_mutex_);
+  for (const SegmentId segment : segments) unchecked_segments_.erase(segment);
+  return {};
 }
 
 Status ChunkIndex::erase_segments(const std::vector<SegmentId>& segments) {
@@ -258,6 +289,16 @@ SegmentSummary ChunkIndex::get_segment(SegmentId segment) {
 std::map<SegmentId, SegmentSummary> ChunkIndex::get_segments() {
   const std::lock_guard lock(summary_mutex_);
   return segments_;
+}
+
+std::set<SegmentId> ChunkIndex::list_unchecked_segments() {
+  const std::lock_guard lock(summary_mutex_);
+  std::set<SegmentId> segments = unchecked_segments_;
+  std::erase_if(segments, [this](SegmentId segment) {
+    const auto position = segments_.find(segment);
+    return position != segments_.end() && !position->second.is_sealed;
+  });
+  return segments;
 }
 
 SegmentSummary ChunkIndex::get_totals() {

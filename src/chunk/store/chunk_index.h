@@ -46,18 +46,23 @@ class ChunkIndex {
   Result<std::vector<ChunkReference>> scan_for_chunks(const std::set<SegmentId>& segments);
 
   // Indexes a durable batch of `segment`. Its chunks replace existing copies. If `is_relocation` is
-  // not empty, the chunks that it flags are indexed only if they still exist.
+  // not empty, the chunks that it flags are indexed only if they still exist. `segment`
+  // becomes unchecked.
   Status add_batch(SegmentId segment, const StoredBatch& batch,
                    const std::vector<bool>& is_relocation = {});
-  Status erase_chunks(std::span<const ChunkReference> chunks);
+  // Returns those of `chunks` that existed.
+  Result<std::vector<ChunkReference>> erase_chunks(std::span<const ChunkReference> chunks);
   // Takes effect in memory even if it fails.
   Status seal_segment(SegmentId segment);
   // Requires that the segments are empty and get no further batches.
   Status erase_segments(const std::vector<SegmentId>& segments);
+  Status mark_segments_checked(const std::vector<SegmentId>& segments);
   Status flush_to_disk();
 
   [[nodiscard]] SegmentSummary get_segment(SegmentId segment);
   [[nodiscard]] std::map<SegmentId, SegmentSummary> get_segments();
+  // Omits open segments, and includes erased ones.
+  [[nodiscard]] std::set<SegmentId> list_unchecked_segments();
   // Returns the sums over all segments.
   [[nodiscard]] SegmentSummary get_totals();
   [[nodiscard]] std::vector<ChunkGroupId> list_groups();
@@ -80,6 +85,7 @@ class ChunkIndex {
   // Guards the members below, and is never held while blocking.
   std::mutex summary_mutex_;
   std::map<SegmentId, SegmentSummary> segments_;
+  std::set<SegmentId> unchecked_segments_;
   SegmentSummary totals_;
   std::map<ChunkGroupId, std::array<BucketSummary, kBucketCount>> buckets_;
   size_t unflushed_chunk_count_ = 0;

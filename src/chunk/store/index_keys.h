@@ -12,11 +12,11 @@ namespace reelfs::chunk {
 
 // The values are stored. The comments give the key's integers and the row type.
 enum class IndexTable : uint8_t {
-  kVersion = 1,  // none: uint32_t
-  kSegment = 2,  // segment: SegmentSummary
-  kBucket = 3,   // group, bucket: BucketSummary
-  kChunk = 4,    // group, nonce, inode, epoch: ChunkLocation
-  kEnd = 5,
+  kVersion = 1,           // none: uint32_t
+  kSegment = 2,           // segment: SegmentSummary
+  kBucket = 3,            // group, bucket: BucketSummary
+  kChunk = 4,             // group, nonce, inode, epoch: ChunkLocation
+  kUncheckedSegment = 5,  // segment: empty
 };
 
 inline constexpr char kIndexKeyPrefix = '\xfc';

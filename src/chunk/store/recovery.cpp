@@ -57,9 +57,11 @@ Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
     RETURN_IF_ERROR(index.seal_segment(segment));
   }
   // The ids of forgotten segments are not reused, because a crash can bring their rows back.
+  std::set<SegmentId> used_ids = index.list_unchecked_segments();
   const std::map<SegmentId, SegmentSummary> summaries = index.get_segments();
+  if (!summaries.empty()) used_ids.insert(summaries.rbegin()->first);
   RETURN_IF_ERROR(forget_lost_segments(segments, index));
-  return summaries.empty() ? SegmentId(1) : summaries.rbegin()->first.get_next();
+  return used_ids.empty() ? SegmentId(1) : used_ids.rbegin()->get_next();
 }
 
 }  // namespace reelfs::chunk

@@ -21,9 +21,25 @@ bool SegmentReclaimer::is_sparse(const SegmentSummary& summary) const {
   return summary.live_bytes * 100 <= summary.size * live_percent;
 }
 
-Status SegmentReclaimer::delete_chunks(std::span<const ChunkReference> chunks) {
-  has_unflushed_deletions_ |= !chunks.empty();
-  return index_.erase_chunks(chunks);
+Result<std::vector<ChunkReference>> SegmentReclaimer::delete_chunks(
+    std::span<const ChunkReference> chunks) {
+  ASSIGN_OR_RETURN(std::vector<ChunkReference> deleted_chunks, index_.erase_chunks(chunks));
+  unflushed_deletions_.insert(deleted_chunks.begin(), deleted_chunks.end());
+  return deleted_chunks;
+}
+
+Result<UndeletedChunks> SegmentReclaimer::find_undeleted_chunks(
+    std::span<const ChunkReference> chunks) {
+  UndeletedChunks result;
+  for (const ChunkReference& chunk : chunks) {
+    if (unflushed_deletions_.contains(chunk)) {
+      result.unflushed_chunks.push_back(chunk);
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location, index_.find_location(chunk));
+    if (location) result.stored_chunks.push_back(chunk);
+  }
+  return result;
 }
 
 Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
@@ -40,13 +56,13 @@ Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
     }
   }
 
-  if (!empty_segments.empty() || has_unflushed_deletions_ ||
+  if (!empty_segments.empty() || !unflushed_deletions_.empty() ||
       index_.get_unflushed_chunk_count() >= options_.checkpoint_chunk_count) {
     // The flush keeps recovery from finding locations in removed files. On a full disk they are
     // removed regardless: recovery then forgets those locations and replays the relocated copies.
     Status status = index_.flush_to_disk();
     if (!status && !has_error(status, ErrorCode::kNoSpace)) return make_error(status.error());
-    if (status) has_unflushed_deletions_ = false;
+    if (status) unflushed_deletions_.clear();
   }
   if (!empty_segments.empty()) {
     record_coverage("chunk.segment_removed");

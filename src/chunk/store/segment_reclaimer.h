@@ -1,10 +1,17 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "chunk/store/batch_writer.h"
 
 namespace reelfs::chunk {
+
+struct UndeletedChunks {
+  std::vector<ChunkReference> stored_chunks;
+  // Deleted, but a crash would bring them back.
+  std::vector<ChunkReference> unflushed_chunks;
+};
 
 // Finds sparse segments and removes empty ones. Calls block, and come from one thread at a time.
 class SegmentReclaimer {
@@ -14,7 +21,8 @@ class SegmentReclaimer {
       : files_(files), index_(index), space_(space), writer_(writer), options_(options) {}
 
   // These implement the methods of ChunkStore that have the same names.
-  Status delete_chunks(std::span<const ChunkReference> chunks);
+  Result<std::vector<ChunkReference>> delete_chunks(std::span<const ChunkReference> chunks);
+  Result<UndeletedChunks> find_undeleted_chunks(std::span<const ChunkReference> chunks);
   Result<std::vector<SegmentId>> reclaim_segments();
   Result<std::vector<ChunkReference>> list_segment_chunks(SegmentId segment);
 
@@ -27,7 +35,7 @@ class SegmentReclaimer {
   DiskSpace& space_;
   BatchWriter& writer_;
   const StoreOptions options_;
-  bool has_unflushed_deletions_ = false;
+  std::set<ChunkReference> unflushed_deletions_;
 };
 
 }  // namespace reelfs::chunk

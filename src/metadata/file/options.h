@@ -21,7 +21,7 @@ struct Options {
   Duration epoch_cache_timeout = 4s;
   // A superseded epoch is accepted for this long. Only the frequency of rewrites depends on it.
   Duration epoch_grace_period = 8s;
-  // Longer than chunk::MaintenanceOptions::compaction_period, which makes deletions durable.
+  // Above chunk::MaintenanceOptions::compaction_period, so that few chunks are audited twice.
   Duration release_audit_period = 20s;
   size_t lock_limit_per_inode = 16384;
 };

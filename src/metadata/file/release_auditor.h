@@ -1,6 +1,5 @@
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "runtime/task.h"
@@ -13,7 +12,7 @@ class ShardLeader;
 namespace reelfs::metadata::file {
 
 // Garbage hints can be lost, so each released chunk also has a row. The auditor repeats the hint
-// while a chunk server has the chunk, and then erases the row.
+// while a chunk server has the chunk, and erases the row when the deletion is durable.
 class ReleaseAuditor {
  public:
   explicit ReleaseAuditor(ShardLeader& leader) : leader_(leader) {}
@@ -25,12 +24,9 @@ class ReleaseAuditor {
  private:
   Task<Status> audit_rows();
   Task<Status> audit_page(const std::vector<storage::Row>& rows);
-  Task<Status> erase_finished_rows();
 
   ShardLeader& leader_;
   bool is_audit_due_ = true;
-  // The rows whose chunk was found deleted, or still referenced.
-  std::vector<std::string> finished_keys_;
 };
 
 }  // namespace reelfs::metadata::file

@@ -25,9 +25,18 @@ Task<Result<ReportRound>> begin_round(ShardLeader& leader, BeginReportRoundReque
   return get_registry(leader).begin_round();
 }
 
+Task<Result<CollectReportsRequest::Response>> collect_reports(ShardLeader& leader,
+                                                              CollectReportsRequest request) {
+  return get_registry(leader).collect_reports(std::move(request));
+}
+
 Task<Result<ListHeldInodesRequest::Response>> list_held_inodes(ShardLeader& leader,
                                                                ListHeldInodesRequest request) {
-  return get_registry(leader).list_held_inodes(request);
+  CO_ASSIGN_OR_RETURN(
+      auto reports,
+      co_await collect_reports(leader, {request.round, request.inode_shard, {kAllValues}}));
+  if (!reports || !reports->awaited_sessions.empty()) co_return ListHeldInodesRequest::Response();
+  co_return std::move(reports->held_inodes);
 }
 
 Task<Result<std::vector<SessionSummary>>> list_sessions(ShardLeader& leader,
@@ -50,6 +59,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&renew_session);
   service.register_handler(&close_session, PeerRole::kAdministrator);
   service.register_handler(&begin_round);
+  service.register_handler(&collect_reports);
   service.register_handler(&list_held_inodes);
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
   service.register_handler(&retain_inode);

@@ -16,6 +16,8 @@ struct Interval {
 // Ascending intervals that neither overlap nor adjoin.
 using IntervalSet = std::vector<Interval>;
 
+inline constexpr Interval kAllValues{0, UINT64_MAX};
+
 [[nodiscard]] bool contains_value(const IntervalSet& set, uint64_t value);
 [[nodiscard]] IntervalSet compute_union(const IntervalSet& left, const IntervalSet& right);
 [[nodiscard]] IntervalSet compute_difference(const IntervalSet& left, const IntervalSet& right);

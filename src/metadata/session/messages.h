@@ -32,8 +32,27 @@ struct BeginReportRoundRequest {
   using Response = ReportRound;
 };
 
-// Returns the held inodes of `inode_shard`, sorted, or nothing while some session of the home shard
-// has not reported `round` or a later one.
+struct CollectedReports {
+  // The inodes of the caller's shard that the sessions which have reported hold. Sorted.
+  std::vector<InodeId> held_inodes;
+  // The sessions that have neither reported nor ended. May include ended ones.
+  IntervalSet awaited_sessions;
+};
+
+// Returns the reports of `round` or a later one by those of `awaited_sessions` that have sent one,
+// or nothing if too few have. The caller combines the answers, so a report stays valid although
+// the home shard's next leader does not know it.
+struct CollectReportsRequest {
+  static constexpr MethodId kMethod{455};
+  using Response = std::optional<CollectedReports>;
+
+  ReportRound round;
+  ShardId inode_shard;
+  IntervalSet awaited_sessions;
+};
+
+// What older releases use instead of CollectReportsRequest. Returns the held inodes of
+// `inode_shard`, sorted, or nothing until all sessions of the home shard have reported.
 struct ListHeldInodesRequest {
   static constexpr MethodId kMethod{452};
   using Response = std::optional<std::vector<InodeId>>;

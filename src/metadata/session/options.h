@@ -17,8 +17,8 @@ struct Options {
   // to 30 s between attempts to reconnect.
   Duration nfs_expiry_timeout = 120s;
   // The longest silence of a live client, including the search for a new leader. The idle time of a
-  // session is logged from then on, and a new leader waits at least this long before it expires
-  // one.
+  // session is logged from then on, and a new leader waits this long before it expires one,
+  // unless it is overdue by twice as much.
   Duration contact_timeout = 10s;
   Duration nfs_contact_timeout = 35s;
   // The resolution of expiry, and the shortest time between two broadcasts of expired sessions.

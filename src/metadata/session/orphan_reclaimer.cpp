@@ -23,35 +23,56 @@ Duration get_poll_interval(const ShardLeader& leader) {
          static_cast<int64_t>(1 + (shard_count - 1) / options.shard_calls_per_tick);
 }
 
+Task<Result<CollectReportsRequest::Response>> fetch_reports(ShardRouter& router, ShardId home_shard,
+                                                            CollectReportsRequest request) {
+  if (!should_force_path("session.ask_home_shard_of_older_release")) {
+    auto reports = co_await router.call_leader(home_shard, request);
+    if (!has_error(reports, ErrorCode::kNotSupported)) co_return reports;
+  }
+  CO_ASSIGN_OR_RETURN(auto held_inodes,
+                      co_await router.call_leader(
+                          home_shard, ListHeldInodesRequest{request.round, request.inode_shard}));
+  if (!held_inodes) co_return CollectReportsRequest::Response();
+  co_return CollectedReports{.held_inodes = std::move(*held_inodes)};
+}
+
 }  // namespace
 
 Task<Status> OrphanReclaimer::run_cycles() {
-  while (true) {
-    while (!has_orphans_) co_await orphan_waiter_.wait();
-    co_await sleep_for(get_poll_interval(leader_));
-    has_orphans_ = next_orphan_ != InodeId();
-    retained_inodes_.clear();
-    CO_ASSIGN_OR_RETURN(std::vector<InodeId> orphans, co_await list_orphans());
-    if (orphans.empty()) continue;
-
-    const uint32_t home_count = leader_.get_router().get_map().session_shard_count;
-    std::vector<Task<std::vector<InodeId>>> queries;
-    queries.reserve(home_count);
-    for (uint32_t home = 0; home < home_count; ++home) {
-      queries.push_back(fetch_held_inodes(ShardId(home)));
-    }
-    for (const std::vector<InodeId>& held : co_await wait_for_all(std::move(queries))) {
-      const auto is_held = [&](InodeId inode) { return std::ranges::binary_search(held, inode); };
-      if (!is_bug_planted("session.reclaim_held_inode") && std::erase_if(orphans, is_held) > 0) {
-        record_coverage("session.orphan_held");
-        has_orphans_ = true;
-      }
-    }
-    for (size_t begin = 0; begin < orphans.size(); begin += kOrphansPerCommit) {
-      const size_t count = std::min(kOrphansPerCommit, orphans.size() - begin);
-      CO_RETURN_IF_ERROR(co_await reclaim_inodes(std::span(orphans).subspan(begin, count)));
-    }
+  CO_ASSIGN_OR_RETURN(ReclamationCycle inherited_cycle, co_await cycle_log_.load_cycle());
+  // The next leader continues the cycle only if this term has stored it.
+  if (!inherited_cycle.orphans.empty()) {
+    CO_RETURN_IF_ERROR(co_await cycle_log_.store_cycle(inherited_cycle));
   }
+  CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(inherited_cycle), /*is_logged=*/true));
+  while (true) {
+    while (!has_new_orphans_ && !has_held_orphans_) co_await orphan_waiter_.wait();
+    co_await sleep_for(get_poll_interval(leader_));
+    // An unlinked file that stays open causes no writes.
+    const bool is_logged = std::exchange(has_new_orphans_, next_orphan_ != InodeId());
+    has_held_orphans_ = false;
+    retained_inodes_.clear();
+    ReclamationCycle cycle;
+    CO_ASSIGN_OR_RETURN(cycle.orphans, co_await list_orphans());
+    for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home) {
+      cycle.awaited_reports.push_back({.home_shard = ShardId(home), .sessions = {kAllValues}});
+    }
+    CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(cycle), is_logged));
+  }
+}
+
+Task<Status> OrphanReclaimer::finish_cycle(ReclamationCycle cycle, bool is_logged) {
+  while (!cycle.orphans.empty()) {
+    const bool has_changed = co_await poll_home_shards(cycle);
+    if (cycle.awaited_reports.empty() || cycle.orphans.empty()) break;
+    if (has_changed && is_logged) CO_RETURN_IF_ERROR(co_await cycle_log_.store_cycle(cycle));
+    co_await sleep_for(get_poll_interval(leader_));
+  }
+  for (size_t begin = 0; begin < cycle.orphans.size(); begin += kOrphansPerCommit) {
+    const size_t count = std::min(kOrphansPerCommit, cycle.orphans.size() - begin);
+    CO_RETURN_IF_ERROR(co_await reclaim_inodes(std::span(cycle.orphans).subspan(begin, count)));
+  }
+  co_return co_await cycle_log_.erase_cycle();
 }
 
 // A linked inode can only be listed by a later cycle, which sees the hold.
@@ -63,6 +84,7 @@ Task<Result<rpc::Empty>> OrphanReclaimer::retain_inode(InodeId inode) {
         ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
         if (row.link_count == 0) {
           retained_inodes_.insert(inode);
+          cycle_log_.invalidate_cycle(view);
           notify_orphan_added();
         }
         return rpc::Empty();
@@ -87,21 +109,42 @@ Task<Result<std::vector<InodeId>>> OrphanReclaimer::list_orphans() {
     }
     next_orphan_ = orphans.back().get_next();
   }
-  has_orphans_ = true;
+  has_new_orphans_ = true;
   co_return orphans;
 }
 
-Task<std::vector<InodeId>> OrphanReclaimer::fetch_held_inodes(ShardId home_shard) {
+Task<bool> OrphanReclaimer::poll_home_shards(ReclamationCycle& cycle) {
+  const std::vector<AwaitedReports> previous_reports = cycle.awaited_reports;
+  std::vector<Task<>> polls;
+  polls.reserve(cycle.awaited_reports.size());
+  for (AwaitedReports& awaited : cycle.awaited_reports) {
+    polls.push_back(poll_home_shard(awaited, cycle.orphans));
+  }
+  co_await wait_for_all(std::move(polls));
+  std::erase_if(cycle.awaited_reports,
+                [](const AwaitedReports& awaited) { return awaited.sessions.empty(); });
+  co_return cycle.awaited_reports != previous_reports;
+}
+
+Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<InodeId>& orphans) {
   ShardRouter& router = leader_.get_router();
-  Result<ReportRound> round = make_error(ErrorCode::kUnavailable);
-  while (true) {
-    if (!round) round = co_await router.call_leader(home_shard, BeginReportRoundRequest());
-    if (round) {
-      auto held = co_await router.call_leader(
-          home_shard, ListHeldInodesRequest{*round, leader_.get_shard_id()});
-      if (held && *held) co_return std::move(**held);
-    }
-    co_await sleep_for(get_poll_interval(leader_));
+  if (!awaited.round) {
+    const auto round = co_await router.call_leader(awaited.home_shard, BeginReportRoundRequest());
+    if (!round) co_return;
+    awaited.round = *round;
+  }
+  auto response = co_await fetch_reports(
+      router, awaited.home_shard, {*awaited.round, leader_.get_shard_id(), awaited.sessions});
+  if (!response || !*response) co_return;
+  CollectedReports& reports = **response;
+  awaited.sessions = std::move(reports.awaited_sessions);
+  if (reports.held_inodes.empty() || is_bug_planted("session.reclaim_held_inode")) co_return;
+  const auto is_held = [&](InodeId inode) {
+    return std::ranges::binary_search(reports.held_inodes, inode);
+  };
+  if (std::erase_if(orphans, is_held) > 0) {
+    record_coverage("session.orphan_held");
+    has_held_orphans_ = true;
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "metadata/session/reclamation_cycle_log.h"
 #include "rpc/method.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -18,7 +19,8 @@ namespace reelfs::metadata::session {
 
 // Erases the inodes that have no link and that no session holds. A cycle lists the committed
 // orphans, then waits for a report round of each home shard, so its messages do not depend on the
-// number of orphans. It is idle while there are none.
+// number of orphans. It is idle while there are none. A change of leader, here or at a home shard,
+// does not restart a cycle.
 class OrphanReclaimer {
  public:
   explicit OrphanReclaimer(ShardLeader& leader) : leader_(leader) {}
@@ -26,7 +28,7 @@ class OrphanReclaimer {
   // Runs for the whole term, and begins with the orphans that earlier leaders left.
   Task<Status> run_cycles();
   void notify_orphan_added() {
-    has_orphans_ = true;
+    has_new_orphans_ = true;
     orphan_waiter_.notify_all();
   }
   // See RetainInodeRequest.
@@ -34,12 +36,18 @@ class OrphanReclaimer {
 
  private:
   Task<Result<std::vector<InodeId>>> list_orphans();
-  // Waits until `home_shard` has answered, however long that takes.
-  Task<std::vector<InodeId>> fetch_held_inodes(ShardId home_shard);
+  Task<Status> finish_cycle(ReclamationCycle cycle, bool is_logged);
+  // Asks every awaited home shard once. Returns whether `cycle` has changed.
+  Task<bool> poll_home_shards(ReclamationCycle& cycle);
+  // Removes the sessions that have reported from `awaited`, and their inodes from `orphans`.
+  Task<> poll_home_shard(AwaitedReports& awaited, std::vector<InodeId>& orphans);
   Task<Status> reclaim_inodes(std::span<const InodeId> inodes);
 
   ShardLeader& leader_;
-  bool has_orphans_ = true;
+  ReclamationCycleLog cycle_log_{leader_};
+  // Whether orphans may exist that the latest cycle has not listed, or that it has found held.
+  bool has_new_orphans_ = true;
+  bool has_held_orphans_ = false;
   WaitList orphan_waiter_;
   // Where the next cycle starts, so that a full batch of held orphans cannot hide the others.
   InodeId next_orphan_;

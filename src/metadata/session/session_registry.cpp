@@ -10,6 +10,10 @@ namespace {
 constexpr int kRoundCounterBits = 36;
 constexpr size_t kMaximumClientNameLength = 255;
 constexpr size_t kSessionPageSize = 1024;
+// Leader changes postpone an expiry by at most this many contact timeouts in all.
+constexpr int kMaximumExtensionFactor = 2;
+// Bounds CollectedReports::awaited_sessions, which the caller logs.
+constexpr size_t kMaximumAwaitedIntervalCount = 64;
 
 Key make_session_key(SessionId session) { return {Table::kSession, session.value}; }
 
@@ -44,22 +48,26 @@ Task<Status> SessionRegistry::load_idle_times() {
     const auto position = sessions_.find(id);
     if (position == sessions_.end()) continue;
     record_coverage("session.idle_time_inherited");
-    LiveSession& session = position->second;
-    // A client that has just returned needs time to find this leader.
-    session.last_contact_time =
-        std::max(contact_time, get_contact_timeout(session.row) - get_expiry_timeout(session.row));
+    position->second.last_contact_time = contact_time;
   }
   // The next leader uses the rows only if this term has written the clock.
   co_return co_await store_idle_times();
+}
+
+// The shorter wait at the start of a term makes short terms count too.
+bool SessionRegistry::should_log_idle_time(const LiveSession& session) const {
+  if (session.has_contacted_leader || session.row.is_nfs_client) {
+    return get_idle_time(session) >= get_contact_timeout(session.row);
+  }
+  return expiry_clock_ - session.last_contact_time >=
+         leader_.get_options().sessions.keep_alive_interval;
 }
 
 Task<Status> SessionRegistry::store_idle_times() {
   return idle_log_.store_contact_times(expiry_clock_, [this] {
     IdleSessionLog::ContactTimes contact_times;
     for (const auto& [id, session] : sessions_) {
-      if (get_idle_time(session) >= get_contact_timeout(session.row)) {
-        contact_times[id] = session.last_contact_time;
-      }
+      if (should_log_idle_time(session)) contact_times[id] = session.last_contact_time;
     }
     return contact_times;
   });
@@ -106,7 +114,10 @@ Result<SessionId> SessionRegistry::add_session(storage::View& view, SessionRow r
   view.put_row(Key(Table::kSessionCounter), issued_count_);
   view.insert_row(make_session_key(session), row);
   // A new session cannot open what was unlinked before the current round began.
-  sessions_[session] = {std::move(row), expiry_clock_, round_};
+  sessions_[session] = {.row = std::move(row),
+                        .last_contact_time = expiry_clock_,
+                        .reported_round = round_,
+                        .has_contacted_leader = true};
   first_session_waiter_.notify_all();
   return session;
 }
@@ -144,6 +155,7 @@ bool SessionRegistry::record_contact(storage::View& view, SessionId session) {
   const auto position = sessions_.find(session);
   if (position == sessions_.end() || position->second.is_ending) return false;
   position->second.last_contact_time = expiry_clock_;
+  position->second.has_contacted_leader = true;
   idle_log_.erase_contact_time(view, session);
   return true;
 }
@@ -219,9 +231,15 @@ Task<Status> SessionRegistry::end_sessions(std::span<const SessionId> sessions,
 }
 
 Duration SessionRegistry::get_idle_time(const LiveSession& session) const {
+  const Options& options = leader_.get_options().sessions;
+  // A client that has just returned needs time to find a new leader.
+  const Duration extension =
+      std::clamp(get_contact_timeout(session.row) - get_expiry_timeout(session.row) -
+                     session.last_contact_time,
+                 Duration::zero(), kMaximumExtensionFactor * get_contact_timeout(session.row));
   // The contact may have come at the very end of its tick.
-  const Duration tick_interval = leader_.get_options().sessions.tick_interval;
-  return std::max(expiry_clock_ - session.last_contact_time - tick_interval, Duration::zero());
+  return std::max(expiry_clock_ - session.last_contact_time - extension - options.tick_interval,
+                  Duration::zero());
 }
 
 Duration SessionRegistry::get_expiry_timeout(const SessionRow& row) const {
@@ -291,25 +309,49 @@ Task<Result<ReportRound>> SessionRegistry::begin_round() {
   co_return round;
 }
 
-Task<Result<ListHeldInodesRequest::Response>> SessionRegistry::list_held_inodes(
-    ListHeldInodesRequest request) {
-  for (const auto& [id, session] : sessions_) {
-    const ReportRound round = session.row.is_nfs_client ? settled_round_ : session.reported_round;
-    if (round < request.round) co_return ListHeldInodesRequest::Response();
+std::optional<CollectedReports> SessionRegistry::find_reports(
+    const CollectReportsRequest& request) const {
+  CollectedReports reports;
+  IntervalSet& awaited = reports.awaited_sessions;
+  bool has_new_report = false;
+  for (const Interval& interval : request.awaited_sessions) {
+    bool is_previous_awaited = false;
+    for (auto position = sessions_.lower_bound(SessionId(interval.first));
+         position != sessions_.end() && position->first.value <= interval.last; ++position) {
+      const auto& [id, session] = *position;
+      const bool is_awaited =
+          (session.row.is_nfs_client ? settled_round_ : session.reported_round) < request.round;
+      if (!is_awaited) {
+        has_new_report = true;
+        const auto inodes =
+            std::ranges::equal_range(session.held_inodes, request.inode_shard, {},
+                                     [](InodeId inode) { return get_home_shard(inode); });
+        reports.held_inodes.insert(reports.held_inodes.end(), inodes.begin(), inodes.end());
+      } else if (is_previous_awaited) {
+        awaited.back().last = id.value;
+      } else if (awaited.size() < kMaximumAwaitedIntervalCount) {
+        awaited.push_back({id.value, id.value});
+      } else {
+        return std::nullopt;
+      }
+      is_previous_awaited = is_awaited;
+    }
   }
-  std::vector<InodeId> held;
-  for (const auto& [id, session] : sessions_) {
-    const auto inodes =
-        std::ranges::equal_range(session.held_inodes, request.inode_shard, {},
-                                 [](InodeId inode) { return get_home_shard(inode); });
-    held.insert(held.end(), inodes.begin(), inodes.end());
-  }
+  if (!has_new_report && !awaited.empty()) return std::nullopt;
+  return reports;
+}
+
+Task<Result<CollectReportsRequest::Response>> SessionRegistry::collect_reports(
+    CollectReportsRequest request) {
+  std::optional<CollectedReports> reports = find_reports(request);
+  if (!reports) co_return reports;
+  std::vector<InodeId>& held = reports->held_inodes;
   leader_.get_nfs().get_opens().list_held_inodes(request.inode_shard, held);
   std::ranges::sort(held);
   held.erase(std::ranges::unique(held).begin(), held.end());
   // A deposed leader would not know the sessions that its successor has created.
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
-  co_return held;
+  co_return reports;
 }
 
 Task<Result<std::vector<SessionSummary>>> SessionRegistry::list_sessions(SessionId after) {

@@ -43,7 +43,7 @@ class SessionRegistry {
   Task<Result<ReportRound>> renew_session(KeepAliveRequest request);
   Task<Result<rpc::Empty>> close_session(SessionId session);
   Task<Result<ReportRound>> begin_round();
-  Task<Result<ListHeldInodesRequest::Response>> list_held_inodes(ListHeldInodesRequest request);
+  Task<Result<CollectReportsRequest::Response>> collect_reports(CollectReportsRequest request);
   Task<Result<std::vector<SessionSummary>>> list_sessions(SessionId after);
 
   // These two are parts of a step, after its last read. add_session sets row.creation_time.
@@ -76,6 +76,8 @@ class SessionRegistry {
     // Sorted.
     std::vector<InodeId> held_inodes;
     bool is_ending = false;
+    // In this term.
+    bool has_contacted_leader = false;
   };
 
   struct ClientUsage {
@@ -91,10 +93,13 @@ class SessionRegistry {
   [[nodiscard]] Duration get_expiry_timeout(const SessionRow& row) const;
   [[nodiscard]] Duration get_contact_timeout(const SessionRow& row) const;
   Task<Status> load_idle_times();
+  [[nodiscard]] bool should_log_idle_time(const LiveSession& session) const;
   Task<Status> store_idle_times();
   // A session with a revoked credential has no time left.
   [[nodiscard]] bool has_timed_out(const LiveSession& session) const;
   void advance_settled_round();
+  [[nodiscard]] std::optional<CollectedReports> find_reports(
+      const CollectReportsRequest& request) const;
   Task<Status> end_sessions(std::span<const SessionId> sessions, bool requires_timeout);
 
   ShardLeader& leader_;

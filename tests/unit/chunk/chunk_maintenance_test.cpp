@@ -207,6 +207,46 @@ TEST_F(ChunkMaintenanceTest, WritesThatAPowerCutAbandonedAreFreedWithoutTheSweep
   EXPECT_EQ(sum_segment_bytes(), 0);
 }
 
+TEST_F(ChunkMaintenanceTest, AbandonedWritesBeyondTheCandidateLimitAreFreedWithoutTheSweep) {
+  options_.store.segment_bytes = 10'000;
+  options_.maintenance.candidate_limit = 50;
+  start_cluster(3);
+  simulator_.run_for(1min);
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(is_ok(run_on_node(0, write_content(0, 10'000))));
+  }
+  simulator_.run_for(2min);
+  EXPECT_EQ(sum_segment_bytes(), 0);
+}
+
+TEST_F(ChunkMaintenanceTest, RestartChecksExactlyTheSegmentsWithUndecidedChunks) {
+  options_.store.segment_bytes = 3000;
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 20);
+  simulator_.run_for(1min);
+  simulator_.get_network().isolate_host(*shard_host_);
+  ASSERT_TRUE(is_ok(run_on_node(0, write_content(0, 3000))));
+  simulator_.run_for(2min);
+  for (uint32_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(is_ok(nodes_[index]->index_store->flush_to_disk()));
+    hosts_[index]->cut_power();
+    start_node(index);
+  }
+  simulator_.get_network().heal_partitions();
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_stored_chunks(), 3 * chunks.size());
+  EXPECT_EQ(get_coverage_count("chunk.unchecked_segment_listed"), 3);
+}
+
+TEST_F(ChunkMaintenanceTest, ChunkThatIsHintedWhileNewCountsAsCollectedOnce) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 10);
+  release_chunks(chunks);
+  send_hints(chunks);
+  simulator_.run_for(1min);
+  EXPECT_EQ(nodes_[0]->maintenance.get_counters().collected_chunk_count, chunks.size());
+}
+
 TEST_F(ChunkMaintenanceTest, HintsFreeReleasedChunksAndSpareReferencedOnes) {
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 100);

@@ -260,7 +260,7 @@ TEST_F(ChunkStoreTest, RelocationDoesNotResurrectADeletedChunk) {
   for (const ChunkReference& chunk : write_chunks(10, 100)) {
     std::vector<Task<Status>> tasks;
     tasks.push_back(store_->relocate_chunk(chunk));
-    tasks.push_back(store_->delete_chunks({chunk}));
+    tasks.push_back(delete_chunk(*store_, chunk));
     run_task(wait_for_all(std::move(tasks)));
   }
   EXPECT_EQ(store_->get_usage().chunk_count, 0);

@@ -56,7 +56,7 @@ Task<> write_read_and_delete(ChunkStore& store, uint64_t first_number) {
   for (uint64_t index = 0; index < kChunksPerLoop; ++index) {
     const ChunkReference chunk = make_numbered_chunk(first_number + index);
     Status status = co_await store.write_chunk(chunk, generate_content(chunk.id.nonce, chunk.size));
-    if (status && index % kKeptChunkStride != 0) status = co_await store.delete_chunks({chunk});
+    if (status && index % kKeptChunkStride != 0) status = co_await delete_chunk(store, chunk);
     EXPECT_TRUE(status.has_value());
     co_await expect_kept_chunk(store, first_number + index / 2);
     if (first_number == 0 && index % 20 == 0) co_await compact_all_segments(store);

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "chunk/chunk_store.h"
 #include "chunk/store/segment_format.h"
 #include "runtime/simulated/disk.h"
 
@@ -35,6 +36,11 @@ inline bool corrupt_content(SimulatedDisk& disk, const Bytes& content, size_t of
     if (position != std::string_view::npos) is_found |= disk.corrupt_byte(path, position + offset);
   }
   return is_found;
+}
+
+inline Task<Status> delete_chunk(ChunkStore& store, ChunkReference chunk) {
+  CO_RETURN_IF_ERROR(co_await store.delete_chunks({chunk}));
+  co_return Status();
 }
 
 }  // namespace reelfs::chunk

@@ -42,6 +42,12 @@ class SessionLifecycleTest : public FileClusterTest {
     co_return has_error(co_await session_->get_attributes(inode), ErrorCode::kStaleInode);
   }
 
+  Task<InodeId> create_orphan() {
+    const InodeId inode = co_await create_file();
+    EXPECT_TRUE(is_ok(co_await session_->remove_entry({}, {kRootInode, "file"})));
+    co_return inode;
+  }
+
   static constexpr FileLock kExclusiveLock{.type = LockType::kExclusive};
 };
 
@@ -79,6 +85,18 @@ CO_TEST_F(SessionLifecycleTest, FrequentLeaderChangesDoNotPreventExpiry) {
   co_await change_home_leader(holder, 3, 18s);
   EXPECT_EQ(co_await set_lock(co_await create_silent_session(), inode), false);
   co_await change_home_leader(holder, 2, 18s);
+  EXPECT_EQ(co_await set_lock(co_await create_silent_session(), inode), true);
+}
+
+CO_TEST_F(SessionLifecycleTest, TermsBelowTheContactTimeoutNeitherPreventNorHastenExpiry) {
+  const InodeId inode = co_await create_file();
+  const SessionId holder = co_await create_silent_session();
+  EXPECT_EQ(co_await set_lock(holder, inode), true);
+  co_await change_home_leader(holder, 14, 3s);
+  CO_ASSERT_OK(co_await send_keep_alive(holder));
+  co_await change_home_leader(holder, 14, 3s);
+  EXPECT_EQ(co_await set_lock(co_await create_silent_session(), inode), false);
+  co_await change_home_leader(holder, 20, 3s);
   EXPECT_EQ(co_await set_lock(co_await create_silent_session(), inode), true);
 }
 
@@ -199,6 +217,83 @@ CO_TEST_F(SessionLifecycleTest, ReportOfRoundBeforeUnlinkReleasesNothing) {
   EXPECT_FALSE(co_await is_reclaimed(inode));
   co_await sleep_for(80s);
   EXPECT_TRUE(co_await is_reclaimed(inode));
+}
+
+CO_TEST_F(SessionLifecycleTest, ReportsOutliveLeadersAndReleaseOnlyWhatTheyCover) {
+  const SessionId holder = co_await create_silent_session();
+  const SessionId absent = co_await create_silent_session();
+  co_await sleep_for(5s);
+  const InodeId held = co_await create_orphan();
+  const InodeId unheld = co_await create_orphan();
+  co_await report_rounds(holder, {held}, 10s);
+  const InodeId unreported = co_await create_orphan();
+  for (const ShardId shard : {kRootShard, get_home_shard(holder), kRootShard}) {
+    co_await restart_leader(shard);
+    co_await sleep_for(8s);
+  }
+  EXPECT_FALSE(co_await is_reclaimed(unheld));
+  CO_ASSERT_OK(co_await send_request(CloseSessionRequest{absent}));
+  co_await sleep_for(10s);
+  EXPECT_TRUE(co_await is_reclaimed(unheld));
+  EXPECT_FALSE(co_await is_reclaimed(held));
+  EXPECT_FALSE(co_await is_reclaimed(unreported));
+}
+
+CO_TEST_F(SessionLifecycleTest, InheritedCycleOfSeveralPagesOmitsHeldInodes) {
+  const SessionId holder = co_await create_silent_session();
+  // Until `holder` reports, this orphan's cycle keeps the others for one later cycle.
+  co_await create_orphan();
+  co_await sleep_for(5s);
+  const SessionId absent = co_await create_silent_session();
+  std::vector<InodeId> held;
+  for (int index = 0; index < 2100; ++index) {
+    const InodeId inode = co_await create_orphan();
+    if (index % 10 == 0) held.push_back(inode);
+  }
+  co_await report_rounds(holder, held, 15s);
+  co_await restart_leader(kRootShard);
+  EXPECT_EQ(co_await count_rows(Table::kOrphanPage), 3);
+  CO_ASSERT_OK(co_await send_request(CloseSessionRequest{absent}));
+  co_await sleep_for(15s);
+  EXPECT_EQ(co_await count_rows(Table::kOrphan), held.size());
+  co_await report_rounds(holder, held, 20s);
+  EXPECT_EQ(co_await count_rows(Table::kOrphanPage), 0);
+  EXPECT_EQ(co_await count_rows(Table::kReclamationCycle), 0);
+}
+
+CO_TEST_F(SessionLifecycleTest, RetainedInodeIsNotReclaimedByInheritedCycle) {
+  constexpr std::string_view kOlderRelease = "session.lead_without_reclamation_cycle_log";
+  for (const double older_release_probability : {0, 1}) {
+    const SessionId absent = co_await create_silent_session();
+    const InodeId inode = co_await create_orphan();
+    co_await sleep_for(10s);
+    simulator_.get_hooks().set_path_probability(kOlderRelease, older_release_probability);
+    // Only later cycles wait for this session, as only they would see the hold of an NFS client.
+    const SessionId holder = co_await create_silent_session();
+    co_await restart_leader(kRootShard);
+    CO_ASSERT_OK(co_await get_router().call_leader(kRootShard,
+                                                   metadata::session::RetainInodeRequest{inode}));
+    simulator_.get_hooks().set_path_probability(kOlderRelease, 0);
+    co_await restart_leader(kRootShard);
+    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{absent}));
+    co_await sleep_for(15s);
+    EXPECT_FALSE(co_await is_reclaimed(inode)) << older_release_probability;
+    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{holder}));
+    co_await sleep_for(15s);
+    EXPECT_TRUE(co_await is_reclaimed(inode)) << older_release_probability;
+  }
+}
+
+CO_TEST_F(SessionLifecycleTest, HomeShardOfOlderReleaseReportsHeldInodes) {
+  simulator_.get_hooks().set_path_probability("session.ask_home_shard_of_older_release", 1);
+  const SessionId holder = co_await create_silent_session();
+  const InodeId held = co_await create_orphan();
+  const InodeId unheld = co_await create_orphan();
+  co_await sleep_for(15s);
+  EXPECT_FALSE(co_await is_reclaimed(unheld));
+  co_await report_rounds(holder, {held}, 15s);
+  EXPECT_TRUE(co_await is_reclaimed(unheld));
+  EXPECT_FALSE(co_await is_reclaimed(held));
 }
 
 CO_TEST_F(SessionLifecycleTest, WaitingTestReturnsWhenLockIsReleased) {

@@ -32,7 +32,6 @@ TEST_F(NodeTest, SpaceReturnsWithoutTheSweepAfterPowerCutsLoseHintsAndDeletions)
   simulation::ClusterOptions options = make_options(3);
   options.node.chunks.maintenance.page_chunk_count = 8;
   options.node.chunks.maintenance.sweep_chunks_per_second = 1;
-  options.node.chunks.maintenance.restart_check_chunk_count = 0;
   start_cluster(options);
   for (const Duration delay : {0s, 18s, 30s, 45s}) {
     // The files that stay keep the segments from becoming empty, which would flush the index.

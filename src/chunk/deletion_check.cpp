@@ -1,0 +1,58 @@
+#include "chunk/deletion_check.h"
+
+#include <map>
+#include <set>
+
+#include "chunk/messages.h"
+#include "chunk/peers.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::chunk {
+namespace {
+
+constexpr Duration kDeletionCheckTimeout = 2s;
+
+struct DeletionAnswers {
+  std::set<ChunkReference> answered_chunks;
+  std::set<ChunkReference> undeleted_chunks;
+};
+
+Task<> check_deletions_on_node(rpc::Channel& channel, std::vector<ChunkReference> chunks,
+                               DeletionAnswers& answers) {
+  const auto undeleted_chunks = co_await call_with_one_retry(
+      channel, FindUndeletedChunksRequest{chunks}, kDeletionCheckTimeout);
+  if (undeleted_chunks) {
+    answers.undeleted_chunks.insert(undeleted_chunks->begin(), undeleted_chunks->end());
+  } else if (has_error(undeleted_chunks, ErrorCode::kNotSupported)) {
+    // A node of an older release cannot confirm a deletion. If it loses this hint too, the other
+    // members or its sweep find the chunks.
+    channel.send_message(GarbageHintMessage{chunks});
+  } else {
+    co_return;
+  }
+  answers.answered_chunks.insert(chunks.begin(), chunks.end());
+}
+
+}  // namespace
+
+Task<std::vector<bool>> check_chunk_deletions(ShardRouter& router,
+                                              std::vector<ChunkReference> chunks) {
+  const ClusterMap& map = router.get_map();
+  DeletionAnswers answers;
+  std::vector<Task<>> calls;
+  for (auto& [node, node_chunks] : group_chunks_by_member(map, chunks)) {
+    calls.push_back(
+        check_deletions_on_node(get_maintenance_channel(router.get_endpoint(), map, node),
+                                std::move(node_chunks), answers));
+  }
+  co_await wait_for_all(std::move(calls));
+  std::vector<bool> is_deleted;
+  is_deleted.reserve(chunks.size());
+  for (const ChunkReference& chunk : chunks) {
+    is_deleted.push_back(answers.answered_chunks.contains(chunk) &&
+                         !answers.undeleted_chunks.contains(chunk));
+  }
+  co_return is_deleted;
+}
+
+}  // namespace reelfs::chunk
