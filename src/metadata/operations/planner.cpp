@@ -121,11 +121,9 @@ Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
   const Result<RenameSource> source = co_await leader_.get_router().call_leader(
       shard, PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name},
       kPrepareTimeout);
-  if (!source.has_value()) {
-    // The request may have left an intent, for which the read would wait.
-    attempt_.abandon_id();
-    co_return co_await read_entry(std::move(name));
-  }
+  // A copy of the request may have left an intent, which must not belong to this attempt.
+  if (!source.has_value() || !source->intent) attempt_.abandon_id();
+  if (!source.has_value()) co_return co_await read_entry(std::move(name));
   if (source->intent)
     attempt_.adopt_intent(*source->intent, make_source_steps(shard, name, source->state));
   plan_.add_check(shard, CheckEntry{name, source->state});
