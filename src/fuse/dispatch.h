@@ -24,6 +24,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
                      Arguments... arguments) {
   Request request(state, handle);
   if (state.is_stopping) co_return;
+  state.lookups.record_request(state.kernel.get_request());
   const std::optional<pid_t> caller = find_cancellable_caller(state.kernel.get_request());
   Result<std::shared_ptr<client::Session>> session = state.sessions.find_live_session();
   if (!*session) session = co_await state.sessions.obtain_session();

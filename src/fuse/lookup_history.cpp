@@ -1,7 +1,9 @@
 #include "fuse/lookup_history.h"
 
+#include <linux/fuse.h>
 #include <sys/syscall.h>
 
+#include <cstring>
 #include <sstream>
 
 #include "fuse/calling_thread.h"
@@ -14,61 +16,83 @@ constexpr size_t kThreadsPerGeneration = 16384;
 bool is_rename_call(const std::string& description) {
   int64_t call_number = -1;
   std::istringstream(description) >> call_number;
-#ifdef SYS_rename
-  if (call_number == SYS_rename) return true;
-#endif
-  return call_number == SYS_renameat || call_number == SYS_renameat2;
+  return call_number == SYS_rename || call_number == SYS_renameat || call_number == SYS_renameat2;
 }
 
 }  // namespace
 
+void RecentLookups::add_lookup(Lookup lookup) {
+  // The kernel looks a name up twice if its cached entry is stale.
+  if (last.name != lookup.name) previous = std::move(last);
+  last = std::move(lookup);
+}
+
+ResolvedName RecentLookups::resolve_name(KernelName name) const {
+  for (const Lookup* lookup : {&last, &previous}) {
+    if (lookup->name != name) continue;
+    return {std::move(name), lookup->is_shared_directory ? lookup->inode : InodeId()};
+  }
+  return {std::move(name)};
+}
+
 Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
                                         const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
-  const bool is_retry = take_retry_lookup(thread_id, name) && is_directory;
-  InodeId previous_inode;
-  if (const Lookup* last = find_lookup(thread_id)) {
-    previous_inode = last->name != name ? last->inode : last->previous_inode;
+  ThreadState& thread = obtain_thread(thread_id);
+  thread.lookups.add_lookup({name, attributes.inode, is_directory});
+  const bool repeats_inode = thread.lookups.previous.inode == attributes.inode;
+  std::optional<std::string> retried_call;
+  if (is_directory && thread.retry && thread.retry->name == name.name) {
+    retried_call = thread.retry->system_call;
   }
-  const bool needs_alias = is_retry || (previous_inode == attributes.inode &&
-                                        is_rename_call(co_await read_system_call(thread_id)));
-  if (current_lookups_.size() >= kThreadsPerGeneration)
-    older_lookups_ = std::exchange(current_lookups_, {});
-  current_lookups_[thread_id] = {name, attributes.inode, previous_inode,
-                                 is_directory && !needs_alias};
+  if (!repeats_inode && !retried_call) co_return false;
+  const std::string call = co_await read_system_call(thread_id);
+  const bool needs_alias = call == retried_call || (repeats_inode && is_rename_call(call));
+  if (needs_alias) obtain_thread(thread_id).lookups.last.is_shared_directory = false;
   co_return needs_alias;
 }
 
-std::optional<InodeId> LookupHistory::take_directory(pid_t thread_id, const KernelName& name) {
-  const Lookup* last = find_lookup(thread_id);
-  std::optional<InodeId> directory;
+RecentLookups LookupHistory::take_lookups(pid_t thread_id) {
+  RecentLookups lookups = std::exchange(obtain_thread(thread_id).lookups, {});
   // All threads outside the mount's PID namespace have the id 0.
-  if (thread_id != 0 && last != nullptr && last->is_directory && last->name == name) {
-    directory = last->inode;
+  if (thread_id == 0) return {};
+  return lookups;
+}
+
+Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
+  std::string system_call = co_await read_system_call(thread_id);
+  obtain_thread(thread_id).retry = Retry{std::move(name), std::move(system_call)};
+}
+
+void LookupHistory::record_request(const char* request) {
+  fuse_in_header header = {};
+  std::memcpy(&header, request, sizeof(header));
+  // Auditing and security modules read extended attributes during a walk.
+  if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_READLINK ||
+      header.opcode == FUSE_GETXATTR) {
+    return;
   }
-  current_lookups_.erase(thread_id);
-  older_lookups_.erase(thread_id);
-  retries_.erase(thread_id);
-  return directory;
+  if (ThreadState* thread = find_thread(static_cast<pid_t>(header.pid))) thread->retry.reset();
 }
 
-void LookupHistory::expect_retry(pid_t thread_id, const KernelName& name) {
-  retries_[thread_id] = {name};
-}
-
-const LookupHistory::Lookup* LookupHistory::find_lookup(pid_t thread_id) const {
-  for (const auto* lookups : {&current_lookups_, &older_lookups_}) {
-    const auto position = lookups->find(thread_id);
-    if (position != lookups->end()) return &position->second;
+LookupHistory::ThreadState* LookupHistory::find_thread(pid_t thread_id) {
+  for (auto* threads : {&current_threads_, &older_threads_}) {
+    const auto position = threads->find(thread_id);
+    if (position != threads->end()) return &position->second;
   }
   return nullptr;
 }
 
-bool LookupHistory::take_retry_lookup(pid_t thread_id, const KernelName& name) {
-  const auto retry = retries_.find(thread_id);
-  if (retry == retries_.end() || retry->second.name != name) return false;
-  if (--retry->second.remaining_lookup_count == 0) retries_.erase(retry);
-  return true;
+LookupHistory::ThreadState& LookupHistory::obtain_thread(pid_t thread_id) {
+  if (current_threads_.size() >= kThreadsPerGeneration) {
+    older_threads_ = std::exchange(current_threads_, {});
+  }
+  const auto [position, is_new] = current_threads_.try_emplace(thread_id);
+  if (is_new) {
+    if (auto older = older_threads_.extract(thread_id))
+      position->second = std::move(older.mapped());
+  }
+  return position->second;
 }
 
 }  // namespace reelfs::fuse

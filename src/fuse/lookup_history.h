@@ -4,53 +4,72 @@
 //   callers win the same rename.
 // - After a success it marks the directory that it found as dead, although the cluster may have
 //   deleted another one. Every later call in that directory then fails with ENOENT.
+// - After a rename it moves the directory that it found, although the cluster may have moved
+//   another one. NodeTable must record the kernel's move.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
 #include <optional>
+#include <string>
 
 #include "fuse/node_table.h"
 #include "runtime/task.h"
 
 namespace reelfs::fuse {
 
-// The last successful lookup of each thread.
-class LookupHistory {
- public:
-  // Returns true if the reply must carry a node of its own, which nothing else refers to.
-  Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
-  // Ends the thread's call. Returns the directory that the kernel will mark as dead if the call
-  // deletes `name`, unless its node is one of its own.
-  std::optional<InodeId> take_directory(pid_t thread_id, const KernelName& name);
-  // The thread's call gets ESTALE, and the kernel repeats it once. That attempt finds `name` as a
-  // node of its own, so it needs no condition.
-  void expect_retry(pid_t thread_id, const KernelName& name);
-  void record_failed_lookup(pid_t thread_id) { retries_.erase(thread_id); }
-
- private:
+// The last lookups of two different names by one thread.
+struct RecentLookups {
   struct Lookup {
     KernelName name;
+    // InodeId() if the lookup failed.
     InodeId inode;
-    // What the last lookup of another name found. The kernel may look a destination up twice.
-    InodeId previous_inode;
-    bool is_directory = false;
-  };
-  struct Retry {
-    KernelName name;
-    // The kernel revalidates its entry, and then looks the name up anew. A rename can have that
-    // name twice.
-    int remaining_lookup_count = 4;
+    // The reply carried a directory's node that is no alias.
+    bool is_shared_directory = false;
   };
 
-  [[nodiscard]] const Lookup* find_lookup(pid_t thread_id) const;
-  bool take_retry_lookup(pid_t thread_id, const KernelName& name);
+  void add_lookup(Lookup lookup);
+  // Returns `name` with the result of its lookup.
+  [[nodiscard]] ResolvedName resolve_name(KernelName name) const;
+
+  Lookup last;
+  Lookup previous;
+};
+
+class LookupHistory {
+ public:
+  // Returns true if the reply must carry an alias: a node that nothing else refers to.
+  Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
+  void record_failed_lookup(pid_t thread_id, const KernelName& name) {
+    obtain_thread(thread_id).lookups.add_lookup({name});
+  }
+  // Returns the lookups that preceded the thread's rename or removal, and forgets them.
+  RecentLookups take_lookups(pid_t thread_id);
+  // Must precede an ESTALE, after which the kernel repeats the system call once. That attempt finds
+  // an alias under `name`, so it needs no condition. Its parent directory may be another one.
+  Task<> begin_retry(pid_t thread_id, std::string name);
+  // Ends the caller's retry, unless the kernel's `request` can be part of a path walk.
+  void record_request(const char* request);
+
+ private:
+  struct Retry {
+    std::string name;
+    // The kernel can end the attempt without a request, so a later call must be recognized.
+    std::string system_call;
+  };
+  struct ThreadState {
+    RecentLookups lookups;
+    std::optional<Retry> retry;
+  };
+
+  // The results are valid until the next call of obtain_thread.
+  ThreadState* find_thread(pid_t thread_id);
+  ThreadState& obtain_thread(pid_t thread_id);
 
   // Two generations bound the memory that exited threads occupy.
-  absl::flat_hash_map<pid_t, Lookup> current_lookups_;
-  absl::flat_hash_map<pid_t, Lookup> older_lookups_;
-  absl::flat_hash_map<pid_t, Retry> retries_;
+  absl::flat_hash_map<pid_t, ThreadState> current_threads_;
+  absl::flat_hash_map<pid_t, ThreadState> older_threads_;
 };
 
 }  // namespace reelfs::fuse

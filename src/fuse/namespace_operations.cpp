@@ -44,7 +44,7 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
       co_return Status();
     }
   } else {
-    request.get_state().lookups.record_failed_lookup(request.get_thread_id());
+    request.get_state().lookups.record_failed_lookup(request.get_thread_id(), name);
   }
   co_return co_await reply_with_found_entry(request, name, std::move(attributes));
 }
@@ -73,9 +73,9 @@ Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
                                                  request.get_entry(name)));
 }
 
-Status request_retry(Request& request, const KernelName& name) {
-  request.get_state().lookups.expect_retry(request.get_thread_id(), name);
-  return make_error(ErrorCode::kStaleInode);
+Task<Status> request_retry(Request& request, KernelName name) {
+  co_await request.get_state().lookups.begin_retry(request.get_thread_id(), std::move(name.name));
+  co_return make_error(ErrorCode::kStaleInode);
 }
 
 // Sends a change that deletes the directory `name` only if the kernel has found that one.
@@ -85,18 +85,18 @@ Task<Status> delete_expected_directory(Request& request, KernelName name, Change
       convert_stale_to_not_found(co_await request.get_session()->call(std::move(change)));
   if (reply) co_return Status();
   if (!has_error(reply, ErrorCode::kAlreadyExists)) co_return make_error(reply.error());
-  co_return request_retry(request, name);
+  co_return co_await request_retry(request, std::move(name));
 }
 
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
-  if (const auto directory =
-          request.get_state().lookups.take_directory(request.get_thread_id(), name);
-      directory && kind == RemoveKind::kDirectory) {
+  const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
+  const InodeId directory = lookups.resolve_name(name).directory.value_or(InodeId());
+  if (directory != InodeId() && kind == RemoveKind::kDirectory) {
     co_return co_await delete_expected_directory(
         request, name,
         RemoveExpectedDirectoryRequest{.credentials = request.read_credentials(),
                                        .entry = request.get_entry(name),
-                                       .expected_directory = *directory});
+                                       .expected_directory = directory});
   }
   co_return convert_stale_to_not_found(co_await request.get_session()->remove_entry(
       request.read_credentials(), request.get_entry(name), kind));
@@ -104,27 +104,29 @@ Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
 
 Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
                           unsigned flags) {
-  const auto directory =
-      request.get_state().lookups.take_directory(request.get_thread_id(), destination);
+  const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
+  const InodeId directory = lookups.resolve_name(destination).directory.value_or(InodeId());
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
-  if (directory && mode == RenameMode::kReplace) {
+  if (directory != InodeId() && mode == RenameMode::kReplace) {
     // The name has changed between the kernel's lookups. The rename would succeed and delete
     // nothing.
     if (source.name == destination.name &&
         request.get_inode(source.parent) == request.get_inode(destination.parent))
-      co_return request_retry(request, destination);
+      co_return co_await request_retry(request, destination);
     CO_RETURN_IF_ERROR(co_await delete_expected_directory(
         request, destination,
         ReplaceExpectedDirectoryRequest{.credentials = request.read_credentials(),
                                         .entry = request.get_entry(destination),
                                         .source = request.get_entry(source),
-                                        .expected_directory = *directory}));
+                                        .expected_directory = directory}));
   } else {
     CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
         request.read_credentials(), request.get_entry(source), request.get_entry(destination),
         mode)));
   }
-  request.get_state().nodes.apply_rename(source, destination, mode == RenameMode::kExchange);
+  request.get_state().nodes.apply_rename(lookups.resolve_name(std::move(source)),
+                                         lookups.resolve_name(std::move(destination)),
+                                         mode == RenameMode::kExchange);
   co_return Status();
 }
 

@@ -49,12 +49,12 @@ void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {
   nodes_.erase(id.value);
 }
 
-void NodeTable::apply_rename(const KernelName& source, const KernelName& destination,
+void NodeTable::apply_rename(const ResolvedName& source, const ResolvedName& destination,
                              bool is_exchange) {
-  const std::optional<KernelNodeId> source_id = find_directory(source);
-  const std::optional<KernelNodeId> destination_id = find_directory(destination);
-  if (source_id) attach_directory(*source_id, destination);
-  if (destination_id && is_exchange) attach_directory(*destination_id, source);
+  const std::optional<KernelNodeId> source_id = find_moved_node(source);
+  const std::optional<KernelNodeId> destination_id = find_moved_node(destination);
+  if (source_id) attach_directory(*source_id, destination.name);
+  if (destination_id && is_exchange) attach_directory(*destination_id, source.name);
 }
 
 KernelNode& NodeTable::get_node(KernelNodeId id) {
@@ -77,6 +77,13 @@ std::optional<KernelNodeId> NodeTable::find_file(InodeId inode) const {
 std::optional<KernelNodeId> NodeTable::find_directory(const KernelName& name) const {
   const auto position = directories_by_name_.find(NameKey(name.parent, name.name));
   if (position == directories_by_name_.end()) return std::nullopt;
+  return position->second;
+}
+
+std::optional<KernelNodeId> NodeTable::find_moved_node(const ResolvedName& entry) const {
+  if (!entry.directory) return find_directory(entry.name);
+  const auto position = ids_by_identity_.find(IdentityKey(entry.name.parent, *entry.directory));
+  if (position == ids_by_identity_.end()) return std::nullopt;
   return position->second;
 }
 

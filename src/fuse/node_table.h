@@ -31,6 +31,14 @@ struct KernelName {
   friend bool operator==(const KernelName&, const KernelName&) = default;
 };
 
+// A name of a rename or a removal.
+struct ResolvedName {
+  KernelName name;
+  // The directory that the kernel found under `name`, or InodeId() for a file or an alias. Nothing
+  // if that is unknown.
+  std::optional<InodeId> directory;
+};
+
 struct KernelNode {
   InodeId inode;
   uint64_t lookup_count = 0;
@@ -55,8 +63,8 @@ class NodeTable {
   KernelNodeId add_alias(const KernelName& name, InodeId inode);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
   // Mirrors a rename that the kernel has made itself, so that the moved directories keep their
-  // nodes.
-  void apply_rename(const KernelName& source, const KernelName& destination, bool is_exchange);
+  // nodes. An unknown directory is taken from the last lookup of its name by any thread.
+  void apply_rename(const ResolvedName& source, const ResolvedName& destination, bool is_exchange);
 
   // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
   [[nodiscard]] KernelNode& get_node(KernelNodeId id);
@@ -70,6 +78,7 @@ class NodeTable {
   using NameKey = std::pair<KernelNodeId, std::string>;
 
   [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
+  [[nodiscard]] std::optional<KernelNodeId> find_moved_node(const ResolvedName& entry) const;
   void attach_directory(KernelNodeId id, const KernelName& name);
   void remove_from_indexes(KernelNodeId id, const KernelNode& node);
 

@@ -13,13 +13,17 @@ Task<EncodedReply> plan_directory_attributes(Planner& planner,
   const InodeId directory = request.inode;
   CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot, co_await planner.read_inode(directory));
   InodeRow& row = snapshot.row;
-  if (row.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
   if (request.size) co_return make_error(ErrorCode::kIsDirectory);
   CO_RETURN_IF_ERROR(file::apply_attribute_changes(request, planner.get_leader().get_time(), row));
 
   SetDirectoryAttributes effect{directory, row.permissions};
   if (request.access_time) effect.access_time = row.access_time;
   if (request.modification_time) effect.modification_time = row.modification_time;
+  // A removed directory accepts the change, as on Linux, but has no partition left to update.
+  if (row.link_count == 0) {
+    effect.modification_time.reset();
+    snapshot.partition_shards.clear();
+  }
   planner.get_plan().add_effect(get_home_shard(directory), effect);
   for (const ShardId shard : snapshot.partition_shards) {
     planner.get_plan().add_effect(shard, SetPartitionPermissions{directory, row.permissions});

@@ -38,7 +38,7 @@ TEST_F(NodeTableTest, RemotelyMovedDirectoryGetsNewNodeOnlyUnderAnotherParent) {
 TEST_F(NodeTableTest, LocallyExchangedDirectoriesKeepTheirNodes) {
   const KernelNodeId left = look_up_directory(first_parent_, "left", 20);
   const KernelNodeId right = look_up_directory(second_parent_, "right", 21);
-  nodes_.apply_rename({first_parent_, "left"}, {second_parent_, "right"}, true);
+  nodes_.apply_rename({{first_parent_, "left"}}, {{second_parent_, "right"}}, true);
   EXPECT_EQ(look_up_directory(second_parent_, "right", 20), left);
   EXPECT_EQ(look_up_directory(first_parent_, "left", 21), right);
 }
@@ -46,17 +46,25 @@ TEST_F(NodeTableTest, LocallyExchangedDirectoriesKeepTheirNodes) {
 TEST_F(NodeTableTest, ForgettingReplacedDirectoryKeepsItsSuccessor) {
   const KernelNodeId source = look_up_directory(first_parent_, "source", 20);
   const KernelNodeId replaced = look_up_directory(second_parent_, "target", 21);
-  nodes_.apply_rename({first_parent_, "source"}, {second_parent_, "target"}, false);
+  nodes_.apply_rename({{first_parent_, "source"}}, {{second_parent_, "target"}}, false);
   nodes_.forget_lookups(replaced, 1);
-  nodes_.apply_rename({second_parent_, "target"}, {kRootNode, "final"}, false);
+  nodes_.apply_rename({{second_parent_, "target"}}, {{kRootNode, "final"}}, false);
   EXPECT_EQ(look_up_directory(kRootNode, "final", 20), source);
 }
 
 TEST_F(NodeTableTest, RenameOfFileDoesNotMoveDirectoryThatHadItsName) {
   const KernelNodeId node = look_up_directory(first_parent_, "name", 20);
   nodes_.add_lookup({first_parent_, "name"}, InodeId(21), FileType::kRegular);
-  nodes_.apply_rename({first_parent_, "name"}, {second_parent_, "file"}, false);
+  nodes_.apply_rename({{first_parent_, "name"}}, {{second_parent_, "file"}}, false);
   EXPECT_NE(look_up_directory(second_parent_, "directory", 20), node);
+}
+
+TEST_F(NodeTableTest, RenameMovesTheDirectoryThatItsOwnLookupFound) {
+  const KernelNodeId moved_node = look_up_directory(first_parent_, "name", 20);
+  const KernelNodeId other_node = look_up_directory(first_parent_, "name", 21);
+  nodes_.apply_rename({{first_parent_, "name"}, InodeId(20)}, {{second_parent_, "name"}}, false);
+  EXPECT_EQ(look_up_directory(second_parent_, "name", 20), moved_node);
+  EXPECT_EQ(look_up_directory(first_parent_, "name", 21), other_node);
 }
 
 TEST(PageCacheStateTest, KeepsPagesOnlyAfterConfirmedOpenOfSameVersion) {

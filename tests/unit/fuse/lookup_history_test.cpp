@@ -1,0 +1,54 @@
+#include "fuse/lookup_history.h"
+
+#include <gtest/gtest.h>
+#include <linux/fuse.h>
+
+#include <array>
+#include <bit>
+#include <limits>
+
+#include "support/simulated_test.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// Above every pid_max, so the thread cannot be inspected.
+constexpr pid_t kUninspectableThread = std::numeric_limits<pid_t>::max();
+
+class LookupHistoryTest : public SimulatedTest {
+ protected:
+  Task<bool> look_up_directory(KernelName name, uint64_t inode) {
+    const Attributes attributes{.inode = InodeId(inode), .type = FileType::kDirectory};
+    co_return co_await history_.record_lookup(kUninspectableThread, name, attributes);
+  }
+  void record_request(uint32_t opcode) {
+    const fuse_in_header header{.opcode = opcode, .pid = kUninspectableThread};
+    history_.record_request(std::bit_cast<std::array<char, sizeof(header)>>(header).data());
+  }
+
+  const KernelName name_{kRootNode, "name"};
+  LookupHistory history_;
+};
+
+CO_TEST_F(LookupHistoryTest, RetryOutlastsFailedLookupAndReplacedParent) {
+  co_await history_.begin_retry(kUninspectableThread, name_.name);
+  history_.record_failed_lookup(kUninspectableThread, name_);
+  record_request(FUSE_LOOKUP);
+  EXPECT_TRUE(co_await look_up_directory(name_, 20));
+  EXPECT_TRUE(co_await look_up_directory({KernelNodeId(7), name_.name}, 21));
+  record_request(FUSE_MKDIR);
+  EXPECT_FALSE(co_await look_up_directory(name_, 22));
+}
+
+CO_TEST_F(LookupHistoryTest, FailedLookupReplacesEarlierDirectory) {
+  const KernelName source{kRootNode, "source"};
+  co_await look_up_directory(name_, 20);
+  co_await look_up_directory(source, 21);
+  history_.record_failed_lookup(kUninspectableThread, name_);
+  const RecentLookups lookups = history_.take_lookups(kUninspectableThread);
+  EXPECT_EQ(lookups.resolve_name(source).directory, InodeId(21));
+  EXPECT_EQ(lookups.resolve_name(name_).directory, InodeId());
+}
+
+}  // namespace
+}  // namespace reelfs::fuse
