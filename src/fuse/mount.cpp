@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -9,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "fuse/connection_watchdog.h"
 #include "fuse/daemon.h"
 #include "fuse/dispatch.h"
 #include "runtime/future.h"
@@ -79,12 +81,15 @@ Task<Status> stop_serving(MountState& state) {
 }
 
 // The kernel reads ahead 128 KiB at most, and FUSE can only lower that. Only root can raise it.
-void raise_kernel_read_ahead(const std::string& mount_point) {
-  struct stat root = {};
-  if (stat(mount_point.c_str(), &root) != 0) return;
-  std::ofstream(
-      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(root.st_dev), minor(root.st_dev)))
+void raise_kernel_read_ahead(dev_t device) {
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)))
       << (kMaximumTransferSize >> 10);
+}
+
+Result<dev_t> read_device_number(const std::string& mount_point) {
+  struct stat root = {};
+  if (stat(mount_point.c_str(), &root) != 0) return make_system_error("stat", mount_point);
+  return root.st_dev;
 }
 
 Status serve_mount(const MountOptions& options, const ProcessFactory& create_process,
@@ -97,7 +102,13 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
 
   const Status start_status = run_task_on_loop(loop, start_serving(*state, pthread_self()));
   if (start_status) {
-    raise_kernel_read_ahead(options.mount_point);
+    const Result<dev_t> device = read_device_number(options.mount_point);
+    if (device) raise_kernel_read_ahead(*device);
+    const auto watchdog = device.and_then(ConnectionWatchdog::start_watchdog);
+    if (!watchdog) {
+      spdlog::warn("if this daemon is killed, calls on {} can block until umount -f: {}",
+                   options.mount_point, describe_error(watchdog.error()));
+    }
     report_ready();
     stop_signals.wait_for_signal();
   }

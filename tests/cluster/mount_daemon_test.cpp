@@ -1,0 +1,116 @@
+// The mount's daemon as a process: its death, and its use by a user other than root.
+#include <sys/mman.h>
+#include <sys/mount.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "cluster/mount_semantics_fixture.h"
+#include "runtime/real/wait_until.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+// Returns a thread of the process that has `name` and the state letter `state`, or 0.
+pid_t find_daemon_thread(pid_t process_id, const std::string& name, char state) {
+  for (const auto& thread :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
+    pid_t thread_id = 0;
+    std::string thread_name;
+    char thread_state = 0;
+    std::ifstream(thread.path() / "stat") >> thread_id >> thread_name >> thread_state;
+    if (thread_name == "(" + name + ")" && thread_state == state) return thread_id;
+  }
+  return 0;
+}
+
+// Sends the signal to the daemon's event loop only if an invalidation is waiting uninterruptibly.
+bool send_signal_during_invalidation(pid_t daemon_id, int signal_number) {
+  kill(daemon_id, SIGSTOP);
+  const auto find_stopped_loop = [&] { return find_daemon_thread(daemon_id, "mount", 'T'); };
+  const bool is_sent = wait_until([&] { return find_stopped_loop() != 0; }) &&
+                       find_daemon_thread(daemon_id, "invalidate", 'D') != 0 &&
+                       tgkill(daemon_id, find_stopped_loop(), signal_number) == 0;
+  kill(daemon_id, SIGCONT);
+  return is_sent;
+}
+
+class KilledDaemonTest : public MountSemanticsTest, public testing::WithParamInterface<int> {};
+
+TEST_P(KilledDaemonTest, CallsFailAlthoughAnInvalidationWasWaiting) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir killed
+    ulimit -c 0
+    setsid reelfs mount --config cluster/client.toml --foreground killed >killed.log 2>&1 &
+    echo $! >killed.pid
+    until mountpoint -q killed && grep -qsx "PPid:.$!" /proc/[0-9]*/status; do
+      kill -0 $!
+      sleep 0.05
+    done
+    printf content >killed/file
+  )sh"));
+  // Each lock invalidates the dirty page, which waits for the daemon's reply to the write-back.
+  auto caller = std::async(std::launch::async, [&] {
+    const FileDescriptor file = open_file("killed/file", O_RDWR | O_SYNC);
+    const FileDescriptor zeros(open("/dev/zero", O_RDONLY | O_CLOEXEC));
+    void* mapping = mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get_value(), 0);
+    // A direct store would raise SIGBUS after the abort.
+    while (read(zeros.get_value(), mapping, 1) == 1) {
+      if (lock_range(file, F_SETLK, F_WRLCK) != 0) break;
+    }
+    munmap(mapping, 1);
+  });
+  pid_t daemon_id = 0;
+  ASSERT_TRUE(std::ifstream(get_path("killed.pid")) >> daemon_id);
+  EXPECT_TRUE(wait_until([&] { return send_signal_during_invalidation(daemon_id, GetParam()); }));
+  EXPECT_EQ(caller.wait_for(30s), std::future_status::ready);
+  EXPECT_EQ(umount2(get_path("killed").c_str(), MNT_FORCE | MNT_DETACH), 0);
+}
+
+// SIGSYS dumps core, as a crash does, and has no handler.
+INSTANTIATE_TEST_SUITE_P(Signals, KilledDaemonTest, testing::Values(SIGKILL, SIGSYS));
+
+TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
+  std::ofstream(get_path("as-user")) << R"sh(
+    mkdir first second
+    trap 'fusermount3 -quz first || true; fusermount3 -quz second || true' EXIT
+    for name in first second; do
+      ./reelfs mount --config client.toml $name 2>&1 | diff /dev/null -
+    done
+    # The daemon reads the caller's supplementary groups and system call in /proc.
+    touch first/group/file
+    if touch first/file; then exit 1; fi
+    mkfifo -m 0 first/group/fifo
+    if (: <>first/group/fifo); then test "$(cat /proc/sys/kernel/yama/ptrace_scope)" -gt 0; fi
+    # The lock fails unless the daemon lowers the kernel's size through its own mount point.
+    printf 0123456789 >first/group/file
+    exec 3<first/group/file
+    truncate -s 4 second/group/file
+    flock 3
+    test "$(cat <&3)" = 0123
+    exec 3<&-
+    fusermount3 -u first
+    test ! -e first/group
+  )sh";
+  // udev and systemd prepare a machine in this way. A private mount namespace confines it here.
+  std::ofstream(get_path("prepare-namespace")) << R"sh(
+    mount -t tmpfs -o uid=65534 tmpfs /mnt
+    cp as-user cluster/{client.toml,administrator.*,authority.crt} "$(command -v reelfs)" /mnt
+    cd /mnt
+    chown 65534 ./*
+    mknod -m 666 fuse c 10 229
+    mount --bind fuse /dev/fuse
+    mountpoint -q /sys/fs/fuse/connections || mount -t fusectl fusectl /sys/fs/fuse/connections
+    setpriv --reuid 65534 --regid 65534 --groups 4002 bash -euxo pipefail as-user
+  )sh";
+  EXPECT_TRUE(run_script(R"sh(
+    install -d -g 4002 -m 770 a/group
+    unshare --mount bash -euo pipefail prepare-namespace
+    stat -c 'owner %u:%g, size %s' a/group/file
+  )sh",
+                         "owner 65534:65534, size 4"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
