@@ -5,6 +5,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
+#include "fuse/size_refresh.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -124,8 +125,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setattr = [](fuse_req_t handle, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
-    // See KernelConnection::read_cached_size.
-    if (is_own_thread(fuse_req_ctx(handle)->pid)) {
+    if (is_size_setattr(fuse_req_ctx(handle)->pid, field_mask)) {
       dispatch_request(handle, serve_get_attributes, KernelNodeId(node), false);
       return;
     }

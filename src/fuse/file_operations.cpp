@@ -24,15 +24,17 @@ KernelFileSize& get_file_size(Request& request, KernelNodeId node) {
 }
 
 // Adds the handle, and fills in the fields of `file_info` that the reply to an open carries.
+// The caller sets `file_info.direct_io` if the kernel's size of the file may be wrong.
 void register_handle(Request& request, KernelNodeId node, Credentials credentials,
                      std::unique_ptr<client::OpenFile> file, fuse_file_info& file_info) {
   FileHandle handle{.node = node,
                     .credentials = std::move(credentials),
                     .options = convert_to_open_options(file_info.flags & ~O_TRUNC)};
   PageCacheState& page_cache = get_page_cache(request, node);
+  const bool is_size_wrong = file_info.direct_io != 0;
   // The page cache would split an append at page boundaries, and store it at the wrong offset.
-  handle.bypasses_cache =
-      (file_info.flags & O_APPEND) != 0 && (handle.options.access_mask & kAccessWrite) != 0;
+  handle.bypasses_cache = is_size_wrong || ((file_info.flags & O_APPEND) != 0 &&
+                                            (handle.options.access_mask & kAccessWrite) != 0);
   handle.unconfirmed_refresh = page_cache.begin_open(file->get_opened_attributes().change_counter);
   file_info.keep_cache = handle.unconfirmed_refresh ? 0 : 1;
   file_info.direct_io = handle.bypasses_cache ? 1 : 0;
@@ -41,7 +43,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
-  if ((file_info.flags & O_ACCMODE) != O_WRONLY)
+  if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong)
     get_file_size(request, node).add_readable_handle(id);
   if ((file_info.flags & O_TRUNC) != 0) get_file_size(request, node).record_truncation(0);
 }
@@ -62,8 +64,9 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   Credentials credentials = request.read_credentials();
   CO_ASSIGN_OR_RETURN(auto file,
                       co_await session.open_file(credentials, request.get_inode(node), options));
-  if (!options.truncates && (file_info.flags & O_ACCMODE) != O_WRONLY) {
-    co_await refresh_kernel_file_size(request.get_state(), node, *file);
+  if (!options.truncates && (file_info.flags & O_ACCMODE) != O_WRONLY &&
+      !co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
+    file_info.direct_io = 1;
   }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
   if (fuse_reply_open(request.take_handle(), &file_info) != 0) {

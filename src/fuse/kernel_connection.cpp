@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "fuse/mount_state.h"
-#include "runtime/future.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/real_event_loop.h"
 
@@ -82,16 +81,18 @@ Status KernelConnection::mount_device(const std::string& mount_point,
 }
 
 Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
-  return run_on_worker(invalidation_pool_, [session = session_, node, offset] {
-    fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
-  });
+  const Future<bool> completion =
+      start_work(invalidation_pool_, [session = session_, node, offset] {
+        fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
+      });
+  co_await completion.get_value();
 }
 
 // The kernel raises the size for a store before it copies the data, and ignores a store of no
 // bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
 // overwrite a newer one in a dirty page.
 Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
-  return run_on_worker(invalidation_pool_, [session = session_, node, offset = size - 1] {
+  const auto store_last_byte = [session = session_, node, offset = size - 1] {
     struct {
       fuse_out_header header;
       fuse_notify_store_out store;
@@ -101,13 +102,23 @@ Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
     std::ignore = writev(fuse_session_fd(session), buffers.data(), buffers.size());
     // The store has left a page without content, which a reader would wait for synchronously.
     fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 1);
-  });
+  };
+  std::erase_if(size_raises_, [](const auto& size_raise) { return size_raise.second.is_ready(); });
+  size_raises_.emplace_back(node, start_work(invalidation_pool_, store_last_byte));
+  co_await size_raises_.back().second.get_value();
+}
+
+Task<> KernelConnection::wait_for_size_raises(KernelNodeId node) {
+  const auto started_raises = size_raises_;
+  for (const auto& [raised_node, completion] : started_raises) {
+    if (raised_node == node) co_await completion.get_value();
+  }
 }
 
 Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string path,
                                                                  bool sends_setattr) {
   const auto size = std::make_shared<std::optional<uint64_t>>();
-  co_await run_on_worker(lookup_pool_, [path = std::move(path), sends_setattr, size] {
+  const auto read_size = [path = std::move(path), sends_setattr, size] {
     // A thread that shared the device's descriptor would keep a killed daemon from closing it, and
     // wait for its reply for ever.
     std::thread([&] {
@@ -118,19 +129,20 @@ Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string pat
         *size = attributes.stx_size;
       }
     }).join();
-  });
+  };
+  co_await start_work(lookup_pool_, read_size).get_value();
   co_return *size;
 }
 
 // `work` blocks in the kernel until the event loop has answered other requests.
-Task<> KernelConnection::run_on_worker(WorkerPool& pool, Callback work) {
-  const Future<bool> completion;
+Future<bool> KernelConnection::start_work(WorkerPool& pool, Callback work) {
+  Future<bool> completion;
   ++pending_work_count_;
   pool.submit_work(std::move(work), [this, completion] {
     finish_work();
     completion.set_value(true);
   });
-  co_await completion.get_value();
+  return completion;
 }
 
 void KernelConnection::reply_in_background(fuse_req_t handle, Bytes data) {

@@ -5,10 +5,12 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
 #include "fuse/node_table.h"
+#include "runtime/future.h"
 #include "runtime/process.h"
 #include "runtime/real/poller.h"
 #include "runtime/task.h"
@@ -48,6 +50,8 @@ class KernelConnection {
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
   // the attributes in the replies to earlier requests.
   Task<> raise_file_size(KernelNodeId node, uint64_t size);
+  // Waits for the calls of raise_file_size on `node` that have started, also for cancelled ones.
+  Task<> wait_for_size_raises(KernelNodeId node);
   // Looks up `path` in this mount, and returns the kernel's size of the file without a getattr.
   // With `sends_setattr` it first makes the kernel send one, which the mount answers as a getattr.
   Task<std::optional<uint64_t>> read_cached_size(std::string path, bool sends_setattr);
@@ -58,7 +62,7 @@ class KernelConnection {
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
 
-  Task<> run_on_worker(WorkerPool& pool, Callback work);
+  Future<bool> start_work(WorkerPool& pool, Callback work);
   void finish_work();
   void watch_device();
   void read_requests();
@@ -77,6 +81,7 @@ class KernelConnection {
   uint32_t offered_flags_ = 0;
   size_t pending_work_count_ = 0;
   WaitList work_waiters_;
+  std::vector<std::pair<KernelNodeId, Future<bool>>> size_raises_;
 };
 
 }  // namespace reelfs::fuse

@@ -50,9 +50,10 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
   // The new holder must read what the previous one wrote.
   MountState& state = request.get_state();
   const KernelNode& locked_node = state.nodes.get_node(node);
-  if (locked_node.file_size.has_readable_handle() &&
-      co_await open->session->get_attributes(locked_node.inode)) {
-    co_await refresh_kernel_file_size(state, node, *open->file);
+  if (locked_node.file_size.has_readable_handle()) {
+    // An error leaves the lock held: a release could also end an earlier lock of its owner.
+    CO_RETURN_IF_ERROR(co_await open->session->get_attributes(locked_node.inode));
+    CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state, node, *open->file));
   }
   if (locked_node.page_cache.may_have_pages()) co_await state.kernel.invalidate_pages(node, 0);
   co_return Status();

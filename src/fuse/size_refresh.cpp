@@ -1,37 +1,65 @@
 #include "fuse/size_refresh.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "fuse/file_growth.h"
 
 namespace reelfs::fuse {
 namespace {
 
-constexpr int kMaximumRefreshAttemptCount = 16;
+// An attempt fails only if the size changes again during it, or on a read-only mount.
+constexpr int kMaximumRefreshAttemptCount = 64;
 
-}  // namespace
-
-Task<> refresh_kernel_file_size(MountState& state, KernelNodeId id, const client::OpenFile& file) {
-  // The handle, or the pending open, keeps the node.
-  KernelFileSize& file_size = state.nodes.get_node(id).file_size;
-  const uint64_t start_size = file.get_known_size();
-  file_size.observe_size(start_size);
-  if (!file_size.has_unconfirmed_change()) co_return;
-  const uint64_t change_count = file_size.get_change_count();
+// Returns true once the kernel has been seen with the size of `version`, or a later one.
+Task<bool> send_size_lookups(MountState& state, const KernelFileSize& file_size,
+                             SizeVersion version, const client::OpenFile& file) {
   const std::string path = fmt::format("{}/{:0{}}", state.options.mount_point,
                                        file.get_inode().value, kMaximumNameLength + 1);
   // The kernel ignores the reply to a lookup that overlaps a write, but never that to a setattr.
   // The first attempt omits the setattr, which inotify reports and a read-only mount refuses.
   for (int attempt = 0; attempt < kMaximumRefreshAttemptCount; ++attempt) {
+    const uint64_t start_size = file.get_known_size();
     const auto kernel_size = co_await state.kernel.read_cached_size(path, attempt > 0);
-    if (!kernel_size) co_return;
+    if (file_size.is_confirmed(version)) co_return true;
+    if (!kernel_size) break;
     // The file may keep changing meanwhile.
     const uint64_t size = file.get_known_size();
-    if (*kernel_size >= std::min(start_size, size) && *kernel_size <= size) {
-      file_size.confirm_change(change_count);
-      co_return;
+    if (*kernel_size >= std::min(start_size, size) && *kernel_size <= size) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace
+
+Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
+                                      const client::OpenFile& file) {
+  // The handle, or the pending open, keeps the node.
+  KernelFileSize& file_size = state.nodes.get_node(id).file_size;
+  file_size.observe_size(file.get_known_size());
+  if (file_size.has_unconfirmed_shrink()) co_await state.kernel.wait_for_size_raises(id);
+  const SizeVersion version = file_size.get_version();
+  if (file_size.is_confirmed(version)) co_return Status();
+  if (!co_await send_size_lookups(state, file_size, version, file)) {
+    // A notification needs no mount point, but can only raise the size.
+    const uint64_t size = file.get_known_size();
+    file_size.observe_size(size);
+    if (size > 0 && !file_size.has_unconfirmed_shrink())
+      co_await raise_kernel_file_size(state, id, size);
+    if (file_size.has_unconfirmed_shrink()) {
+      spdlog::warn(
+          "cannot lower the kernel's size of inode {} to {} through the mount point {}; "
+          "opens bypass the page cache, and locks fail until older descriptors are closed",
+          file.get_inode(), size, state.options.mount_point);
+      co_return make_error(ErrorCode::kIoError);
     }
   }
+  file_size.confirm_version(version);
+  co_return Status();
+}
+
+bool is_size_setattr(pid_t thread_id, int field_mask) {
+  return (field_mask & FUSE_SET_ATTR_ATIME_NOW) != 0 && is_own_thread(thread_id);
 }
 
 std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name) {

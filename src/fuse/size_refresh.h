@@ -9,10 +9,14 @@
 
 namespace reelfs::fuse {
 
-// Returns when the kernel's size of the node `id` is that of its open `file`. Must not run
-// in a request for which the kernel holds a lock.
-Task<> refresh_kernel_file_size(MountState& state, KernelNodeId id, const client::OpenFile& file);
+// Makes the kernel's size of the node `id` that of its open `file`. After an error, as when the
+// mount point has been detached and the file has shrunk, reads through the page cache can be wrong.
+// Must not run in a request for which the kernel holds a lock.
+Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
+                                      const client::OpenFile& file);
 
+// True if the setattr comes from refresh_kernel_file_size. It must be answered as a getattr.
+[[nodiscard]] bool is_size_setattr(pid_t thread_id, int field_mask);
 // Returns the file if the lookup of `name` comes from refresh_kernel_file_size.
 [[nodiscard]] std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name);
 Task<Status> serve_size_lookup(Request& request, KernelName name, InodeId inode);

@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "cluster/mount_semantics_fixture.h"
+#include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -136,6 +137,24 @@ TEST_F(MountSemanticsTest, OpenAfterRemoteChangeSeesTheSizeBesideALocalWriter) {
     ASSERT_EQ(ftruncate(remote.get_value(), 1), 0);
     ASSERT_EQ(sendfile(copy.get_value(), open_file("a/file").get_value(), nullptr, 4096), 1);
   }
+}
+
+TEST_F(MountSemanticsTest, MovedMountNeverReadsWithAnOldSize) {
+  ASSERT_TRUE(run_script("mkdir parent"));
+  ASSERT_TRUE(mount_through_node(0, "parent/mount"));
+  FileDescriptor holder = open_file("parent/mount/file");
+  ASSERT_TRUE(run_script("mv parent moved; printf added >>b/file"));
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_EQ(lock_range(holder, F_SETLKW, F_WRLCK), 0);
+  EXPECT_EQ(sendfile(copy.get_value(), holder.get_value(), nullptr, 4096), 5);
+
+  EXPECT_TRUE(run_script("truncate -s 3 b/file"));
+  EXPECT_EQ(lock_range(holder, F_SETLKW, F_WRLCK), EIO);
+  holder = open_file("moved/mount/file");
+  // The kernel releases the first handle asynchronously.
+  EXPECT_TRUE(wait_until([&] { return lock_range(holder, F_SETLKW, F_WRLCK) == 0; }));
+  EXPECT_EQ(read_file_text(holder), "add");
+  EXPECT_TRUE(run_script("mv moved parent"));
 }
 
 TEST_F(MountSemanticsTest, StatLosesNoStoreToAMapping) {
