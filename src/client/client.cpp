@@ -99,12 +99,12 @@ std::optional<ShardId> Client::locate_read(ShardId shard, uint32_t read_hash) {
 }
 
 // A new file is on the shard of its entry, so it reveals a split at no cost.
-void Client::check_prediction(const EntryName& entry, ShardId shard,
+void Client::check_prediction(const CreateRequest& request, ShardId shard,
                               const CreateResponse& response) {
   if (response.was_created && response.attributes.type == FileType::kRegular &&
       get_home_shard(response.attributes.inode) != shard &&
-      locator_.record_misprediction(entry.directory, get_loop().get_time())) {
-    scope_.spawn_task(fetch_layout(entry.directory));
+      locator_.record_misprediction(request.entry.directory, get_loop().get_time())) {
+    scope_.spawn_task(fetch_layout(request.entry.directory));
   }
 }
 

@@ -142,7 +142,11 @@ class Client {
   void count_forwarded_request();
   ShardId locate_entry(const EntryName& entry, bool is_mutation);
   std::optional<ShardId> locate_read(ShardId shard, uint32_t read_hash);
-  void check_prediction(const EntryName& entry, ShardId shard, const CreateResponse& response);
+  // Corrects the routing if `response` shows that `request` did not belong to `shard`.
+  static void check_prediction(const auto& /*request*/, ShardId /*shard*/,
+                               const auto& /*response*/) {}
+  void check_prediction(const CreateRequest& request, ShardId shard,
+                        const CreateResponse& response);
   Task<> fetch_layout(InodeId directory);
   size_t select_first_node(Route& route, CallTraits traits);
 
@@ -207,9 +211,9 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   if constexpr (Mutation<Request>) traits.shard = request.id.prior_owner;
   if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
-  if (*final_reply) proofs_->record_proofs(**final_reply);
-  if constexpr (std::is_same_v<Request, CreateRequest>) {
-    if (*final_reply && traits.shard) check_prediction(request.entry, *traits.shard, **final_reply);
+  if (*final_reply) {
+    proofs_->record_proofs(**final_reply);
+    if (traits.shard) check_prediction(request, *traits.shard, **final_reply);
   }
   co_return std::move(*final_reply);
 }
