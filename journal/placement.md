@@ -107,3 +107,22 @@ nodes added at 20 s:
 
 Carrying a session's silence over a change of leader would be the more general fix. It was not built, because a keep-alive
 would then need a commit.
+
+## Balancing disturbed a cluster that had no need of it
+
+Under `peak` at 250,000/s on [48 simulated nodes](separate-machines.md#why-the-p99-rose-after-40-s), the median node leads 4,300
+requests/s and the busiest 15,500. The balancer minimized a sum of squares, so it took every gain, however far a node was from
+saturation. It moved 237 of 384 leaders and a replica of 173 shards. That lowered the busiest node to 13,700. It also broke up the
+copysets: a lane then had 5.1 followers instead of 2, and the median node sent 19% more packets during the moves and 4% more
+at the end of the load.
+
+| Option | Result |
+|---|---|
+| New rates count only if a node leads 10,000 requests/s beside its busiest shard. **Chosen.** | No move. The publish p99 fell from 27.4 ms to 19.3. |
+| The same for all of a node's requests | Not built: the busiest node would have started all the moves. |
+| Also require an imbalance | Not built: three evenly saturated nodes would have no rates when new nodes join. |
+| Each move must relieve an overloaded node | Not built. Sizes and requests share one weight, so the balancing of sizes would undo such moves. |
+
+The condition is on the change of the balanced rates, and not on each planning round, because it becomes false as soon as the moves
+succeed. **Above the threshold the balancer still moves as much as before.** The threshold is a rate, so nodes that saturate
+below it are balanced by size only.

@@ -220,11 +220,30 @@ At 100,000/s the publishes queued; their 125 sessions suffice only below 125 ms 
 
 The mounts' script of set 5 started before the benchmark's tree existed, so the figure with mounts is from set 3.
 
+## Why the p99 rose after 40 s
+
+It rose from about 50 to about 85 in set 3, and in the second and third runs of set 5. Two things happen then: the balancer
+begins to move shards, and the most popular shot reaches 8,192 entries and splits, after which half of its renames span two shards.
+
+The simulation separates them: 48 nodes and 48 client hosts, `peak` at 250,000/s with 9,500 sessions for 14 s, 0.5 to 2 ms per
+direction, and 15 us per packet at each end. A load interval of 1 s or a split threshold of 900 brings each event forward.
+Each row is one run, without its first two seconds.
+
+| Event | Publish before | After | Change |
+|---|---|---|---|
+| Neither | 16.3 / 19.5 / 20.4 | | |
+| Balancing | 16.4 / 27.4 / 33.1 | 16.3 / 19.3 / 20.3 | [No moves unless a node is overloaded](placement.md#balancing-disturbed-a-cluster-that-had-no-need-of-it) |
+| Two shots split | 16.4 / 27.9 / 51.8 | 16.4 / 25.2 / 54.5 | [The read of the source is its prepare](transactions.md#the-latency-of-a-cross-directory-rename) |
+
+Each raised the p99 by about 40%. The create, the write and a rename within one shard each took two round trips, the client's and
+the commit's, which is the minimum. A publish therefore takes six, or eight with a rename between shards, where it took nine.
+
+The load generator was a third suspect. Its 125 publish sessions were three per event loop, so a due publish could wait for a
+free one: by the Erlang C formula 2% of them at 25 ms per publish, and 8% at 40 ms. Over NFS they queued without bound. Real
+publishes come from thousands of workers, so there are now 1,000 sessions, and the wait is reported as `publish_start_delay`.
+
 ## Open problems
 
-- **The publish p99 worsens after about 40 s of load**, from about 50 to about 85 in set 3, and in the second and third runs of set 5.
-  The balancer begins to move shards then, and the most popular shot splits, after which half of its renames span two shards.
-  The two were not separated, from each other or from the machines.
 - 153,600 sessions on 48 nodes stalled for 15.6 s, and 38,400 for 1.0 to 2.0 s. The first was not diagnosed.
 - At saturation the moves beside `peak` take seconds, and fall below their rate.
 - **Growth first slows a saturated cluster down.** The two old machines that were sampled were 4 to 18% idle meanwhile, and did not wait for their disks, so the

@@ -88,12 +88,17 @@ With 8 callers of the client library, at a round trip of about 0.2 ms:
 | Create | 2 | 1 | 0.99 to 1.05 |
 | Rename between shards: client, source entry, prepare and its replication, commit | 5 | 2 | 2.06 to 2.18 |
 
-**Neither count was reduced.** Two designs were worked out, and their gains are computed from this table:
+Two designs shorten it:
 
-- Letting the source's shard read the entry and log its removal in one request saves a round trip, 6% of the time through
-  a mount. The intent would exist before the POSIX rules have run, so sticky directories, exchanges, hard links and inodes
-  on a third shard each need an exclusion.
-- Logging the coordinator's part while the intents become durable saves a sync, about 20%. It needs a new row, "committed if
+- **Built:** the source's shard reads the entry and logs its removal in one request, which leaves four round trips. The intent
+  exists before the POSIX rules have run. They still run unchanged at the coordinator, and the attempt aborts unless its plan has
+  exactly the prepared steps, so the conditions for this path affect only speed. It applies to the first attempt to give a file
+  a free name, if the source directory is not sticky and no third shard takes part. The coordinator then takes its own locks
+  by wait-die, since it already holds others. A node of an earlier release refuses the method, which costs one round trip.
+  In the [simulation of 48 nodes](separate-machines.md#why-the-p99-rose-after-40-s) with split shots, the rename p99 fell from
+  15.4 ms to 12.4, and the publish p99 from 27.9 to 25.2.
+- **Not built:** logging the coordinator's part while the intents become durable saves a sync, about 20% by this table.
+  It needs a new row, "committed if
   all these intents exist". During a rolling upgrade a replica of 0.1.0 that became leader would ignore that row and abort an
   acknowledged rename, so it first needs a cluster-wide format version.
 
