@@ -1,30 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "raft/log/entry_location_list.h"
 #include "raft/log/log_record.h"
 
 namespace reelfs::raft {
-
-// Counts the segments that the log has used since it was opened. It is not stored.
-using SegmentNumber = uint32_t;
-
-struct EntryLocation {
-  LogIndex index;
-  Term term;
-  SegmentNumber segment = 0;
-  uint32_t payload_offset = 0;
-  uint32_t payload_size = 0;
-  uint32_t payload_checksum = 0;
-  EntryType type = EntryType::kData;
-
-  friend bool operator==(const EntryLocation&, const EntryLocation&) = default;
-};
 
 // The durable state of every group, with the location of each entry. It is rebuilt from the records
 // when the log is opened. Thread-safe.
@@ -49,7 +34,7 @@ class EntryDirectory {
   struct GroupEntries {
     GroupCheckpoint state;
     // Ends at state.last_index. Only during recovery can it start above state.base + 1.
-    std::deque<EntryLocation> locations;
+    EntryLocationList locations;
   };
 
   static Status apply_write(GroupEntries& group, const LogWrite& write, const LogRecord& record,

@@ -74,6 +74,7 @@ RecoveredGroup SegmentedLog::take_recovered_group(ShardId shard) {
   const std::optional<GroupCheckpoint> state = directory_.find_checkpoint(shard);
   REELFS_CHECK(state.has_value(), "the log has no group for shard {}", shard);
   RecoveredGroup group{shard, state->hard_state, state->base};
+  group.entries.reserve(state->last_index.value - state->base.position.index.value);
   for (const EntryLocation& location : directory_.locate_entries(
            shard, state->base.position.index.get_next(), state->last_index, SIZE_MAX)) {
     Entry& entry = group.entries.emplace_back(Entry{location.index, location.term, location.type});
