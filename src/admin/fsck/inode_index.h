@@ -1,7 +1,10 @@
 #pragma once
 
-#include <algorithm>
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "metadata/inode_row.h"
@@ -11,15 +14,10 @@ namespace reelfs::admin::fsck {
 // A compact table of all inodes, sorted by id within each shard.
 class InodeIndex {
  public:
-  struct Inode {
-    [[nodiscard]] FileType get_type() const { return static_cast<FileType>(type); }
-
-    uint64_t counter : kIdCounterBits;
-    uint64_t type : 4;
-    uint64_t link_count : 16;
-    uint32_t entry_count;
-  } __attribute__((packed));
-  static_assert(sizeof(Inode) == 12 && kMaximumLinkCount < UINT16_MAX);
+  struct Counts {
+    uint32_t link_count = 0;
+    uint32_t entry_count = 0;
+  };
 
   // Only directories that have not been removed.
   struct Directory {
@@ -32,55 +30,49 @@ class InodeIndex {
     bool is_on_path = false;
   };
 
-  struct Shard {
-    std::deque<Inode> inodes;
-    std::deque<Directory> directories;
-  };
-
   explicit InodeIndex(size_t shard_count) : shards_(shard_count) {}
 
   // The inodes of one shard are added in ascending order.
-  void add_inode(InodeId id, const metadata::InodeRow& row) {
-    Shard& shard = shards_[get_home_shard(id).value];
-    shard.inodes.push_back({get_counter(id), static_cast<uint64_t>(row.type),
-                            std::min(row.link_count, kMaximumLinkCount + 1), 0});
-    if (row.type == FileType::kDirectory && row.link_count > 0) {
-      shard.directories.push_back({id, row.parent, row.permissions});
-    }
-  }
+  void add_inode(InodeId id, const metadata::InodeRow& row);
+  // Increments the entry count of inode `id`. Returns its type, or std::nullopt if it is unknown.
+  std::optional<FileType> count_entry(InodeId id);
+  bool contains_inode(InodeId id) { return find_inode(id) != nullptr; }
+  [[nodiscard]] bool is_above_known_inodes(InodeId id) const;
+  void visit_inodes(ShardId shard,
+                    absl::FunctionRef<void(InodeId, FileType, Counts)> visitor) const;
 
-  // These two return nullptr if there is no such element.
-  Inode* find_inode(InodeId id) {
-    if (get_home_shard(id).value >= shards_.size()) return nullptr;
-    return find_element(shards_[get_home_shard(id).value].inodes, get_counter(id),
-                        [](const Inode& inode) -> uint64_t { return inode.counter; });
-  }
-  Directory* find_directory(InodeId id) {
-    if (get_home_shard(id).value >= shards_.size()) return nullptr;
-    return find_element(shards_[get_home_shard(id).value].directories, id,
-                        [](const Directory& directory) { return directory.id; });
-  }
-
-  [[nodiscard]] bool is_above_known_inodes(InodeId id) const {
-    if (get_home_shard(id).value >= shards_.size()) return true;
-    const std::deque<Inode>& inodes = shards_[get_home_shard(id).value].inodes;
-    return inodes.empty() || get_counter(id) > inodes.back().counter;
-  }
-
-  // Indexed by ShardId.
-  std::vector<Shard>& get_shards() { return shards_; }
-  static uint64_t get_counter(InodeId id) {
-    return id.value & ((uint64_t{1} << kIdCounterBits) - 1);
-  }
+  // Returns nullptr if there is no such directory.
+  Directory* find_directory(InodeId id);
+  std::deque<Directory>& get_directories(ShardId shard) { return shards_[shard.value].directories; }
 
  private:
-  template <typename Element, typename Key, typename Projection>
-  static Element* find_element(std::deque<Element>& elements, Key key, Projection get_key) {
-    const auto element = std::ranges::lower_bound(elements, key, {}, get_key);
-    return element != elements.end() && get_key(*element) == key ? &*element : nullptr;
-  }
+  static constexpr int kOffsetBits = 10;
+
+  struct Inode {
+    // From the first id of the block.
+    uint16_t offset : kOffsetBits;
+    uint16_t type : 4;
+    // Unless its counts are in overflow_counts_, an inode has one link and at most one entry.
+    uint16_t has_overflow_counts : 1;
+    uint16_t entry_count : 1;
+  };
+  static_assert(sizeof(Inode) == 2);
+
+  struct Block {
+    InodeId first_id;
+    // Not empty.
+    std::vector<Inode> inodes;
+  };
+
+  struct Shard {
+    std::vector<Block> blocks;
+    std::deque<Directory> directories;
+  };
+
+  Inode* find_inode(InodeId id);
 
   std::vector<Shard> shards_;
+  absl::btree_map<InodeId, Counts> overflow_counts_;
 };
 
 }  // namespace reelfs::admin::fsck

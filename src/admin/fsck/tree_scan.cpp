@@ -53,7 +53,7 @@ class TreeScanner {
     check_root();
     for (ShardId shard; shard.value < shard_count; shard = shard.get_next()) {
       check_link_counts(shard);
-      for (InodeIndex::Directory& directory : index_.get_shards()[shard.value].directories) {
+      for (InodeIndex::Directory& directory : index_.get_directories(shard)) {
         check_partition_count(directory);
         check_ancestors(directory);
       }
@@ -91,7 +91,7 @@ class TreeScanner {
     CO_RETURN_IF_ERROR(co_await context_.scan_table<rpc::Empty>(
         shard, Table::kOrphan, 1, [&](std::string_view key, rpc::Empty /*row*/) {
           const InodeId inode = parse_inode(key);
-          if (unlinked_inodes.erase(inode) > 0 || index_.find_inode(inode) == nullptr) return;
+          if (unlinked_inodes.erase(inode) > 0 || !index_.contains_inode(inode)) return;
           add_suspect(DamageKind::kWrongLinkCount, {locate_inode(inode)},
                       "inode {} has links but is queued for reclamation", inode);
         }));
@@ -205,17 +205,16 @@ class TreeScanner {
 
   void check_entry_target(InodeId directory, const metadata::BucketEntry& entry) {
     const InodeId target = entry.target.inode;
-    InodeIndex::Inode* inode = index_.find_inode(target);
-    if (inode == nullptr) {
+    const std::optional<FileType> type = index_.count_entry(target);
+    if (!type) {
       handle_unknown_target(directory, entry);
       return;
     }
-    ++inode->entry_count;
-    if (inode->get_type() != entry.target.type) {
+    if (*type != entry.target.type) {
       add_suspect(DamageKind::kWrongEntryType, {}, "{} has type {}, but inode {} has type {}",
                   describe_entry(directory, entry), static_cast<int>(entry.target.type), target,
-                  static_cast<int>(inode->get_type()));
-    } else if (inode->get_type() == FileType::kDirectory) {
+                  static_cast<int>(*type));
+    } else if (*type == FileType::kDirectory) {
       const InodeIndex::Directory* child = index_.find_directory(target);
       if (child == nullptr || child->parent == directory) return;
       add_suspect(DamageKind::kWrongParent, {locate_inode(target)},
@@ -255,7 +254,7 @@ class TreeScanner {
                   "the root directory does not exist");
       return;
     }
-    ++index_.find_inode(kRootInode)->entry_count;
+    index_.count_entry(kRootInode);
     root->is_visited = true;
     if (root->parent == kRootInode) return;
     add_suspect(DamageKind::kWrongParent, {locate_inode(kRootInode)},
@@ -263,17 +262,13 @@ class TreeScanner {
   }
 
   void check_link_counts(ShardId shard) {
-    for (const InodeIndex::Inode& inode : index_.get_shards()[shard.value].inodes) {
-      const uint32_t link_count = inode.link_count;
-      const uint32_t entry_count = inode.entry_count;
-      const auto id = make_shard_scoped_id<InodeId>(shard, inode.counter);
-      if (link_count == entry_count &&
-          (link_count <= 1 || inode.get_type() != FileType::kDirectory))
-        continue;
+    index_.visit_inodes(shard, [this](InodeId id, FileType type, InodeIndex::Counts counts) {
+      const auto [link_count, entry_count] = counts;
+      if (link_count == entry_count && (link_count <= 1 || type != FileType::kDirectory)) return;
       add_suspect(entry_count == 0 ? DamageKind::kOrphanInode : DamageKind::kWrongLinkCount,
                   {locate_inode(id)}, "inode {} has link count {} and {} entries", id, link_count,
                   entry_count);
-    }
+    });
   }
 
   // Visits each directory once. A missing parent is reported for the entry or the link count.

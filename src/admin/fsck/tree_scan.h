@@ -32,7 +32,8 @@ struct TreeScan {
   uint64_t entry_count = 0;
 };
 
-// Keeps 12 bytes per inode and 32 more per directory in memory.
+// Keeps 2 bytes per inode in memory, 32 more per directory, about 20 more per file with several
+// links, and 32 per range of 1,024 inode numbers that is in use.
 Task<Result<TreeScan>> scan_tree(Context& context);
 
 }  // namespace reelfs::admin::fsck
