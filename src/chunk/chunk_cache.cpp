@@ -24,6 +24,10 @@ void ChunkCache::LruList::insert_entry(Entry entry, size_t capacity_bytes) {
   byte_count_ += entry.charge;
   entries_.push_front(std::move(entry));
   positions_.emplace(entries_.front().id, entries_.begin());
+  evict_entries(capacity_bytes);
+}
+
+void ChunkCache::LruList::evict_entries(size_t capacity_bytes) {
   while (byte_count_ > capacity_bytes) {
     byte_count_ -= entries_.back().charge;
     positions_.erase(entries_.back().id);
@@ -67,6 +71,12 @@ void ChunkCache::insert_chunk(const ChunkId& id, const Bytes& content) {
 size_t ChunkCache::get_byte_count() {
   const std::lock_guard lock(mutex_);
   return cached_.get_byte_count();
+}
+
+void ChunkCache::set_capacity(size_t capacity_bytes) {
+  const std::lock_guard lock(mutex_);
+  capacity_bytes_ = capacity_bytes;
+  cached_.evict_entries(capacity_bytes);
 }
 
 }  // namespace reelfs::chunk

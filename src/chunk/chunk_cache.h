@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/resizable_cache.h"
 #include "chunk/chunk_reference.h"
 
 namespace reelfs::chunk {
@@ -16,7 +17,7 @@ namespace reelfs::chunk {
 // A chunk is admitted when some of its bytes are read a second time while the first read is still
 // in the history. The history covers as many bytes as the cache, so a stream that is read once, or
 // that is larger than the cache, evicts nothing.
-class ChunkCache {
+class ChunkCache final : public ResizableCache {
  public:
   struct Lookup {
     std::optional<Bytes> content;
@@ -29,7 +30,8 @@ class ChunkCache {
   // Records a read of `length` bytes at `offset`.
   Lookup look_up_chunk(const ChunkReference& chunk, uint32_t offset, uint32_t length);
   void insert_chunk(const ChunkId& id, const Bytes& content);
-  [[nodiscard]] size_t get_byte_count();
+  [[nodiscard]] size_t get_byte_count() override;
+  void set_capacity(size_t capacity_bytes) override;
 
  private:
   struct Entry {
@@ -48,6 +50,7 @@ class ChunkCache {
     // Returns nullptr, or the entry after making it the most recent.
     Entry* find_entry(const ChunkId& id);
     void insert_entry(Entry entry, size_t capacity_bytes);
+    void evict_entries(size_t capacity_bytes);
     [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
    private:
@@ -56,7 +59,7 @@ class ChunkCache {
     size_t byte_count_ = 0;
   };
 
-  const size_t capacity_bytes_;
+  size_t capacity_bytes_;
   std::mutex mutex_;
   LruList cached_;
   LruList history_;

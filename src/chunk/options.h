@@ -78,6 +78,7 @@ struct ChunkOptions {
   StoreOptions store;
   ClientOptions client;
   MaintenanceOptions maintenance;
+  // The initial capacity. A server then resizes the cache to the memory that is left.
   size_t cache_bytes = size_t{512} << 20;
 };
 

@@ -6,6 +6,7 @@
 
 #include "server/call_on_loop.h"
 #include "server/data_directory.h"
+#include "server/memory_limiter.h"
 #include "server/nfs_supervisor.h"
 #include "server/node_agent.h"
 
@@ -100,6 +101,12 @@ class AssembledNode final : public Node {
     }
     CO_RETURN_IF_ERROR(open_stores(*manifest));
     const NodeOptions& options = context_.options;
+    if (options.process_memory) {
+      memory_limiter_.emplace(options.cache_bytes, *options.process_memory,
+                              *context_.storage->get_store().get_block_cache(),
+                              context_.chunk_cache);
+      memory_limiter_->start_adjustments(process.create_loop("memory-limit"));
+    }
     if (!options.nfs_addresses.empty()) context_.record_network = options.create_record_network();
     co_await start_lanes(manifest->map);
     agent_.emplace(context_, lanes_);
@@ -160,6 +167,7 @@ class AssembledNode final : public Node {
 
   NodeContext context_;
   EventLoop& first_loop_;
+  std::optional<MemoryLimiter> memory_limiter_;
   std::vector<LaneSlot> lanes_;
   std::optional<NodeAgent> agent_;
   std::optional<NfsSupervisor> nfs_supervisor_;

@@ -10,6 +10,7 @@
 #include "failover/options.h"
 #include "metadata/options.h"
 #include "rpc/endpoint.h"
+#include "runtime/process_memory.h"
 #include "runtime/record_network.h"
 #include "storage/node_storage.h"
 #include "topology/cluster_map.h"
@@ -29,8 +30,11 @@ struct NodeOptions {
   // or storage::open_simulated_store.
   std::function<Result<std::unique_ptr<storage::KeyValueStore>>()> open_store;
 
-  // The metadata cache. Pass the same value to open_rocksdb_store.
+  // The node's memory. Pass the same value to open_rocksdb_store.
   size_t cache_bytes = storage::kDefaultCacheBytes;
+  // If set, the caches are resized to keep the whole process within cache_bytes. That requires a
+  // store with a block cache, and a process that runs nothing else.
+  std::shared_ptr<ProcessMemory> process_memory;
   Duration write_back_delay = storage::StorageOptions().write_back_delay;
   raft::LogOptions log;
   chunk::ChunkOptions chunks;

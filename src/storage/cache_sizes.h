@@ -5,11 +5,11 @@
 
 namespace reelfs::storage {
 
-// The division of a node's configured metadata cache size.
+// The division of a node's configured memory.
 struct CacheSizes {
   // On a full disk, the log's space reserve must suffice to flush all memtables.
   static constexpr size_t kMaximumMemtableBytes = size_t{192} << 20;
-  // Left for the index of the Raft log's entries, and for the buffers of compactions and requests.
+  // Left for the program and for the recovery of the Raft log.
   static constexpr size_t kMaximumOverheadBytes = size_t{128} << 20;
 
   static constexpr CacheSizes divide_cache(size_t cache_bytes) {
@@ -20,6 +20,7 @@ struct CacheSizes {
             eighth};
   }
 
+  // The initial capacity. A server then resizes the block cache to the memory that is left.
   size_t block_cache_bytes = 0;
   size_t memtable_bytes = 0;
   // The following two are totals over all lanes.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/resizable_cache.h"
 #include "base/result.h"
 #include "storage/row.h"
 
@@ -76,6 +77,8 @@ class KeyValueStore {
   // Makes the batches committed before this call durable. May be retried after kNoSpace.
   virtual Status flush_to_disk() = 0;
   virtual uint64_t estimate_byte_count(std::string_view begin, std::string_view end) = 0;
+  // Returns nullptr if the store has none.
+  virtual ResizableCache* get_block_cache() { return nullptr; }
 };
 
 }  // namespace reelfs::storage

@@ -13,6 +13,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/prefetching_table_factory.h"
+#include "storage/range_deletion_collector.h"
 
 namespace reelfs::storage {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 constexpr int kMemtableCount = 4;
 constexpr size_t kMinimumMemtableBytes = size_t{1} << 20;
 constexpr double kBloomBitsPerKey = 10;
+// Bounds the time that loading indexes and filters adds to a restart.
+constexpr Duration kStartupPrefetchTimeout = 3s;
 // Larger values are stored in blob files, which compactions of small rows do not rewrite.
 constexpr uint64_t kMinimumBlobSize = 4096;
 // A cache-only scan that meets more tombstones than this is repeated on a worker.
@@ -75,15 +79,15 @@ rocksdb::BlockBasedTableOptions make_table_options(const CacheSizes& sizes) {
   return table;
 }
 
-rocksdb::Options make_database_options(const CacheSizes& sizes) {
-  const rocksdb::BlockBasedTableOptions table = make_table_options(sizes);
+rocksdb::Options make_database_options(const CacheSizes& sizes,
+                                       const rocksdb::BlockBasedTableOptions& table) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.avoid_flush_during_shutdown = true;
   // Iterators are destroyed on event loops, which must not delete files.
   options.avoid_unnecessary_blocking_io = true;
   options.allow_fallocate = false;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.table_factory = make_prefetching_table_factory(table, kStartupPrefetchTimeout);
   options.write_buffer_size =
       std::max(sizes.memtable_bytes / kMemtableCount, kMinimumMemtableBytes);
   options.max_write_buffer_number = kMemtableCount;
@@ -97,6 +101,8 @@ rocksdb::Options make_database_options(const CacheSizes& sizes) {
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindowRows, kTombstoneWindowTrigger,
                                                     kTombstoneFileRatio));
+  options.table_properties_collector_factories.push_back(
+      std::make_shared<RangeDeletionCollectorFactory>());
   options.max_background_jobs = 4;
   options.bytes_per_sync = kBytesPerSync;
   options.strict_bytes_per_sync = true;
@@ -191,9 +197,21 @@ class RocksDbSnapshot final : public KeyValueSnapshot {
   const rocksdb::Snapshot* snapshot_;
 };
 
+class RocksDbBlockCache final : public ResizableCache {
+ public:
+  explicit RocksDbBlockCache(std::shared_ptr<rocksdb::Cache> cache) : cache_(std::move(cache)) {}
+
+  size_t get_byte_count() override { return cache_->GetUsage(); }
+  void set_capacity(size_t capacity_bytes) override { cache_->SetCapacity(capacity_bytes); }
+
+ private:
+  std::shared_ptr<rocksdb::Cache> cache_;
+};
+
 class RocksDbStore final : public KeyValueStore {
  public:
-  explicit RocksDbStore(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+  RocksDbStore(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> block_cache)
+      : database_(std::move(database)), block_cache_(std::move(block_cache)) {}
 
   Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override {
     rocksdb::PinnableSlice value;
@@ -234,6 +252,8 @@ class RocksDbStore final : public KeyValueStore {
     return status.ok() ? byte_count : 0;
   }
 
+  ResizableCache* get_block_cache() override { return &block_cache_; }
+
  private:
   Result<std::optional<Bytes>> get_value_by_scan(std::string_view key) {
     const ScanRequest request{std::string(key), get_successor_key(key), 1};
@@ -243,17 +263,20 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::shared_ptr<rocksdb::DB> database_;
+  RocksDbBlockCache block_cache_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
                                                           size_t cache_bytes) {
+  const CacheSizes sizes = CacheSizes::divide_cache(cache_bytes);
+  const rocksdb::BlockBasedTableOptions table = make_table_options(sizes);
   rocksdb::DB* database = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(
-      make_database_options(CacheSizes::divide_cache(cache_bytes)), directory, &database);
+  const rocksdb::Status status =
+      rocksdb::DB::Open(make_database_options(sizes, table), directory, &database);
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
-  return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database));
+  return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database), table.block_cache);
 }
 
 }  // namespace reelfs::storage

@@ -9,7 +9,7 @@
 namespace reelfs::storage {
 
 // Opens or creates a RocksDB database in `directory`, a path of the host's file system.
-// `cache_bytes` is the node's whole metadata cache size; see CacheSizes. The write-ahead log is
+// `cache_bytes` is the node's whole configured memory; see CacheSizes. The write-ahead log is
 // off and closing does not flush, so a clean shutdown and a crash recover in the same way.
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
                                                           size_t cache_bytes = kDefaultCacheBytes);

@@ -63,7 +63,7 @@ void add_cluster_command(CLI::App& app) {
       ->check(CLI::Range(size_t{1}, kMaximumLocalNodeCount));
   start.add_option("--base-port", options.base_port, "The first of three ports per node")
       ->check(CLI::Range(1, UINT16_MAX));
-  start.add_option("--cache-size-mib", options.cache_size_mib, "The metadata cache of each node")
+  start.add_option("--cache-size-mib", options.cache_size_mib, "The memory of each node")
       ->check(CLI::Range(16, 1 << 20));
   add_specification_options(start, options.specification);
 

@@ -8,6 +8,7 @@
 #include "cli/local_files.h"
 #include "cli/monitoring/monitoring_server.h"
 #include "runtime/real/blocked_signals.h"
+#include "runtime/real/linux_process_memory.h"
 #include "server/node.h"
 
 namespace reelfs::cli {
@@ -47,6 +48,7 @@ Status run_server(const std::string& config_path) {
     ASSIGN_OR_RETURN(config.node.failover.host_network,
                      failover::open_linux_network(config.floating_interface));
   }
+  ASSIGN_OR_RETURN(config.node.process_memory, open_process_memory());
   const BlockedSignals signals{SIGINT, SIGTERM};
   ASSIGN_OR_RETURN(const auto process, RealProcess::create(config.process));
   spdlog::info("starting reelfs {} as node {} of cluster {:016x} at {}", REELFS_VERSION,

@@ -51,5 +51,13 @@ TEST(ChunkCacheTest, EvictsTheLeastRecentChunkAtCapacity) {
   EXPECT_FALSE(read_through_cache(cache, 1));
 }
 
+TEST(ChunkCacheTest, LowerCapacityEvictsAtOnce) {
+  ChunkCache cache(kCacheCapacity);
+  for (const uint64_t nonce : {1, 1, 2, 2, 3, 3}) read_through_cache(cache, nonce);
+  cache.set_capacity(kCachedChunkSize * 3 / 2);
+  EXPECT_LT(cache.get_byte_count(), 2 * kCachedChunkSize);
+  EXPECT_TRUE(read_through_cache(cache, 3));
+}
+
 }  // namespace
 }  // namespace reelfs::chunk

@@ -3,6 +3,7 @@
 #include <map>
 #include <thread>
 
+#include "runtime/real/wait_until.h"
 #include "storage/rocksdb_store.h"
 #include "storage/shard_layout.h"
 #include "storage/simulated_store.h"
@@ -91,6 +92,51 @@ TEST(RocksDbStoreTest, ConcurrentBatchesEraseRangesAndRows) {
   }
   threads.clear();
   EXPECT_EQ(convert_page(store->scan_rows({"", "\xff"}, ReadMode::kBlocking)).size(), 0);
+}
+
+// A store whose rows are below level 0. Their keys start with "a".
+class CompactedStoreTest : public testing::Test {
+ protected:
+  static constexpr int kRowCount = 20'000;
+
+  // The second table has only tombstones, so it is merged with the first one at once.
+  void SetUp() override {
+    const auto insertions = store_->create_batch();
+    const auto erasures = store_->create_batch();
+    for (int index = 0; index < kRowCount; ++index) {
+      insertions->put_value(fmt::format("a{:08}", index), "value");
+      insertions->put_value(fmt::format("b{:08}", index), "value");
+      erasures->erase_row(fmt::format("b{:08}", index));
+    }
+    for (KeyValueBatch* batch : {insertions.get(), erasures.get()}) {
+      ASSERT_TRUE(is_ok(batch->commit_writes()));
+      ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+    }
+    ASSERT_TRUE(wait_until([&] { return store_->estimate_byte_count("b", "c") == 0; }));
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<KeyValueStore> store_ = open_rocksdb_store(directory_.get_path()).value();
+};
+
+TEST_F(CompactedStoreTest, OpeningLoadsTheFilters) {
+  store_.reset();
+  store_ = open_rocksdb_store(directory_.get_path()).value();
+  int miss_count = 0;
+  for (int index = 0; index < kRowCount; ++index) {
+    const std::string absent_key = fmt::format("a{:08}-absent", index);
+    if (has_error(store_->get_value(absent_key, ReadMode::kCacheOnly), kCacheMissCode))
+      ++miss_count;
+  }
+  EXPECT_LT(miss_count, kRowCount / 20);
+}
+
+TEST_F(CompactedStoreTest, ErasedRangeReturnsItsSpaceWithoutFurtherWrites) {
+  const auto batch = store_->create_batch();
+  batch->erase_range("a", "b");
+  ASSERT_TRUE(is_ok(batch->commit_writes()));
+  ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+  EXPECT_TRUE(wait_until([&] { return store_->estimate_byte_count("", "z") == 0; }));
 }
 
 TEST_P(KeyValueStoreTest, ScanStopsAtEachLimit) {
