@@ -40,10 +40,9 @@ Task<Result<CollectReportsRequest::Response>> fetch_reports(ShardRouter& router,
 
 Task<Status> OrphanReclaimer::run_cycles() {
   CO_ASSIGN_OR_RETURN(ReclamationCycle inherited_cycle, co_await cycle_log_.load_cycle());
-  // The next leader continues the cycle only if this term has stored it.
-  if (!inherited_cycle.orphans.empty()) {
-    CO_RETURN_IF_ERROR(co_await cycle_log_.store_cycle(inherited_cycle));
-  }
+  // The inodes that earlier leaders retained are unknown, but their holds are logged, and every
+  // answer of a home shard includes those. No session has the id 0, so it answers at once.
+  await_other_home_shards(inherited_cycle, {.round = ReportRound(), .sessions = {Interval()}});
   CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(inherited_cycle), /*is_logged=*/true));
   while (true) {
     while (!has_new_orphans_ && !has_held_orphans_) co_await orphan_waiter_.wait();
@@ -54,10 +53,19 @@ Task<Status> OrphanReclaimer::run_cycles() {
     retained_inodes_.clear();
     ReclamationCycle cycle;
     CO_ASSIGN_OR_RETURN(cycle.orphans, co_await list_orphans());
-    for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home) {
-      cycle.awaited_reports.push_back({.home_shard = ShardId(home), .sessions = {kAllValues}});
-    }
+    await_other_home_shards(cycle, {.sessions = {kAllValues}});
     CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(cycle), is_logged));
+  }
+}
+
+void OrphanReclaimer::await_other_home_shards(ReclamationCycle& cycle,
+                                              AwaitedReports reports) const {
+  for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home) {
+    reports.home_shard = ShardId(home);
+    if (std::ranges::count(cycle.awaited_reports, reports.home_shard,
+                           &AwaitedReports::home_shard) == 0) {
+      cycle.awaited_reports.push_back(reports);
+    }
   }
 }
 
@@ -84,7 +92,6 @@ Task<Result<rpc::Empty>> OrphanReclaimer::retain_inode(InodeId inode) {
         ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
         if (row.link_count == 0) {
           retained_inodes_.insert(inode);
-          cycle_log_.invalidate_cycle(view);
           notify_orphan_added();
         }
         return rpc::Empty();

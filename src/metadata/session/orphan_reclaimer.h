@@ -36,6 +36,8 @@ class OrphanReclaimer {
 
  private:
   Task<Result<std::vector<InodeId>>> list_orphans();
+  // Adds a copy of `reports` for each home shard that `cycle` does not await.
+  void await_other_home_shards(ReclamationCycle& cycle, AwaitedReports reports) const;
   Task<Status> finish_cycle(ReclamationCycle cycle, bool is_logged);
   // Asks every awaited home shard once. Returns whether `cycle` has changed.
   Task<bool> poll_home_shards(ReclamationCycle& cycle);

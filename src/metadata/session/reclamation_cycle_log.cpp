@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kOrphansPerStoredPage = 1024;
 
 struct ReclamationCycleRow {
-  Term term;
   // Later pages are left from a longer list.
   uint64_t page_count = 0;
   std::vector<AwaitedReports> awaited_reports;
@@ -25,17 +24,12 @@ uint64_t count_orphan_pages(size_t orphan_count) {
 
 Task<Result<ReclamationCycle>> ReclamationCycleLog::load_cycle() {
   ReclamationCycle cycle;
-  is_disabled_ = should_force_path("session.lead_without_reclamation_cycle_log");
-  if (is_disabled_) co_return cycle;
   CO_ASSIGN_OR_RETURN(const auto pages, co_await leader_.scan_table(Table::kOrphanPage));
   page_count_ = pages.size();
   if (pages.empty()) co_return cycle;
   CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kReclamationCycle));
   if (rows.empty()) co_return cycle;
   auto row = storage::decode_row<ReclamationCycleRow>(rows.front().value);
-  // A leader of an older release answers a RetainInodeRequest without invalidating the cycle.
-  if (row.term != leader_.get_leadership().get_previous_leader_term()) co_return cycle;
-
   record_coverage("session.reclamation_cycle_inherited");
   for (const storage::Row& page : std::span(pages).first(row.page_count)) {
     const auto orphans = storage::decode_row<std::vector<InodeId>>(page.value);
@@ -46,16 +40,13 @@ Task<Result<ReclamationCycle>> ReclamationCycleLog::load_cycle() {
 }
 
 Task<Status> ReclamationCycleLog::store_cycle(const ReclamationCycle& cycle) {
-  if (is_disabled_) co_return Status();
   // The pages come first: no session may leave the row while they list an inode that it holds.
   if (cycle.orphans.size() != stored_orphan_count_) {
     CO_RETURN_IF_ERROR(co_await store_orphans(cycle.orphans));
   }
-  storage::Leadership& leadership = leader_.get_leadership();
-  const ReclamationCycleRow row{leadership.get_term(), count_orphan_pages(cycle.orphans.size()),
-                                cycle.awaited_reports};
-  co_return co_await leadership.evaluate_step([&](storage::View& view) {
-    if (!is_invalidated_) view.put_row(Key(Table::kReclamationCycle), row);
+  const ReclamationCycleRow row{count_orphan_pages(cycle.orphans.size()), cycle.awaited_reports};
+  co_return co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
+    view.put_row(Key(Table::kReclamationCycle), row);
     return Status();
   });
 }
@@ -82,14 +73,8 @@ Task<Status> ReclamationCycleLog::erase_cycle() {
     if (page_count_ > 0) view.erase_row(Key(Table::kReclamationCycle));
     while (page_count_ > 0) view.erase_row(Key(Table::kOrphanPage, --page_count_));
     stored_orphan_count_ = 0;
-    is_invalidated_ = false;
     return Status();
   });
-}
-
-void ReclamationCycleLog::invalidate_cycle(storage::View& view) {
-  if (!is_disabled_) view.erase_row(Key(Table::kReclamationCycle));
-  is_invalidated_ = true;
 }
 
 }  // namespace reelfs::metadata::session

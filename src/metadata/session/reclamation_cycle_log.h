@@ -6,7 +6,6 @@
 #include "metadata/session/interval_set.h"
 #include "protocol/session_operations.h"
 #include "runtime/task.h"
-#include "storage/view.h"
 
 namespace reelfs::metadata {
 class ShardLeader;
@@ -36,14 +35,11 @@ class ReclamationCycleLog {
  public:
   explicit ReclamationCycleLog(ShardLeader& leader) : leader_(leader) {}
 
-  // Returns the cycle of the previous leader, or one without orphans. Called first.
+  // Returns the cycle of an earlier leader, or one without orphans. Called first.
   Task<Result<ReclamationCycle>> load_cycle();
   // Does not wait for the commit. Until erase_cycle, `cycle.orphans` may only shrink.
   Task<Status> store_cycle(const ReclamationCycle& cycle);
   Task<Status> erase_cycle();
-  // Part of a step. No later leader continues the current cycle, and store_cycle has no effect
-  // until erase_cycle. Reads no row.
-  void invalidate_cycle(storage::View& view);
 
  private:
   Task<Status> store_orphans(const std::vector<InodeId>& orphans);
@@ -52,9 +48,6 @@ class ReclamationCycleLog {
   // The orphan pages that exist. They exist whenever the cycle's row does.
   uint64_t page_count_ = 0;
   size_t stored_orphan_count_ = 0;
-  bool is_invalidated_ = false;
-  // The simulation's model of an older release.
-  bool is_disabled_ = false;
 };
 
 }  // namespace reelfs::metadata::session

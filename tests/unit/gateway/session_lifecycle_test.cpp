@@ -261,29 +261,6 @@ CO_TEST_F(SessionLifecycleTest, InheritedCycleOfSeveralPagesOmitsHeldInodes) {
   EXPECT_EQ(co_await count_rows(Table::kReclamationCycle), 0);
 }
 
-CO_TEST_F(SessionLifecycleTest, RetainedInodeIsNotReclaimedByInheritedCycle) {
-  constexpr std::string_view kOlderRelease = "session.lead_without_reclamation_cycle_log";
-  for (const double older_release_probability : {0, 1}) {
-    const SessionId absent = co_await create_silent_session();
-    const InodeId inode = co_await create_orphan();
-    co_await sleep_for(10s);
-    simulator_.get_hooks().set_path_probability(kOlderRelease, older_release_probability);
-    // Only later cycles wait for this session, as only they would see the hold of an NFS client.
-    const SessionId holder = co_await create_silent_session();
-    co_await restart_leader(kRootShard);
-    CO_ASSERT_OK(co_await get_router().call_leader(kRootShard,
-                                                   metadata::session::RetainInodeRequest{inode}));
-    simulator_.get_hooks().set_path_probability(kOlderRelease, 0);
-    co_await restart_leader(kRootShard);
-    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{absent}));
-    co_await sleep_for(15s);
-    EXPECT_FALSE(co_await is_reclaimed(inode)) << older_release_probability;
-    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{holder}));
-    co_await sleep_for(15s);
-    EXPECT_TRUE(co_await is_reclaimed(inode)) << older_release_probability;
-  }
-}
-
 CO_TEST_F(SessionLifecycleTest, HomeShardOfOlderReleaseReportsHeldInodes) {
   simulator_.get_hooks().set_path_probability("session.ask_home_shard_of_older_release", 1);
   const SessionId holder = co_await create_silent_session();

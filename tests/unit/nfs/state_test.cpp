@@ -1,4 +1,6 @@
 // Opens, locks and leases, also as native clients see them.
+#include "metadata/nfs/messages.h"
+#include "metadata/session/messages.h"
 #include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
@@ -139,6 +141,33 @@ TEST_F(NfsState, OpenKeepsAnUnlinkedFileUntilItIsClosed) {
   nfs_.close_file(file);
   keep_session_alive(20s);
   EXPECT_FALSE(does_inode_exist(file.state.inode));
+}
+
+TEST_F(NfsState, OpenLoggedDuringReclamationKeepsItsFileAcrossALeaderChange) {
+  // This session keeps the cycle waiting after the NFS client's home shard has answered.
+  SessionId absent = native_.send_copy(CreateSessionRequest()).value().session;
+  while (get_home_shard(absent) == get_home_shard(nfs_.client)) {
+    ASSERT_TRUE(is_ok(native_.send_copy(CloseSessionRequest{absent})));
+    absent = native_.send_copy(CreateSessionRequest()).value().session;
+  }
+  const InodeId inode = native_.create_file(kRootInode, "file");
+  ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, {kRootInode, "file"}))));
+  keep_session_alive(20s);
+
+  ShardRouter& router = cluster_.get_admin_connection().get_router();
+  const RequestId id{nfs_.client, SlotIndex(kMaximumSlotCount - 1), SequenceNumber(1)};
+  ASSERT_TRUE(is_ok(simulator_.run_task(router.call_leader(
+      get_home_shard(nfs_.client), metadata::nfs::AddOpenRequest{id, inode, {}, {.access = 1}}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(
+      router.call_leader(kRootShard, metadata::session::RetainInodeRequest{inode}))));
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+    cluster_.get_host(node).kill_process();
+  }
+  restart_dead_nodes();
+  ASSERT_TRUE(is_ok(native_.send_copy(CloseSessionRequest{absent})));
+  keep_session_alive(40s);
+  EXPECT_GT(get_coverage("session.reclamation_cycle_inherited"), 0);
+  EXPECT_TRUE(does_inode_exist(inode));
 }
 
 TEST_F(NfsState, SequenceRenewsTheLease) {
