@@ -14,6 +14,10 @@
 namespace reelfs::chunk {
 namespace {
 
+constexpr Duration kTruncationPause = 2ms;
+// The remaining segments are then removed whole, so that removal keeps up with any rate of writes.
+constexpr Duration kTruncationTimeout = 10s;
+
 // A thread-safe list that drops what does not fit.
 class BoundedChunkList {
  public:
@@ -52,18 +56,32 @@ struct ChunkStore::Components {
   template <typename Reader>
   std::invoke_result_t<Reader, File&, const ChunkLocation&> read_location(
       const ChunkReference& chunk, Reader read_file) {
-    std::optional<SegmentId> missing_segment;
-    while (true) {
-      ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location, index.find_location(chunk));
-      if (!location || location->size != chunk.size) return make_error(ErrorCode::kNotFound);
-      if (location->segment == missing_segment) {
-        return make_error(ErrorCode::kCorruptData, "chunk segment {} is missing", *missing_segment);
+    ASSIGN_OR_RETURN(std::optional<ChunkLocation> location, index.find_location(chunk));
+    while (location && location->size == chunk.size) {
+      auto result =
+          files.open_segment(location->segment).and_then([&](const std::shared_ptr<File>& file) {
+            return read_file(*file, *location);
+          });
+      if (result) return result;
+      // Compaction may have moved the chunk, and truncated or removed the segment, since the
+      // lookup.
+      const SegmentId segment = location->segment;
+      ASSIGN_OR_RETURN(location, index.find_location(chunk));
+      if (!location || location->segment != segment) continue;
+      if (!has_error(result, ErrorCode::kNotFound)) return result;
+      return make_error(ErrorCode::kCorruptData, "chunk segment {} is missing", segment);
+    }
+    return make_error(ErrorCode::kNotFound);
+  }
+
+  Task<> truncate_segments(const std::vector<SegmentId>& segments) {
+    const TimePoint deadline = get_loop().get_time() + kTruncationTimeout;
+    for (const SegmentId segment : segments) {
+      const auto shrink_segment = [this, segment] { return reclaimer->shrink_segment(segment); };
+      while (get_loop().get_time() < deadline &&
+             (co_await run_blocking(maintenance_pool, shrink_segment)).value_or(false)) {
+        co_await sleep_for(kTruncationPause);
       }
-      Result<std::shared_ptr<File>> file = files.open_segment(location->segment);
-      if (file) return read_file(**file, *location);
-      if (!has_error(file, ErrorCode::kNotFound)) return make_error(std::move(file.error()));
-      // Compaction may have moved the chunk and removed the segment since the lookup.
-      missing_segment = location->segment;
     }
   }
 
@@ -213,8 +231,16 @@ uint64_t ChunkStore::get_write_count() { return components_->write_count; }
 uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
 
 Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
-  return run_blocking(components_->maintenance_pool,
-                      [this] { return components_->reclaimer->reclaim_segments(); });
+  SegmentReclaimer& reclaimer = *components_->reclaimer;
+  WorkerPool& pool = components_->maintenance_pool;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<SegmentId> segments,
+      co_await run_blocking(pool, [&reclaimer] { return reclaimer.prepare_empty_segments(); }));
+  co_await components_->truncate_segments(segments);
+  co_return co_await run_blocking(pool, [&reclaimer, segments] {
+    return reclaimer.remove_segments(segments).map(
+        [&] { return reclaimer.list_sparse_segments(); });
+  });
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::list_segment_chunks(SegmentId segment) {

@@ -28,6 +28,9 @@ struct StoreOptions {
   size_t checkpoint_chunk_count = 100'000;
   // A segment is compacted when at most this percentage of it is live.
   uint32_t compaction_live_percent = 50;
+  // An empty segment is truncated in such steps before its removal. On a file system that discards
+  // freed blocks, removing it whole delays the log's fdatasync by 10 to 30 ms.
+  uint64_t removal_step_bytes = uint64_t{2} << 20;
 };
 
 struct ClientOptions {

@@ -13,11 +13,13 @@ constexpr uint32_t kLowSpaceLivePercent = 90;
 
 }  // namespace
 
+bool SegmentReclaimer::is_low_on_space() const {
+  return space_.get_available_bytes() < space_.get_total_bytes() / kLowSpaceDivisor;
+}
+
 bool SegmentReclaimer::is_sparse(const SegmentSummary& summary) const {
-  const bool is_low_on_space =
-      space_.get_available_bytes() < space_.get_total_bytes() / kLowSpaceDivisor;
   const uint32_t live_percent =
-      is_low_on_space ? kLowSpaceLivePercent : options_.compaction_live_percent;
+      is_low_on_space() ? kLowSpaceLivePercent : options_.compaction_live_percent;
   return summary.live_bytes * 100 <= summary.size * live_percent;
 }
 
@@ -42,35 +44,54 @@ Result<UndeletedChunks> SegmentReclaimer::find_undeleted_chunks(
   return result;
 }
 
-Result<std::vector<SegmentId>> SegmentReclaimer::reclaim_segments() {
+Result<std::vector<SegmentId>> SegmentReclaimer::prepare_empty_segments() {
   writer_.seal_idle_segments([this](const SegmentSummary& summary) { return is_sparse(summary); });
   std::vector<SegmentId> empty_segments;
-  std::multimap<double, SegmentId> segments_by_live_fraction;
   for (const auto& [segment, summary] : index_.get_segments()) {
-    if (!summary.is_sealed) continue;
-    if (summary.chunk_count == 0) {
-      empty_segments.push_back(segment);
-    } else if (is_sparse(summary)) {
-      segments_by_live_fraction.emplace(
-          static_cast<double>(summary.live_bytes) / static_cast<double>(summary.size), segment);
-    }
+    if (summary.is_sealed && summary.chunk_count == 0) empty_segments.push_back(segment);
+  }
+  if (empty_segments.empty() && unflushed_deletions_.empty() &&
+      index_.get_unflushed_chunk_count() < options_.checkpoint_chunk_count) {
+    return {};
   }
 
-  if (!empty_segments.empty() || !unflushed_deletions_.empty() ||
-      index_.get_unflushed_chunk_count() >= options_.checkpoint_chunk_count) {
-    // The flush keeps recovery from finding locations in removed files. On a full disk they are
-    // removed regardless: recovery then forgets those locations and replays the relocated copies.
-    Status status = index_.flush_to_disk();
-    if (!status && !has_error(status, ErrorCode::kNoSpace)) return make_error(status.error());
-    if (status) unflushed_deletions_.clear();
-  }
-  if (!empty_segments.empty()) {
+  // The flush keeps recovery from finding locations in removed files. On a full disk they are
+  // removed regardless: recovery then forgets those locations and replays the relocated copies.
+  const Status status = index_.flush_to_disk();
+  if (!status && !has_error(status, ErrorCode::kNoSpace)) return make_error(status.error());
+  if (status) unflushed_deletions_.clear();
+  if (status && !is_low_on_space()) return empty_segments;
+  RETURN_IF_ERROR(remove_segments(empty_segments));
+  return {};
+}
+
+Result<bool> SegmentReclaimer::shrink_segment(SegmentId segment) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
+  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  const uint64_t step_bytes = options_.removal_step_bytes;
+  if (size <= step_bytes) return false;
+  RETURN_IF_ERROR(file->set_size((size - 1) / step_bytes * step_bytes));
+  reach_crash_point("chunk.segment_truncated");
+  return true;
+}
+
+Status SegmentReclaimer::remove_segments(const std::vector<SegmentId>& segments) {
+  if (!segments.empty()) {
     record_coverage("chunk.segment_removed");
-    RETURN_IF_ERROR(files_.remove_segments(empty_segments));
-    RETURN_IF_ERROR(index_.erase_segments(empty_segments));
+    RETURN_IF_ERROR(files_.remove_segments(segments));
+    RETURN_IF_ERROR(index_.erase_segments(segments));
   }
   RETURN_IF_ERROR(space_.refresh_usage());
+  return {};
+}
 
+std::vector<SegmentId> SegmentReclaimer::list_sparse_segments() const {
+  std::multimap<double, SegmentId> segments_by_live_fraction;
+  for (const auto& [segment, summary] : index_.get_segments()) {
+    if (!summary.is_sealed || summary.chunk_count == 0 || !is_sparse(summary)) continue;
+    segments_by_live_fraction.emplace(
+        static_cast<double>(summary.live_bytes) / static_cast<double>(summary.size), segment);
+  }
   std::vector<SegmentId> sparse_segments;
   sparse_segments.reserve(segments_by_live_fraction.size());
   for (const auto& entry : segments_by_live_fraction) sparse_segments.push_back(entry.second);

@@ -23,10 +23,18 @@ class SegmentReclaimer {
   // These implement the methods of ChunkStore that have the same names.
   Result<std::vector<ChunkReference>> delete_chunks(std::span<const ChunkReference> chunks);
   Result<UndeletedChunks> find_undeleted_chunks(std::span<const ChunkReference> chunks);
-  Result<std::vector<SegmentId>> reclaim_segments();
   Result<std::vector<ChunkReference>> list_segment_chunks(SegmentId segment);
 
+  // The steps of ChunkStore::reclaim_segments. The first returns empty segments that no recovery
+  // will read. If space is short, it removes them instead.
+  Result<std::vector<SegmentId>> prepare_empty_segments();
+  // Truncates the file by removal_step_bytes. Returns false if it is no larger than that.
+  Result<bool> shrink_segment(SegmentId segment);
+  Status remove_segments(const std::vector<SegmentId>& segments);
+  [[nodiscard]] std::vector<SegmentId> list_sparse_segments() const;
+
  private:
+  [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool is_sparse(const SegmentSummary& summary) const;
   Result<std::vector<ChunkReference>> list_chunks_from_headers(SegmentId segment);
 

@@ -266,6 +266,21 @@ TEST_F(ChunkStoreTest, RelocationDoesNotResurrectADeletedChunk) {
   EXPECT_EQ(store_->get_usage().chunk_count, 0);
 }
 
+TEST_F(ChunkStoreTest, CrashDuringTruncationOfEmptySegmentKeepsRelocatedChunks) {
+  options_.removal_step_bytes = 16384;
+  restart_after_power_loss();
+  const std::vector<ChunkReference> chunks = keep_every_nth(write_chunks(10, 10'000), 5);
+  for (const ChunkReference& chunk : chunks)
+    ASSERT_TRUE(is_ok(run_task(store_->relocate_chunk(chunk))));
+  simulator_.get_hooks().arm_crash_point("chunk.segment_truncated");
+  start_on_loop(get_store_loop(), store_->reclaim_segments());
+  ASSERT_TRUE(simulator_.run_until([&] { return host_.get_process() == nullptr; }, 1s));
+  start_store();
+  expect_intact(chunks);
+  compact_segments();
+  EXPECT_EQ(disk_.list_directory("chunks").value().size(), 1);
+}
+
 TEST_F(ChunkStoreTest, LostSegmentIsForgottenAtStartup) {
   const std::vector<ChunkReference> chunks = write_chunks(2, 100'000);
   ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));

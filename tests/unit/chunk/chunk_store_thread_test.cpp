@@ -21,8 +21,9 @@ struct RealStore {
   explicit RealStore(const std::filesystem::path& directory)
       : process(RealProcess::create({.data_directory = directory}).value()),
         index_store(storage::open_rocksdb_store(directory / "index", size_t{32} << 20).value()),
-        store(ChunkStore::open_store(*process, *index_store,
-                                     {.segment_bytes = 200'000, .reserve_bytes = 0})
+        store(ChunkStore::open_store(
+                  *process, *index_store,
+                  {.segment_bytes = 200'000, .reserve_bytes = 0, .removal_step_bytes = 32768})
                   .value()) {}
   ~RealStore() { process->stop_threads(); }
 
