@@ -12,7 +12,7 @@ its request buffer to the write buffer, so a 1 MiB write is not copied there.
 Only page cache invalidation, after a lock or an append, runs on other threads: the kernel waits in
 it for reads that the loop must answer. A daemon that gets SIGKILL during that wait can keep the
 device open until the connection is aborted (`umount -f`). That happened in 2 of 28 kills under racing
-truncations, mappings and locks from two mounts.
+truncations, mappings and locks from two mounts. A [watchdog](#a-daemon-that-cannot-finish-its-exit) now aborts it.
 
 ## Flags that libfuse 3.14 drops
 
@@ -178,3 +178,84 @@ A rename of a name onto itself needed more: the kernel sends it if the name chan
 the target of a rename that deleted nothing. The mount now answers that with ESTALE at once. In 1,600 such calls beside three
 threads that kept exchanging or moving the directory, none died, and one returned ESTALE to the caller. The probable cause is
 a failed lookup within the repeated attempt, which ends the mount's special treatment of it.
+
+## ESTALE that reached the application
+
+The sections from here on were measured on Linux 7.3, where all 23 mount tests passed unchanged. The kernel's behavior was read
+in the source of 6.12. A recent `fuse_notify_store` of the main line still raises the size before it copies.
+
+One mount repeated a call for 8 s (before) or 16 s (after) while two others changed the same name:
+
+| Call | The other mounts | ESTALE before | After |
+|---|---|---|---|
+| `rename(x, x)` | Exchange `x`, and move it away and back | 2 of 8,101 | 0 of 11,367 |
+| `rename(p/x, p/x)` | Exchange `p`, and exchange `x` | 1 of 840 | 0 of 3,472 |
+| A rename over `x` | As in the first row | 8 of 662 | 0 of 1,517 |
+| An exchange across parents, beside three threads that `stat` | Exchange both names | 2 of 3,910 | 0 of 11,379 |
+| `chmod`, `utimensat` | Replace the directory | 123 of 3,171 | 0 of 10,466 |
+| `rmdir`, `stat`, `access`, `open`, extended attributes, and changes of a file | Replace it | 0 of 18,987 | 0 of 43,462 |
+| `open` with `O_CREAT` | Create and remove a symbolic link | 60 of 2,992 | 204 of 5,953 |
+
+On Linux 6.1 the fixed mount also returned ESTALE only in the last row. There were three causes:
+
+1. **The repeated attempt lost its alias.** The guess above was right: a revalidation can fail and the lookup behind it succeed.
+   A replaced parent also changed the key of the record. A retry is now identified by its thread and last component. It ends with
+   the thread's next request that is no part of a path walk, and applies only while `/proc` shows the same system call.
+2. **The node table recorded the wrong move.** It took a rename's directory from the last lookup of that name by any thread, but
+   revalidations run without the parent's lock. The kernel then had the node under another parent than the table, and
+   `__d_unalias` returned ESTALE from later lookups. The table now uses the renaming thread's own lookups.
+3. **The servers refused attribute changes of a removed directory.** Linux accepts them, and now the servers do too. Removing only
+   the check made the call retry until the directory was reclaimed, because the plan updated a partition that no longer existed.
+
+Not fixed:
+
+| Fault | Option | Why not |
+|---|---|---|
+| `O_CREAT` beside a symbolic link. The reply to a create can only carry a regular file. | Answer the repeated lookup with the link that the create found | If that attempt ends early, a later call gets a stale link. That would trade an error without an effect for a wrong answer. |
+| | Create the file during the repeated lookup | A lookup can be cancelled, and a change must not be. |
+| EINVAL and ENOTEMPTY from a handle's old ancestors | An alias for each directory that a rename looks up | It needs a read of `/proc` in every lookup of a directory, and that does not tell the last component from the others. |
+| EISDIR and ENOTDIR from two instants | Give the destination the source's type, so that the servers decide | The same: the lookup could belong to the walk. |
+
+So the recorder's exemption of those refusals stays.
+
+## A refresh of the size that fails
+
+The refresh ended silently after 16 attempts, when the mount point was gone, and when a lock could not read the attributes.
+
+| Option | Verdict |
+|---|---|
+| No limit on the attempts | A permanent mismatch would block a lock call, which no signal ends. |
+| Keep a descriptor of the mount's root | `umount` would fail with EBUSY. |
+| Fail every such open and lock | A job on a lazily unmounted file system could not open any file that has changed. |
+| Raise the size by a notification; after a shrink, open with `FOPEN_DIRECT_IO` and fail a lock | Chosen, with 64 attempts. |
+
+The failed lock stays held, because its release could also end a lock that the owner had before.
+
+Reading the code showed one more race, which was not reproduced: a store that raises the size could wait in its worker thread
+until after a refresh had lowered the size. The refresh now waits for such stores. The sizes' three counters became one version.
+
+With four threads that read beside it, on a writable and a read-only mount, 8,885 handoffs by lock or open were all right. Of 6,032
+locks beside four threads that kept truncating the file, none failed.
+
+**Attributes in a lock's reply were not built.** A write-only descriptor omits the second read, which shows the possible gain. The
+median of a lock, a write and an unlock was 915, 931, 604, 1,070, 1,140 and 800 us without that read, and 915, 1,112, 935, 1,702,
+1,388 and 1,482 us with it, alternating on a loaded machine. That is about a quarter. But nodes of earlier releases would refuse the new method, so
+both paths would stay, and a lock would have to change its method between resends. No workload of the studio takes locks at a high rate.
+
+## A daemon that cannot finish its exit
+
+| Option | Verdict |
+|---|---|
+| Send notifications through a cloned device | Closing the first device ends only the requests that were read. The others wait for the last device. |
+| The kernel's request timeout | It would also abort a mount that waits for a quorum, and Linux 6.1 lacks it. |
+| `umount -f` from another process | Writers would then reach the directory below the mount point. |
+| A child process that writes to the connection's `abort` file | Chosen. |
+
+The blocked thread keeps the daemon's descriptors open, so no pipe reports the death. `PR_SET_PDEATHSIG` worked for SIGKILL, but
+after a crash the main thread waits for the core dump and does not exit. So the child reads the daemon's status twice a second.
+`KilledDaemonTest` stops the daemon until it finds an invalidation blocked, and failed for both signals before.
+
+## Mounts by a user other than root
+
+Nothing had to change. `UserOtherThanRootMountsAndUnmounts` covers `fusermount3`, supplementary groups, the inspection of a system call
+and the refresh of the size. Yama was not active in the test's kernel, so `ptrace_scope` above 0 is untested.
