@@ -14,6 +14,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
     hosts_.push_back(&simulator.create_host(fmt::format("node{}", index)));
     addresses_.push_back(hosts_.back()->get_name() + ":7000");
     options_.specification.nodes.push_back({.address = addresses_.back()});
+    if (options_.rack_count > 0) {
+      options_.specification.nodes.back().failure_domain =
+          fmt::format("rack{}", index % options_.rack_count);
+    }
   }
   const Result<ClusterMap> map = controller::create_initial_map(options_.specification);
   REELFS_CHECK(map.has_value(), "{}", describe_error(map.error()));

@@ -16,6 +16,8 @@ namespace reelfs::simulation {
 
 struct ClusterOptions {
   size_t node_count = 3;
+  // Node i is in rack i modulo rack_count. With 0, each node is its own failure domain.
+  size_t rack_count = 0;
   // The cluster assigns the nodes and the secret.
   controller::ClusterSpecification specification = {.shards_per_node = 2,
                                                     .chunk_groups_per_node = 2};

@@ -39,6 +39,7 @@ void SimulatedLoop::schedule_wakeup() {
     const Duration cpu_delay = scheduler_.get_random().generate_duration(1us, kMaximumWakeupDelay);
     delay = delay == Duration() ? cpu_delay : std::min(delay, cpu_delay);
   }
+  delay = std::max(delay, busy_end_time_ - scheduler_.get_time());
   if (delay == Duration::max() || scheduler_.get_time() + delay >= wakeup_time_) return;
   scheduler_.cancel_event(wakeup_event_);
   wakeup_time_ = scheduler_.get_time() + delay;

@@ -36,6 +36,10 @@ class SimulatedLoop final : public EventLoop {
     call_function([&] { tasks_.spawn_task(std::move(task)); });
   }
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
+  // Postpones the next iteration by `cost`. Returns the true time at which the work is finished.
+  Duration charge_cpu_time(Duration cost) {
+    return busy_end_time_ = std::max(busy_end_time_, scheduler_.get_time()) + cost;
+  }
 
  private:
   friend class SimulatedProcess;
@@ -65,6 +69,7 @@ class SimulatedLoop final : public EventLoop {
   EventQueue timers_;
   TimerId wakeup_event_;
   Duration wakeup_time_ = Duration::max();
+  Duration busy_end_time_{};
   bool is_iterating_ = false;
   TaskScope tasks_;
 };

@@ -11,12 +11,16 @@ struct PacketCosts {
   // Frames that are sent on one connection at one instant share a packet.
   Duration packet{};
   Duration handshake{};
+  // The time for which each frame that an event loop sends occupies that loop. It stands for the
+  // work that produced the frame.
+  Duration frame{};
 };
 
 // A host processes its packets one at a time, in order, and beside them its handshakes.
 class PacketQueue {
  public:
   void set_costs(const PacketCosts& costs) { costs_ = costs; }
+  [[nodiscard]] Duration get_frame_cost() const { return costs_.frame; }
   [[nodiscard]] bool has_costs() const { return costs_.packet + costs_.handshake > Duration(); }
 
   // Both return the time at which the work is finished.

@@ -126,8 +126,12 @@ void SimulatedSocket::send_packet(Packet packet, bool is_reordered) {
                                conditions.bytes_per_second);
   const Duration delay =
       random.generate_duration(conditions.minimum_delay, conditions.maximum_delay);
-  Duration arrival_time =
-      std::max(charge_packet(packet) + delay, peer_->last_arrival_time_) + transfer_time;
+  Duration send_time = charge_packet(packet);
+  if (packet.kind == PacketKind::kFrame && loop_ != nullptr) {
+    send_time =
+        std::max(send_time, loop_->charge_cpu_time(host_.get_packet_queue().get_frame_cost()));
+  }
+  Duration arrival_time = std::max(send_time + delay, peer_->last_arrival_time_) + transfer_time;
   if (is_reordered) {
     arrival_time += random.generate_duration({}, conditions.maximum_reorder_delay);
   } else {
