@@ -26,6 +26,7 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
   register_handler<ReportAndListSilentNodesRequest>(PeerRole::kNode);
   register_handler<ReportRequestRatesRequest>(PeerRole::kNode);
   register_handler<ReportLatencyRequest>(PeerRole::kNode);
+  register_handler<ReportSilentPeerRequest>(PeerRole::kNode);
   register_handler<GetShardCountRequest>(PeerRole::kAdministrator);
   register_handler<RevokeCredentialRequest>(PeerRole::kAdministrator);
   register_handler<AddNodeRequest>(PeerRole::kAdministrator);

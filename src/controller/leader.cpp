@@ -21,10 +21,9 @@ constexpr size_t kMaximumHeldReportCount = 128;
 // A report counts as recent for this many report intervals, plus the time of a failover.
 constexpr int kRecentReportIntervals = 3;
 constexpr Duration kFailoverAllowance = 1s;
-constexpr int kSilentReportIntervals = 2;
 constexpr int kSilenceChecksPerReportInterval = 4;
-// If more than this fraction of the nodes is silent, the fault is probably the controller's.
-constexpr size_t kSilentNodeDivisor = 3;
+// Each change of the list makes every node report again.
+constexpr Duration kMinimumSilentNodesLifetime = 50ms;
 constexpr Duration kControllerCallTimeout = 1s;
 // Shards do not count their inodes, because one counter row would be written by every create.
 constexpr uint64_t kEstimatedBytesPerInode = 150;
@@ -56,6 +55,7 @@ Leader::Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& rou
 
 void Leader::stop_tasks() {
   tasks_.cancel_tasks();
+  held_reports_.notify_all();
   map_changed_.notify_all();
 }
 
@@ -67,11 +67,16 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
     co_return make_error(ErrorCode::kInvalidArgument, "node {} of cluster {} is not in cluster {}",
                          node, request.cluster, get_map().cluster_id);
   }
-  nodes_[node.value] = {std::move(request.status), get_loop().get_time()};
-  if (version >= get_map().version && nodes_.size() <= kMaximumHeldReportCount &&
+  NodeRecord& record = nodes_[node.value];
+  record.status = std::move(request.status);
+  record.report_time = get_loop().get_time();
+  silence_detector_.record_report(node, record.report_time);
+  if (version >= get_map().version && record.silent_nodes_version == silent_nodes_version_ &&
+      nodes_.size() <= kMaximumHeldReportCount &&
       !should_force_path("controller.answer_report_at_once")) {
-    co_await map_changed_.wait_for(options_.report_interval);
+    co_await held_reports_.wait_for(options_.report_interval);
   }
+  nodes_[node.value].silent_nodes_version = silent_nodes_version_;
   if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
   ReportNodeResponse response{.usage = usage_};
   if (version < get_map().version) response.update = get_update(version);
@@ -93,6 +98,12 @@ Task<Result<rpc::Empty>> Leader::handle_request(ReportRequestRatesRequest reques
 
 Task<Result<rpc::Empty>> Leader::handle_request(ReportLatencyRequest request) {
   slow_nodes_.record_latency(request.node, request.latency);
+  co_return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(ReportSilentPeerRequest request) {
+  silence_detector_.record_silence(request.peer, request.observer, get_loop().get_time());
+  silence_reported_.notify_all();
   co_return rpc::Empty{};
 }
 
@@ -168,6 +179,7 @@ void Leader::publish_map(ClusterMap map) {
   recent_maps_.push_back(std::make_shared<const ClusterMap>(std::move(map)));
   if (recent_maps_.size() > kRecentMapCount) recent_maps_.pop_front();
   updates_.clear();
+  held_reports_.notify_all();
   map_changed_.notify_all();
 }
 
@@ -323,15 +335,18 @@ Task<> Leader::direct_shard_leaders() {
 
 Task<> Leader::watch_silent_nodes() {
   while (true) {
-    co_await sleep_for(options_.report_interval / kSilenceChecksPerReportInterval);
-    const TimePoint cutoff_time =
-        get_loop().get_time() - kSilentReportIntervals * options_.report_interval;
-    silent_nodes_.clear();
-    for (const NodeInfo& node : get_map().nodes) {
-      if (node.state != NodeState::kRemoved && nodes_[node.id.value].report_time < cutoff_time)
-        silent_nodes_.push_back(node.id);
+    std::vector<NodeId> nodes =
+        silence_detector_.list_silent_nodes(get_map(), get_loop().get_time());
+    if (nodes == silent_nodes_) {
+      co_await silence_reported_.wait_for(options_.report_interval /
+                                          kSilenceChecksPerReportInterval);
+      continue;
     }
-    if (silent_nodes_.size() > nodes_.size() / kSilentNodeDivisor) silent_nodes_.clear();
+    record_coverage("controller.silent_nodes_changed");
+    silent_nodes_ = std::move(nodes);
+    ++silent_nodes_version_;
+    held_reports_.notify_all();
+    co_await sleep_for(kMinimumSilentNodesLifetime);
   }
 }
 

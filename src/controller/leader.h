@@ -11,6 +11,7 @@
 #include "controller/observation.h"
 #include "controller/options.h"
 #include "controller/requests.h"
+#include "controller/silent_nodes.h"
 #include "controller/slow_nodes.h"
 #include "runtime/semaphore.h"
 #include "storage/leadership.h"
@@ -33,6 +34,7 @@ class Leader {
       ReportAndListSilentNodesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportRequestRatesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportLatencyRequest request);
+  Task<Result<rpc::Empty>> handle_request(ReportSilentPeerRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
@@ -44,6 +46,8 @@ class Leader {
     std::optional<NodeStatus> status;
     // The time of `status`, or else when this leader learned of the node.
     TimePoint report_time;
+    // The value of silent_nodes_version_ at the last answer to the node.
+    uint64_t silent_nodes_version = 0;
   };
 
   [[nodiscard]] const ClusterMap& get_map() const { return *recent_maps_.back(); }
@@ -75,10 +79,14 @@ class Leader {
   // The updates to the newest version, by base version.
   std::map<MapVersion, MapUpdate> updates_;
   WaitList map_changed_;
+  WaitList held_reports_;
   Semaphore change_mutex_{1};
   // Indexed by NodeId.
   std::vector<NodeRecord> nodes_;
+  SilentNodeDetector silence_detector_{options_.report_interval};
+  WaitList silence_reported_;
   std::vector<NodeId> silent_nodes_;
+  uint64_t silent_nodes_version_ = 0;
   std::optional<FileSystemUsage> usage_;
   // The moving chunk groups that were found complete, with their members at that time.
   std::vector<ChunkGroupInfo> copied_groups_;

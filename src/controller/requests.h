@@ -21,8 +21,8 @@ struct ReportNodeResponse {
 };
 
 // From a node to the controller shard. The controller answers when it has a map that is newer than
-// status.map_version, or after one report interval, so that a new map spreads without delay. In a
-// large cluster it answers at once.
+// status.map_version or a new list of silent nodes, so that both spread without delay, or else
+// after one report interval. In a large cluster it answers at once.
 struct ReportNodeRequest {
   static constexpr MethodId kMethod{110};
   using Response = ReportNodeResponse;
@@ -33,7 +33,7 @@ struct ReportNodeRequest {
 
 struct ReportAndListSilentNodesResponse {
   ReportNodeResponse report;
-  // The nodes that have missed a report, in ascending order.
+  // See SilentNodeDetector::list_silent_nodes.
   std::vector<NodeId> silent_nodes;
 };
 
@@ -60,6 +60,15 @@ struct ReportLatencyRequest {
 
   NodeId node;
   Duration latency{};
+};
+
+// From a lane of `observer` to the controller shard, when the heartbeats of `peer` have stopped.
+struct ReportSilentPeerRequest {
+  static constexpr MethodId kMethod{131};
+  using Response = rpc::Empty;
+
+  NodeId observer;
+  NodeId peer;
 };
 
 // From an administrator to the controller shard. Returns the existing id if `address` is in the

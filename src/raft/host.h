@@ -25,6 +25,9 @@ struct HostOptions {
   std::string own_address;
   // The unit of all timeouts. A leader is replaced after 10 ticks of silence.
   Duration tick_interval = 50ms;
+  // Called once when the heartbeats of a node have stopped, shortly before it is replaced as a
+  // leader.
+  std::function<void(NodeId)> on_silent_peer = [](NodeId /*peer*/) {};
 };
 
 // The time from the first read of each confirmed ReadIndex round to its confirmation.

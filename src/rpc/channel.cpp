@@ -54,8 +54,9 @@ bool Channel::is_healthy() {
 }
 
 void Channel::assume_health(bool is_peer_healthy) {
-  if (!calls_.is_empty()) return;
-  if (!is_peer_healthy) {
+  if (!calls_.is_empty()) {
+    if (!is_peer_healthy) silent_tick_count_ = kTicksPerSilenceTimeout << kMaximumSilenceDoublings;
+  } else if (!is_peer_healthy) {
     failure_ = {ErrorCode::kUnavailable, fmt::format("{} was reported to be silent", address_)};
   } else if (connection_) {
     // Starts the probes that end a failure.

@@ -67,7 +67,8 @@ class Channel {
   [[nodiscard]] bool is_healthy();
   // True while the channel has failed because the peer's certificate is not of this cluster.
   [[nodiscard]] bool is_peer_untrusted() const { return failure_ && is_peer_untrusted_; }
-  // Applies the health that another node has observed, unless calls are outstanding.
+  // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail
+  // at the end of the current tick, unless data arrives during it.
   void assume_health(bool is_peer_healthy);
   // `handler` is called as soon as the connection is closed by the peer, reset or refused. Silence
   // does not call it. Pass nullptr to remove it.

@@ -104,6 +104,11 @@ void Lane::start_metadata_services() {
     const NodeInfo* info = map_holder_.get_map().find_node(node);
     return info == nullptr ? std::nullopt : std::optional(info->address);
   };
+  // An older controller refuses the method, and lists the peer after a missed report.
+  const auto report_silent_peer = [this](NodeId peer) {
+    tasks_.spawn_task(router_.call_leader(
+        kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));
+  };
   storage::ReplicaSet& replicas =
       replicas_.emplace(*context_.storage, endpoint_,
                         raft::HostOptions{.node = options.node,
@@ -111,7 +116,8 @@ void Lane::start_metadata_services() {
                                           .lane_count = map_holder_.get_map().metadata_lane_count,
                                           .resolve_address = resolve_address,
                                           .own_address = options.address,
-                                          .tick_interval = options.tick_interval});
+                                          .tick_interval = options.tick_interval,
+                                          .on_silent_peer = report_silent_peer});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {

@@ -131,6 +131,7 @@ Task<> NodeAgent::run_reports() {
   while (true) {
     const TimePoint next_report_time =
         get_loop().get_time() + context_.options.controller.report_interval;
+    const std::vector<NodeId> previous_silent_nodes = silent_nodes_;
     std::optional<ClusterMap> map = co_await send_report();
     if (map && map->cluster_id == context_.options.cluster_id &&
         map->version > router_.get_map().version) {
@@ -138,7 +139,8 @@ Task<> NodeAgent::run_reports() {
       continue;
     }
     if (unstored_map_ != nullptr) co_await store_map();
-    if (get_loop().get_time() < next_report_time)
+    // The nodes of a rack become silent one after another, so the next change may follow at once.
+    if (silent_nodes_ == previous_silent_nodes && get_loop().get_time() < next_report_time)
       co_await sleep_for(next_report_time - get_loop().get_time());
   }
 }

@@ -11,6 +11,8 @@ namespace reelfs::raft {
 namespace {
 
 constexpr size_t kBatchByteLimit = size_t{1} << 20;
+// Every follower reaches this count before the first one starts an election.
+constexpr TickCount kSilentPeerTicks = kElectionTicks - kHeartbeatTicks;
 constexpr TickCount kAddressRefreshTicks = 20;
 
 size_t estimate_message_size(const GroupMessage& message) {
@@ -53,6 +55,9 @@ PeerTable::~PeerTable() {
 void PeerTable::begin_tick() {
   ++tick_;
   for (auto& [node, peer] : peers_) {
+    if (peer.is_watched && peer.last_received_tick &&
+        tick_ - *peer.last_received_tick == kSilentPeerTicks)
+      options_.on_silent_peer(node);
     peer.is_watched = false;
     release_reads(node, peer);
     for (GroupLinks* links : {&peer.led_groups, &peer.followed_groups}) {
