@@ -31,7 +31,7 @@ Task<Status> Leadership::confirm_step(StepReceipt receipt) {
   if (is_active() && receipt.index > commit_index_) {
     CommitWaiter waiter;
     waiter.index = receipt.index;
-    insert_commit_waiter(waiter);
+    commit_waiters_.insert(commit_waiters_.end(), waiter);
     co_await waiter.wakeup.wait();
   }
   if (receipt.index > commit_index_) co_return make_inactive_error();
@@ -40,9 +40,9 @@ Task<Status> Leadership::confirm_step(StepReceipt receipt) {
 
 void Leadership::advance_commit_index(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
-  while (!commit_waiters_.empty() && commit_waiters_.front().index <= commit_index_) {
-    commit_waiters_.front().wakeup.notify_all();
-    commit_waiters_.pop_front();
+  while (!commit_waiters_.empty() && commit_waiters_.begin()->index <= commit_index_) {
+    commit_waiters_.begin()->wakeup.notify_all();
+    commit_waiters_.erase(commit_waiters_.begin());
   }
   wake_admission_waiters();
 }
@@ -114,14 +114,6 @@ void Leadership::trim_cache() {
 
 void Leadership::wake_admission_waiters() {
   if (!admission_waiters_.is_empty() && can_start_step()) admission_waiters_.notify_all();
-}
-
-void Leadership::insert_commit_waiter(CommitWaiter& waiter) {
-  auto position = commit_waiters_.end();
-  while (position != commit_waiters_.begin() && std::prev(position)->index > waiter.index) {
-    --position;
-  }
-  commit_waiters_.insert(position, waiter);
 }
 
 tl::unexpected<Error> Leadership::make_inactive_error() const {

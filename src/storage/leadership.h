@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -68,7 +68,9 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
  private:
   friend class Replica;
 
-  struct CommitWaiter : boost::intrusive::list_base_hook<AutoUnlink> {
+  struct CommitWaiter : boost::intrusive::set_base_hook<AutoUnlink> {
+    bool operator<(const CommitWaiter& other) const { return index < other.index; }
+
     LogIndex index;
     WaitList wakeup;
   };
@@ -91,7 +93,6 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   Task<Status> load_missed_rows(AppliedRowReader& reader);
   void trim_cache();
   void wake_admission_waiters();
-  void insert_commit_waiter(CommitWaiter& waiter);
   [[nodiscard]] tl::unexpected<Error> make_inactive_error() const;
 
   // These three are valid while group_ is not nullptr.
@@ -106,8 +107,9 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   RowCache cache_;
   View view_{cache_};
   WaitList admission_waiters_;
-  // Ordered by index.
-  boost::intrusive::list<CommitWaiter, boost::intrusive::constant_time_size<false>> commit_waiters_;
+  // A tree, because a resent request waits for the entry of its first copy, anywhere in a backlog.
+  boost::intrusive::multiset<CommitWaiter, boost::intrusive::constant_time_size<false>>
+      commit_waiters_;
 };
 
 template <typename Body>
