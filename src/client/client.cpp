@@ -109,9 +109,25 @@ void Client::check_prediction(const CreateRequest& request, ShardId shard,
 }
 
 Task<> Client::fetch_layout(InodeId directory) {
+  const auto [fetch, is_new] = layout_fetches_.try_emplace(directory);
+  if (!is_new) co_return;
+  fetch->second.remaining_mutation_count = locator_.get_mutation_limit(directory);
   Result<DirectoryLayout> layout =
       co_await call(own_route_, GetDirectoryLayoutRequest{directory}, kProbeTimeout);
   if (layout) locator_.store_layout(directory, std::move(*layout));
+  WaitList& waiting_mutations = fetch->second.waiting_mutations;
+  if (layout && !waiting_mutations.is_empty()) locator_.double_mutation_limit(directory);
+  waiting_mutations.notify_all();
+  layout_fetches_.erase(fetch);
+}
+
+WaitList* Client::try_admit_mutation(InodeId directory) {
+  const auto fetch = layout_fetches_.find(directory);
+  if (fetch == layout_fetches_.end()) return nullptr;
+  if (fetch->second.remaining_mutation_count == 0 || should_force_path("client.wait_for_layout"))
+    return &fetch->second.waiting_mutations;
+  --fetch->second.remaining_mutation_count;
+  return nullptr;
 }
 
 size_t Client::select_first_node(Route& route, CallTraits traits) {

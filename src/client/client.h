@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -118,6 +119,10 @@ class Client {
   // Returns the shard to whose leader `request` goes, or nothing if its route's node forwards it.
   template <typename Request>
   std::optional<ShardId> locate_request(const Request& request);
+  // Returns nullptr if a mutation of `directory` may start. Otherwise the caller waits on the
+  // result and asks again. A fetch of the layout lasts as long as a running split, and the home
+  // shard would have to forward every mutation that is sent meanwhile.
+  WaitList* try_admit_mutation(InodeId directory);
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
@@ -130,6 +135,11 @@ class Client {
   class FailoverCall;
   // Sends the request once. Succeeds if the reply is final, and otherwise returns the error.
   using AttemptFunction = absl::FunctionRef<Task<Status>(rpc::Channel&, bool is_resend)>;
+
+  struct LayoutFetch {
+    size_t remaining_mutation_count = 0;
+    WaitList waiting_mutations;
+  };
 
   // Bounds an attempt through a node that answers probes but not the request.
   static constexpr Duration kAttemptTimeout = 30s;
@@ -168,6 +178,7 @@ class Client {
   TransferLimiter transfer_limiter_;
   NodeSelector selector_;
   LeaderLocator locator_;
+  std::map<InodeId, LayoutFetch> layout_fetches_;
   HotReadDetector hot_reads_;
   std::shared_ptr<ProofTable> proofs_ =
       options_.proofs ? options_.proofs : std::make_shared<ProofTable>();

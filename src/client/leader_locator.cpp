@@ -1,6 +1,7 @@
 #include "client/leader_locator.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "runtime/test_hooks.h"
 
@@ -60,6 +61,18 @@ void LeaderLocator::store_layout(InodeId directory, DirectoryLayout layout) {
     return;
   }
   tracked->second = {std::move(layout)};
+}
+
+size_t LeaderLocator::get_mutation_limit(InodeId directory) const {
+  const auto tracked = directories_.find(directory);
+  return tracked == directories_.end() || tracked->second.layout.size() > 1
+             ? std::numeric_limits<size_t>::max()
+             : tracked->second.mutation_limit;
+}
+
+void LeaderLocator::double_mutation_limit(InodeId directory) {
+  const auto tracked = directories_.find(directory);
+  if (tracked != directories_.end()) tracked->second.mutation_limit *= 2;
 }
 
 }  // namespace reelfs::client

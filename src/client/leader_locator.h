@@ -31,6 +31,9 @@ class LeaderLocator {
   // fetch its layout.
   bool record_misprediction(InodeId directory, TimePoint now);
   void store_layout(InodeId directory, DirectoryLayout layout);
+  // Returns how many mutations of `directory` may start during one fetch of its layout.
+  [[nodiscard]] size_t get_mutation_limit(InodeId directory) const;
+  void double_mutation_limit(InodeId directory);
 
  private:
   // A layout is fetched after this many requests to its directory. The interval doubles until the
@@ -49,6 +52,7 @@ class LeaderLocator {
     uint32_t request_count = 0;
     uint32_t fetch_interval = kMinimumFetchInterval;
     uint32_t mutation_count = 0;
+    size_t mutation_limit = kMinimumFetchInterval;
     TimePoint first_request_time;
     TimePoint next_correction_time;
   };

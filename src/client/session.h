@@ -122,6 +122,8 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
     slot.emplace(slots_, co_await slots_.wait_for_slot());
     request.id = slot->get_request_id(id_);
     if constexpr (requires { request.entry; }) {
+      while (WaitList* waiters = client_.try_admit_mutation(request.entry.directory))
+        co_await waiters->wait();
       request.id.prior_owner = client_.locate_request(request);
     }
   }
