@@ -119,6 +119,8 @@ class Client {
   // Returns the shard to whose leader `request` goes, or nothing if its route's node forwards it.
   template <typename Request>
   std::optional<ShardId> locate_request(const Request& request);
+  // Returns the shard that owns `entry` in the newest committed layout that the client knows.
+  ShardId locate_entry(const EntryName& entry, bool is_mutation);
   // Returns nullptr if a mutation of `directory` may start. Otherwise the caller waits on the
   // result and asks again. A fetch of the layout lasts as long as a running split, and the home
   // shard would have to forward every mutation that is sent meanwhile.
@@ -150,7 +152,6 @@ class Client {
   static void plant_new_identity(RequestId& id);
 
   void count_forwarded_request();
-  ShardId locate_entry(const EntryName& entry, bool is_mutation);
   std::optional<ShardId> locate_read(ShardId shard, uint32_t read_hash);
   // Corrects the routing if `response` shows that `request` did not belong to `shard`.
   static void check_prediction(const auto& /*request*/, ShardId /*shard*/,
@@ -219,12 +220,13 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   proofs_->attach_proofs(request);
   if (!is_routing_direct_) count_forwarded_request();
   CallTraits traits = get_call_traits(request);
-  if constexpr (Mutation<Request>) traits.shard = request.id.prior_owner;
-  if (!traits.shard && !traits.is_bulk) traits.shard = locate_request(request);
+  if (!traits.is_bulk) traits.shard = locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   if (*final_reply) {
     proofs_->record_proofs(**final_reply);
-    if (traits.shard) check_prediction(request, *traits.shard, **final_reply);
+    if constexpr (Mutation<Request>) {
+      if (request.id.prior_owner) check_prediction(request, *request.id.prior_owner, **final_reply);
+    }
   }
   co_return std::move(*final_reply);
 }
@@ -234,6 +236,9 @@ std::optional<ShardId> Client::locate_request([[maybe_unused]] const Request& re
   if (!is_routing_direct_ || should_force_path("client.forward_request")) return std::nullopt;
   // On the direct connection it would wait behind the requests that it is meant to redirect.
   if (std::is_same_v<Request, GetDirectoryLayoutRequest>) return std::nullopt;
+  if constexpr (Mutation<Request>) {
+    if (request.id.prior_owner) return request.id.prior_owner;
+  }
   std::optional<ShardId> shard;
   if constexpr (requires { request.entry; }) {
     shard = locate_entry(request.entry, Mutation<Request>);

@@ -124,7 +124,7 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
     if constexpr (requires { request.entry; }) {
       while (WaitList* waiters = client_.try_admit_mutation(request.entry.directory))
         co_await waiters->wait();
-      request.id.prior_owner = client_.locate_request(request);
+      request.id.prior_owner = client_.locate_entry(request.entry, /*is_mutation=*/true);
     }
   }
   CO_RETURN_IF_ERROR(check_not_ended());
