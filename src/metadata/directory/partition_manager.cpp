@@ -1,5 +1,6 @@
 #include "metadata/directory/partition_manager.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -70,8 +71,7 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
   }
   if (const TimePoint now = get_loop().get_time(); now >= window_end_) start_window(now);
   auto& [hashes, is_congested] = changes_in_window_[entry.directory];
-  is_congested |= leader_.get_locks().count_shared_holders(
-                      {LockScope::kPartition, entry.directory}) >= options.concurrency_threshold;
+  is_congested |= count_concurrent_changes(entry.directory) >= options.concurrency_threshold;
   hashes.push_back(entry.hash);
   const bool is_hot = hashes.size() >= options.change_threshold;
   if (!is_hot && entry_count < options.entry_threshold) return;
@@ -79,6 +79,21 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
   std::vector<NameHash> hot_hashes = std::exchange(hashes, {});
   if (!is_hot) hot_hashes.clear();
   leader_.spawn_task(run_split(entry.directory, std::move(hot_hashes)));
+}
+
+Task<Status> PartitionManager::confirm_change(InodeId directory, storage::StepReceipt receipt) {
+  ++unconfirmed_change_counts_[directory];
+  const absl::Cleanup decrement_count = [&] {
+    const auto count = unconfirmed_change_counts_.find(directory);
+    if (--count->second == 0) unconfirmed_change_counts_.erase(count);
+  };
+  co_return co_await leader_.get_leadership().confirm_step(receipt);
+}
+
+size_t PartitionManager::count_concurrent_changes(InodeId directory) const {
+  const auto count = unconfirmed_change_counts_.find(directory);
+  return (count == unconfirmed_change_counts_.end() ? 0 : count->second) +
+         leader_.get_locks().count_shared_holders({LockScope::kPartition, directory});
 }
 
 void PartitionManager::start_window(TimePoint now) {

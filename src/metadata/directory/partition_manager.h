@@ -20,6 +20,8 @@ class PartitionManager {
   // Notes a change of `entry`, after which its partition has `entry_count` entries. May be called
   // inside a step.
   void record_change(const HashedName& entry, uint64_t entry_count);
+  // Like storage::Leadership::confirm_step. Meanwhile the change counts as a user of the partition.
+  Task<Status> confirm_change(InodeId directory, storage::StepReceipt receipt);
   // Waits while a split holds the locks of the partition, for at most kLockTimeout.
   Task<> wait_for_split(InodeId directory);
   // Ends every wait_for_split after a step-down.
@@ -40,6 +42,7 @@ class PartitionManager {
     bool is_congested = false;
   };
 
+  [[nodiscard]] size_t count_concurrent_changes(InodeId directory) const;
   void start_window(TimePoint now);
   Task<> run_split(InodeId directory, std::vector<NameHash> hot_hashes);
   // `hot_hashes` are the recently changed names, or empty to divide the existing entries evenly.
@@ -54,6 +57,7 @@ class PartitionManager {
   Duration split_prepare_timeout_ = kPrepareTimeout;
   TimePoint window_end_;
   absl::flat_hash_map<InodeId, RecentChanges> changes_in_window_;
+  absl::flat_hash_map<InodeId, size_t> unconfirmed_change_counts_;
   // The directories whose split is running or has just been attempted.
   absl::flat_hash_set<InodeId> splitting_directories_;
   std::map<InodeId, WaitList> running_splits_;

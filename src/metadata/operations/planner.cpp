@@ -198,7 +198,8 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   queue_position.release_locks();
   if (!proposal.has_value()) co_return make_error(std::move(proposal.error()));
   if (proposal->receipt) {
-    CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step(*proposal->receipt));
+    CO_RETURN_IF_ERROR(
+        co_await leader.get_partitions().confirm_change(queue_key.inode, *proposal->receipt));
   }
   co_return std::move(proposal->reply);
 }
