@@ -26,12 +26,17 @@ class DirectoryRouter {
                                                           Request request,
                                                           ShardId* owner = nullptr) {
     const TimePoint deadline = get_loop().get_time() + kDefaultShardTimeout;
+    ShardId shard = find_owner(directory, hash);
+    if constexpr (requires { request.id; }) {
+      // After a split the client knows the layout first, and the home shard has a backlog.
+      if (!layouts_.contains(directory)) shard = request.id.prior_owner.value_or(shard);
+    }
     for (Duration timeout = kDefaultShardTimeout;; timeout = deadline - get_loop().get_time()) {
-      const ShardId shard = find_owner(directory, hash);
       if (owner != nullptr) *owner = shard;
       auto response = co_await router_.call_leader(shard, request, timeout);
       if (!has_error(response, ErrorCode::kWrongShard)) co_return response;
       CO_RETURN_IF_ERROR(co_await correct_layout(directory, hash, shard, deadline));
+      shard = find_owner(directory, hash);
     }
   }
 
