@@ -18,7 +18,8 @@ namespace {
 constexpr uint64_t kSplittableSizeFactor = 4;
 constexpr Duration kSplitConflictDelay = 5ms;
 constexpr Duration kSplitFailureDelay = 500ms;
-constexpr Duration kMaximumSplitPrepareTimeout = 4 * kPrepareTimeout;
+// An overloaded shard is slow to reach the others, and only the split can relieve it.
+constexpr Duration kSplitPrepareTimeout = 4 * kPrepareTimeout;
 
 using Buckets = std::vector<storage::Row>;
 
@@ -118,11 +119,6 @@ Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_
   const TimePoint start_time = get_loop().get_time();
   const Status status = co_await split_partition(directory, hot_hashes);
   const Duration duration = get_loop().get_time() - start_time;
-  if (status.has_value()) {
-    split_prepare_timeout_ = kPrepareTimeout;
-  } else if (duration >= split_prepare_timeout_) {
-    split_prepare_timeout_ = std::min(2 * split_prepare_timeout_, kMaximumSplitPrepareTimeout);
-  }
   if (auto split = running_splits_.extract(directory)) split.mapped().notify_all();
   if (!has_error(status, ErrorCode::kNoSpace)) {
     spdlog::info("split of directory {} on shard {} took {} ms: {}", directory,
@@ -170,7 +166,7 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
       choose_split_points(std::move(samples), state.row.start, state.row.end, shards.size());
   if (points.empty()) co_return make_error(ErrorCode::kNoSpace);
 
-  Plan plan(own_shard, split_prepare_timeout_);
+  Plan plan(own_shard, kSplitPrepareTimeout);
   plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode.row)});
   plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
   add_split_effects(plan, own_shard, directory, state.row, state.buckets, points, shards);

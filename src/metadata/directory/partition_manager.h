@@ -52,9 +52,6 @@ class PartitionManager {
   Task<Status> commit_plan(const Plan& plan, LockHolder& locks);
 
   ShardLeader& leader_;
-  // Doubles after a split that ran out of it. An overloaded shard is slow to reach the others, and
-  // only the split can relieve it.
-  Duration split_prepare_timeout_ = kPrepareTimeout;
   TimePoint window_end_;
   absl::flat_hash_map<InodeId, RecentChanges> changes_in_window_;
   absl::flat_hash_map<InodeId, size_t> unconfirmed_change_counts_;
