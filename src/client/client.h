@@ -60,6 +60,8 @@ struct CallTraits {
   Duration server_wait{};
   // Set if the request goes to the lane and, first, to the leader of this shard.
   std::optional<ShardId> shard;
+  // The shard that probably executes the request, if one is predicted.
+  std::optional<ShardId> executing_shard;
   // The file offset of a read or write. Bulk transfers are striped over gateways by it.
   uint64_t offset = 0;
   size_t transfer_size = 0;
@@ -201,6 +203,8 @@ class Client {
   std::array<Duration, 2> average_latencies_{};
   // By node index and shard, for the requests that are routed directly.
   absl::flat_hash_map<std::pair<size_t, ShardId>, TimePoint> last_reply_times_;
+  // By CallTraits::executing_shard.
+  absl::flat_hash_map<ShardId, size_t> hedged_call_counts_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
   MemoryBudget read_ahead_budget_;
@@ -221,6 +225,10 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   if (!is_routing_direct_) count_forwarded_request();
   CallTraits traits = get_call_traits(request);
   if (!traits.is_bulk) traits.shard = locate_request(request);
+  traits.executing_shard = traits.shard;
+  if constexpr (Mutation<Request>) {
+    if (!traits.shard) traits.executing_shard = request.id.prior_owner;
+  }
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   if (*final_reply) {
     proofs_->record_proofs(**final_reply);

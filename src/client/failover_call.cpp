@@ -10,6 +10,8 @@ namespace {
 // Bounds the connections that a request to an unavailable shard opens in a large cluster.
 constexpr size_t kMaximumTriedNodes = 8;
 constexpr size_t kMaximumPostponements = 3;
+constexpr size_t kMaximumHedgedCallsPerShard = 4;
+constexpr int kAdmissionChecksPerHedgeDelay = 4;
 constexpr size_t kImmediateRetryCount = 2;
 constexpr Duration kInitialBackoff = 4ms;
 constexpr size_t kMaximumBackoffDoublings = 6;
@@ -24,8 +26,14 @@ Duration compute_backoff(size_t failure_count) {
 
 }  // namespace
 
+Client::FailoverCall::~FailoverCall() {
+  if (is_hedge_admitted_) --client_.hedged_call_counts_[*traits_.executing_shard];
+}
+
 Duration Client::FailoverCall::start_due_attempt(TimePoint now) {
   if (now < next_attempt_time_) return next_attempt_time_ - now;
+  if (!try_admit_hedge())
+    return client_.get_minimum_hedge_delay(traits_) / kAdmissionChecksPerHedgeDelay;
   const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
   next_attempt_time_ = now + (hedges_early ? Duration(100us) : client_.get_hedge_delay(traits_));
   if (const std::optional<size_t> node_index = select_next_node();
@@ -79,6 +87,20 @@ bool Client::FailoverCall::try_postpone_hedge(TimePoint now) {
   const Duration maximum_age = client_.get_minimum_hedge_delay(traits_) / 2;
   if (!reply_time || now - *reply_time > maximum_age) return false;
   ++postponement_count_;
+  return true;
+}
+
+// A few hedges show whether another node does better, and then make the first one suspected. If the
+// shard itself is slow, more would only multiply its backlog.
+bool Client::FailoverCall::try_admit_hedge() {
+  const auto is_suspected = [this](size_t index) { return client_.selector_.is_suspected(index); };
+  if (is_hedge_admitted_ || !traits_.executing_shard ||
+      std::ranges::all_of(pending_nodes_, is_suspected))
+    return true;
+  size_t& call_count = client_.hedged_call_counts_[*traits_.executing_shard];
+  if (call_count == kMaximumHedgedCallsPerShard) return false;
+  ++call_count;
+  is_hedge_admitted_ = true;
   return true;
 }
 

@@ -12,6 +12,9 @@ class Client::FailoverCall {
  public:
   FailoverCall(Client& client, Route& route, CallTraits traits, AttemptFunction attempt)
       : client_(client), route_(route), traits_(traits), attempt_(attempt) {}
+  FailoverCall(const FailoverCall&) = delete;
+  FailoverCall& operator=(const FailoverCall&) = delete;
+  ~FailoverCall();
 
   // Starts an attempt if one is due. Returns the time until the next is due.
   Duration start_due_attempt(TimePoint now);
@@ -30,6 +33,7 @@ class Client::FailoverCall {
   bool would_hedge_wait(size_t node_index);
   std::optional<TimePoint> find_last_reply_time(size_t node_index);
   bool try_postpone_hedge(TimePoint now);
+  bool try_admit_hedge();
   Task<> run_attempt(size_t node_index, TimePoint start_time);
   void handle_final_reply(size_t node_index, Duration latency);
   void handle_failure(Error error);
@@ -47,6 +51,7 @@ class Client::FailoverCall {
   TimePoint next_attempt_time_ = TimePoint::min();
   std::optional<Error> last_error_;
   bool has_final_reply_ = false;
+  bool is_hedge_admitted_ = false;
   WaitList outcome_waiters_;
   TaskScope scope_;
 };
