@@ -7,6 +7,8 @@ namespace {
 
 // Bounds the rate of scans when many calls expire in succession.
 constexpr Duration kMinimumScanInterval = 1ms;
+// Keeps the scans of a large backlog to a few percent of the time.
+constexpr Duration kScanIntervalPerCall = 2us;
 // Longer timeouts are reduced to this, so that deadlines cannot overflow.
 constexpr Duration kMaximumCallTimeout = std::chrono::years(1);
 
@@ -72,7 +74,9 @@ void CallTable::expire_calls() {
       earliest_deadline = std::min(earliest_deadline, call.deadline_);
     }
   }
-  schedule_expiry(std::max(earliest_deadline, now + kMinimumScanInterval));
+  const Duration scan_interval =
+      std::max(kMinimumScanInterval, kScanIntervalPerCall * std::ssize(calls_));
+  schedule_expiry(std::max(earliest_deadline, now + scan_interval));
 }
 
 }  // namespace reelfs::rpc
