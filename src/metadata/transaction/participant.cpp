@@ -1,5 +1,7 @@
 #include "metadata/transaction/participant.h"
 
+#include <algorithm>
+
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
@@ -36,8 +38,10 @@ Task<Status> Participant::recover_state() {
 Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
   const IntentRow& intent = request.intent;
   auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
-  CO_RETURN_IF_ERROR(co_await locks->acquire_locks(
-      list_claims(intent.steps), WaitPolicy::kWaitForYounger, kPrepareLockTimeout));
+  if (!co_await locks->acquire_locks(list_claims(intent.steps), WaitPolicy::kWaitForYounger,
+                                     kPrepareLockTimeout)) {
+    co_return co_await confirm_existing_intent(intent.attempt);
+  }
   const IntentId id{leader_.issue_id()};
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<IntentId> {
@@ -50,6 +54,20 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
         register_intent(id, {std::move(locks), std::move(change), intent.attempt,
                              get_loop().get_time() + kOutcomeQueryDelay});
         reach_crash_point("metadata.after_prepare");
+        return id;
+      });
+}
+
+// A prepare that the router has resent conflicts with the intent of its first copy.
+Task<Result<IntentId>> Participant::confirm_existing_intent(AttemptId attempt) {
+  const auto intent = std::ranges::find(intents_, attempt.id,
+                                        [](const auto& entry) { return entry.second.attempt.id; });
+  if (intent == intents_.end()) co_return make_error(ErrorCode::kConflict);
+  record_coverage("metadata.prepare_repeated");
+  const IntentId id = intent->first;
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<IntentId> {
+        if (!view.get_value(make_intent_key(id))) return make_error(ErrorCode::kConflict);
         return id;
       });
 }
