@@ -12,6 +12,8 @@ constexpr size_t kMaximumTriedNodes = 8;
 constexpr size_t kMaximumPostponements = 3;
 constexpr size_t kMaximumHedgedCallsPerShard = 4;
 constexpr int kAdmissionChecksPerHedgeDelay = 4;
+constexpr ptrdiff_t kFailedNodesForShortHedgeDelay = 2;
+constexpr int kShortHedgeDelayDivisor = 4;
 constexpr size_t kImmediateRetryCount = 2;
 constexpr Duration kInitialBackoff = 4ms;
 constexpr size_t kMaximumBackoffDoublings = 6;
@@ -35,7 +37,7 @@ Duration Client::FailoverCall::start_due_attempt(TimePoint now) {
   if (!try_admit_hedge())
     return client_.get_minimum_hedge_delay(traits_) / kAdmissionChecksPerHedgeDelay;
   const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
-  next_attempt_time_ = now + (hedges_early ? Duration(100us) : client_.get_hedge_delay(traits_));
+  next_attempt_time_ = now + (hedges_early ? Duration(100us) : choose_hedge_delay());
   if (const std::optional<size_t> node_index = select_next_node();
       node_index && !would_hedge_wait(*node_index) && !try_postpone_hedge(now)) {
     if (!pending_nodes_.empty()) record_coverage("client.hedged_request");
@@ -63,6 +65,15 @@ std::optional<size_t> Client::FailoverCall::select_next_node() {
 
 rpc::Channel& Client::FailoverCall::get_channel(size_t node_index) {
   return client_.get_channel(client_.selector_.get_address(node_index), route_, traits_);
+}
+
+// Several failed nodes suggest that a whole rack has failed, so the next node may be in it too.
+Duration Client::FailoverCall::choose_hedge_delay() {
+  const bool has_many_failures = !traits_.is_bulk && traits_.server_wait == Duration() &&
+                                 std::ranges::count_if(tried_nodes_, [this](size_t index) {
+                                   return !get_channel(index).is_healthy();
+                                 }) >= kFailedNodesForShortHedgeDelay;
+  return client_.get_hedge_delay(traits_) / (has_many_failures ? kShortHedgeDelayDivisor : 1);
 }
 
 // Hedges that wait for a window would be sent in step with their originals.

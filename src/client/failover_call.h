@@ -30,6 +30,7 @@ class Client::FailoverCall {
 
   std::optional<size_t> select_next_node();
   rpc::Channel& get_channel(size_t node_index);
+  Duration choose_hedge_delay();
   bool would_hedge_wait(size_t node_index);
   std::optional<TimePoint> find_last_reply_time(size_t node_index);
   bool try_postpone_hedge(TimePoint now);
