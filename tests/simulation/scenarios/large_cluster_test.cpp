@@ -1,7 +1,5 @@
 // A cluster that is too large for a full mesh, on hosts with slow handshakes.
-#include "bench/benchmark.h"
-#include "bench/native_protocol.h"
-#include "simulation/simulated_cluster.h"
+#include "simulation/scenarios/run_workload.h"
 #include "support/simulated_test.h"
 #include "topology/relay_grid.h"
 
@@ -22,33 +20,18 @@ class LargeClusterTest : public SimulatedTest {
 
   void SetUp() override { ASSERT_TRUE(is_ok(cluster_.wait_until_healthy())); }
 
-  // Each session has its own connection, as mounts do.
-  bench::Measurements run_peak(size_t session_count, double rate, Duration duration) {
-    const SimulatedClient client = cluster_.start_client({.metadata_cache_bytes = 0});
-    SimulatedLoop& loop = client.process.get_main_loop();
-    const bench::Options options{.workload = "peak",
-                                 .session_count = session_count,
-                                 .duration = duration,
-                                 .rate = rate,
-                                 .move_rate = 0,
-                                 .publish_rate = 0};
-    const bench::Environment environment{
-        .loops = {&loop},
-        .make_connector = bench::make_native_connector_factory(client.process.get_network(),
-                                                               client.client.get_options(), 1)};
-    bench::Measurements measurements =
-        simulator_.run_task(loop, bench::run_benchmark(options, environment)).value().measurements;
-    EXPECT_EQ(measurements.errors.count + measurements.violations.count, 0);
-    return measurements;
-  }
-
   SimulatedCluster cluster_{simulator_, make_cluster_options()};
 };
 
 TEST_F(LargeClusterTest, HotShardIsNotOverloadedByHandshakes) {
-  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next())
-    cluster_.get_host(node).get_packet_queue().set_costs({.packet = 60us, .handshake = 10ms});
-  EXPECT_LT(run_peak(500, 2500, 1s).longest_stall, 400ms);
+  set_packet_costs(cluster_, {.packet = 60us, .handshake = 10ms});
+  const bench::Options load{.workload = "peak",
+                            .session_count = 500,
+                            .duration = 1s,
+                            .rate = 2500,
+                            .move_rate = 0,
+                            .publish_rate = 0};
+  EXPECT_LT(run_workload(cluster_, load, /*sessions_per_client=*/1).longest_stall, 400ms);
 }
 
 TEST_F(LargeClusterTest, LanesLearnOfASilentNodeWithoutCallingIt) {

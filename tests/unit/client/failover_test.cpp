@@ -77,6 +77,24 @@ CO_TEST_F(FailoverTest, StopsHedgingWhenEveryRequestIsSlow) {
   EXPECT_EQ(state.remove_ids.size(), 20);
 }
 
+CO_TEST_F(FailoverTest, HedgesFewOfTheCallsToASlowShard) {
+  constexpr size_t kCallCount = 50;
+  state.mutation_delay = 1s;
+  std::vector<Task<Status>> calls;
+  while (calls.size() < kCallCount) calls.push_back(remove_file());
+  for (const Status& status : co_await wait_for_all(std::move(calls))) EXPECT_TRUE(is_ok(status));
+  EXPECT_LT(state.remove_ids.size(), 3 * kCallCount / 2);
+}
+
+CO_TEST_F(FailoverTest, AllCallsToAShardLeaveANodeWithoutQuorum) {
+  state.addresses_without_quorum.insert(session_->get_current_address());
+  const Duration start_time = simulator_.get_time();
+  std::vector<Task<Status>> calls;
+  while (calls.size() < 50) calls.push_back(remove_file());
+  for (const Status& status : co_await wait_for_all(std::move(calls))) EXPECT_TRUE(is_ok(status));
+  EXPECT_LT(simulator_.get_time() - start_time, 350ms);
+}
+
 CO_TEST_F(FailoverTest, HedgesOnCongestedNetworkDoNotMultiplyTransfers) {
   constexpr int kReadCount = 400;
   constexpr uint32_t kReadSize = 256 << 10;

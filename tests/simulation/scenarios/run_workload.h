@@ -1,0 +1,43 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "bench/benchmark.h"
+#include "bench/native_protocol.h"
+#include "simulation/simulated_cluster.h"
+
+namespace reelfs::simulation {
+
+// Runs a workload of `reelfs bench` without a client cache, and expects no errors. Calls
+// `on_start`, which may run the simulation, when the measurement starts.
+inline bench::Measurements run_workload(
+    SimulatedCluster& cluster, const bench::Options& options, size_t sessions_per_client,
+    const std::function<void()>& on_start = [] {}) {
+  const SimulatedClient client = cluster.start_client({.metadata_cache_bytes = 0});
+  SimulatedLoop& loop = client.process.get_main_loop();
+  bool has_started = false;
+  const bench::Environment environment{
+      .loops = {&loop},
+      .make_connector = bench::make_native_connector_factory(
+          client.process.get_network(), client.client.get_options(), sessions_per_client),
+      .read_server_cpu = [&] {
+        has_started = true;
+        return Duration();
+      }};
+  const auto result = start_on_loop(loop, bench::run_benchmark(options, environment));
+  Simulator& simulator = cluster.get_simulator();
+  EXPECT_TRUE(simulator.run_until([&] { return has_started; }, 2min));
+  on_start();
+  bench::Measurements measurements = simulator.run_task(result.take_value()).value().measurements;
+  EXPECT_EQ(measurements.errors.count + measurements.violations.count, 0);
+  return measurements;
+}
+
+inline void set_packet_costs(SimulatedCluster& cluster, const PacketCosts& costs) {
+  for (NodeId node; node.value < cluster.get_node_count(); node = node.get_next())
+    cluster.get_host(node).get_packet_queue().set_costs(costs);
+}
+
+}  // namespace reelfs::simulation
