@@ -22,7 +22,7 @@ struct AttemptId {
   TermScopedId id;
 };
 
-// Issued by the participant for each prepare. A commit names its intents, so the intent of a
+// Issued by the participant for each intent. A commit names its intents, so a second intent of a
 // duplicated prepare is never part of it.
 struct IntentId {
   TermScopedId id;

@@ -55,15 +55,20 @@ class TransactionTest : public FileSystemTest {
     co_return {};
   }
 
-  // Sends `request` from a process that does nothing afterwards.
-  template <typename Request>
-  Result<typename Request::Response> call_as_coordinator(ShardId shard, Request request) {
+  // Starts a process with the role of a node, which does nothing by itself.
+  std::pair<SimulatedLoop&, ShardRouter&> start_coordinator() {
     SimulatedProcess& node = simulator_.create_host("coordinator").start_process();
     auto& endpoint =
         node.create_object<rpc::Endpoint>(node.get_network(), rpc::Endpoint::Options());
     auto& map_holder = node.create_object<ClusterMapHolder>(get_cluster_map());
     auto& router = node.create_object<ShardRouter>(endpoint, map_holder, kNoNode);
-    return simulator_.run_task(node.get_main_loop(), router.call_leader(shard, std::move(request)));
+    return {node.get_main_loop(), router};
+  }
+
+  template <typename Request>
+  Result<typename Request::Response> call_as_coordinator(ShardId shard, Request request) {
+    const auto [loop, router] = start_coordinator();
+    return simulator_.run_task(loop, router.call_leader(shard, std::move(request)));
   }
 
   int name_count_ = 0;
@@ -226,6 +231,17 @@ TEST_F(TransactionTest, ReservationOfFailedCoordinatorDelaysYoungerChangeUntilIt
   EXPECT_FALSE(simulator_.run_until([&] { return link.is_ready(); }, 400ms));
   EXPECT_TRUE(simulator_.run_until([&] { return link.is_ready(); }, 200ms));
   EXPECT_TRUE(is_ok(wait_for_value(link)));
+}
+
+TEST_F(TransactionTest, ResentPrepareReturnsTheIntentOfItsFirstCopy) {
+  const InodeId file = client_.create_file(create_remote_directory(kRootInode), "frame");
+  const ShardId shard = get_home_shard(file);
+  const metadata::PrepareRequest request{
+      {.steps = {.shard = shard, .effects = {metadata::AddToLinkCount{file}}}}};
+  const auto [loop, router] = start_coordinator();
+  const auto first = start_on_loop(loop, router.call_leader(shard, request));
+  const auto second = start_on_loop(loop, router.call_leader(shard, request));
+  EXPECT_TRUE(wait_for_value(first).value() == wait_for_value(second).value());
 }
 
 TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
