@@ -40,7 +40,7 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
   auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
   if (!co_await locks->acquire_locks(list_claims(intent.steps), WaitPolicy::kWaitForYounger,
                                      kPrepareLockTimeout)) {
-    co_return co_await confirm_existing_intent(intent.attempt);
+    co_return co_await confirm_existing_intent(intent);
   }
   const IntentId id{leader_.issue_id()};
   co_return co_await leader_.get_leadership().execute_step(
@@ -59,15 +59,17 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
 }
 
 // A prepare that the router has resent conflicts with the intent of its first copy.
-Task<Result<IntentId>> Participant::confirm_existing_intent(AttemptId attempt) {
-  const auto intent = std::ranges::find(intents_, attempt.id,
+Task<Result<IntentId>> Participant::confirm_existing_intent(const IntentRow& row) {
+  const auto intent = std::ranges::find(intents_, row.attempt.id,
                                         [](const auto& entry) { return entry.second.attempt.id; });
   if (intent == intents_.end()) co_return make_error(ErrorCode::kConflict);
   record_coverage("metadata.prepare_repeated");
   const IntentId id = intent->first;
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<IntentId> {
-        if (!view.get_value(make_intent_key(id))) return make_error(ErrorCode::kConflict);
+        const auto stored_row = view.get_row<IntentRow>(make_intent_key(id));
+        if (!stored_row || encode_value(*stored_row) != encode_value(row))
+          return make_error(ErrorCode::kConflict);
         return id;
       });
 }

@@ -31,7 +31,7 @@ class Participant {
     TimePoint query_time;
   };
 
-  Task<Result<IntentId>> confirm_existing_intent(AttemptId attempt);
+  Task<Result<IntentId>> confirm_existing_intent(const IntentRow& row);
   void register_intent(const IntentId& id, Intent intent);
   Task<> monitor_intents();
   // Asks the coordinator for the outcome, in case that its ResolveRequest never arrives.
