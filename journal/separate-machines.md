@@ -242,6 +242,36 @@ The load generator was a third suspect. Its 125 publish sessions were three per 
 free one: by the Erlang C formula 2% of them at 25 ms per publish, and 8% at 40 ms. Over NFS they queued without bound. Real
 publishes come from thousands of workers, so there are now 1,000 sessions, and the wait is reported as `publish_start_delay`.
 
+## What the tail consists of
+
+Each run now has `--publish-trace`, the steal time of each machine, and an *echo probe*: each client sends ten chains of six
+plain TCP echoes per second to random servers, beside the load. A chain has the round trips of a publish, and no reelfs code or disk.
+
+Set 6 had 60 servers and 60 clients, of which the 48 and 48 with the fastest echoes were used. The build is 7aaa422 without
+link-time optimization, and the runs took 15 s at 250,000/s, in this order.
+
+| Options | Publish | Echo chain | Highest steal time of a server; of a client, cores | Slowest 1% on four leaders |
+|---|---|---|---|---|
+| Default | 26 / 65 / 89 | 20 / 65 / 94 | 1.5; 1.1 | 57% |
+| `busy_poll_us = 0` | 28 / 64 / 86 | 18 / 59 / 89 | 1.0; 1.1 | 77% |
+| Default | 26 / 89 / 211 | 19 / 90 / 181 | 2.5; 1.2 | 84% |
+| `busy_poll_us = 0` | 26 / 84 / 246 | 20 / 80 / 136 | 2.0; 1.6 | 79% |
+
+**The publish p99 is the echo chain's p99.** The create, the write and the rename each take a third, and the start delay has
+a p99 of 2. The probe does not acquit reelfs, whose packets load the same tunnel: a median server was 3.0 cores busy, of which reelfs
+had 1.1, and the node of the most popular file sent 21,000 packets/s against a median of 15,000.
+
+What did not help:
+
+- **Choosing machines.** Of the 12 slowest servers and 12 slowest clients before these runs, only 5 and 2 were among the
+  slowest four minutes later.
+- **No polling, one lane or pinned threads.** On 6 servers and 6 clients, the publish p99 of three alternating runs of 7 s was 107, 55, 56
+  by default; 94, 42, 46 without polling; 93, 47, 55 with one lane; and 72, 55, 63 with the first lane and the log's writer pinned.
+  The gain without polling did not repeat on 48 nodes.
+- **A more eager rule for slow nodes.** Replaying 88 s of echo chains, and omitting those of the servers that a rule would have
+  marked, gives an upper bound of its gain. The p99 is 76 without a rule and 71 with today's. It is 69 with a factor of 1.8, also with a
+  hold of 30 s, and 66 with a factor of 1.3, one interval of 2 s and up to 16 nodes.
+
 ## Open problems
 
 - 153,600 sessions on 48 nodes stalled for 15.6 s, and 38,400 for 1.0 to 2.0 s. The first was not diagnosed.
