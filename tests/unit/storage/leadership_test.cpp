@@ -168,7 +168,8 @@ CO_TEST_F(LeadershipTest, DeletionsCommitOnFullDiskAndRestoreSpace) {
     }
   }
   EXPECT_GT(simulator_.get_hooks().get_coverage_count("raft.log.reserve_released"), 0);
-  EXPECT_TRUE(co_await wait_until([&] { return !leadership_->is_low_on_space(); }, 10s));
+  const std::function<bool()> has_space = [&] { return !leadership_->is_low_on_space(); };
+  EXPECT_TRUE(co_await wait_until(has_space, 10s));
 }
 
 }  // namespace
