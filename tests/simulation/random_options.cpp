@@ -16,7 +16,7 @@ void generate_storage_options(Random& random, server::NodeOptions& options) {
 void generate_chunk_options(Random& random, chunk::ChunkOptions& options) {
   options.cache_bytes = random.choose_value<size_t>({1, 4096}) * kKibibyte;
   options.store.segment_bytes = random.choose_value<uint64_t>({64, 1024}) * kKibibyte;
-  options.store.removal_step_bytes = 16 * kKibibyte;
+  options.store.removal_step_bytes = 2 * kKibibyte;
   options.store.checkpoint_chunk_count = random.choose_value<size_t>({3, 50, 100'000});
   options.maintenance.page_chunk_count = random.choose_value<size_t>({8, 1024});
   options.maintenance.repair_period = random.choose_value<Duration>({3s, 30s});

@@ -1,3 +1,4 @@
+#include "chunk/deletion_check.h"
 #include "chunk/peers.h"
 #include "unit/chunk/chunk_cluster.h"
 
@@ -245,6 +246,21 @@ TEST_F(ChunkMaintenanceTest, ChunkThatIsHintedWhileNewCountsAsCollectedOnce) {
   send_hints(chunks);
   simulator_.run_for(1min);
   EXPECT_EQ(nodes_[0]->maintenance.get_counters().collected_chunk_count, chunks.size());
+}
+
+TEST_F(ChunkMaintenanceTest, DeletionCheckHintsAndConfirmsOnlyDurableDeletions) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 1);
+  simulator_.run_for(1min);
+  release_chunks(chunks);
+  const auto is_deleted = [&]() -> bool {
+    return run_on_node(0, check_chunk_deletions(nodes_[0]->router, chunks)).front();
+  };
+  EXPECT_FALSE(is_deleted());
+  ASSERT_TRUE(simulator_.run_until([&] { return count_stored_chunks() == 0; }, 2s));
+  EXPECT_FALSE(is_deleted());
+  simulator_.run_for(options_.maintenance.compaction_period);
+  EXPECT_TRUE(is_deleted());
 }
 
 TEST_F(ChunkMaintenanceTest, HintsFreeReleasedChunksAndSpareReferencedOnes) {
