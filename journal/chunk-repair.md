@@ -55,7 +55,8 @@ second, so the cost has to follow the changes instead of the stored data:
 
 A request that deletes and acknowledges would save the lookups, but nodes of 0.1.0 do not know it; the
 audit uses only requests that they have. Tests cut all power 0, 18, 30 and 45 s after a truncation and
-right after 600 abandoned writes, with the sweep slowed to one chunk per second.
+right after 600 abandoned writes, with the sweep slowed to one chunk per second. Both mechanisms were
+[replaced](chunk-reclamation.md#the-audit) when they failed under repeated faults.
 
 ## The repair throttle
 

@@ -195,6 +195,11 @@ thread. A kernel read-ahead of 2 or 4 MiB instead of 1 gained nothing beyond the
 It did expose a fault: concurrent unaligned reads dropped each other's blocks from the client's read-ahead, which then started
 again. With 4 MiB and reads of 128 KiB, a stream made 501 to 691 MB/s before the fix and 882 to 1,400 after it.
 
+A profile of `read_frame` at 85a83a6, with its setup, without LTO and on the busy machine, at 595 frames/s: the readers have 32% of the samples,
+mostly to add pages to the kernel's cache, copy them and drop them; the data lanes 26%; the mounts' loops 17%; their reply threads 11%; and
+the threads that read and checksum chunks 3%. Within those, copies in user space are 7% and the cipher 6%. Nothing was changed. Bypassing the page cache
+would remove the largest part, but only helps a program that reads each frame once, in large requests.
+
 ## Earlier work on reads
 
 | Change | Before | After |

@@ -31,7 +31,9 @@ is in the next leader's log only if it ended before that leader's election. Thre
   discard the count after every split vote.
 - An inherited idle time is at most 60 s, so a client that returned during the election has 10 s to find the leader.
 
-Expiry thus needs one term of about 11 s at its start and one at its end, where it needed one of 71 s.
+Expiry thus needed one term of about 11 s at its start and one at its end, where it had needed one of 71 s. With a fault every 7 s
+[that was still too long](chunk-reclamation.md). A native session that has not contacted a new leader now gets its row after 3 s, and the
+last rule postpones an expiry by at most 20 s in all.
 
 ## Telling the other shards
 
@@ -57,7 +59,8 @@ Measured with `bench hot-publish --sessions 2000 --duration 20 --frame-space 2Mi
 the 32-core machine at a load average of 70 to 85: 13,400 replaced files per second, 270,000 in all. `fsck` counted
 117,600 orphans right after the run, which is about 9 s of unlinks, and none 9 s later. Higher rates were not measured.
 
-One dead client delays all reclaiming until it expires, and so does a home shard without a quorum.
+One dead client delays all reclaiming until it expires, and so does a home shard without a quorum. A cycle is
+[logged](chunk-reclamation.md), so that this wait survives leader changes.
 
 ## Planted bugs
 
