@@ -92,7 +92,7 @@ Status Channel::send_request(MethodId method, CallId call, SplicedString frame) 
 }
 
 void Channel::send_message_frame(MethodId method, SplicedString frame) {
-  static_cast<void>(send_frame({FrameKind::kMessage, method}, std::move(frame)));
+  static_cast<void>(send_frame({FrameKind::kMessage, method, kAcceptsReplies}, std::move(frame)));
   const TimePoint now = environment_.loop.get_time();
   if (!connection_ || local_server_ != nullptr || now < next_message_probe_time_) return;
   next_message_probe_time_ = now + kMessageProbeInterval;
@@ -151,6 +151,10 @@ void Channel::receive_frame(const Bytes& frame) {
     pacer_->record_probe_reply();
     // If only that probe was slow, the next one ends the pacing.
     if (pacer_->is_congested()) send_probe();
+  }
+  if (header->kind == FrameKind::kMessage) {
+    environment_.server.handle_reply(*connection_, header->method,
+                                     frame.get_slice(kFrameHeaderSize));
   }
   if (header->kind != FrameKind::kResponse) return;
   if (PendingCall* call = calls_.find_call(header->call)) {

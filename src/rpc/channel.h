@@ -19,6 +19,7 @@ struct ChannelEnvironment {
   EventLoop& loop;
   Network& network;
   HybridClock& clock;
+  Server& server;
   Duration silence_timeout;
   size_t maximum_unsent_bytes;
 };

@@ -23,10 +23,14 @@ Task<Result<Bytes>> relay_request(Channel& channel, RelayRequest request) {
 Endpoint::Endpoint(Network& network, Options options)
     : options_(std::move(options)),
       clock_(get_loop()),
-      channel_environment_{get_loop(), network, clock_, options_.silence_timeout,
-                           options_.limits.maximum_unsent_bytes},
       server_(std::make_shared<Server>(clock_, options_.limits,
-                                       options_.silence_timeout / kHeartbeatsPerSilenceTimeout)) {
+                                       options_.silence_timeout / kHeartbeatsPerSilenceTimeout)),
+      channel_environment_{.loop = get_loop(),
+                           .network = network,
+                           .clock = clock_,
+                           .server = *server_,
+                           .silence_timeout = options_.silence_timeout,
+                           .maximum_unsent_bytes = options_.limits.maximum_unsent_bytes} {
   if (!options_.lane) return;
   register_handler<RelayRequest>(PeerRole::kNode, [this](RelayRequest request, CallContext) {
     Channel& channel = get_channel(request.address, *options_.lane, TrafficClass::kMetadata);

@@ -66,9 +66,9 @@ class Endpoint {
  private:
   Options options_;
   HybridClock clock_;
-  ChannelEnvironment channel_environment_;
   // Shared so that the network's accept handler can detect that the endpoint is gone.
   std::shared_ptr<Server> server_;
+  ChannelEnvironment channel_environment_;
   std::map<std::tuple<TrafficClass, LaneIndex, std::string>, Channel, std::less<>> channels_;
 };
 

@@ -16,6 +16,8 @@ inline constexpr uint8_t kProtocolVersion = 1;
 inline constexpr size_t kFrameHeaderSize = 20;
 
 using CallId = StrongId<struct CallIdTag, uint64_t>;
+// The call id of a one-way message whose sender accepts messages on the same connection.
+inline constexpr CallId kAcceptsReplies{1};
 
 enum class FrameKind : uint8_t { kRequest, kResponse, kMessage, kProbe, kProbeReply };
 

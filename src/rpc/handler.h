@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "rpc/frame.h"
+#include "rpc/reply_path.h"
 #include "runtime/network.h"
 #include "runtime/task_scope.h"
 
@@ -19,6 +20,8 @@ struct CallContext {
   const std::string* peer_address = nullptr;
   // Where a handler caches what it derives from the two fields above. Null in a local call.
   std::any* connection_state = nullptr;
+  // Set for a one-way message whose sender accepts replies.
+  const ReplyPath* reply_path = nullptr;
 };
 
 class ServerConnection;
@@ -45,6 +48,8 @@ class Handler {
   virtual ~Handler() = default;
 
   virtual void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& scope) = 0;
+  // Handles a one-way message, also one that arrived on a channel. Drops a malformed `payload`.
+  virtual void handle_message(const Bytes& /*payload*/, CallContext /*context*/) {}
   [[nodiscard]] FrameKind get_kind() const { return kind_; }
   [[nodiscard]] PeerRole get_minimum_role() const { return minimum_role_; }
   void count_call() { ++call_count_; }
@@ -96,12 +101,12 @@ class MessageHandler final : public Handler {
       : Handler(FrameKind::kMessage, minimum_role), function_(std::move(function)) {}
 
   void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& /*scope*/) override {
+    handle_message(payload, call.get_context());
+  }
+
+  void handle_message(const Bytes& payload, CallContext context) override {
     Result<Message> message = decode_value<Message>(payload);
-    if (!message.has_value()) {
-      call.reject_malformed_payload();
-      return;
-    }
-    function_(std::move(*message), call.get_context());
+    if (message.has_value()) function_(std::move(*message), context);
   }
 
  private:

@@ -20,6 +20,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   void start_receiving(Position position) {
     position_ = position;
+    reply_path_ = ReplyPath(weak_from_this());
     if (identity_.role == PeerRole::kClient) count_client_connection();
     check_admission();
     connection_->start_receiving({.on_frame = [this](const Bytes& frame) { receive_frame(frame); },
@@ -46,7 +47,18 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     if (!status) refuse_connection(std::move(status.error()));
   }
 
-  [[nodiscard]] CallContext get_context() { return {&identity_, &peer_address_, &handler_state_}; }
+  [[nodiscard]] CallContext get_context(const FrameHeader& header) {
+    const bool accepts_replies =
+        header.kind == FrameKind::kMessage && header.call == kAcceptsReplies;
+    return {&identity_, &peer_address_, &handler_state_, accepts_replies ? &reply_path_ : nullptr};
+  }
+
+  bool try_send_message(MethodId method, SplicedString frame) {
+    if (!connection_ || is_paused_) return false;
+    send_frame({FrameKind::kMessage, method}, std::move(frame));
+    update_flow_control();
+    return true;
+  }
 
   // Nodes send their clients' requests over few connections, which must not wait for each other.
   size_t reserve_response_bytes(size_t byte_count) {
@@ -227,9 +239,15 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Server::ClientUsage* usage_ = nullptr;
   size_t reported_bytes_ = 0;
   std::any handler_state_;
+  ReplyPath reply_path_;
 };
 
-CallContext IncomingCall::get_context() const { return connection->get_context(); }
+bool ReplyPath::try_send_frame(MethodId method, SplicedString frame) const {
+  const std::shared_ptr<ServerConnection> connection = connection_.lock();
+  return connection && connection->try_send_message(method, std::move(frame));
+}
+
+CallContext IncomingCall::get_context() const { return connection->get_context(header); }
 
 void IncomingCall::reserve_response_bytes(size_t byte_count) {
   charged_bytes += connection->reserve_response_bytes(byte_count);
@@ -290,6 +308,15 @@ uint64_t Server::count_calls(MethodId begin, MethodId end) const {
 void Server::add_connection(std::unique_ptr<Connection> connection) {
   connections_.push_front(std::make_shared<ServerConnection>(*this, std::move(connection)));
   connections_.front()->start_receiving(connections_.begin());
+}
+
+void Server::handle_reply(const Connection& connection, MethodId method, const Bytes& payload) {
+  const PeerIdentity& identity = connection.get_peer_identity();
+  Handler* handler = find_handler(method, FrameKind::kMessage);
+  if (handler == nullptr || identity.role < handler->get_minimum_role()) return;
+  if (admission_check_ && !admission_check_(identity)) return;
+  handler->count_call();
+  handler->handle_message(payload, {&identity, &connection.get_peer_address()});
 }
 
 void Server::set_admission_check(AdmissionCheck check) {

@@ -43,6 +43,8 @@ class Server {
   // Returns nullptr if `method` has no handler of that kind.
   [[nodiscard]] Handler* find_handler(MethodId method, FrameKind kind) const;
   void add_connection(std::unique_ptr<Connection> connection);
+  // Handles a message that the peer of the outgoing `connection` sent through a ReplyPath.
+  void handle_reply(const Connection& connection, MethodId method, const Bytes& payload);
   // Applies `check` to the present and the future connections.
   void set_admission_check(AdmissionCheck check);
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }

@@ -49,7 +49,7 @@ class Connection {
   [[nodiscard]] virtual uint64_t get_received_byte_count() const = 0;
   // While paused, on_frame is not called and the peer's send buffer fills.
   virtual void set_receiving_paused(bool is_paused) = 0;
-  // Valid on accepted connections.
+  // Valid on accepted connections, and on others once a frame has arrived.
   [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;
 };

@@ -46,8 +46,8 @@ LaneHost::LaneHost(HostOptions options, rpc::Endpoint& endpoint, SharedLog& log,
 void LaneHost::register_handlers(rpc::Endpoint& endpoint) {
   const std::weak_ptr lifetime = lifetime_;
   endpoint.register_message_handler<MessageBatch>(
-      PeerRole::kNode, [this, lifetime](MessageBatch batch, rpc::CallContext /*context*/) {
-        if (!lifetime.expired()) receive_batch(std::move(batch));
+      PeerRole::kNode, [this, lifetime](MessageBatch batch, rpc::CallContext context) {
+        if (!lifetime.expired()) receive_batch(std::move(batch), context);
       });
   endpoint.register_handler<SnapshotChunk>(
       PeerRole::kNode, [this, lifetime](SnapshotChunk chunk, rpc::CallContext /*context*/) {
@@ -56,9 +56,9 @@ void LaneHost::register_handlers(rpc::Endpoint& endpoint) {
       });
 }
 
-void LaneHost::receive_batch(MessageBatch batch) {
+void LaneHost::receive_batch(MessageBatch batch, const rpc::CallContext& context) {
   if (batch.version != kWireVersion || batch.sender.node == options_.node) return;
-  const Peer& peer = peers_.record_batch(batch);
+  const Peer& peer = peers_.record_batch(batch, context);
   for (GroupMessage& message : batch.messages) {
     if (message.recipient_disk != context_.self.disk) continue;
     Replica* replica = find_replica(message.shard);

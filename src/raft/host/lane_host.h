@@ -43,7 +43,7 @@ class LaneHost final : public Host {
   };
 
   void register_handlers(rpc::Endpoint& endpoint);
-  void receive_batch(MessageBatch batch);
+  void receive_batch(MessageBatch batch, const rpc::CallContext& context);
   void receive_heartbeat(Member sender, const Peer& peer, const Heartbeat& heartbeat);
   Result<Future<Status>> receive_snapshot_chunk(SnapshotChunk chunk);
   void suspect_leaders(NodeId node);

@@ -28,6 +28,10 @@ bool has_body(const GroupMessage& message) {
   return std::holds_alternative<Body>(message.message.body);
 }
 
+bool is_response(const GroupMessage& message) {
+  return has_body<AppendResponse>(message) || has_body<ReadResponse>(message);
+}
+
 }  // namespace
 
 void GroupLinks::add_link(ShardId shard, Term term, Incarnation follower,
@@ -83,10 +87,11 @@ void PeerTable::finish_tick() {
   }
 }
 
-const Peer& PeerTable::record_batch(const MessageBatch& batch) {
+const Peer& PeerTable::record_batch(const MessageBatch& batch, const rpc::CallContext& context) {
   Peer& peer = peers_[batch.sender.node];
   peer.disk = batch.sender.disk;
   peer.last_received_tick = tick_;
+  if (context.reply_path != nullptr) peer.reply_path = *context.reply_path;
   if (!batch.sender_address.empty()) peer.reported_address = batch.sender_address;
   if (batch.heartbeat && batch.heartbeat->requests_heartbeats) {
     peer.answer_end_tick = tick_ + kElectionTicks;
@@ -155,7 +160,10 @@ void PeerTable::send_batch(NodeId node, Peer& peer) {
   batch.sender = self_;
   if (batch.heartbeat || !has_recent_contact(peer)) batch.sender_address = options_.own_address;
   if (peer.channel == nullptr) update_address(node, peer);
-  if (peer.channel != nullptr) peer.channel->send_message(batch);
+  // Heartbeats keep the channel open, whose closing reports the death of the peer.
+  const bool is_sent = !batch.heartbeat && std::ranges::all_of(batch.messages, is_response) &&
+                       peer.reply_path.try_send_message(batch);
+  if (!is_sent && peer.channel != nullptr) peer.channel->send_message(batch);
   peer.is_read_in_flight |= std::ranges::any_of(batch.messages, has_body<ReadRequest>);
   batch.messages.clear();
   batch.heartbeat.reset();

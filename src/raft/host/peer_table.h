@@ -35,6 +35,8 @@ struct Peer {
   std::string reported_address;
   std::string address;
   rpc::Channel* channel = nullptr;
+  // The peer's own connection, which carries the batches that only answer its requests.
+  rpc::ReplyPath reply_path;
 
   MessageBatch batch;
   size_t batch_byte_count = 0;
@@ -59,7 +61,7 @@ class PeerTable {
   Peer& watch_peer(NodeId node);
   void finish_tick();
 
-  const Peer& record_batch(const MessageBatch& batch);
+  const Peer& record_batch(const MessageBatch& batch, const rpc::CallContext& context);
   // Returns nullopt unless `node` was heard within the election timeout.
   [[nodiscard]] std::optional<DiskId> get_current_disk(NodeId node) const;
 

@@ -49,8 +49,10 @@ struct EchoServer {
           co_return make_error(ErrorCode::kNotFound, "handler error");
         });
     endpoint.register_message_handler<CounterMessage>(
-        PeerRole::kClient,
-        [this](CounterMessage message, CallContext) { counter += message.increment; });
+        PeerRole::kClient, [this](CounterMessage message, CallContext context) {
+          counter += message.increment;
+          reply_path = context.reply_path == nullptr ? ReplyPath() : *context.reply_path;
+        });
     EXPECT_TRUE(process.get_network().listen_on(kServerAddress));
   }
 
@@ -65,6 +67,7 @@ struct EchoServer {
   int finished_count = 0;
   int maximum_running_count = 0;
   int counter = 0;
+  ReplyPath reply_path;
   Endpoint endpoint;
 };
 
@@ -256,6 +259,35 @@ CO_TEST_F(EndpointTest, ClosedConnectionIsReportedAtOnce) {
   EXPECT_TRUE(co_await wait_until([&] { return close_count == 1; }, 2ms));
   EXPECT_FALSE(channel_.is_healthy());
   EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
+}
+
+CO_TEST_F(EndpointTest, ReplyReachesTheSenderUnlessItRefusesThePeer) {
+  int reply_count = 0;
+  endpoint_.register_message_handler<CounterMessage>(
+      PeerRole::kNode, [&](CounterMessage, CallContext) { ++reply_count; });
+  channel_.send_message(CounterMessage{1});
+  co_await sleep_for(5ms);
+  EXPECT_TRUE(server_->reply_path.try_send_message(CounterMessage()));
+  EXPECT_TRUE(co_await wait_until([&] { return reply_count == 1; }, 5ms));
+  endpoint_.set_admission_check(
+      [](const PeerIdentity&) -> Status { return make_error(ErrorCode::kUnauthenticated); });
+  EXPECT_TRUE(server_->reply_path.try_send_message(CounterMessage()));
+  EXPECT_FALSE(co_await wait_until([&] { return reply_count > 1; }, 5ms));
+}
+
+CO_TEST_F(EndpointTest, ReplyNeedsAnOpenConnectionOfASenderThatAcceptsIt) {
+  auto connection =
+      simulator_.get_test_process().get_network().connect_to(kServerAddress, LaneIndex(0));
+  for (const CallId call : {CallId(), kAcceptsReplies}) {
+    SplicedString frame = encode_frame(CounterMessage{1});
+    write_frame_header({FrameKind::kMessage, CounterMessage::kMethod, call}, frame.text);
+    connection->send_frame(std::move(frame));
+    co_await sleep_for(5ms);
+    EXPECT_EQ(server_->reply_path.try_send_message(CounterMessage()), call == kAcceptsReplies);
+  }
+  connection.reset();
+  co_await sleep_for(5ms);
+  EXPECT_FALSE(server_->reply_path.try_send_message(CounterMessage()));
 }
 
 CO_TEST_F(EndpointTest, UnusedConnectionIsClosedWithoutFailure) {
