@@ -28,7 +28,11 @@ bool has_body(const GroupMessage& message) {
   return std::holds_alternative<Body>(message.message.body);
 }
 
-bool is_response(const GroupMessage& message) {
+bool is_leader_request(const GroupMessage& message) {
+  return has_body<AppendRequest>(message) || has_body<ReadRequest>(message);
+}
+
+bool is_follower_response(const GroupMessage& message) {
   return has_body<AppendResponse>(message) || has_body<ReadResponse>(message);
 }
 
@@ -148,7 +152,7 @@ void PeerTable::send_batches() {
     Peer& peer = peers_[node];
     peer.is_batch_queued = false;
     const bool can_wait = peer.is_read_in_flight
-                              ? std::ranges::all_of(peer.batch.messages, has_body<ReadRequest>)
+                              ? std::ranges::all_of(peer.batch.messages, is_leader_request)
                               : peer.batch.messages.empty();
     if (peer.batch.heartbeat || !can_wait) send_batch(node, peer);
   }
@@ -161,7 +165,8 @@ void PeerTable::send_batch(NodeId node, Peer& peer) {
   if (batch.heartbeat || !has_recent_contact(peer)) batch.sender_address = options_.own_address;
   if (peer.channel == nullptr) update_address(node, peer);
   // Heartbeats keep the channel open, whose closing reports the death of the peer.
-  const bool is_sent = !batch.heartbeat && std::ranges::all_of(batch.messages, is_response) &&
+  const bool is_sent = !batch.heartbeat &&
+                       std::ranges::all_of(batch.messages, is_follower_response) &&
                        peer.reply_path.try_send_message(batch);
   if (!is_sent && peer.channel != nullptr) peer.channel->send_message(batch);
   peer.is_read_in_flight |= std::ranges::any_of(batch.messages, has_body<ReadRequest>);

@@ -67,8 +67,9 @@ class PeerTable {
 
   void queue_message(NodeId node, GroupMessage message);
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
-  // A batch that has only ReadRequests is held while an earlier one is in flight, so the groups of
-  // a lane share one packet per round trip.
+  // A batch that has only a leader's requests is held while a ReadRequest is in flight, so the
+  // groups of a lane share one packet per round trip. AppendRequests hold nothing, because their
+  // responses wait for the disk. See journal/scaling.md.
   void send_batches();
   // Returns nullptr if the address of `node` is unknown.
   rpc::Channel* find_bulk_channel(NodeId node);

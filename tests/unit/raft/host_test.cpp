@@ -91,6 +91,21 @@ TEST_F(HostTest, ReadsOfManyGroupsSharePackets) {
   EXPECT_LT(times.total_time / times.round_count, 8ms);
 }
 
+TEST_F(HostTest, EntriesSharePacketsWithReads) {
+  cluster_.get_network().set_conditions({.minimum_delay = 2ms, .maximum_delay = 2ms});
+  // A packet per entry and follower would be twice as many as node 0 can process.
+  cluster_.get_machine(0).get_packet_queue().set_costs({.packet = 200us});
+  std::vector<Future<Status>> reads;
+  while (reads.size() < 1000) {
+    reads.push_back(cluster_.start_read(0, kShard));
+    cluster_.propose_payload(0, kShard, "entry");
+    run_for(200us);
+  }
+  run_for(1s);
+  const ReadRoundTimes times = cluster_.get_host(0).take_read_round_times();
+  EXPECT_LT(times.total_time / times.round_count, 10ms);
+}
+
 TEST_F(HostTest, LoneReadsAvoidASlowFollower) {
   for (const size_t slow_node : {1, 2}) {
     PacketQueue& queue = cluster_.get_machine(slow_node).get_packet_queue();
