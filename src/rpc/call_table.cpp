@@ -45,11 +45,6 @@ PendingCall* CallTable::find_call(CallId id) const {
   return found == calls_by_id_.end() ? nullptr : found->second;
 }
 
-bool CallTable::has_calls_up_to(CallId id, size_t count) const {
-  return calls_.size() >= count &&
-         std::next(calls_.begin(), static_cast<ptrdiff_t>(count - 1))->id_ <= id;
-}
-
 void CallTable::fail_calls(const Error& error) {
   while (!calls_.empty()) calls_.front().complete_call(make_error(error));
 }

@@ -53,9 +53,6 @@ class CallTable {
   // Returns nullptr if the call has completed or was cancelled.
   [[nodiscard]] PendingCall* find_call(CallId id) const;
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
-  [[nodiscard]] CallId get_last_id() const { return last_id_; }
-  // Returns whether at least `count` of the calls up to `id` are outstanding.
-  [[nodiscard]] bool has_calls_up_to(CallId id, size_t count) const;
   void fail_calls(const Error& error);
 
  private:

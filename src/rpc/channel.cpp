@@ -19,8 +19,6 @@ constexpr int kMaximumSilenceDoublings = 2;
 constexpr Duration kSlowPeerDuration = 2s;
 // Consensus has few connections and must resume soon after a partition, so its timeout is constant.
 constexpr int kSilenceTimeoutsPerConsensusConnection = 4;
-// The round trip is measured for pacing while this many calls are older than a tick.
-constexpr size_t kSlowCallsForPacing = 4;
 constexpr Duration kMinimumReconnectDelay = 5ms;
 constexpr Duration kMaximumReconnectDelay = 100ms;
 // One-way messages have no responses that would prove that their connection works.
@@ -111,17 +109,20 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
     connection_->start_receiving(
         {.on_frame = [this](const Bytes& received) { receive_frame(received); },
          .on_close = [this](const Error& cause) { handle_close(cause); }});
+    if (traffic_class_ == TrafficClass::kMetadata && address_ != environment_.own_address) {
+      pacer_ =
+          std::make_shared<FramePacer>(environment_.loop, *connection_, ConnectionSide::kCaller);
+    }
     if (idle_timer_ == TimerId()) schedule_idle_check();
   }
   has_sent_since_idle_check_ = true;
-  if (connection_->get_unsent_byte_count() + (pacer_ ? pacer_->get_held_byte_count() : 0) >=
-      environment_.maximum_unsent_bytes) {
+  if (connection_->get_unsent_byte_count() >= environment_.maximum_unsent_bytes) {
     return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
   }
   header.hybrid_time = environment_.clock.get_time();
   write_frame_header(header, frame.text);
   if (pacer_) {
-    pacer_->send_frame(std::move(frame));
+    pacer_->send_frame(header, std::move(frame));
   } else {
     connection_->send_frame(std::move(frame));
   }
@@ -147,11 +148,7 @@ void Channel::receive_frame(const Bytes& frame) {
   silent_tick_count_ = 0;
   silence_timeout_count_ = 0;
   environment_.clock.observe_time(header->hybrid_time);
-  if (header->kind == FrameKind::kProbeReply && pacer_) {
-    pacer_->record_probe_reply();
-    // If only that probe was slow, the next one ends the pacing.
-    if (pacer_->is_congested()) send_probe();
-  }
+  if (pacer_) pacer_->record_received_frame(*header, frame);
   if (header->kind == FrameKind::kMessage) {
     environment_.server.handle_reply(*connection_, header->method,
                                      frame.get_slice(kFrameHeaderSize));
@@ -226,7 +223,6 @@ void Channel::schedule_tick(Duration delay) {
 void Channel::handle_tick() {
   tick_timer_ = TimerId();
   const TimePoint now = environment_.loop.get_time();
-  update_pacing();
   const bool is_probed_in_background = failure_ && now < background_probe_end_time_;
   if (calls_.is_empty() && !is_answer_expected_ && !is_probed_in_background) return;
 
@@ -243,27 +239,7 @@ void Channel::handle_tick() {
   schedule_tick(get_tick_interval());
 }
 
-void Channel::update_pacing() {
-  const CallId last_old_call = std::exchange(last_call_before_tick_, calls_.get_last_id());
-  if (connection_ && traffic_class_ == TrafficClass::kMetadata &&
-      calls_.has_calls_up_to(last_old_call, kSlowCallsForPacing)) {
-    if (!pacer_) pacer_.emplace(environment_.loop, *connection_);
-    if (calls_.get_last_id() != last_old_call) send_probe();
-  } else if (pacer_) {
-    pacer_->send_held_frames();
-    pacer_.reset();
-  }
-}
-
-void Channel::send_probe() {
-  // Replies do not name their probes, so a second one would falsify the round trip.
-  if (pacer_ && pacer_->is_probe_outstanding()) return;
-  if (send_frame({FrameKind::kProbe}, allocate_frame()) && pacer_) {
-    // Holding the probe would add the send interval to the round trip.
-    pacer_->send_held_frames();
-    pacer_->record_probe();
-  }
-}
+void Channel::send_probe() { static_cast<void>(send_frame({FrameKind::kProbe}, allocate_frame())); }
 
 void Channel::count_silent_tick() {
   if (silent_tick_count_ == 0 && !failure_ &&

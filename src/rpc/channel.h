@@ -20,6 +20,7 @@ struct ChannelEnvironment {
   Network& network;
   HybridClock& clock;
   Server& server;
+  const std::string& own_address;
   Duration silence_timeout;
   size_t maximum_unsent_bytes;
 };
@@ -148,9 +149,8 @@ class Channel {
   std::function<void()> close_handler_;
 
   std::unique_ptr<Connection> connection_;
-  // Set while metadata calls on `connection_` are slow.
-  std::optional<FramePacer> pacer_;
-  CallId last_call_before_tick_;
+  // Set while `connection_` carries metadata calls to another node.
+  std::shared_ptr<FramePacer> pacer_;
   // The latest failure, until the peer next answers.
   std::optional<Error> failure_;
   bool is_peer_untrusted_ = false;

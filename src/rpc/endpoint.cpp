@@ -29,6 +29,7 @@ Endpoint::Endpoint(Network& network, Options options)
                            .network = network,
                            .clock = clock_,
                            .server = *server_,
+                           .own_address = options_.own_address,
                            .silence_timeout = options_.silence_timeout,
                            .maximum_unsent_bytes = options_.limits.maximum_unsent_bytes} {
   if (!options_.lane) return;

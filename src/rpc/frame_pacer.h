@@ -1,44 +1,48 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <vector>
 
+#include "rpc/delay_meter.h"
+#include "rpc/recent_call_counter.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
 namespace reelfs::rpc {
 
-// Sends the frames of a connection in fewer, larger packets while its round trip is long. A machine
-// that cannot keep up with its packets would otherwise queue them until it seems to have failed.
-// The round trip is that of probes, which do not wait for handlers. See journal/large-clusters.md.
-class FramePacer {
+// Sends the requests or the responses of a connection in fewer, larger packets while packets queue
+// on its path. It holds at most the share of the calls in flight that queueing has of the round
+// trip, so it delays neither a lone call nor any call on an idle path. See journal/scaling.md.
+class FramePacer : public std::enable_shared_from_this<FramePacer> {
  public:
-  FramePacer(EventLoop& loop, Connection& connection) : loop_(loop), connection_(connection) {}
+  // A shared_ptr must own the pacer, and release it before `connection` is destroyed.
+  FramePacer(EventLoop& loop, Connection& connection, ConnectionSide side)
+      : loop_(loop), connection_(connection), side_(side), meter_(side) {}
   FramePacer(const FramePacer&) = delete;
   FramePacer& operator=(const FramePacer&) = delete;
   ~FramePacer() { loop_.cancel_timer(send_timer_); }
 
-  void send_frame(SplicedString frame);
-  void send_held_frames();
-  [[nodiscard]] size_t get_held_byte_count() const { return held_byte_count_; }
-
-  [[nodiscard]] bool is_probe_outstanding() const { return probe_time_.has_value(); }
-  void record_probe() { probe_time_ = loop_.get_time(); }
-  void record_probe_reply();
-  // True if the last answered probe was slow.
-  [[nodiscard]] bool is_congested() const;
+  // `header` is that of `frame`. Frames keep their order.
+  void send_frame(const FrameHeader& header, SplicedString frame);
+  void record_received_frame(const FrameHeader& header, const Bytes& frame);
 
  private:
-  [[nodiscard]] Duration get_send_interval(TimePoint now) const;
+  void count_call(const FrameHeader& header);
+  // Returns how long the held frames may wait for further ones.
+  Duration compute_hold_time(TimePoint now);
+  void send_held_frames();
+  void send_due_timing(TimePoint now);
 
   EventLoop& loop_;
   Connection& connection_;
-  std::optional<TimePoint> probe_time_;
-  Duration round_trip_{};
-  TimePoint next_send_time_;
+  ConnectionSide side_;
+  DelayMeter meter_;
+  RecentCallCounter calls_;
   std::vector<SplicedString> held_frames_;
   size_t held_byte_count_ = 0;
   TimerId send_timer_;
+  // True while a packet will leave at the end of this loop iteration anyway.
+  bool is_packet_open_ = false;
 };
 
 }  // namespace reelfs::rpc

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "rpc/duplicate_filter.h"
+#include "rpc/frame_pacer.h"
 #include "rpc/request_scheduler.h"
 #include "runtime/test_hooks.h"
 
@@ -37,6 +38,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       if (--usage_->connection_count == 0) server_.client_usages_.erase(identity_.name);
       usage_ = nullptr;
     }
+    pacer_.reset();
     connection_.reset();
     server_.connections_.erase(position_);
   }
@@ -121,10 +123,11 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       close_connection();
       return;
     }
+    if (header.has_value()) pacer_->record_received_frame(*header, frame);
     // The header of the reply tells a caller of another version which version this server uses.
     if (!header.has_value() || header->kind == FrameKind::kProbe) {
       send_frame({FrameKind::kProbeReply}, allocate_frame());
-    } else {
+    } else if (header->kind != FrameKind::kProbeReply) {
       if (identity_.role == PeerRole::kNode) server_.clock_.observe_time(header->hybrid_time);
       if (header->kind != FrameKind::kRequest) {
         dispatch_call(*header, frame);
@@ -184,7 +187,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   void send_frame(FrameHeader header, SplicedString frame) {
     header.hybrid_time = server_.clock_.get_time();
     write_frame_header(header, frame.text);
-    connection_->send_frame(std::move(frame));
+    pacer_->send_frame(header, std::move(frame));
     silence_start_time_.reset();
   }
 
@@ -223,8 +226,10 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Position position_;
   PeerIdentity identity_;
   std::string peer_address_;
-  // Null after the connection has closed.
+  // Both are null after the connection has closed.
   std::unique_ptr<Connection> connection_;
+  std::shared_ptr<FramePacer> pacer_ =
+      std::make_shared<FramePacer>(server_.loop_, *connection_, ConnectionSide::kServer);
   DuplicateFilter duplicate_filter_;
   // Includes the waiting requests.
   size_t request_count_ = 0;

@@ -208,8 +208,13 @@ CO_TEST_F(EndpointTest, SilentPeerGetsOneProbeBeforeTheCallFails) {
   auto& server = process.create_object<SilentServer>();
   process.get_network().accept_connections(LaneIndex(0), [&server](auto accepted) {
     server.connection = std::move(accepted);
-    server.connection->start_receiving(
-        {[&server](const Bytes&) { ++server.frame_count; }, [](const Error&) {}});
+    server.connection->start_receiving({[&server](const Bytes& frame) {
+                                          // Timing frames share the packets of other frames.
+                                          if (read_frame_header(frame.get_view())->kind !=
+                                              FrameKind::kProbeReply)
+                                            ++server.frame_count;
+                                        },
+                                        [](const Error&) {}});
   });
   CO_ASSERT_OK(process.get_network().listen_on(kServerAddress));
   EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
