@@ -14,6 +14,8 @@ constexpr size_t kBatchByteLimit = size_t{1} << 20;
 // Every follower reaches this count before the first one starts an election.
 constexpr TickCount kSilentPeerTicks = kElectionTicks - kHeartbeatTicks;
 constexpr TickCount kAddressRefreshTicks = 20;
+// Entries per second and peer. Below it, holding them costs more latency than their packets do.
+constexpr int64_t kHighEntryRate = 1500;
 
 size_t estimate_message_size(const GroupMessage& message) {
   size_t byte_count = sizeof(GroupMessage);
@@ -28,8 +30,22 @@ bool has_body(const GroupMessage& message) {
   return std::holds_alternative<Body>(message.message.body);
 }
 
-bool is_leader_request(const GroupMessage& message) {
-  return has_body<AppendRequest>(message) || has_body<ReadRequest>(message);
+bool can_hold_batch(const Peer& peer) {
+  return std::ranges::all_of(peer.batch.messages, [&](const GroupMessage& message) {
+    return !peer.latest_reads.empty() &&
+           (has_body<ReadRequest>(message) ||
+            (peer.is_entry_rate_high && has_body<AppendRequest>(message)));
+  });
+}
+
+// If every response released a packet, the number of packets in flight would never fall.
+bool should_release_reads(const Peer& peer, const MessageBatch& batch) {
+  return std::ranges::any_of(batch.messages, [&](const GroupMessage& message) {
+    const auto* response = std::get_if<ReadResponse>(&message.message.body);
+    return response != nullptr &&
+           (!peer.is_entry_rate_high ||
+            std::ranges::count(peer.latest_reads, std::pair(message.shard, response->round)) > 0);
+  });
 }
 
 bool is_follower_response(const GroupMessage& message) {
@@ -67,6 +83,8 @@ void PeerTable::begin_tick() {
         tick_ - *peer.last_received_tick == kSilentPeerTicks)
       options_.on_silent_peer(node);
     peer.is_watched = false;
+    peer.is_entry_rate_high =
+        std::exchange(peer.tick_entry_count, 0) * 1s >= kHighEntryRate * options_.tick_interval;
     release_reads(node, peer);
     for (GroupLinks* links : {&peer.led_groups, &peer.followed_groups}) {
       links->digest = 0;
@@ -100,13 +118,12 @@ const Peer& PeerTable::record_batch(const MessageBatch& batch, const rpc::CallCo
   if (batch.heartbeat && batch.heartbeat->requests_heartbeats) {
     peer.answer_end_tick = tick_ + kElectionTicks;
   }
-  if (std::ranges::any_of(batch.messages, has_body<ReadResponse>))
-    release_reads(batch.sender.node, peer);
+  if (should_release_reads(peer, batch)) release_reads(batch.sender.node, peer);
   return peer;
 }
 
 void PeerTable::release_reads(NodeId node, Peer& peer) {
-  peer.is_read_in_flight = false;
+  peer.latest_reads.clear();
   if (!peer.batch.messages.empty()) mark_queued(node, peer);
 }
 
@@ -135,6 +152,9 @@ void PeerTable::queue_message(NodeId node, GroupMessage message) {
   if (node == self_.node) return;
   Peer& peer = peers_[node];
   peer.batch_byte_count += estimate_message_size(message);
+  if (const auto* request = std::get_if<AppendRequest>(&message.message.body)) {
+    peer.tick_entry_count += std::ssize(request->entries);
+  }
   peer.batch.messages.push_back(std::move(message));
   if (peer.batch_byte_count >= kBatchByteLimit) {
     send_batch(node, peer);
@@ -151,10 +171,7 @@ void PeerTable::send_batches() {
   for (const NodeId node : queued_nodes_) {
     Peer& peer = peers_[node];
     peer.is_batch_queued = false;
-    const bool can_wait = peer.is_read_in_flight
-                              ? std::ranges::all_of(peer.batch.messages, is_leader_request)
-                              : peer.batch.messages.empty();
-    if (peer.batch.heartbeat || !can_wait) send_batch(node, peer);
+    if (peer.batch.heartbeat || !can_hold_batch(peer)) send_batch(node, peer);
   }
   queued_nodes_.clear();
 }
@@ -169,7 +186,12 @@ void PeerTable::send_batch(NodeId node, Peer& peer) {
                        std::ranges::all_of(batch.messages, is_follower_response) &&
                        peer.reply_path.try_send_message(batch);
   if (!is_sent && peer.channel != nullptr) peer.channel->send_message(batch);
-  peer.is_read_in_flight |= std::ranges::any_of(batch.messages, has_body<ReadRequest>);
+  if (std::ranges::any_of(batch.messages, has_body<ReadRequest>)) peer.latest_reads.clear();
+  for (const GroupMessage& message : batch.messages) {
+    if (const auto* request = std::get_if<ReadRequest>(&message.message.body)) {
+      peer.latest_reads.emplace_back(message.shard, request->round);
+    }
+  }
   batch.messages.clear();
   batch.heartbeat.reset();
   batch.sender_address.clear();

@@ -41,8 +41,11 @@ struct Peer {
   MessageBatch batch;
   size_t batch_byte_count = 0;
   bool is_batch_queued = false;
-  // True from a ReadRequest to the peer until its next ReadResponse, or until the next tick.
-  bool is_read_in_flight = false;
+  // The ReadRequests of the latest packet that had any, until a response or the next tick.
+  std::vector<std::pair<ShardId, ReadRound>> latest_reads;
+  // The entries for the peer in this tick, and whether the previous tick had many.
+  int64_t tick_entry_count = 0;
+  bool is_entry_rate_high = false;
 };
 
 // Batches the messages of a lane per peer, and exchanges heartbeats with the peers that it watches.
@@ -67,9 +70,9 @@ class PeerTable {
 
   void queue_message(NodeId node, GroupMessage message);
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
-  // A batch that has only a leader's requests is held while a ReadRequest is in flight, so the
-  // groups of a lane share one packet per round trip. AppendRequests hold nothing, because their
-  // responses wait for the disk. See journal/scaling.md.
+  // While a ReadRequest is in flight, further ones are held, and at a high entry rate so are
+  // AppendRequests. The groups of a lane thus share one packet per round trip. An AppendRequest in
+  // flight holds nothing, because its response waits for the disk. See journal/scaling.md.
   void send_batches();
   // Returns nullptr if the address of `node` is unknown.
   rpc::Channel* find_bulk_channel(NodeId node);

@@ -91,19 +91,31 @@ TEST_F(HostTest, ReadsOfManyGroupsSharePackets) {
   EXPECT_LT(times.total_time / times.round_count, 8ms);
 }
 
-TEST_F(HostTest, EntriesSharePacketsWithReads) {
+TEST_F(HostTest, FrequentEntriesSharePacketsWithReads) {
   cluster_.get_network().set_conditions({.minimum_delay = 2ms, .maximum_delay = 2ms});
   // A packet per entry and follower would be twice as many as node 0 can process.
   cluster_.get_machine(0).get_packet_queue().set_costs({.packet = 200us});
   std::vector<Future<Status>> reads;
-  while (reads.size() < 1000) {
+  while (reads.size() < 5000) {
     reads.push_back(cluster_.start_read(0, kShard));
     cluster_.propose_payload(0, kShard, "entry");
     run_for(200us);
+    // The backlog of the first ticks has drained by now.
+    if (reads.size() == 4000) static_cast<void>(cluster_.get_host(0).take_read_round_times());
   }
   run_for(1s);
   const ReadRoundTimes times = cluster_.get_host(0).take_read_round_times();
   EXPECT_LT(times.total_time / times.round_count, 10ms);
+}
+
+TEST_F(HostTest, InfrequentEntryDoesNotWaitForAReadRound) {
+  run_for(2s);
+  cluster_.get_network().set_conditions({.minimum_delay = 2ms, .maximum_delay = 2ms});
+  const Future<Status> read = cluster_.start_read(0, kShard);
+  run_for(200us);
+  const LogIndex index = cluster_.propose_payload(0, kShard, "entry");
+  run_for(6ms);
+  EXPECT_GE(cluster_.get_status(0, kShard).commit_index, index);
 }
 
 TEST_F(HostTest, LoneReadsAvoidASlowFollower) {
