@@ -188,6 +188,8 @@ Task<> Replica::retry_blocked_apply() {
 
 void Replica::apply_entry(const Entry& entry) {
   applied_index_ = entry.index;
+  // Under saturation the state machine is full at every tick, although it makes progress.
+  blocked_apply_ticks_ = 0;
   if (entry.type != EntryType::kData) {
     state_machine_->apply_entry(entry.index, {});
     return;

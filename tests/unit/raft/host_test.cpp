@@ -222,6 +222,19 @@ TEST_F(HostTest, LeaderThatCannotApplyIsCongestedAndHandsOver) {
   EXPECT_TRUE(wait_for_convergence());
 }
 
+TEST_F(HostTest, LeaderThatAppliesOnlyBetweenItsTicksKeepsItsTerm) {
+  ListStateMachine& leader = *cluster_.find_replica(0, kShard);
+  const Term term = get_term(0);
+  for (int round = 0; round < 10 && is_leader(0); ++round) {
+    leader.set_apply_blocked(true);
+    cluster_.propose_payload(0, kShard, fmt::format("entry{}", round));
+    run_for(410ms);
+    leader.set_apply_blocked(false);
+    run_for(3ms);
+  }
+  EXPECT_EQ(get_term(0), term);
+}
+
 TEST_F(HostTest, IdleReplicaResumesBlockedApplyBeforeTheNextTick) {
   ListStateMachine& follower = *cluster_.find_replica(1, kShard);
   // The rounds unblock the follower at different offsets from its ticks.
