@@ -10,7 +10,7 @@ runs differ by up to 30%.
 |---|---|
 | 8,192 entries | 32 partitions |
 | 512 changes in 64 ms, unsplit | 64 partitions |
-| 512 changes in consecutive windows of 64 ms, in each of which 64 transactions used the partition at once | The same |
+| 512 changes in consecutive windows of 64 ms, in each of which 64 changes held a lock of the partition or awaited their commit | The same |
 | Either of these two in one of fewer than 64 partitions | That partition splits in two |
 
 A split is one transaction that moves the entries, so it has to happen while there are few. A partition above 32,768
@@ -67,6 +67,8 @@ lane can collect, so it is probably the forwarding described above, on a slower 
 | Sessions, creates/s | 8,000, 10,000 | 8,000, 20,000 | 1,000, 40,000 |
 |---|---|---|---|
 | Longest stall, ms | 63 | 122, 128 | 100, 126 |
+
+[Later changes](failover-stalls.md#the-first-split) keep most of that backlog in the clients.
 
 ## Moves saturate a lane below the rate threshold
 

@@ -146,7 +146,7 @@ the old build (36ffa06) did not collapse at 5,000/s, so the comparison is at 15,
 | 15,000/s for 12 s | Stopped after 42 s, unfinished | 14,961/s, p99 1.9 s, stall 3.4 s; finished in 20 s |
 
 The splits took 192 and 232 ms at 5,000/s, 869 ms after one failure at 15,000/s, and 720 ms at 40,000/s. **Stalls of up to 8.5 s remain**
-around the first split; at 40,000/s they lasted until 7 s after it, and that was not examined. Whether the 110,000/s are the limit of the
+around the first split; at 40,000/s they lasted until 7 s after it, which was [examined later](failover-stalls.md#the-first-split). Whether the 110,000/s are the limit of the
 servers or of the 8 client machines was not established either.
 
 **Idle sockets.** The node that was examined had outgoing connections to 51 others. That matches its 24 chunk groups, whose members are scattered over up to 48

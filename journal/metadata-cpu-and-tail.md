@@ -133,4 +133,4 @@ would let each read finish without a suspension. That is the largest idea left, 
 
 Under a saturating `hot-create` with a kill, such shards had 3, 7 and 7 new terms at 32c8da1, against 1, 0 and 0 at 36ffa06. The first
 guess, the rule for slow nodes, cannot apply to fewer than six nodes. Four runs on a busy machine, with every new leader and every
-transfer logged, made 144,000 to 193,000 files/s and had no such term. The cause remains unknown.
+transfer logged, made 144,000 to 193,000 files/s and had no such term. [Saturated leaders had resigned](failover-stalls.md#new-terms-under-saturation).

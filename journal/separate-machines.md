@@ -274,7 +274,7 @@ What did not help:
 
 ## Open problems
 
-- 153,600 sessions on 48 nodes stalled for 15.6 s, and 38,400 for 1.0 to 2.0 s. The first was not diagnosed.
+- 153,600 sessions on 48 nodes stalled for 15.6 s, and 38,400 for 1.0 to 2.0 s. [The causes](failover-stalls.md#153600-sessions) were found in the simulation.
 - At saturation the moves beside `peak` take seconds, and fall below their rate.
 - **Growth first slows a saturated cluster down.** The two old machines that were sampled were 4 to 18% idle meanwhile, and did not wait for their disks, so the
   moves compete for their CPU. Thousands of operations/s per 5 s, from the start of the new nodes:
