@@ -20,5 +20,8 @@ without changing their inodes, so a round that overlaps one is repeated, at most
 with a split threshold of 6 entries. In 60 seeds of 8 runs each, every run reported that one finding
 and no other. The price: damage to an inode that changes during the recheck is missed.
 
-**Memory.** Inodes arrive sorted, so the index is a sorted array of 12 bytes per inode: 1.2 GB for
-100 million. A check of that many used 1,324 MiB.
+**Memory.** Inodes arrive sorted, so the first index was a sorted array of 12 bytes per inode. A check of
+100 million used 1,324 MiB, which would be 12 GiB for the studio. Inode numbers are dense, and nearly every inode has one
+link and one entry. So an inode is now 2 bytes in a block of 1,024 numbers, and other counts go to a B-tree. A check of
+102 million used 308 MiB. A sum of hashes over links and entries would need no memory, but cannot name the damaged inode,
+and never balances under load; it was not built.

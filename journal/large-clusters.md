@@ -26,7 +26,7 @@ the restart. The last lookup of the path, p50 / p99 in ms in the first 10 s, alt
 | 16 (chosen) | 7.0 / 72; 11.6 / 71; 8.8 / 73 |
 
 With 4 threads the first run could not hold the rate. The remaining tail is probably the first seconds, in which every
-filter and index partition comes from the disk. Loading them at startup was not tried.
+filter and index partition comes from the disk. [The second run](#the-second-run) loads them at startup.
 
 **A follower never caught up after a snapshot of more than five minutes.** This was found by reading the code after a rebuild of 17 s
 at 10 million. A leader held its log for 300 s from the moment a follower needed a snapshot. After a longer transfer of a
@@ -38,6 +38,54 @@ had 9,066 MiB at the end, twice its compacted size.
 
 **Files with data.** 36,142 files of 128 KiB, one chunk each, took 136 bytes per file in the store of a local node. That
 leaves about 90 bytes per chunk, for its extent and its row in the chunk index.
+
+### The second run
+
+The same sizes of servers, a client with 4 cores, and ed65e5e against its ancestor 895f74b. Loading ran at 134,000 files/s. Memory has
+[its own entry](memory-limit.md).
+
+**Disk reads per lookup.** The last lookup of a path reads three rows in series: the directory's partition, the entry and the inode. After a
+restart, each needed a filter partition, an index partition and a data block. RocksDB 7.8.3 loads all partitions of the tables that it writes,
+but at startup only those of level 0.
+
+| Option | Result |
+|---|---|
+| A table factory that requests this prefetch at startup, for at most 3 s and while the cache has room | Chosen. It reads 275 MiB more at 100 million files. |
+| Pinning all partitions | Not built: memory would grow with the file count |
+| No filters in the last level | Not built: each create and each miss in a cold directory would read a data block |
+
+On one local node with 100 million files, the first 10,000 random paths after a restart took 74,202 and 73,985 reads before, and 51,378 and
+50,749 after. In a sample, 99% of the remaining reads were data blocks. Fewer would need a layout that stores a directory's rows together.
+
+On the separate machines, alternately on the same store, in ms:
+
+| | Before | After |
+|---|---|---|
+| Restart of all nodes | 3,200; 3,100; 3,200 | 2,100; 3,500; 3,600; 3,500 |
+| p99 of the last lookup, first 10 s | 19; 21; 15 | 98; 20; 18; 19 |
+| The next 6 s, with the page cache dropped twice a second | 30; 18; 16 | 14; 17; 17; 21 |
+| Disks limited to 3,000 operations/s: first 10 s | 195; 209 | 199; 203 |
+| The same, for the whole path from its due time | 2,228; 2,130 | 549; 655 |
+| The same, until the backlog ended | 9,000; 8,000 | 3,000; 4,000 |
+| The same, last lookup in the next 6 s | 68; 52 | 17; 23 |
+
+**On unlimited disks the change gained nothing, and the old build's 72 ms did not recur.** Three other machines, probed just before, read 4 KiB in 0.1 ms, so
+the earlier disks were probably slower. The goal is therefore met because of the machines, whose p99 at 1 million was also higher: 19 to 32 ms
+instead of 12. The default of 64 sessions could not hold the rate there, so these runs have 256. In one of the two runs with 64, at 1 million files, no path
+finished for two seconds while the page caches were being dropped; that was not examined. The change was kept for slow disks, where it
+cuts the wait to less than a third. The 98 ms were the first restart after loading, while all three nodes still compacted.
+
+**Rebuild.** It had not finished when the run had to end, after 267 s, with a store of 7,113 MiB. The receiver was the machine with the largest compaction
+backlog after loading. Locally, 10 million files took 20, 20 and 22 s with the new build and 19, 20 and 21 s with the old one, so the changes are
+probably not the cause.
+
+A program that wrote 24 interleaved sorted streams into the store reproduced the doubled size. It rose and fell in ever larger steps, which matches
+this explanation: each flushed table spans all shards, so each compaction of level 0 rewrites the whole next level, on one thread, and keeps its inputs until it ends.
+Ingesting table files would avoid that. It was not built: RocksDB 7.10 fixed a corruption of level 0 by ingestion beside writes, and Debian 12 has 7.8.3.
+
+**A removed replica kept its disk space.** Its rows are erased by one range deletion, which RocksDB weighs as one row, so no compaction followed
+(`ErasedRangeReturnsItsSpaceWithoutFurtherWrites`). Tables with a range deletion are now marked for compaction. When a second node joined the local one,
+that store went from 7,600 to 4,354 MiB within six minutes, through a peak of 10,292.
 
 ## 1,000 nodes
 
