@@ -244,6 +244,19 @@ TEST_F(TransactionTest, ResentPrepareReturnsTheIntentOfItsFirstCopy) {
   EXPECT_TRUE(wait_for_value(first).value() == wait_for_value(second).value());
 }
 
+TEST_F(TransactionTest, PrepareWithOtherStepsDoesNotReuseTheIntentOfItsAttempt) {
+  const InodeId file = client_.create_file(create_remote_directory(kRootInode), "frame");
+  const ShardId shard = get_home_shard(file);
+  metadata::PrepareRequest request{
+      {.steps = {.shard = shard, .effects = {metadata::AddToLinkCount{file}}}}};
+  const auto [loop, router] = start_coordinator();
+  const auto first = start_on_loop(loop, router.call_leader(shard, request));
+  request.intent.steps.effects = {metadata::AddToLinkCount{file, 1}};
+  const auto second = start_on_loop(loop, router.call_leader(shard, request));
+  EXPECT_TRUE(is_ok(wait_for_value(first)));
+  EXPECT_TRUE(has_error(wait_for_value(second), ErrorCode::kConflict));
+}
+
 TEST_F(TransactionTest, ClientThatKnowsASplitSavesTheQueryToThePreviousOwner) {
   const InodeId directory = create_remote_directory(kRootInode);
   split_directory(directory);
