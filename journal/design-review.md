@@ -135,16 +135,64 @@ message has its own method, and the nodes tolerate its refusal.
 | `scripts/check-upgrade` from 10135bf and from 36ffa06, without LTO | 1c3d462 | Both pass |
 | The SSE, AVX, AVX2 and AVX-512 code of the AES-GCM library against OpenSSL, in place, 1 to 16,400 bytes | libipsec-mb 1.3 | Same text and tags |
 
+# Review of 54a4993 to bc226a8
+
+By a model that had written none of the code. It read the changes of `src/`, except those of the simulated runtime, and the
+lines that were removed from or changed in the tests and the checker.
+
+## A resent prepare that could lose a file
+
+Two changes were each correct alone. A participant answered a resent prepare with the existing intent of the same attempt. And
+the source shard of a rename began to derive its steps from the entry that it reads, so two copies of one request can differ:
+
+1. Copy A reads the file X, and waits for a younger transaction that replaces X by Y.
+2. Copy B reads Y, and takes the lock first, because a waiter of the same age does not block it.
+3. A cannot lock, finds the intent of its attempt, and answers with X and that intent.
+4. The coordinator gives the unlinked X the new name, while the intent removes the name of Y.
+
+It was found by reading, and the race was not reproduced. Since 8eae495 an intent is reused only if its steps are equal, which
+`PrepareWithOtherStepsDoesNotReuseTheIntentOfItsAttempt` tests.
+
+## Other findings
+
+| Finding | Outcome |
+|---|---|
+| `cache_size_mib` now includes the cache of file data, so an upgraded node has 512 MiB less | In the changelog |
+| No archive of the compatibility test had the new rows | ed34dcc adds some to the script that writes it |
+| The listing check accepts one link under two names if a rename may have replaced the second name | Kept: the name must be listed, and the source's page was already returned. The check became stricter about missing names. The statement of P2 now has this scope. |
+| A lock call can again fail while it holds the lock, which 965585a had ended | Kept and documented: the alternative is a read with a wrong size under the lock |
+| `Channel::update_pacing` is declared and never defined | Reported after the code was frozen |
+| Six statements in `docs/` described earlier behavior, such as a polling log writer | Corrected |
+
+No fault was found in the inherited reclamation cycles, the expiry of sessions, the truncation of segments, the log's index, the
+memory limit, the mount's lookup history, the frame pacer or the reply path of Raft. No other fault test was eased. Each new
+message has its own method, and old peers ignore timing frames.
+
+All includes point downward, and no file of `src/` has more than 400 lines. The changes add 15 pairs of similar runs
+of lines, all of which only have the same shape. The new words in identifiers are technical terms.
+
+| Run | Commit | Result |
+|---|---|---|
+| 1,500 seeds from 7700000, with `--absence-probability 0.6 --nfs-probability 0.4` | 85a83a6 | No failure |
+| 1,500 seeds from 8800000 | 8eae495 | No failure. 854 prepared a rename's source, 133 repeated a prepare, and 1,140 inherited a reclamation cycle. |
+| 200 seeds from 9900000, with AddressSanitizer | A draft of 9435f00 | No failure |
+| `scripts/check-upgrade` from 36ffa06 and from release 0.2.0, without LTO | The same draft | Both pass |
+| The README's commands in a fresh clone, except `make test` | ed34dcc | All work |
+
 # Open
 
 These were found by reading, and have not been reproduced.
 
 - `raise_file_size` relies on the kernel raising the size before it copies the data, and the size refresh on the kernel taking
   the size from the reply to any setattr. The FUSE protocol promises neither, and has no other way.
-- After 16 attempts, a size refresh lets the open or lock succeed with the old size, and logs nothing.
 - A connection to a silent peer is replaced after up to 4.8 s instead of 1.6 s, because the silence timeout doubles. After a
   long partition, a new connection can therefore wait about 2 s for the kernel to retransmit its SYN, instead of 1 s.
 - A ReadIndex request that gets no response delays the lone reads of other groups by up to one tick
   ([slow-nodes.md](slow-nodes.md)).
-- Each new leader of the controller holds the slow nodes for another 15 minutes. While its leader changes more often, a node
-  that has recovered leads no shard.
+- A gateway that has no layout routes a mutation by the client's `prior_owner`, unchecked. A shard id that does not exist costs a
+  call to the controller, as it does in an inode number.
+- A call takes one of its shard's four hedge slots even if its hedge is then postponed, and keeps the slot until it ends.
+- A rename whose source is already prepared can wait 2 s for a younger holder of its destination's locks. A participant waits
+  only 200 ms, because readers of its other shards wait too.
+- Chunks that an earlier release wrote in the 30 s before an upgrade are in no unchecked segment. If their writer died, only the
+  sweep finds them.
