@@ -1,5 +1,7 @@
 #include "runtime/real/socket_acceptor.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/real/real_event_loop.h"
@@ -11,11 +13,25 @@ namespace {
 constexpr size_t kAcceptBatchSize = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
+tcp_info read_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket.get_value(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 }  // namespace
 
-SocketAcceptor::SocketAcceptor(FileDescriptor listener)
+SocketAcceptor::SocketAcceptor(FileDescriptor listener, std::optional<Duration> backlog_timeout)
     : listener_(std::move(listener)),
+      backlog_timeout_(backlog_timeout),
       watcher_(RealEventLoop::get_current().get_poller(), listener_.get_value()) {}
+
+bool SocketAcceptor::is_overdue(const FileDescriptor& socket) const {
+  // For a listener, tcpi_unacked is the length of its backlog.
+  return backlog_timeout_ && read_tcp_info(listener_).tcpi_unacked >= kAcceptBatchSize &&
+         std::chrono::milliseconds(read_tcp_info(socket).tcpi_last_data_recv) > *backlog_timeout_;
+}
 
 Task<AcceptedSocket> SocketAcceptor::wait_for_socket() {
   while (true) {
@@ -26,7 +42,10 @@ Task<AcceptedSocket> SocketAcceptor::wait_for_socket() {
     }
     --remaining_batch_count_;
     Result<AcceptedSocket> accepted = accept_socket(listener_);
-    if (accepted && accepted->descriptor.is_open()) co_return std::move(*accepted);
+    if (accepted && accepted->descriptor.is_open()) {
+      if (is_overdue(accepted->descriptor)) continue;
+      co_return std::move(*accepted);
+    }
     remaining_batch_count_ = 0;
     if (!accepted) {
       spdlog::warn("{}", describe_error(accepted.error()));

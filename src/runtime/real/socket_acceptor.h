@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "runtime/real/poller.h"
 #include "runtime/real/tcp_socket.h"
 #include "runtime/task.h"
@@ -10,13 +12,18 @@ namespace reelfs {
 // Accepts the connections of a listening socket on the calling event loop.
 class SocketAcceptor {
  public:
-  explicit SocketAcceptor(FileDescriptor listener);
+  // While the listen backlog is long, a connection that has waited in it for longer than
+  // `backlog_timeout` is closed instead of returned.
+  explicit SocketAcceptor(FileDescriptor listener, std::optional<Duration> backlog_timeout = {});
 
   // Logs an error, such as EMFILE, and retries. One task at a time may call it.
   Task<AcceptedSocket> wait_for_socket();
 
  private:
+  [[nodiscard]] bool is_overdue(const FileDescriptor& socket) const;
+
   FileDescriptor listener_;
+  std::optional<Duration> backlog_timeout_;
   DescriptorWatcher watcher_;
   WaitList readiness_;
   size_t remaining_batch_count_ = 0;

@@ -16,6 +16,9 @@ namespace {
 // Bounds the memory that unauthenticated peers can hold. Further peers wait in the listen backlog.
 constexpr size_t kMaximumIncomingHandshakeCount = 4096;
 constexpr Duration kHandshakeLimitPollInterval = 100ms;
+// Peers replace a silent connection after 1.6 s or more. A handshake that begins too late for that
+// only delays the next ones, until none is in time.
+constexpr Duration kBacklogTimeout = 1s;
 constexpr size_t kResolverThreadCount = 2;
 
 size_t choose_handshake_thread_count(const NetworkOptions& options) {
@@ -124,7 +127,7 @@ Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const TlsContext& cont
 }
 
 Task<> TlsNetwork::accept_sockets(FileDescriptor listener) {
-  SocketAcceptor acceptor(std::move(listener));
+  SocketAcceptor acceptor(std::move(listener), kBacklogTimeout);
   while (true) {
     while (incoming_handshake_count_ >= kMaximumIncomingHandshakeCount) {
       co_await sleep_for(kHandshakeLimitPollInterval);
