@@ -136,7 +136,6 @@ class Channel {
   void schedule_tick(Duration delay);
   void handle_tick();
   void count_silent_tick();
-  void update_pacing();
   void send_probe();
 
   const ChannelEnvironment& environment_;
