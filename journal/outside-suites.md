@@ -6,7 +6,7 @@ this repository.
 ## Method
 
 All suites ran at the same time, each on its own local cluster with one metadata lane and one data lane per node. The machine had 32
-cores, Linux 7.3 and a load of about 50 from other work, so the counts say nothing about speed. The data was on a tmpfs, so these
+cores, Linux 7.3 and a load of 50 to 80 from other work, so the counts say nothing about speed. The data was on a tmpfs, so these
 runs cannot detect a missing sync. The NFS client was Linux 6.1 in `tests/cluster/run-in-linux-guest`, with `vers=4.1,nconnect=4`.
 
 | Suite | Revision | Cluster | Arguments |
@@ -23,14 +23,14 @@ address, and reconnected to its restarted node. The run on a floating address in
 
 ## Results
 
-| | Just before e1b7fd4, 2 minutes of fsx | 46477c6, 4 minutes | bc226a8 with LTO, 8 minutes |
-|---|---|---|---|
-| pjdfstest | 8,798 of 8,798 | 8,798 of 8,798 | 8,798 of 8,798 |
-| fsx: operations; node kills | 104,012; 27 | 314,930; 51 | 693,281; 101 |
-| fsstress: distinct logged operations | 25,453 | 54,572 | 106,055 |
-| pynfs | 172 of 184 | 172 of 184 | 172 of 184 |
-| Connectathon: basic, general, special and lock | All pass | All pass | All pass |
-| fsx over NFS: operations; node kills | 50,595; 25 | 140,972; 52 | 344,862; 101 |
+| | Just before e1b7fd4, 2 minutes of fsx | 46477c6, 4 minutes | bc226a8 with LTO, 8 minutes | 6f7f7a8 with LTO, 8 minutes |
+|---|---|---|---|---|
+| pjdfstest | 8,798 of 8,798 | 8,798 of 8,798 | 8,798 of 8,798 | 8,798 of 8,798 |
+| fsx: operations; node kills | 104,012; 27 | 314,930; 51 | 693,281; 101 | 691,893; 101 |
+| fsstress: distinct logged operations | 25,453 | 54,572 | 106,055 | 98,803 |
+| pynfs | 172 of 184 | 172 of 184 | 172 of 184 | 172 of 184 |
+| Connectathon: basic, general, special and lock | All pass | All pass | All pass | All pass |
+| fsx over NFS: operations; node kills | 50,595; 25 | 140,972; 52 | 344,862; 101 | 368,646; 100 |
 
 No fsx instance had a mismatch. fsstress had no EIO, ESTALE, ELOOP, ENOTCONN or hang, and the three mounts then listed the same tree.
 Its count includes calls that the mount does not support, such as XFS's ioctls; they were about a fifth of the second run. Every
