@@ -161,7 +161,7 @@ It was found by reading, and the race was not reproduced. Since 8eae495 an inten
 | No archive of the compatibility test had the new rows | ed34dcc adds some to the script that writes it |
 | The listing check accepts one link under two names if a rename may have replaced the second name | Kept: the name must be listed, and the source's page was already returned. The check became stricter about missing names. The statement of P2 now has this scope. |
 | A lock call can again fail while it holds the lock, which 965585a had ended | Kept and documented: the alternative is a read with a wrong size under the lock |
-| `Channel::update_pacing` is declared and never defined | Reported after the code was frozen |
+| `Channel::update_pacing` is declared and never defined | Removed |
 | Six statements in `docs/` described earlier behavior, such as a polling log writer | Corrected |
 
 No fault was found in the inherited reclamation cycles, the expiry of sessions, the truncation of segments, the log's index, the
@@ -176,7 +176,7 @@ of lines, all of which only have the same shape. The new words in identifiers ar
 | 1,500 seeds from 7700000, with `--absence-probability 0.6 --nfs-probability 0.4` | 85a83a6 | No failure |
 | 1,500 seeds from 8800000 | 8eae495 | No failure. 854 prepared a rename's source, 133 repeated a prepare, and 1,140 inherited a reclamation cycle. |
 | 200 seeds from 9900000, with AddressSanitizer | A draft of 9435f00 | No failure |
-| `scripts/check-upgrade` from 36ffa06 and from release 0.2.0, without LTO | The same draft | Both pass |
+| `scripts/check-upgrade` from 36ffa06 and from 54a4993, without LTO | The same draft | Both pass |
 | The README's commands in a fresh clone, except `make test` | ed34dcc | All work |
 
 # Open

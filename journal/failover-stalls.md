@@ -116,6 +116,23 @@ A busy machine never reaches that rate. Each applied entry now resets the count.
 The stall at the kill remains. Probably a new leader must first apply its backlog, and has no priority for the cache: in three of these
 runs some replica applied nothing for 2 s.
 
+## Thousands of clients connect at once
+
+A client replaces a connection that is silent for 1.75 to 3 s. Once a node's listen backlog is longer than that, its handshakes
+are for connections that no longer exist. This was measured with real processes on a busy machine: three nodes that shared six cores,
+with one handshake thread each, and `peak --sessions 9500 --sessions-per-connection 1 --rate 3000` in four processes, without side
+loads. All nodes were killed, and started 3 s later.
+
+| Alternately | bc226a8 | A node closes what has waited 1 s in a backlog of 64 or more (9e85ec5) |
+|---|---|---|
+| Until the first connections had all been made, s, in samples of 3 s | 21; 21; 21 | 12; 18; 18 |
+| Longest stall across the restart, s | 43; 30; 42 | **16; 31; 17** |
+
+No run had an error. An earlier run of bc226a8 had not finished a minute after the restart. The stall stays long, because every client
+tries every node while none serves, which is 9,500 handshakes per thread. This was not run on 48 nodes. Not built: a short listen
+backlog, which adds a SYN retransmission of 1 s to an ordinary failover; a longer client timeout, which delays recovery from a
+partition; and session resumption.
+
 ## Growth is not improved
 
 `scripts/measure-growth peak --sessions 12000` on the quiet machine stalled for 2,636; 2,927; 2,967 before these changes, and for
