@@ -257,7 +257,7 @@ itself, so the third check's fixes hold here too.
 
 - **The disks of 8 GiB filled** at the end of the second run, after 400 s with a fault every 6 to 8 s. The load wrote about 23 MB/s
   over old frames. Usage was about 4 GiB per node after the first run, and about 2 GiB two and a half minutes after the second, so
-  reclamation lagged for as long as the faults lasted. The cause was not traced. The recorders had not been told to expect ENOSPC.
+  reclamation lagged for as long as the faults lasted. [chunk-reclamation.md](chunk-reclamation.md) has the causes. The recorders had not been told to expect ENOSPC.
   With the histories' flag for full disks set afterwards, neither has a violation. `bench` reported its failed writes, extra names in three
   directories, and appends at offsets below the expected ones, which is what refused writes would leave. The later runs wrote less.
 - **A mount's rename of a directory onto its own name returned ESTALE**, while another client replaced that directory, moved
@@ -265,3 +265,98 @@ itself, so the third check's fixes hold here too.
   named only moves, and now names replacements too. The rest of that scope was not checked.
 
 Two shorter runs at 7b03957, with most of these faults, had 1,568,365 calls and no violation.
+
+## Fifth check: replaced names, a reference file system and long-lived handles
+
+A model that had written none of the system ran the check.
+
+### What the earlier checks lacked
+
+The four programs in this table are not in the repository.
+
+| Gap | Change |
+|---|---|
+| A scope has four workers and lasts 15 s | A *ledger* program. Up to 800 workers own disjoint names in shared directories that split, move and are removed, so each answer has one legal value. Each call uses a random library or NFS session, and lookups alternate between both names of a rename in flight. Locked, unlinked files stay open for up to the whole run. |
+| No second user, path walk, file time, extended attribute or `flock` | A *differential* program makes each random call on a random mount and on a local file system, as one of three users. |
+| The listing checker required only untouched names | A program lists frames while they are published again. |
+| No path through directories that change parents | A *race* program uses paths that exist at every instant, while their components are exchanged and replaced. |
+| The test machines run Linux 7.3, and Debian 12 has 6.1 | Mounts in a 6.1 guest. The recorder made 46,971 calls there without a violation. |
+| No growth or graceful restart, and no mount inside a minority | `add_node`, `restart_each_node`, `REELFS_OLD_EXECUTABLE`, and a mount in the namespace of node 2 |
+
+As controls, the simulation's planted bugs were enabled in real processes:
+
+| Fault | Recorder's violations | Ledger's violations | Differential runs that failed, of 4 |
+|---|---|---|---|
+| No request records | 34 | 43 | 1; the other three have no result |
+| An NFS resend gets a new request id | 15 | 16 | 0 |
+| A held inode is reclaimed | 1 | 21 | 0 |
+| Lock conflicts are ignored | 12 | 24 | 2 |
+| A change skips the recall | 22 | 0 | 1 |
+| Reads skip ReadIndex | 5, one of them a probe | Not run | Not run |
+| `restore_every_disk` | Did not finish in 100 s | 99 | 2 |
+
+The listing and race programs failed on the real bugs below.
+
+### Findings
+
+All are in code of 54a4993, and only the last needs a fault.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| A listing omitted a frame while a rename replaced it | 45 of 296 listings; 0 of 871 on ext4 | [Fixed](listings.md): 0 of 1,033 |
+| `stat`, `open` and exchanges by path returned ESTALE | 30 of 22,029 calls; 0 of 220,479 on a tmpfs | [Fixed](fuse-mount.md) independently by 78e49ee: 0 of 20,262 |
+| A shared mapping of an `O_APPEND` descriptor fails with ENODEV | The differential program | See [fuse-mount.md](fuse-mount.md). The program skipped that call afterwards. |
+| On Linux 6.1, another user's refused lookup makes the owner's working directory appear deleted, and detaches mounts below it | Reading, then a guest. Linux 7.3 and the NFS client do not do it. | Documented |
+| Mounts ignore `fs.protected_symlinks` | The differential program in a guest | Documented |
+| An NFS listing can show a renamed entry under both names | Reading | Documented |
+| A resent session creation can leave an unused session, which delays all reclamation until it expires | 3 such sessions after 10 faults. After a run of 190 s, 287,613 inodes had 53,172 entries. | They still occur, but now [expire under continuous faults](chunk-reclamation.md). |
+| After a clock was 10 days ahead and nodes restarted, a change can leave file times unchanged | 87 of 2,071 renames kept the inode's `ctime` in the third run below, and `touch` kept `mtime`. The change counter rose in every one of those renames. | Not fixed, documented. An inode takes the later of the clock and its old time, and a split directory the latest time of its partitions. |
+
+Where a call has two errors, a mount can report EISDIR, ENOTDIR or ENOENT and a tmpfs EACCES or EPERM. That was not counted.
+
+The changed listing checker is stricter for missing names, and weaker only by the documented exception. In a scope with a hard link
+it cannot tell that a rename removed its source, so it excuses more second names there. `hot_directory` has no links.
+
+### Separate machines, at bc226a8
+
+5 servers of 4 cores with 3 replicas, and 3 clients of 8 cores. Traffic is tunneled, and speeds vary between runs. The servers used
+45 to 90% of their cores. Two clients each ran three mounts, a recorder with NFS workers, and the ledger, differential and race
+programs. The third ran `render`, `storm` and `hot-publish` (1 KiB, 1,200 KiB, and over NFS). `render` reached only 6 to 11 of its 20 tasks/s,
+so the third run added large frames. 6f7f7a8, which changes only the acceptance of TLS connections, was not part of these runs.
+
+| Faults | Recorded calls | Violations | Frames read back | Longest stall of a `bench` call |
+|---|---|---|---|---|
+| 420 s, random, one per 7 s: 10 power losses of all nodes and 9 of one, 9 kills; then 11 one-way and 12 other partitions, 3 pauses, 5 jumps of wall clocks by days | 1,276,514 | 0 | 133,466 | 13.3 s |
+| 235 s: 2 isolations, a recorder cut off for 57 s, disks at 30 and 600 IOPS, 1 power loss of all nodes and 2 of one, lost, duplicated and reordered packets, a pause, a destroyed and replaced node | 693,077 | 0 | 96,484 | 9.9 s |
+| 410 s, random, one per 8 s: 11 power losses of all nodes and 8 of one, 9 kills, 9 pauses, 8 one-way and 4 other partitions | 1,408,754 | 0 | 98,726 | 5.7 s |
+
+A power loss of all nodes stopped publishes for 4 to 5 s, of which the nodes were down for almost 3. In the first run three of them
+came within 13 s; the stalls were not traced further. Its longest recorded call took 27 s.
+
+Every manifest was read back at the end, no frame was lost, `bench` had no error, and `fsck` was clean. Of 305 probes, 294 were refused
+within 3.07 s, and the other 11 were answered after their isolation had ended. The ledger made 108,611 publishes and held locks for up
+to 426 s. Neither it nor the 17,698 differential calls nor the 53,112 racing calls had a wrong answer, apart from the file times above.
+
+**The disks of 7.8 GiB did not fill, but the margin was small.**
+
+| Run | Written by `bench` | Peak usage of a node | First large drop | Usage about a minute after the load |
+|---|---|---|---|---|
+| First | 19 MB/s | At most 4.3 GiB | After about 230 s | 1.1 to 1.5 GiB |
+| Third | 25 MB/s | 5.4 to 6.6 GiB, from 1.4 to 1.8 | After about 265 s, and then every 100 s or less | 1.9 to 2.2 GiB |
+
+### One machine
+
+Ten runs between 54a4993 and ed34dcc had 6,264,334 recorded calls. They added growth and drains under a fault every 5 s, random packet
+loss and connection resets, nodes that returned after being declared dead, every disk emptied in turn, and a pause and an outage of all
+nodes for 75 s. The recorder's only violation was the omitted name above, on a mount of 54a4993 during an upgrade. One run failed in
+the differential and race programs, because its export squashed root by mistake.
+
+The runs at 6f7f7a8 shared a loaded machine, on a tmpfs. All but `fill_disks` had the ledger, differential and race programs beside them.
+
+| Suite | Result |
+|---|---|
+| 6 nodes with 5 replicas, the default faults, `drain_node` and `add_node`, seed 112 | 825,215 calls, no violation |
+| Two mounts and `bench` of 54a4993, and servers that are upgraded under faults, seed 113 | 449,545 calls, no violation |
+| 3 nodes under ThreadSanitizer, the default faults, seed 115 | 429,674 calls, no violation and no report |
+| `fill_disks` with `--rate 0`, seed 114 | 74,003 calls, no violation |
+| `fill_disks` with the default rate, seed 114 | 92,570 calls, no violation, but the script failed before `fsck`. `bench` counts ENOSPC as an error, and found extra names in 9 directories, as refused writes would leave. 54a4993 fails too. `docs/testing.md` now requires `--rate 0`. |
