@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[Benchmarks](../docs/benchmarks.md#separate-machines) has the current figures. [The last runs](#6f7f7a8-against-020)
+[Benchmarks](../docs/benchmarks.md#separate-machines) has the current figures. [The last runs](#6f7f7a8-against-54a4993)
 explain them; the sections before that are in the order of the work, on older builds.
 
 ## Hardware and method
@@ -272,16 +272,16 @@ What did not help:
   marked, gives an upper bound of its gain. The p99 is 76 without a rule and 71 with today's. It is 69 with a factor of 1.8, also with a
   hold of 30 s, and 66 with a factor of 1.3, one interval of 2 s and up to 16 nodes.
 
-## 6f7f7a8 against 0.2.0
+## 6f7f7a8 against 54a4993
 
 [Benchmarks](../docs/benchmarks.md#separate-machines) has every run of set 7, except the one that wrote the frames for the fault run:
-1,000 publishes/s of 2 MiB for 16 s, at 133 / 381 / 549. Release 0.2.0 had the load generator of a7421e1.
+1,000 publishes/s of 2 MiB for 16 s, at 133 / 381 / 549. 54a4993 had the load generator of a7421e1.
 
 - **The publish p99 fell by 4 to 8%, which is within the noise.** The simulation's gain of about 30% assumes that every machine is equally fast.
 - The rise after 40 s is mostly gone. In the runs of 60 s, the p99 of each 5 s was 87 to 107 until then, and 131, 91, 93 and 82 afterwards. The most
-  popular shot is due to split in the first of these. 0.2.0 had 71 to 115, and then 94, 114, 145 and 100. The map reached version 8 against 22, and five nodes were marked as slow.
+  popular shot is due to split in the first of these. 54a4993 had 71 to 115, and then 94, 114, 145 and 100. The map reached version 8 against 22, and five nodes were marked as slow.
 - The p99 of all operations fell by a factor of 1.5 to 8.
-- Unlike in set 6, the publish p99 was above the echo chain's: 1.3 to 1.5 times, and 1.1 to 1.3 times for 0.2.0. The echoes were faster beside the new build, whose
+- Unlike in set 6, the publish p99 was above the echo chain's: 1.3 to 1.5 times, and 1.1 to 1.3 times for 54a4993. The echoes were faster beside the new build, whose
   median server sent 6 to 10% fewer packets. The guess is that [batching](scaling.md) spends that gain on waiting; it was not tested.
 - With 38,400 sessions the longest stall was 357, against 3,360.
 - In the fault run, the slowest operation of most seconds took 300 to 1,100 ms, also between the faults, while the publish p99 was near 110. One client lost 2.0 of its 4 cores and sent 27% of the slowest
@@ -293,7 +293,7 @@ What did not help:
 
 - **9,500 clients with their own connections get 203,000/s.** Each is too quiet to route directly, so nearly every request takes a second hop, and the median server sent 22,000
   packets/s. The servers' own threads used 1.0 cores. This was run once, and not profiled.
-- The slow machines change within minutes, but a slow node is held for 15. Up to seven of the eight allowed nodes were marked after two minutes.
+- The slow machines change within minutes, but a slow node is held for 15. The limit is eight, and after two minutes up to seven nodes led no shard.
 - 153,600 sessions on 48 nodes stalled for 15.6 s at aead2e3, and were not run again. [The causes](failover-stalls.md#153600-sessions) were found in the simulation.
 - At saturation the moves beside `peak` take seconds, and fall below their rate.
 - **Growth first slows a saturated cluster down.** The two old machines that were sampled were 4 to 18% idle meanwhile, and did not wait for their disks, so the
