@@ -48,3 +48,6 @@ had a current voter. That is also true while the old disk is still a fourth vote
 the group then survives no further loss. An operator who waits for health between two nodes could have done the same. `status` now
 excludes both states; which one each seed was in was not traced. With that change alone both seeds pass, and the injector is unchanged.
 So do 60,000 seeds of the same range at e41f60b, those two included; the others were not run again.
+
+**100,000 seeds without a failure.** Seeds 1 to 100,000 passed at bc226a8, with 252 million checked calls and the
+[changed listing check](listings.md). The one later change of behavior, 9e85ec5, is in the accept loop of real sockets, which no seed runs.
