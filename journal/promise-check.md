@@ -305,7 +305,8 @@ All are in code of 54a4993, and only the last needs a fault.
 |---|---|---|
 | A listing omitted a frame while a rename replaced it | 45 of 296 listings; 0 of 871 on ext4 | [Fixed](listings.md): 0 of 1,033 |
 | `stat`, `open` and exchanges by path returned ESTALE | 30 of 22,029 calls; 0 of 220,479 on a tmpfs | [Fixed](fuse-mount.md) independently by 78e49ee: 0 of 20,262 |
-| A shared mapping of an `O_APPEND` descriptor fails with ENODEV | The differential program | See [fuse-mount.md](fuse-mount.md). The program skipped that call afterwards. |
+| A shared mapping of an `O_APPEND` descriptor fails with ENODEV | The differential program | Not fixed, documented. The program skipped that call afterwards. |
+| A split directory has a link count of 1 | The differential program | Intended, and now documented. The program ignored that count afterwards. |
 | On Linux 6.1, another user's refused lookup makes the owner's working directory appear deleted, and detaches mounts below it | Reading, then a guest. Linux 7.3 and the NFS client do not do it. | Documented |
 | Mounts ignore `fs.protected_symlinks` | The differential program in a guest | Documented |
 | An NFS listing can show a renamed entry under both names | Reading | Documented |
@@ -317,25 +318,27 @@ Where a call has two errors, a mount can report EISDIR, ENOTDIR or ENOENT and a 
 The changed listing checker is stricter for missing names, and weaker only by the documented exception. In a scope with a hard link
 it cannot tell that a rename removed its source, so it excuses more second names there. `hot_directory` has no links.
 
-### Separate machines, at bc226a8
+### Separate machines, at bc226a8 and 6f7f7a8
 
 5 servers of 4 cores with 3 replicas, and 3 clients of 8 cores. Traffic is tunneled, and speeds vary between runs. The servers used
 45 to 90% of their cores. Two clients each ran three mounts, a recorder with NFS workers, and the ledger, differential and race
-programs. The third ran `render`, `storm` and `hot-publish` (1 KiB, 1,200 KiB, and over NFS). `render` reached only 6 to 11 of its 20 tasks/s,
-so the third run added large frames. 6f7f7a8, which changes only the acceptance of TLS connections, was not part of these runs.
+programs. The third ran `render`, `storm` and `hot-publish` (1 KiB, 1,200 KiB, and over NFS). `render` reached only 6 to 14 of its 20 tasks/s,
+so the last two runs added large frames. The first three shared a cluster at bc226a8. The fourth had a new one at 6f7f7a8, which
+changes only the acceptance of TLS connections.
 
 | Faults | Recorded calls | Violations | Frames read back | Longest stall of a `bench` call |
 |---|---|---|---|---|
 | 420 s, random, one per 7 s: 10 power losses of all nodes and 9 of one, 9 kills; then 11 one-way and 12 other partitions, 3 pauses, 5 jumps of wall clocks by days | 1,276,514 | 0 | 133,466 | 13.3 s |
 | 235 s: 2 isolations, a recorder cut off for 57 s, disks at 30 and 600 IOPS, 1 power loss of all nodes and 2 of one, lost, duplicated and reordered packets, a pause, a destroyed and replaced node | 693,077 | 0 | 96,484 | 9.9 s |
 | 410 s, random, one per 8 s: 11 power losses of all nodes and 8 of one, 9 kills, 9 pauses, 8 one-way and 4 other partitions | 1,408,754 | 0 | 98,726 | 5.7 s |
+| 315 s, random, one per 7 s: 7 power losses of all nodes and 5 of one, 8 kills, 13 pauses, 3 one-way and 5 other partitions | 1,158,695 | 0 | 89,202 | 5.1 s |
 
 A power loss of all nodes stopped publishes for 4 to 5 s, of which the nodes were down for almost 3. In the first run three of them
 came within 13 s; the stalls were not traced further. Its longest recorded call took 27 s.
 
 Every manifest was read back at the end, no frame was lost, `bench` had no error, and `fsck` was clean. Of 305 probes, 294 were refused
-within 3.07 s, and the other 11 were answered after their isolation had ended. The ledger made 108,611 publishes and held locks for up
-to 426 s. Neither it nor the 17,698 differential calls nor the 53,112 racing calls had a wrong answer, apart from the file times above.
+within 3.07 s, and the other 11 were answered after their isolation had ended. The ledger made 147,801 publishes and held locks for up
+to 426 s. Neither it nor the 27,573 differential calls nor the 77,617 racing calls had a wrong answer, apart from the file times above.
 
 **The disks of 7.8 GiB did not fill, but the margin was small.**
 
@@ -343,6 +346,7 @@ to 426 s. Neither it nor the 17,698 differential calls nor the 53,112 racing cal
 |---|---|---|---|---|
 | First | 19 MB/s | At most 4.3 GiB | After about 230 s | 1.1 to 1.5 GiB |
 | Third | 25 MB/s | 5.4 to 6.6 GiB, from 1.4 to 1.8 | After about 265 s, and then every 100 s or less | 1.9 to 2.2 GiB |
+| Fourth | 26 MB/s | 3.8 to 4.6 GiB | After about 260 s | Not measured |
 
 ### One machine
 
