@@ -189,5 +189,5 @@ What got worse, none of it traced:
 - **The longest wait of `hot-create` without a fault** doubled in the median, though the ranges overlap.
 - **A create at 40,000/s costs 322, 320 and 321 us of server CPU**, against 249, 253 and 257, probably because busy lanes poll (b252f95).
 
-The [comparison with `baseline`](../docs/benchmarks.md#against-baseline) ran on another virtual machine, where the first `render` and `peak` of
+The [comparison with `baseline`](one-machine.md#earlier-builds) ran on another virtual machine, where the first `render` and `peak` of
 `baseline` lost 59 and 30 s to steal time. Its third round is the fairest, so the page gives that ratio too.

@@ -1,0 +1,107 @@
+# Runs on one machine
+
+[Benchmarks](../docs/benchmarks.md#one-machine) has the method and the current figures. Latencies are in milliseconds.
+
+## bc226a8 against 54a4993
+
+The builds alternated, each with its own `make build` and load generator. The publishes of `peak` have 125 sessions in 54a4993 and 1,000 in
+bc226a8. The virtual CPUs waited 77, 3 and 18 s for the host in 140 s of 54a4993 and `baseline`, and 34, 5 and 7 s in 280 s of bc226a8.
+No run had an error or a wrong answer. The ranges overlap, except those of `hot-publish` and `read_frame`, which improved.
+
+| Command | Figure | 54a4993 | bc226a8 | Ratio of medians |
+|---|---|---|---|---|
+| `hot-create --sessions 8000 --duration 6` | Files/s | 271,900; 276,410; 284,053 | 319,440; 277,537; 299,717 | 1.08 |
+| | Server CPU per file, us | 66.5; 64.0; 63.4 | 56.7; 64.6; 59.4 | 0.93 |
+| | Longest wait | 407; 824; 629 | 156; 474; 1,370 | 0.75 |
+| `hot-publish --sessions 8000 --duration 5` | Frames/s | 61,913; 68,664; 65,775 | 70,218; 74,033; 70,740 | 1.08 |
+| `move --sessions 2000 --duration 6` | Moves/s | 34,726; 33,976; 40,796 | 36,433; 44,269; 41,836 | 1.20 |
+| `peak --sessions 4000 --duration 6` | Operations/s | 499,464; 558,464; 609,427 | 581,535; 648,157; 618,762 | 1.11 |
+| | Server CPU per operation, us | 27.9; 26.0; 24.3 | 25.3; 23.1; 23.9 | 0.92 |
+| `peak --sessions 9500 --rate 250000 --duration 8` | Operation p99 | 14; 4.7; 6.1 | 852; 4.5; 4.2 | 0.73 |
+| | Publish p50 | 12; 5.2; 6.0 | 6.8; 4.7; 4.9 | 0.81 |
+| | Publish p99 | 42; 12; 13 | 44; 10; 12 | 0.91 |
+| | Longest stall | 207; 78; 27 | 684; 50; 44 | 0.64 |
+| `render --sessions 500 --duration 8` | Tasks/s | 640; 976; 946 | 923; 935; 967 | 0.99 |
+| `posix:create_shared --seconds 3` | Operations/s | 6,331; 7,089; 7,568 | 7,240; 7,375; 7,523 | 1.04 |
+| `posix:create_private --seconds 3` | Operations/s | 28,145; 35,969; 35,572 | 29,874; 36,701; 35,508 | 1.00 |
+| `posix:rename_cross_directory --seconds 3` | Operations/s | 3,716; 4,113; 3,994 | 3,655; 4,298; 4,286 | 1.07 |
+| `posix:publish_frame:4 --seconds 3` | Operations/s | 2,901; 3,275; 3,379 | 3,075; 3,125; 3,369 | 0.95 |
+| `posix:stat --seconds 3` | Operations/s | 105,370; 115,275; 128,323 | 113,957; 126,302; 128,132 | 1.10 |
+| `posix:list_directory --seconds 3` | Operations/s | 104,353; 112,329; 110,149 | 108,037; 115,711; 114,616 | 1.04 |
+| `posix:publish_frame:8192 --seconds 3` | Operations/s | 86; 95; 95 | 100; 96; 89 | 1.01 |
+| `posix:read_frame --seconds 3` | Operations/s | 594; 461; 547 | 605; 606; 683 | 1.11 |
+
+### Two tails
+
+- The saturating `hot-create` with a kill had a longest wait of **2,071**, 1,506 and 977, which looked like a regression. Alternating
+  runs on a second virtual machine did not confirm one: 677, 475 and 701, against 537, 494 and 1,247 for 54a4993. That machine was slower, with
+  200,000 files/s over a run against 237,000. The shards that the killed node did not lead had no new term in the six runs of bc226a8,
+  and 0, 0 and 8 with 54a4993. The long waits were not traced.
+- The first run of 8 s at 250,000/s had an operation p50 of 10.5 and a p99 of **852**. Its round had the most steal time, but the cause was not traced.
+
+## Earlier builds
+
+32c8da1 alternated with `baseline`, the peers and NFS-Ganesha. The virtual CPUs waited 68, 96 and 10 s for the host in 100 s of 32c8da1,
+and 141, 74 and 17 s in 250 s of the others.
+
+| Command | Figure | `baseline` | 32c8da1 | Ratio of medians | In the third round |
+|---|---|---|---|---|---|
+| `render --sessions 500 --duration 8` | Tasks/s | 402; 589; 622 | 800; 791; 872 | 1.36 | 1.40 |
+| | Publish p99 | 170; 219; 199 | 109; 105; 121 | 0.55 | 0.61 |
+| | Longest stall | 456; 537; 534 | 342; 331; 286 | 0.62 | 0.54 |
+| `peak --sessions 4000 --duration 6` | Operations/s | 219,761; 281,875; 343,083 | 526,488; 463,722; 553,363 | 1.87 | 1.61 |
+| | Server CPU per operation, us | 56; 48; 41 | 28; 30; 26 | 0.58 | 0.65 |
+| | Publish p50 | 56; 37; 29 | 17; 16; 16 | 0.44 | 0.54 |
+| | Publish p99 | 104; 71; 64 | 52; 55; 60 | 0.78 | 0.93 |
+| | Longest stall | 215; 175; 193 | 146; 306; 284 | **1.47, worse** | 1.47 |
+| `posix:create_shared` | Operations/s | 3,089; 3,125; 3,228 | In the next table | 2.01 | 2.27 |
+| `posix:create_private` | Operations/s | 9,029; 15,239; 19,330 | In the next table | 1.85 | 1.63 |
+| `posix:rename_cross_directory` | Operations/s | 1,551; 1,702; 1,849 | In the next table | 2.00 | 2.15 |
+| `posix:publish_frame:4` | Operations/s | 1,267; 1,273; 1,456 | In the next table | 2.24 | 2.33 |
+| `posix:stat` | Operations/s | 65,732; 87,969; 96,100 | In the next table | 1.30 | 1.25 |
+| `posix:list_directory` | Operations/s | 37,686; 38,692; 41,262 | In the next table | 2.66 | 2.71 |
+
+| | reelfs | CephFS | GlusterFS | MooseFS | Target | Verdict on the medians |
+|---|---|---|---|---|---|---|
+| `create_shared` | 6,274; 5,682; 7,314 | 589; 684; 659 | 1,769; 1,690; 1,779 | 12,025; 11,946; 11,451 | Floor: the better of CephFS and GlusterFS. Goal: 2 x that | Goal met: 3.5 x |
+| `create_private` | 28,224; 17,402; 31,438 | 3,555; 3,223; 3,607 | 3,031; 2,604; 3,017 | Not run | The same | Goal met: 7.9 x |
+| `rename_cross_directory` | 3,404; 3,320; 3,982 | 784; 963; 859 | 1,822; 1,855; 1,930 | Not run | The same | [**Floor only**](mount-speed.md#where-the-time-goes): 1.8 x, and 2.1 x in the third round |
+| `publish_frame:4` | 2,851; 2,506; 3,397 | 226; 257; 274 | 690; 648; 684 | 1,712; 1,466; 1,493 | The same, and 2 x MooseFS | Goal met: 4.2 x. [**Missed**](mount-speed.md#the-lookups-before-a-create-or-a-rename) for MooseFS: 1.9 x, and 2.3 x in the third round |
+| `stat` | 114,062; 110,324; 119,791 | 19,468; 22,843; 24,730 | Not run | Not run | Floor: 2 x CephFS. Goal: 10 x | [**Floor only**](mount-speed.md#the-roofline-of-stat): 5.0 x |
+| `list_directory` | 102,746; 102,478; 111,631 | 25,201; 26,354; 22,170 | Not run | Not run | The same | [**Floor only**](mount-speed.md#the-roofline-of-stat): 4.1 x |
+| `publish_frame:8192` | 95; 80; 96 | Not run | 119; 87; 102 | 40; 38; 39 | Floor: the best peer | [**Missed**](file-data-speed.md): 0.94 x |
+| `read_frame` | 427; 553; 566 | Not run | 416; 359; 413 | 491; 619; 640 | The same | [**Missed**](file-data-speed.md): 0.89 x |
+
+The workload `commands` with 75fbd58:
+
+| | reelfs | CephFS | Ratio of medians |
+|---|---|---|---|
+| `tar x` | 6,560; 6,342; 5,841 | 8,055; 5,801; 6,897 | 0.92, within the noise |
+| `ls -lR` | 679; 775; 588 | 2,415; 2,117; 2,226 | 0.31 |
+| `ls -lR` again | 371; 336; 360 | 2,016; 1,910; 1,967 | 0.18 |
+| `find` | 234; 212; 207 | 306; 256; 265 | 0.80 |
+| `du` | 346; 379; 344 | 646; 561; 588 | 0.59 |
+| Python import | 526; 535; 489 | 1,022; 883; 984 | 0.53 |
+| Python import again | 340; 308; 320 | 710; 625; 692 | 0.46 |
+| `cp -a` | 8,759; 8,737; 7,457 | 11,526; 9,273; 10,402 | 0.84 |
+| `rm -r` | 1,632; 1,552; 1,551 | 4,370; 3,302; 3,902 | 0.40 |
+
+### NFS with kernel clients, and failovers
+
+From a machine with other load. Build 73ab6f3 (a) had a cache of lookups that was [removed](nfs-benchmarks.md#why-it-is-off-by-default).
+Round trips of Linux 6.1 in an emulated guest, and the times of one run each (a):
+
+| Task | reelfs | NFS-Ganesha |
+|---|---|---|
+| Publish 200 frames of 1,000 bytes | 801 in 4.5 s | 1,601 in 4.3 s |
+| `tar x` of 1,501 entries, 53 MB | 8,933 in **24.3 s** | 11,766 in 14.6 s |
+| `ls -lR` of them, after a remount | 292 in 0.4 s | 292 in 0.5 s |
+| `rm -r` of them | 1,787 in 3.4 s | 4,506 in 5.1 s |
+
+The longest call through a [failover](../docs/nfs-failover.md#tests), without an error or a wrong answer:
+
+| Clients | Kill | Pause | Partition | Goal |
+|---|---|---|---|---|
+| Two kernel clients, floating addresses; three builds | 212; 219; 235 | 1,245; 877; 842 | 404; 790; 589 | 2,000: met |
+| Two kernel clients, HAProxy; two builds | 424; 233 | 1,071; 1,671 | 1,840; 1,404 | 2,000: met |
+| 3,000 sessions on one address, `measure-storm FAULT --rate 10000` (a) | 649 | 1,149 | 1,148 | Floor of 3,000 met; **1,000 only for a kill** |
