@@ -225,6 +225,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override {
+    // A cache-only iterator of RocksDB 7.8.3 drops a miss at the start of a table file.
+    if (mode == ReadMode::kCacheOnly) return make_error(kCacheMissCode);
     return scan_database(*database_, make_read_options(mode), request);
   }
 

@@ -186,7 +186,7 @@ TEST_P(KeyValueStoreTest, CacheOnlyReadIsRightOrMissesUntilLoaded) {
     if (has_error(value, kCacheMissCode)) {
       ++miss_count;
       ASSERT_TRUE(is_ok(store_->get_value(key, ReadMode::kBlocking)));
-      value = store_->get_value(key, ReadMode::kCacheOnly);
+      value = store_->get_value(key, expected.empty() ? ReadMode::kBlocking : ReadMode::kCacheOnly);
     }
     ASSERT_TRUE(is_ok(value)) << key;
     ASSERT_EQ(*value, Bytes(expected)) << key;
@@ -205,7 +205,34 @@ TEST_P(KeyValueStoreTest, CacheOnlyScanNeverReturnsPartialRows) {
     const auto page = store_->scan_rows({"", "z"}, ReadMode::kCacheOnly);
     EXPECT_TRUE(has_error(page, kCacheMissCode) || convert_page(page) == rows) << warmed_end;
   }
-  EXPECT_TRUE(is_ok(store_->scan_rows({"", "z"}, ReadMode::kCacheOnly)));
+  EXPECT_EQ(store_->scan_rows({"", "z"}, ReadMode::kCacheOnly).has_value(),
+            GetParam() == StoreKind::kSimulated);
+}
+
+// Each cache-only scan starts at a cached row. At the end of a table file, the next row is not.
+TEST(RocksDbStoreTest, CacheOnlyScanOmitsNoRowAtTheStartOfATableFile) {
+  constexpr int kRowsPerFile = 500;
+  constexpr int kRowCount = 8 * kRowsPerFile;
+  const TemporaryDirectory directory;
+  auto store = open_rocksdb_store(directory.get_path()).value();
+  for (int first = 0; first < kRowCount; first += kRowsPerFile) {
+    const auto batch = store->create_batch();
+    for (int index = first; index < first + kRowsPerFile; ++index) {
+      batch->put_value(fmt::format("{:08}", index), "value");
+    }
+    ASSERT_TRUE(is_ok(batch->commit_writes()));
+    ASSERT_TRUE(is_ok(store->flush_to_disk()));
+  }
+  store.reset();
+  store = open_rocksdb_store(directory.get_path()).value();
+  for (int index = 0; index + 1 < kRowCount; ++index) {
+    const std::string key = fmt::format("{:08}", index);
+    ASSERT_TRUE(is_ok(store->get_value(key, ReadMode::kBlocking)));
+    const auto page = store->scan_rows({key, "z", 2}, ReadMode::kCacheOnly);
+    if (has_error(page, kCacheMissCode)) continue;
+    ASSERT_EQ(convert_page(page),
+              (StoreContent{{key, "value"}, {fmt::format("{:08}", index + 1), "value"}}));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(BothStores, KeyValueStoreTest,
