@@ -1,6 +1,6 @@
 #include "storage/prefetching_table_factory.h"
 
-#include <rocksdb/cache.h>
+#include <rocksdb/advanced_cache.h>
 
 #include "runtime/real/boot_clock.h"
 
@@ -9,10 +9,10 @@ namespace {
 
 class PrefetchingTableFactory final : public rocksdb::TableFactory {
  public:
-  PrefetchingTableFactory(const rocksdb::BlockBasedTableOptions& options, Duration timeout)
+  PrefetchingTableFactory(const rocksdb::BlockBasedTableOptions& options, TimePoint deadline)
       : inner_(rocksdb::NewBlockBasedTableFactory(options)),
         cache_(options.block_cache),
-        deadline_(read_boot_clock() + timeout) {}
+        deadline_(deadline) {}
 
   using TableFactory::NewTableReader;
   rocksdb::Status NewTableReader(const rocksdb::ReadOptions& read_options,
@@ -27,6 +27,10 @@ class PrefetchingTableFactory final : public rocksdb::TableFactory {
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
                                          rocksdb::WritableFileWriter* file) const override {
     return inner_->NewTableBuilder(options, file);
+  }
+  [[nodiscard]] std::unique_ptr<TableFactory> Clone() const override {
+    return std::make_unique<PrefetchingTableFactory>(
+        *inner_->GetOptions<rocksdb::BlockBasedTableOptions>(), deadline_);
   }
   [[nodiscard]] const char* Name() const override { return "PrefetchingTable"; }
   [[nodiscard]] const Customizable* Inner() const override { return inner_.get(); }
@@ -52,7 +56,7 @@ class PrefetchingTableFactory final : public rocksdb::TableFactory {
 
 std::shared_ptr<rocksdb::TableFactory> make_prefetching_table_factory(
     const rocksdb::BlockBasedTableOptions& options, Duration timeout) {
-  return std::make_shared<PrefetchingTableFactory>(options, timeout);
+  return std::make_shared<PrefetchingTableFactory>(options, read_boot_clock() + timeout);
 }
 
 }  // namespace reelfs::storage

@@ -1,6 +1,6 @@
 #include "storage/rocksdb_store.h"
 
-#include <rocksdb/cache.h>
+#include <rocksdb/advanced_cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/options.h>
@@ -21,6 +21,10 @@ namespace {
 
 constexpr int kMemtableCount = 4;
 constexpr size_t kMinimumMemtableBytes = size_t{1} << 20;
+// Fixed, so that a new release of RocksDB does not change the stored format.
+constexpr uint32_t kTableFormatVersion = 5;
+constexpr size_t kMinimumBlocksPerTable = 4;
+constexpr size_t kBaseLevelTableCount = 4;
 constexpr double kBloomBitsPerKey = 10;
 // Bounds the time that loading indexes and filters adds to a restart.
 constexpr Duration kStartupPrefetchTimeout = 3s;
@@ -43,9 +47,6 @@ constexpr size_t kTombstoneWindowRows = 16384;
 constexpr size_t kTombstoneWindowTrigger = 12288;
 constexpr double kTombstoneFileRatio = 0.5;
 
-// The setting is per thread. The counters are thread-local, and updated in every key comparison.
-void disable_performance_counters() { rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable); }
-
 Error convert_rocksdb_status(const rocksdb::Status& status) {
   if (status.IsIncomplete()) return {kCacheMissCode};
   ErrorCode code = ErrorCode::kIoError;
@@ -57,15 +58,16 @@ Error convert_rocksdb_status(const rocksdb::Status& status) {
 // A full disk puts the database in read-only mode, which Resume ends if space is available again.
 template <typename Write>
 Status write_with_resumption(rocksdb::DB& database, Write write) {
-  disable_performance_counters();
   rocksdb::Status status = write();
   if (status.IsNoSpace() && database.Resume().ok()) status = write();
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
   return {};
 }
 
-rocksdb::BlockBasedTableOptions make_table_options(const CacheSizes& sizes) {
+rocksdb::BlockBasedTableOptions make_table_options(const CacheSizes& sizes, size_t table_bytes) {
   rocksdb::BlockBasedTableOptions table;
+  table.format_version = kTableFormatVersion;
+  table.block_size = std::min<uint64_t>(table.block_size, table_bytes / kMinimumBlocksPerTable);
   table.block_cache = rocksdb::NewLRUCache(sizes.block_cache_bytes);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
   // Indexes and filters count against the cache, and are loaded in small partitions.
@@ -74,12 +76,12 @@ rocksdb::BlockBasedTableOptions make_table_options(const CacheSizes& sizes) {
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.optimize_filters_for_memory = true;
-  // Debian's portable build computes CRC32C in software.
+  // The portable build computes CRC32C in software.
   table.checksum = rocksdb::kXXH3;
   return table;
 }
 
-rocksdb::Options make_database_options(const CacheSizes& sizes,
+rocksdb::Options make_database_options(const CacheSizes& sizes, size_t table_bytes,
                                        const rocksdb::BlockBasedTableOptions& table) {
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -89,7 +91,9 @@ rocksdb::Options make_database_options(const CacheSizes& sizes,
   options.allow_fallocate = false;
   options.table_factory = make_prefetching_table_factory(table, kStartupPrefetchTimeout);
   options.write_buffer_size =
-      std::max(sizes.memtable_bytes / kMemtableCount, kMinimumMemtableBytes);
+      std::min(std::max(sizes.memtable_bytes / kMemtableCount, kMinimumMemtableBytes), table_bytes);
+  options.target_file_size_base = table_bytes;
+  options.max_bytes_for_level_base = kBaseLevelTableCount * table_bytes;
   options.max_write_buffer_number = kMemtableCount;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.03;
@@ -124,7 +128,6 @@ rocksdb::Options make_database_options(const CacheSizes& sizes,
 }
 
 rocksdb::ReadOptions make_read_options(ReadMode mode) {
-  disable_performance_counters();
   rocksdb::ReadOptions options;
   if (mode == ReadMode::kCacheOnly) {
     options.read_tier = rocksdb::kBlockCacheTier;
@@ -219,14 +222,10 @@ class RocksDbStore final : public KeyValueStore {
         database_->Get(make_read_options(mode), database_->DefaultColumnFamily(), key, &value);
     if (status.IsNotFound()) return std::nullopt;
     if (!status.ok()) return make_error(convert_rocksdb_status(status));
-    // A cache-only Get can report "may exist" as success with an empty value; iterators do not.
-    if (value.empty() && mode == ReadMode::kCacheOnly) return get_value_by_scan(key);
     return Bytes::copy_from(value.ToStringView());
   }
 
   Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override {
-    // A cache-only iterator of RocksDB 7.8.3 drops a miss at the start of a table file.
-    if (mode == ReadMode::kCacheOnly) return make_error(kCacheMissCode);
     return scan_database(*database_, make_read_options(mode), request);
   }
 
@@ -257,13 +256,6 @@ class RocksDbStore final : public KeyValueStore {
   ResizableCache* get_block_cache() override { return &block_cache_; }
 
  private:
-  Result<std::optional<Bytes>> get_value_by_scan(std::string_view key) {
-    const ScanRequest request{std::string(key), get_successor_key(key), 1};
-    ASSIGN_OR_RETURN(const ScanPage page, scan_rows(request, ReadMode::kCacheOnly));
-    if (page.rows.empty()) return std::nullopt;
-    return page.rows.front().value;
-  }
-
   std::shared_ptr<rocksdb::DB> database_;
   RocksDbBlockCache block_cache_;
 };
@@ -271,22 +263,14 @@ class RocksDbStore final : public KeyValueStore {
 }  // namespace
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
-                                                          size_t cache_bytes) {
+                                                          size_t cache_bytes, size_t table_bytes) {
   const CacheSizes sizes = CacheSizes::divide_cache(cache_bytes);
-  const rocksdb::BlockBasedTableOptions table = make_table_options(sizes);
+  const rocksdb::BlockBasedTableOptions table = make_table_options(sizes, table_bytes);
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status =
-      rocksdb::DB::Open(make_database_options(sizes, table), directory, &database);
+      rocksdb::DB::Open(make_database_options(sizes, table_bytes, table), directory, &database);
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
   return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database), table.block_cache);
 }
 
 }  // namespace reelfs::storage
-
-#if __has_feature(thread_sanitizer)
-// The packaged RocksDB is not instrumented, so ThreadSanitizer does not see its atomic operations.
-// It calls LZ4 to fill the blocks that those operations publish.
-extern "C" const char* __tsan_default_suppressions() {  // NOLINT
-  return "called_from_lib:librocksdb.so\ncalled_from_lib:liblz4.so\nrace:librocksdb.so\n";
-}
-#endif

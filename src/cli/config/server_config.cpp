@@ -117,6 +117,18 @@ void read_process_options(ConfigReader& reader, const server::NodeOptions& node,
   process.credentials = read_credentials(reader, PeerRole::kNode);
 }
 
+void read_store_options(ConfigReader& reader, ServerConfig& config) {
+  constexpr int64_t kDefaultTableKibibytes = storage::kDefaultTableBytes >> 10;
+  const size_t table_bytes =
+      reader.read_integer("table_file_size_kib", Presence::kOptional, 1, kDefaultTableKibibytes)
+          .value_or(kDefaultTableKibibytes)
+      << 10;
+  config.node.open_store = [directory = config.process.data_directory / server::kStoreDirectory,
+                            cache_bytes = config.node.cache_bytes, table_bytes] {
+    return storage::open_rocksdb_store(directory, cache_bytes, table_bytes);
+  };
+}
+
 }  // namespace
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
@@ -126,14 +138,11 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   read_nfs_options(reader, config.node);
   read_floating_addresses(reader, config);
   read_process_options(reader, config.node, config.process);
+  read_store_options(reader, config);
   config.http_address =
       reader.read_string("http_address", Presence::kOptional, validate_address).value_or("");
   apply_log_level(reader);
   RETURN_IF_ERROR(reader.get_status());
-  config.node.open_store = [directory = config.process.data_directory / server::kStoreDirectory,
-                            cache_bytes = config.node.cache_bytes] {
-    return storage::open_rocksdb_store(directory, cache_bytes);
-  };
   return config;
 }
 

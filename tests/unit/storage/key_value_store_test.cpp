@@ -186,7 +186,7 @@ TEST_P(KeyValueStoreTest, CacheOnlyReadIsRightOrMissesUntilLoaded) {
     if (has_error(value, kCacheMissCode)) {
       ++miss_count;
       ASSERT_TRUE(is_ok(store_->get_value(key, ReadMode::kBlocking)));
-      value = store_->get_value(key, expected.empty() ? ReadMode::kBlocking : ReadMode::kCacheOnly);
+      value = store_->get_value(key, ReadMode::kCacheOnly);
     }
     ASSERT_TRUE(is_ok(value)) << key;
     ASSERT_EQ(*value, Bytes(expected)) << key;
@@ -205,8 +205,7 @@ TEST_P(KeyValueStoreTest, CacheOnlyScanNeverReturnsPartialRows) {
     const auto page = store_->scan_rows({"", "z"}, ReadMode::kCacheOnly);
     EXPECT_TRUE(has_error(page, kCacheMissCode) || convert_page(page) == rows) << warmed_end;
   }
-  EXPECT_EQ(store_->scan_rows({"", "z"}, ReadMode::kCacheOnly).has_value(),
-            GetParam() == StoreKind::kSimulated);
+  EXPECT_TRUE(is_ok(store_->scan_rows({"", "z"}, ReadMode::kCacheOnly)));
 }
 
 // Each cache-only scan starts at a cached row. At the end of a table file, the next row is not.
@@ -233,6 +232,61 @@ TEST(RocksDbStoreTest, CacheOnlyScanOmitsNoRowAtTheStartOfATableFile) {
     ASSERT_EQ(convert_page(page),
               (StoreContent{{key, "value"}, {fmt::format("{:08}", index + 1), "value"}}));
   }
+}
+
+// Tombstones, range deletions and blobs in several levels of small table files, of which the block
+// cache holds a changing part.
+TEST(RocksDbStoreTest, CacheOnlyReadsMatchAMapAcrossFilesAndLevels) {
+  constexpr uint64_t kKeyCount = 2000;
+  const TemporaryDirectory directory;
+  const auto store = open_rocksdb_store(directory.get_path(), kDefaultCacheBytes, 2048).value();
+  Random random(1);
+  StoreContent model;
+  size_t hit_count = 0;
+  size_t miss_count = 0;
+  const auto draw_range = [&] {
+    const uint64_t index = random.generate_below(kKeyCount);
+    return ScanRequest{fmt::format("{:08}", index),
+                       fmt::format("{:08}", index + 1 + random.generate_below(20))};
+  };
+  for (int round = 0; round < 20; ++round) {
+    const auto batch = store->create_batch();
+    for (int index = 0; index < 300; ++index) {
+      const ScanRequest range = draw_range();
+      if (index % 100 == 0) {
+        batch->erase_range(range.begin, range.end);
+        model.erase(model.lower_bound(range.begin), model.lower_bound(range.end));
+      } else if (index % 5 == 0) {
+        batch->erase_row(range.begin);
+        model.erase(range.begin);
+      } else {
+        model[range.begin] = std::string(random.generate_below(index % 5 == 1 ? 6000 : 50),
+                                         static_cast<char>('a' + round));
+        batch->put_value(range.begin, model[range.begin]);
+      }
+    }
+    ASSERT_TRUE(is_ok(batch->commit_writes()));
+    ASSERT_TRUE(is_ok(store->flush_to_disk()));
+    store->get_block_cache()->set_capacity(0);
+    store->get_block_cache()->set_capacity(kDefaultCacheBytes);
+    for (int index = 0; index < 300; ++index) {
+      const ScanRequest range = draw_range();
+      const StoreContent expected(model.lower_bound(range.begin), model.lower_bound(range.end));
+      for (const ReadMode mode : {ReadMode::kCacheOnly, ReadMode::kBlocking}) {
+        const auto value = store->get_value(range.begin, mode);
+        if (!has_error(value, kCacheMissCode)) {
+          ASSERT_EQ(value.value(), model.contains(range.begin)
+                                       ? std::optional(Bytes(model.at(range.begin)))
+                                       : std::nullopt);
+        }
+        const auto page = store->scan_rows(range, mode);
+        if (mode == ReadMode::kCacheOnly) ++(page ? hit_count : miss_count);
+        if (!has_error(page, kCacheMissCode)) ASSERT_EQ(convert_page(page), expected);
+      }
+    }
+  }
+  EXPECT_GT(hit_count, 0);
+  EXPECT_GT(miss_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(BothStores, KeyValueStoreTest,
