@@ -28,6 +28,9 @@ struct HostOptions {
   // Called once when the heartbeats of a node have stopped, shortly before it is replaced as a
   // leader.
   std::function<void(NodeId)> on_silent_peer = [](NodeId /*peer*/) {};
+  // How many disks of a group may have been rolled back at one time. With five unverified voters, 2
+  // requires all of them for an election, and 1 requires four.
+  size_t restored_disk_limit = 2;
 };
 
 // The time from the first read of each confirmed ReadIndex round to its confirmation.

@@ -109,15 +109,16 @@ void Lane::start_metadata_services() {
     tasks_.spawn_task(router_.call_leader(
         kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));
   };
-  storage::ReplicaSet& replicas =
-      replicas_.emplace(*context_.storage, endpoint_,
-                        raft::HostOptions{.node = options.node,
-                                          .lane = index_,
-                                          .lane_count = map_holder_.get_map().metadata_lane_count,
-                                          .resolve_address = resolve_address,
-                                          .own_address = options.address,
-                                          .tick_interval = options.tick_interval,
-                                          .on_silent_peer = report_silent_peer});
+  storage::ReplicaSet& replicas = replicas_.emplace(
+      *context_.storage, endpoint_,
+      raft::HostOptions{.node = options.node,
+                        .lane = index_,
+                        .lane_count = map_holder_.get_map().metadata_lane_count,
+                        .resolve_address = resolve_address,
+                        .own_address = options.address,
+                        .tick_interval = options.tick_interval,
+                        .on_silent_peer = report_silent_peer,
+                        .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {

@@ -94,6 +94,8 @@ struct ClusterMap {
   [[nodiscard]] LaneIndex get_lane(ShardId shard) const {
     return LaneIndex(shard.value % metadata_lane_count);
   }
+  // How many disks of a shard may be older copies at one time without a loss of data.
+  [[nodiscard]] size_t get_restored_disk_limit() const { return (replica_count - 1U) / 2; }
 
   friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
 };

@@ -212,11 +212,9 @@ void restore_disks(FaultContext& context) {
   }
 }
 
-// A node forgets entries that were committed with its help, and then forms a majority with the
-// nodes that never had them.
-void roll_back_majority_member(FaultContext& context) {
-  const std::vector<NodeId> nodes =
-      context.choose_nodes((context.cluster.get_replica_count() / 2) + 1);
+// The last of `nodes` forgets entries that were committed with its help, and then forms a majority
+// with the others, which never had them.
+void roll_back_last_node(FaultContext& context, const std::vector<NodeId>& nodes) {
   const DiskImage backup = context.cluster.get_host(nodes.back()).get_data_disk().copy_image();
   context.partition_nodes({nodes.begin(), nodes.end() - 1});
   context.wait_randomly(2s);
@@ -224,6 +222,34 @@ void roll_back_majority_member(FaultContext& context) {
   context.heal_partitions();
   context.partition_nodes(nodes);
   context.cluster.start_node(nodes.back());
+}
+
+void roll_back_majority_member(FaultContext& context) {
+  roll_back_last_node(context, context.choose_majority());
+}
+
+// A rebooted candidate pauses with every vote but one, and gets that vote from a restored disk
+// after the other voters have committed in a later term.
+void resume_candidate_after_rollback(FaultContext& context) {
+  SimulatedCluster& cluster = context.cluster;
+  const std::vector<NodeId> majority = context.choose_majority();
+  const std::vector<NodeId> nodes = context.choose_nodes(cluster.get_node_count());
+  SimulatedHost& candidate = cluster.get_host(majority.front());
+  SimulatedHost& last_voter = cluster.get_host(majority.back());
+  for (const NodeId node : nodes) {
+    SimulatedHost& host = cluster.get_host(node);
+    if (host.get_process() == nullptr) continue;
+    &host == &candidate ? host.cut_power() : host.kill_process();
+    cluster.start_node(node);
+    host.set_clock_rate(&host == &candidate ? 1 : 0);
+  }
+  last_voter.set_disk_stalled(true);
+  context.wait_randomly(400ms);
+  last_voter.set_disk_stalled(false);
+  for (const NodeId node : nodes) cluster.get_host(node).set_clock_rate(1);
+  candidate.set_clock_rate(0);
+  roll_back_last_node(context, majority);
+  candidate.set_clock_rate(1);
 }
 
 void wipe_disks(FaultContext& context) {
@@ -281,6 +307,10 @@ std::vector<NodeId> FaultContext::choose_nodes(size_t count) const {
 
 std::vector<NodeId> FaultContext::choose_minority() const {
   return choose_nodes(get_random().generate_between(1, cluster.get_replica_count() / 2));
+}
+
+std::vector<NodeId> FaultContext::choose_majority() const {
+  return choose_nodes((cluster.get_replica_count() / 2) + 1);
 }
 
 bool FaultContext::is_node_host(const SimulatedHost& host) const {
@@ -343,6 +373,8 @@ std::span<const Fault> get_faults() {
       {"cut_all_power", cut_all_power, FaultImpact::kReboot},
       {"restore_disks", restore_disks, FaultImpact::kDiskRollback},
       {"roll_back_majority_member", roll_back_majority_member, FaultImpact::kDiskRollback},
+      {"resume_candidate_after_rollback", resume_candidate_after_rollback,
+       FaultImpact::kDiskRollback},
       {"corrupt_chunks", corrupt_chunks, FaultImpact::kDiskLoss},
       {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},

@@ -39,6 +39,8 @@ struct FaultContext {
   [[nodiscard]] SimulatedHost& choose_host() const { return cluster.get_host(choose_node()); }
   // Returns nodes that are a minority of every shard.
   [[nodiscard]] std::vector<NodeId> choose_minority() const;
+  // Returns as many nodes as a majority of a shard has.
+  [[nodiscard]] std::vector<NodeId> choose_majority() const;
   // Blocks the links between `nodes` and the other nodes. Clients reach both sides.
   void partition_nodes(const std::vector<NodeId>& nodes) const;
 

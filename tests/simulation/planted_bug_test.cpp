@@ -54,6 +54,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"raft.acknowledge_before_sync", {"append"}, {"cut_all_power", "slow_disk"}},
       {"raft.commit_without_majority", {"append"}, {"isolate_node"}},
       {"raft.skip_read_index", {"namespace"}, {"partition_with_stopped_clock"}},
+      {"raft.trust_joint_votes", {"append"}, {"resume_candidate_after_rollback"}},
       {"raft.trust_restored_disk", {"append"}, {"roll_back_majority_member"}},
       {"session.reclaim_held_inode", {"frame"}, {"shift_wall_clock"}},
       {"session.skip_fencing", {"lock"}, {"shift_wall_clock"}, 1.0},

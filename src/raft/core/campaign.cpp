@@ -77,7 +77,9 @@ void Core::query_membership() {
 // The pre-vote also shows that an earlier incarnation of this replica, whose term a rollback
 // erased, never led the next term.
 void Core::start_election(Role role) {
+  std::optional<Electors> pre_vote_electors;
   if (role == Role::kCandidate) {
+    pre_vote_electors = election_ ? election_->list_electors() : Electors();
     enter_term(hard_state_.term.get_next());
     hard_state_.vote = self_;
     vote_write_count_ = submitted_write_count_ + 1;
@@ -85,15 +87,41 @@ void Core::start_election(Role role) {
   role_ = role;
   leader_member_.reset();
   set_election_timeout(kElectionTicks);
-  const Election& election =
-      election_.emplace(ElectionId(incarnation_.value + random_()), log_.get_configuration().voters,
-                        self_, hard_state_.is_verified);
+  const ElectionId id(incarnation_.value + random_());
+  Election& election =
+      election_.emplace(id, log_.get_configuration().voters, self_, std::move(pre_vote_electors));
+  election.record_vote(self_, {.election = id,
+                               .is_granted = true,
+                               .incarnation = incarnation_,
+                               .is_verified = hard_state_.is_verified});
   request_votes(election);
   conclude_election();
 }
 
+// A leader that fails before its first commit does not restart the wait for an absent voter.
+void Core::count_leaderless_tick() {
+  ++leaderless_ticks_;
+  if (has_live_leader() && log_.contains({hard_state_.term, log_.get_commit_index()})) {
+    leaderless_ticks_ = 0;
+    refusal_ticks_.clear();
+  }
+}
+
+bool Core::has_joint_quorum(const Election& election) const {
+  if (election.list_electors().size() <
+      get_joint_quorum_size(election.get_voter_count(), restored_disk_limit_)) {
+    return false;
+  }
+  return std::ranges::all_of(election.list_missing_grants(), [this](Member voter) {
+    const auto refusal = refusal_ticks_.find(voter);
+    const TickCount silent_ticks =
+        leaderless_ticks_ - (refusal == refusal_ticks_.end() ? 0 : refusal->second);
+    return silent_ticks >= kAbsentVoterTicks || should_force_path("raft.skip_absent_voter_wait");
+  });
+}
+
 void Core::conclude_election() {
-  if (!election_ || !election_->is_won()) return;
+  if (!election_ || !(election_->has_verified_majority() || has_joint_quorum(*election_))) return;
   if (role_ == Role::kPreCandidate) {
     start_election(Role::kCandidate);
   } else if (completed_write_count_ >= vote_write_count_) {
@@ -176,7 +204,8 @@ void Core::reset_campaign_history() {
 
 void Core::handle_vote_response(Member sender, const VoteResponse& response) {
   if (!election_ || election_->get_id() != response.election) return;
-  const bool is_first_answer = !election_->get_votes().contains(sender);
+  const bool is_first_answer = !election_->has_answer(sender);
+  if (!response.is_granted) refusal_ticks_[sender] = leaderless_ticks_;
   election_->record_vote(sender, response);
   if (role_ == Role::kCandidate && !response.is_granted && is_first_answer) {
     record_coverage("raft.split_vote");
@@ -195,12 +224,14 @@ void Core::handle_transfer_request(const TransferRequest& request) {
 void Core::become_leader(const std::optional<Configuration>& forced_configuration) {
   role_ = Role::kLeader;
   leader_member_ = self_;
-  hard_state_.is_verified = true;
   reset_campaign_history();
-  Leader& leader = leader_.emplace(self_, hard_state_.term, log_, output_, forced_configuration);
-  if (election_ && election_->is_unanimous()) {
-    record_coverage("raft.unanimous_election");
-    leader.accept_unanimous_votes(*election_);
+  Leader& leader = leader_.emplace(self_, hard_state_, log_, output_, forced_configuration);
+  if (election_ && !election_->has_verified_majority()) {
+    const Electors electors = election_->list_electors();
+    const size_t voter_count = election_->get_voter_count();
+    record_coverage(electors.size() == voter_count ? "raft.unanimous_election"
+                                                   : "raft.elect_without_absent_voter");
+    leader.await_electors(electors, get_joint_quorum_size(voter_count, restored_disk_limit_));
   }
   election_.reset();
 }

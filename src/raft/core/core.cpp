@@ -8,9 +8,11 @@
 
 namespace reelfs::raft {
 
-Core::Core(Member self, Incarnation incarnation, HardState hard_state, LogState log)
+Core::Core(Member self, Incarnation incarnation, HardState hard_state, LogState log,
+           size_t restored_disk_limit)
     : self_(self),
       incarnation_(incarnation),
+      restored_disk_limit_(restored_disk_limit),
       random_(incarnation.value),
       hard_state_(hard_state),
       log_(std::move(log)) {
@@ -59,6 +61,7 @@ Status Core::force_recovery() {
   configuration.learners.clear();
   enter_term(Term(((hard_state_.term.value / kTermsPerEpoch) + 1) * kTermsPerEpoch));
   hard_state_.vote = self_;
+  hard_state_.is_verified = true;
   become_leader(configuration);
   return {};
 }
@@ -109,6 +112,7 @@ void Core::handle_current_message(Member sender, MessageBody body) {
 }
 
 void Core::advance_tick() {
+  count_leaderless_tick();
   if (!leader_) {
     advance_election_tick();
     return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <random>
 #include <vector>
@@ -17,8 +18,9 @@ namespace reelfs::raft {
 // core.cpp has the terms and the output, campaign.cpp the elections, and follower.cpp the follower.
 class Core {
  public:
-  // The incarnation also seeds the random timeouts.
-  Core(Member self, Incarnation incarnation, HardState hard_state, LogState log);
+  // The incarnation also seeds the random timeouts. See HostOptions for `restored_disk_limit`.
+  Core(Member self, Incarnation incarnation, HardState hard_state, LogState log,
+       size_t restored_disk_limit);
   Core(const Core&) = delete;
   Core& operator=(const Core&) = delete;
 
@@ -92,6 +94,8 @@ class Core {
   void advance_election_tick();
   void query_membership();
   void start_election(Role role);
+  void count_leaderless_tick();
+  [[nodiscard]] bool has_joint_quorum(const Election& election) const;
   void conclude_election();
   void request_votes(const Election& election);
   void handle_vote_request(Member sender, Term term, const VoteRequest& request);
@@ -113,6 +117,7 @@ class Core {
 
   Member self_;
   Incarnation incarnation_;
+  size_t restored_disk_limit_;
   std::minstd_rand random_;
   HardState hard_state_;
   // Empty until the first write, which therefore creates the group in the shared log.
@@ -148,6 +153,10 @@ class Core {
   uint64_t leaderless_term_count_ = 0;
   bool has_yielded_ = false;
   std::vector<Member> awaited_voters_;
+  // Since the replica last had a leader that had committed an entry.
+  TickCount leaderless_ticks_ = 0;
+  // The value of leaderless_ticks_ when each voter last refused its vote.
+  std::map<Member, TickCount> refusal_ticks_;
 };
 
 }  // namespace reelfs::raft

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "runtime/test_hooks.h"
+
 namespace reelfs::raft {
 
-Election::Election(ElectionId id, std::vector<Member> voters, Member candidate, bool is_verified)
-    : id_(id), voters_(std::move(voters)), is_candidate_verified_(is_verified) {
-  record_vote(candidate, {.election = id, .is_granted = true, .is_verified = is_verified});
-}
+Election::Election(ElectionId id, std::vector<Member> voters, Member candidate,
+                   std::optional<Electors> pre_vote_electors)
+    : id_(id),
+      voters_(std::move(voters)),
+      candidate_(candidate),
+      pre_vote_electors_(std::move(pre_vote_electors)) {}
 
 void Election::record_vote(Member voter, const VoteResponse& response) {
   if (std::ranges::find(voters_, voter) == voters_.end()) return;
@@ -15,11 +19,30 @@ void Election::record_vote(Member voter, const VoteResponse& response) {
   if (!vote.is_granted) vote = response;
 }
 
-bool Election::is_won() const {
+bool Election::has_verified_majority() const {
   const size_t verified_grant_count = std::ranges::count_if(
       votes_, [](const auto& vote) { return vote.second.is_granted && vote.second.is_verified; });
-  return (is_candidate_verified_ && verified_grant_count >= get_quorum_size(voters_.size())) ||
-         is_unanimous();
+  return votes_.at(candidate_).is_verified &&
+         verified_grant_count >= get_quorum_size(voters_.size());
+}
+
+Electors Election::list_electors() const {
+  Electors electors;
+  for (const auto& [voter, vote] : votes_) {
+    if (is_elector(voter, vote)) electors.emplace(voter, vote.incarnation);
+  }
+  return electors;
+}
+
+// An unverified vote counts only from an incarnation that granted the pre-vote. All of those were
+// unverified at one instant, so the limit on restored disks applies to them together, however long
+// the candidate pauses between two votes.
+bool Election::is_elector(Member voter, const VoteResponse& vote) const {
+  if (!vote.is_granted) return false;
+  if (vote.is_verified || !pre_vote_electors_ || is_bug_planted("raft.trust_joint_votes"))
+    return true;
+  const auto pre_vote = pre_vote_electors_->find(voter);
+  return pre_vote != pre_vote_electors_->end() && pre_vote->second == vote.incarnation;
 }
 
 std::vector<Member> Election::list_missing_grants() const {

@@ -1,37 +1,45 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "raft/core/messages.h"
+#include "raft/quorum.h"
 
 namespace reelfs::raft {
 
-constexpr size_t get_quorum_size(size_t voter_count) { return (voter_count / 2) + 1; }
+// The voters that elect a candidate, with the incarnations that granted the votes.
+using Electors = std::map<Member, Incarnation>;
 
 // The tally of one round of votes or pre-votes.
 //
-// A verified candidate wins with a majority of verified voters. Otherwise every voter must agree:
-// the candidate then has the best log of all, which holds every committed entry as long as only a
-// minority of the disks has really been rolled back.
+// A verified candidate wins with a majority of verified voters. Otherwise it needs a joint
+// election, which also counts unverified voters; see get_joint_quorum_size.
 class Election {
  public:
-  Election(ElectionId id, std::vector<Member> voters, Member candidate, bool is_verified);
+  // `pre_vote_electors` is absent in a pre-vote.
+  Election(ElectionId id, std::vector<Member> voters, Member candidate,
+           std::optional<Electors> pre_vote_electors);
 
   [[nodiscard]] ElectionId get_id() const { return id_; }
+  [[nodiscard]] size_t get_voter_count() const { return voters_.size(); }
   void record_vote(Member voter, const VoteResponse& response);
 
-  [[nodiscard]] bool is_won() const;
-  [[nodiscard]] bool is_unanimous() const { return list_missing_grants().empty(); }
+  [[nodiscard]] bool has_answer(Member voter) const { return votes_.contains(voter); }
+  [[nodiscard]] bool has_verified_majority() const;
+  [[nodiscard]] Electors list_electors() const;
   [[nodiscard]] std::vector<Member> list_missing_grants() const;
   [[nodiscard]] std::vector<Member> list_silent_voters() const;
-  [[nodiscard]] const std::map<Member, VoteResponse>& get_votes() const { return votes_; }
 
  private:
+  [[nodiscard]] bool is_elector(Member voter, const VoteResponse& vote) const;
+
   ElectionId id_;
   std::vector<Member> voters_;
-  bool is_candidate_verified_;
+  Member candidate_;
+  std::optional<Electors> pre_vote_electors_;
   std::map<Member, VoteResponse> votes_;
 };
 

@@ -27,10 +27,11 @@ bool can_succeed_leader(const Progress& follower) {
 
 }  // namespace
 
-Leader::Leader(Member self, Term term, LogState& log, Output& output,
+Leader::Leader(Member self, HardState& hard_state, LogState& log, Output& output,
                const std::optional<Configuration>& forced_configuration)
     : self_(self),
-      term_(term),
+      hard_state_(hard_state),
+      term_(hard_state.term),
       log_(log),
       output_(output),
       first_index_(log.get_last_index().get_next()) {
@@ -42,16 +43,6 @@ Leader::Leader(Member self, Term term, LogState& log, Output& output,
   // Most followers are up to date, so the first entry is sent without a probe.
   for (Progress& follower : followers_) follower.is_probing = false;
   propose_entry(EntryType::kNoOp, {});
-}
-
-void Leader::accept_unanimous_votes(const Election& election) {
-  for (const auto& [voter, vote] : election.get_votes()) {
-    Progress* follower = find_mutable_follower(voter);
-    if (follower == nullptr || vote.is_verified) continue;
-    follower->incarnation = vote.incarnation;
-    follower->verification_index = first_index_;
-    follower->has_voted_unanimously = true;
-  }
 }
 
 const Progress* Leader::find_follower(Member member) const {
@@ -75,7 +66,7 @@ Value Leader::compute_quorum_value(Value own_value, GetValue get_value) const {
 }
 
 bool Leader::has_quorum() const {
-  return compute_quorum_value(true, [](const Progress& follower) {
+  return !has_lost_electors() && compute_quorum_value(true, [](const Progress& follower) {
     return follower.unsupported_ticks < kCheckQuorumTicks;
   });
 }
@@ -107,15 +98,18 @@ LogIndex Leader::propose_entry(EntryType type, Bytes payload) {
 }
 
 void Leader::advance_commit_index() {
-  LogIndex index =
-      compute_quorum_value(log_.get_acknowledged_index(), [](const Progress& follower) {
-        return follower.is_verified ? follower.match_index : LogIndex();
-      });
+  confirm_joint_election();
+  const LogIndex own_index = hard_state_.is_verified ? log_.get_acknowledged_index() : LogIndex();
+  LogIndex index = compute_quorum_value(own_index, [](const Progress& follower) {
+    return follower.is_verified ? follower.match_index : LogIndex();
+  });
   if (is_bug_planted("raft.commit_without_majority")) index = log_.get_durable_index();
   // An entry of an earlier term may be replaced although a majority stores it.
   if (index < first_index_ || index <= log_.get_commit_index()) return;
   const LogIndex previous_commit_index = log_.get_commit_index();
   log_.advance_commit_index(index);
+  // The first entry was proposed after the electors restarted, and has committed without them.
+  if (awaited_elector_count_) verify_electors();
   for (Progress& follower : followers_) {
     if (can_verify(follower) && follower.verification_index > previous_commit_index) {
       follower.needs_heartbeat = true;
@@ -179,6 +173,7 @@ void Leader::handle_read_response(Member sender, const ReadResponse& response) {
 }
 
 void Leader::advance_confirmed_round() {
+  if (!hard_state_.is_verified) return;
   const ReadRound round = compute_quorum_value(
       sent_round_, [](const Progress& follower) { return follower.read_round; });
   confirmed_round_ = std::max(confirmed_round_, round);

@@ -13,15 +13,18 @@
 namespace reelfs::raft {
 
 // The leader role for one term. leader.cpp has commitment, reads, membership and transfer;
-// replication.cpp has the exchange with each follower.
+// replication.cpp has the exchange with each follower; verification.cpp decides when an unverified
+// replica starts to count.
 class Leader {
  public:
   // Appends the term's first entry: `forced_configuration` if it is given, and otherwise a no-op.
-  Leader(Member self, Term term, LogState& log, Output& output,
+  // Sets hard_state.is_verified when the leader becomes verified.
+  Leader(Member self, HardState& hard_state, LogState& log, Output& output,
          const std::optional<Configuration>& forced_configuration = std::nullopt);
 
-  // Lets the unverified voters of a unanimous `election` become verified without a commit.
-  void accept_unanimous_votes(const Election& election);
+  // Called after a joint election. The unverified `electors`, the leader included, become verified
+  // when `joint_quorum_size` of them durably hold the first entry.
+  void await_electors(const Electors& electors, size_t joint_quorum_size);
 
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
   [[nodiscard]] const std::vector<Progress>& get_followers() const { return followers_; }
@@ -86,19 +89,26 @@ class Leader {
   void reset_follower(Progress& follower, const AppendResponse& response);
   void record_contact(Progress& follower) const;
   void handle_rejection(Progress& follower, const AppendRejection& rejection);
-  [[nodiscard]] bool can_verify(const Progress& follower) const;
   [[nodiscard]] LogIndex get_previous_index(const Progress& follower) const;
   void advance_follower_tick(Progress& follower);
   void replicate_to(Progress& follower);
   [[nodiscard]] std::vector<Entry> collect_cached_entries(LogIndex first, LogIndex last) const;
   void send_append_request(Progress& follower, std::vector<Entry> entries);
 
+  [[nodiscard]] bool can_verify(const Progress& follower) const;
+  void confirm_joint_election();
+  [[nodiscard]] bool has_lost_electors() const;
+  void verify_electors();
+
   Member self_;
+  HardState& hard_state_;
   Term term_;
   LogState& log_;
   Output& output_;
   LogIndex first_index_;
   std::vector<Progress> followers_;
+  // Set from a joint election until its electors may become verified.
+  std::optional<size_t> awaited_elector_count_;
   // A follower that has stored the log as it was one tick ago is nearly up to date.
   LogIndex last_index_at_tick_;
   LogIndex last_index_at_previous_tick_;

@@ -18,6 +18,9 @@ inline constexpr TickCount kLeaderStickinessTicks = 7;
 inline constexpr TickCount kElectionTicks = 10;
 inline constexpr TickCount kElectionJitterTicks = 3;
 inline constexpr TickCount kCheckQuorumTicks = 18;
+// A joint election proceeds without a voter that has been silent for this long. With that voter it
+// would tolerate one more restored disk.
+inline constexpr TickCount kAbsentVoterTicks = 600;
 inline constexpr TickCount kTransferTicks = 20;
 inline constexpr TickCount kMembershipQueryTicks = 20;
 // How long a follower that needs a snapshot may postpone the compaction of the leader's log

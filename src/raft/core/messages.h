@@ -28,7 +28,7 @@ struct VoteResponse {
   ElectionId election;
   bool is_granted = false;
   Incarnation incarnation;
-  // An unverified vote counts only in a unanimous election.
+  // An unverified vote counts only in a joint election.
   bool is_verified = false;
 };
 

@@ -41,10 +41,10 @@ struct Progress {
   bool can_lead = false;
   LogIndex match_index;
   LogIndex commit_index;
-  // The entry that an unverified follower must hold. Unless the follower voted in a unanimous
-  // election of this leader, the entry must first commit without it.
+  // The entry that an unverified follower must hold. It must first commit without the follower,
+  // unless that is an elector of a confirmed joint election.
   LogIndex verification_index;
-  bool has_voted_unanimously = false;
+  bool is_elector = false;
 
   LogIndex next_index;
   bool is_probing = false;

@@ -33,7 +33,7 @@ void Leader::handle_append_response(Member sender, const AppendResponse& respons
 void Leader::reset_follower(Progress& follower, const AppendResponse& response) {
   follower.incarnation = response.incarnation;
   follower.is_verified = false;
-  follower.has_voted_unanimously = false;
+  follower.is_elector = false;
   follower.match_index = {};
   follower.commit_index = {};
   follower.verification_index = {};
@@ -50,12 +50,9 @@ void Leader::confirm_follower(Member member) {
 void Leader::record_contact(Progress& follower) const {
   follower.has_responded = true;
   follower.silent_ticks = 0;
-  if (follower.is_verified || can_verify(follower)) follower.unsupported_ticks = 0;
-}
-
-bool Leader::can_verify(const Progress& follower) const {
-  return !follower.is_verified && follower.verification_index != LogIndex() &&
-         (follower.has_voted_unanimously || follower.verification_index <= log_.get_commit_index());
+  if (follower.is_verified || follower.is_elector || can_verify(follower)) {
+    follower.unsupported_ticks = 0;
+  }
 }
 
 void Leader::handle_rejection(Progress& follower, const AppendRejection& rejection) {
@@ -114,7 +111,7 @@ void Leader::replicate_to(Progress& follower) {
     follower.needs_heartbeat = true;
   }
   // A learner cannot campaign, so it must never have a better log than every voter: it would then
-  // block a unanimous election in which an uncommitted promotion names it.
+  // block a joint election in which an uncommitted promotion names it.
   const LogIndex last = follower.is_voter ? log_.get_last_index() : log_.get_commit_index();
   while (!follower.is_probing && !follower.is_fetching && follower.next_index <= last &&
          follower.in_flight_byte_count < kInFlightByteLimit) {

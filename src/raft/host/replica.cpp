@@ -22,7 +22,7 @@ Replica::Replica(ReplicaContext& context, const RecoveredGroup& stored)
     : context_(context),
       shard_(stored.shard),
       core_(context.self, Incarnation(get_loop().generate_random()), stored.hard_state,
-            LogState(stored.base, stored.entries)),
+            LogState(stored.base, stored.entries), context.restored_disk_limit),
       state_machine_(context.factory.open_state_machine(*this)),
       snapshot_sender_(context, shard_, core_, *state_machine_),
       snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {}

@@ -11,6 +11,7 @@ namespace reelfs::raft {
 // What the replicas of one lane share.
 struct ReplicaContext {
   Member self;
+  size_t restored_disk_limit = 0;
   SharedLog& log;
   StateMachineFactory& factory;
   PeerTable& peers;

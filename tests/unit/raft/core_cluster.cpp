@@ -29,9 +29,11 @@ void store_log_write(CoreCluster::Disk& disk, const LogWrite& write) {
 
 }  // namespace
 
-CoreCluster::CoreCluster(size_t voter_count, size_t node_count, uint64_t seed)
+CoreCluster::CoreCluster(size_t voter_count, size_t node_count, uint64_t seed,
+                         size_t restored_disk_limit)
     : random_(seed),
       previous_hooks_(std::exchange(current_test_hooks, &hooks_)),
+      restored_disk_limit_(restored_disk_limit),
       nodes_(node_count) {
   std::vector<Member> voters;
   for (size_t node = 0; node < node_count; ++node) {
@@ -71,9 +73,9 @@ void CoreCluster::stop_node(size_t node) {
 void CoreCluster::start_node(size_t node) {
   stop_node(node);
   Node& state = nodes_[node];
-  state.core =
-      std::make_unique<Core>(state.member, Incarnation(random_.generate_bits()),
-                             state.disk.hard_state, LogState(state.disk.base, state.disk.entries));
+  state.core = std::make_unique<Core>(
+      state.member, Incarnation(random_.generate_bits()), state.disk.hard_state,
+      LogState(state.disk.base, state.disk.entries), restored_disk_limit_);
   state.checked_index = {};
 }
 

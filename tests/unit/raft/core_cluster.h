@@ -31,7 +31,8 @@ class CoreCluster {
   using PacketFilter = std::function<bool(const Packet&)>;
 
   // Nodes below `voter_count` are the voters, and node 0 bootstraps the group.
-  CoreCluster(size_t voter_count, size_t node_count, uint64_t seed = 1);
+  CoreCluster(size_t voter_count, size_t node_count, uint64_t seed = 1,
+              size_t restored_disk_limit = 2);
   explicit CoreCluster(size_t voter_count) : CoreCluster(voter_count, voter_count) {}
   CoreCluster(const CoreCluster&) = delete;
   CoreCluster& operator=(const CoreCluster&) = delete;
@@ -116,6 +117,7 @@ class CoreCluster {
   Random random_;
   SimulatedHooks hooks_{random_};
   TestHooks* previous_hooks_;
+  size_t restored_disk_limit_;
   std::vector<Node> nodes_;
   std::deque<Packet> packets_;
   PacketFilter should_deliver_;

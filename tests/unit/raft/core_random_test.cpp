@@ -7,18 +7,28 @@
 namespace reelfs::raft {
 namespace {
 
+// Without pauses all nodes tick at one rate, so no election lasts long enough to span another.
+enum class Pauses : uint8_t { kDisabled, kEnabled };
+
 // Interleaves single events and faults at random. Packets stay in flight for any length of time.
 class CoreExplorer {
  public:
-  explicit CoreExplorer(uint64_t seed, std::string_view planted_bug = "")
+  CoreExplorer(uint64_t seed, Pauses pauses, std::string_view planted_bug = "")
       : voter_count_(seed % 2 == 0 ? 3 : 5),
         changes_members_(seed % 3 == 0),
-        cluster_(voter_count_, voter_count_ + (changes_members_ ? 2 : 0), seed),
+        pauses_(pauses),
+        restored_disk_limit_(changes_members_ || (pauses == Pauses::kEnabled && seed % 8 != 1)
+                                 ? 1
+                                 : voter_count_ / 2),
+        cluster_(voter_count_, voter_count_ + (changes_members_ ? 2 : 0), seed,
+                 restored_disk_limit_),
         random_(cluster_.get_random()),
-        fault_probability_(random_.choose_value({0.002, 0.01, 0.03})),
+        fault_probability_(random_.choose_value({0.002, 0.01, 0.03}) /
+                           (pauses == Pauses::kEnabled ? 5 : 1)),
         images_(cluster_.get_node_count()) {
     cluster_.get_hooks().set_random_paths_enabled(true);
     cluster_.get_hooks().plant_bug(planted_bug);
+    cluster_.get_hooks().set_path_probability("raft.skip_absent_voter_wait", 0.7);
   }
 
   CoreCluster& get_cluster() { return cluster_; }
@@ -29,6 +39,8 @@ class CoreExplorer {
       std::erase_if(rolled_back_nodes_, [this](size_t restored) {
         return cluster_.get_disk(restored).hard_state.is_verified;
       });
+      if (pauses_ == Pauses::kEnabled) inject_pause_fault(node);
+      if (node == paused_node_) continue;
       if (random_.generate_bool(fault_probability_)) {
         inject_fault(node);
       } else if (random_.generate_bool(0.8)) {
@@ -43,6 +55,7 @@ class CoreExplorer {
 
   // Returns true if a new entry reaches every voter after the faults have ended.
   bool recover_group() {
+    resume_paused_node();
     cluster_.connect_all();
     for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
       if (!cluster_.is_running(node)) cluster_.start_node(node);
@@ -71,7 +84,65 @@ class CoreExplorer {
     if (random_.generate_bool(0.03) && !delayed_packets_.empty()) {
       packet = random_.choose_element(delayed_packets_);
     }
+    if (should_pause_recipient(packet)) paused_node_ = packet.recipient;
+    if (packet.sender == paused_node_ || packet.recipient == paused_node_) {
+      if (packet.sender == paused_node_) paused_packets_.push_back(std::move(packet));
+      return;
+    }
     cluster_.deliver_packet(std::move(packet));
+  }
+
+  // A node pauses just before the response that might decide its election or its first commit.
+  bool should_pause_recipient(const CoreCluster::Packet& packet) {
+    if (pauses_ == Pauses::kDisabled || paused_node_ || !cluster_.is_running(packet.recipient))
+      return false;
+    const Core& core = cluster_.get_core(packet.recipient);
+    const bool is_verified = core.get_hard_state().is_verified;
+    if (core.get_role() == Role::kLeader) return !is_verified && random_.generate_bool(0.1);
+    return core.get_role() == Role::kCandidate && packet.message.term == core.get_term() &&
+           random_.generate_bool(is_verified ? 0.05 : 0.35);
+  }
+
+  void inject_pause_fault(size_t node) {
+    if (paused_node_) {
+      if (node != paused_node_ && random_.generate_bool(0.003)) resume_beside_restored_disk(node);
+    } else if (random_.generate_bool(0.005)) {
+      cluster_.connect_all();
+    } else if (cluster_.is_leader(node) && rolled_back_nodes_.empty() &&
+               random_.generate_bool(0.02)) {
+      restart_group(node);
+    }
+  }
+
+  // The unverified `rebooted_node` campaigns first.
+  void restart_group(size_t rebooted_node) {
+    cluster_.connect_all();
+    cluster_.drain_events();
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) cluster_.start_node(node);
+    cluster_.reboot_node(rebooted_node);
+    for (TickCount tick = 0; tick < kElectionJitterTicks; ++tick) cluster_.tick_node(rebooted_node);
+    for (size_t count = 2 * cluster_.get_packets().size(); count > 0; --count)
+      deliver_random_packet();
+  }
+
+  void resume_beside_restored_disk(size_t restored_node) {
+    roll_back_disk(restored_node);
+    std::set<size_t> side;
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (node == restored_node || node == paused_node_ || random_.generate_bool(0.3))
+        side.insert(node);
+    }
+    cluster_.set_filter([side](const CoreCluster::Packet& packet) {
+      return side.contains(packet.sender) == side.contains(packet.recipient);
+    });
+    resume_paused_node();
+  }
+
+  void resume_paused_node() {
+    paused_node_.reset();
+    for (CoreCluster::Packet& packet : std::exchange(paused_packets_, {})) {
+      cluster_.get_packets().push_front(std::move(packet));
+    }
   }
 
   void act_as_leader(size_t node) {
@@ -133,8 +204,8 @@ class CoreExplorer {
 
   // Only a minority may have lost data at any time.
   void roll_back_disk(size_t node) {
-    const size_t limit = changes_members_ ? 1 : voter_count_ / 2;
-    if (!rolled_back_nodes_.contains(node) && rolled_back_nodes_.size() >= limit) return;
+    if (!rolled_back_nodes_.contains(node) && rolled_back_nodes_.size() >= restored_disk_limit_)
+      return;
     rolled_back_nodes_.insert(node);
     cluster_.restore_disk(node, images_[node]);
   }
@@ -152,21 +223,26 @@ class CoreExplorer {
 
   size_t voter_count_;
   bool changes_members_;
+  Pauses pauses_;
+  size_t restored_disk_limit_;
   CoreCluster cluster_;
   Random& random_;
   double fault_probability_;
   std::vector<CoreCluster::Disk> images_;
   std::set<size_t> rolled_back_nodes_;
   std::vector<CoreCluster::Packet> delayed_packets_;
+  std::optional<size_t> paused_node_;
+  // What the paused node had not sent yet.
+  std::vector<CoreCluster::Packet> paused_packets_;
   uint64_t proposal_count_ = 0;
 };
 
 constexpr int kExplorationStepCount = 20'000;
 
-TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
+void explore_seeds(Pauses pauses) {
   for (const uint64_t seed : get_test_seeds(60)) {
     SCOPED_TRACE(describe_seed(seed));
-    CoreExplorer explorer(seed);
+    CoreExplorer explorer(seed, pauses);
     explorer.run_steps(kExplorationStepCount);
     const bool has_recovered = explorer.recover_group();
     ASSERT_EQ(explorer.get_cluster().get_violation(), "");
@@ -174,10 +250,16 @@ TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
   }
 }
 
+TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
+  explore_seeds(Pauses::kDisabled);
+}
+
+TEST(CoreRandomTest, GroupStaysSafeWhenElectionsPause) { explore_seeds(Pauses::kEnabled); }
+
 // Raft's own invariant checks may end the process before the explorer reports a violation.
-void abort_on_first_violation(std::string_view planted_bug) {
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
-    CoreExplorer explorer(seed, planted_bug);
+void abort_on_first_violation(std::string_view planted_bug, Pauses pauses) {
+  for (uint64_t seed = 1; seed <= 1000; ++seed) {
+    CoreExplorer explorer(seed, pauses, planted_bug);
     explorer.run_steps(kExplorationStepCount);
     const std::string& violation = explorer.get_cluster().get_violation();
     REELFS_CHECK(violation.empty(), "{}", violation);
@@ -187,8 +269,15 @@ void abort_on_first_violation(std::string_view planted_bug) {
 TEST(CoreRandomDeathTest, PlantedBugsAreDetected) {
   for (const char* bug : {"raft.acknowledge_before_sync", "raft.commit_without_majority",
                           "raft.trust_restored_disk"}) {
-    EXPECT_DEATH(abort_on_first_violation(bug), "committed|two leaders|stale read") << bug;
+    EXPECT_DEATH(abort_on_first_violation(bug, Pauses::kDisabled),
+                 "committed|two leaders|stale read")
+        << bug;
   }
+}
+
+TEST(CoreRandomDeathTest, TrustingJointVotesIsDetected) {
+  EXPECT_DEATH(abort_on_first_violation("raft.trust_joint_votes", Pauses::kEnabled),
+               "committed|two leaders|stale read");
 }
 
 }  // namespace
