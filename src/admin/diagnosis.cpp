@@ -76,6 +76,14 @@ class Diagnosis {
         .shards.push_back(replica.shard);
   }
 
+  void examine_feature_version() {
+    if (map_.feature_version >= kNewestFeatureVersion) return;
+    get_problem(Health::kHealthy,
+                fmt::format("the upgrade is unfinished: the cluster has feature version {} of {}",
+                            map_.feature_version, kNewestFeatureVersion),
+                "restart every node with this release, and remove the nodes that will not return");
+  }
+
   std::vector<Problem> take_problems() {
     std::vector<Problem> problems;
     for (const Health severity : {Health::kUnavailable, Health::kDegraded, Health::kHealthy}) {
@@ -168,6 +176,7 @@ std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   for (const NodeInfo& node : status.map->nodes) diagnosis.examine_node(node);
   for (const auto& replica : status.divergent_replicas)
     diagnosis.examine_divergent_replica(replica);
+  diagnosis.examine_feature_version();
   return diagnosis.take_problems();
 }
 

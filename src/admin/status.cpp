@@ -118,7 +118,6 @@ Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId
   co_return co_await channel.call(request, kNodeCallTimeout);
 }
 
-// A node of release 0.1.0 refuses the request, and has found none.
 Task<std::vector<server::DivergentReplica>> fetch_divergent_replicas(
     ClusterConnection& connection, const std::vector<Result<NodeStatus>>& nodes) {
   std::vector<Task<Result<std::vector<server::DivergentReplica>>>> calls;

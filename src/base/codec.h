@@ -3,8 +3,12 @@
 // Supported types: integers, bool, double, enums, StrongId, chrono types, std::string, Bytes,
 // std::array, std::vector, std::map, std::pair, std::optional, std::variant, Result, and aggregates
 // of these without base classes. Integers are varints. An aggregate starts with its field count,
-// and fields that the input lacks keep their defaults. A format therefore evolves by appending
-// fields and variant alternatives. Types may not be recursive, which bounds the decoder's depth.
+// and fields that the input lacks keep their defaults. Trailing fields that have their defaults are
+// omitted, so an older decoder accepts an aggregate until an appended field gets another value. A
+// format therefore evolves by appending fields and variant alternatives, and a default never
+// changes. Types may not be recursive, which bounds the decoder's depth.
+//
+// An aggregate whose encoded bytes other releases compare defines kMinimumEncodedFieldCount.
 #pragma once
 
 #include <algorithm>
@@ -41,6 +45,37 @@ inline constexpr bool kIsArray = false;
 template <typename Element, size_t kSize>
 inline constexpr bool kIsArray<std::array<Element, kSize>> = true;
 
+// True only if `value` equals `initial`. Containers that are not empty count as different.
+template <typename T>
+bool has_initial_value(const T& value, const T& initial) {
+  if constexpr (std::is_same_v<T, double>) {
+    return std::bit_cast<uint64_t>(value) == std::bit_cast<uint64_t>(initial);
+  } else if constexpr (kIsArray<T>) {
+    return std::ranges::equal(value, initial, has_initial_value<typename T::value_type>);
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes> ||
+                       kIsInstance<T, std::vector> || kIsInstance<T, std::map>) {
+    return value.empty() && initial.empty();
+  } else if constexpr (kIsInstance<T, std::pair>) {
+    return has_initial_value(value.first, initial.first) &&
+           has_initial_value(value.second, initial.second);
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    return !value.has_value() && !initial.has_value();
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    return value.index() == 0 && initial.index() == 0 &&
+           has_initial_value(std::get<0>(value), std::get<0>(initial));
+  } else if constexpr (kIsInstance<T, tl::expected>) {
+    return false;
+  } else if constexpr (std::is_aggregate_v<T>) {
+    return [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+      return (
+          has_initial_value(boost::pfr::get<kIndexes>(value), boost::pfr::get<kIndexes>(initial)) &&
+          ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  } else {
+    return value == initial;
+  }
+}
+
 }  // namespace codec_detail
 
 // Appends encoded values to a string.
@@ -67,6 +102,16 @@ class Encoder {
 
   template <typename T>
   void write_value(const T& value) {
+    write_value(value, T{});
+  }
+
+ private:
+  static constexpr size_t kSpareBytes = 128;
+  static constexpr size_t kMinimumSplicedSize = size_t{32} << 10;
+
+  // `initial` is the value into which the decoder reads, which an enclosing aggregate may specify.
+  template <typename T>
+  void write_value(const T& value, const T& initial) {
     using codec_detail::kIsInstance;
     if constexpr (std::is_enum_v<T>) {
       write_value(static_cast<std::underlying_type_t<T>>(value));
@@ -88,13 +133,14 @@ class Encoder {
     } else if constexpr (std::is_same_v<T, Bytes>) {
       write_bytes(value);
     } else if constexpr (codec_detail::kIsArray<T>) {
-      for (const auto& element : value) write_value(element);
+      for (size_t index = 0; index < value.size(); ++index)
+        write_value(value[index], initial[index]);
     } else if constexpr (kIsInstance<T, std::vector> || kIsInstance<T, std::map>) {
       write_varint(value.size());
       for (const auto& element : value) write_value(element);
     } else if constexpr (kIsInstance<T, std::pair>) {
-      write_value(value.first);
-      write_value(value.second);
+      write_value(value.first, initial.first);
+      write_value(value.second, initial.second);
     } else if constexpr (kIsInstance<T, std::optional>) {
       write_value(value.has_value());
       if (value.has_value()) write_value(*value);
@@ -109,15 +155,27 @@ class Encoder {
         write_value(*value);
       }
     } else {
-      write_varint(boost::pfr::tuple_size_v<T>);
-      boost::pfr::for_each_field(value, [&](const auto& field) { write_value(field); });
+      write_fields(value, initial, std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
     }
   }
-
- private:
-  static constexpr size_t kSpareBytes = 128;
-  static constexpr size_t kMinimumSplicedSize = size_t{32} << 10;
-
+  template <typename T, size_t... kIndexes>
+  void write_fields(const T& value, const T& initial,
+                    std::index_sequence<kIndexes...> /*indexes*/) {
+    using boost::pfr::get;
+    size_t field_count = 0;
+    // From the last field, so that most aggregates need one comparison.
+    [[maybe_unused]] constexpr size_t kLastIndex = sizeof...(kIndexes) - 1;
+    static_cast<void>(((!codec_detail::has_initial_value(get<kLastIndex - kIndexes>(value),
+                                                         get<kLastIndex - kIndexes>(initial)) &&
+                        (field_count = kLastIndex - kIndexes + 1, true)) ||
+                       ...));
+    if constexpr (requires { T::kMinimumEncodedFieldCount; }) {
+      field_count = std::max(field_count, T::kMinimumEncodedFieldCount);
+    }
+    write_varint(field_count);
+    ((kIndexes < field_count ? write_value(get<kIndexes>(value), get<kIndexes>(initial)) : void()),
+     ...);
+  }
   void write_long_varint(uint64_t value);
   void write_bytes(const Bytes& value) {
     if (splice_target_ == nullptr || value.size() < kMinimumSplicedSize) {

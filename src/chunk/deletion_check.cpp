@@ -21,15 +21,8 @@ Task<> check_deletions_on_node(rpc::Channel& channel, std::vector<ChunkReference
                                DeletionAnswers& answers) {
   const auto undeleted_chunks = co_await call_with_one_retry(
       channel, FindUndeletedChunksRequest{chunks}, kDeletionCheckTimeout);
-  if (undeleted_chunks) {
-    answers.undeleted_chunks.insert(undeleted_chunks->begin(), undeleted_chunks->end());
-  } else if (has_error(undeleted_chunks, ErrorCode::kNotSupported)) {
-    // A node of an older release cannot confirm a deletion. If it loses this hint too, the other
-    // members or its sweep find the chunks.
-    channel.send_message(GarbageHintMessage{chunks});
-  } else {
-    co_return;
-  }
+  if (!undeleted_chunks) co_return;
+  answers.undeleted_chunks.insert(undeleted_chunks->begin(), undeleted_chunks->end());
   answers.answered_chunks.insert(chunks.begin(), chunks.end());
 }
 

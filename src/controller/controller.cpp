@@ -23,7 +23,6 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
                        const ControllerOptions& options)
     : replicas_(replicas), router_(router), options_(options) {
   register_handler<ReportNodeRequest>(PeerRole::kNode);
-  register_handler<ReportAndListSilentNodesRequest>(PeerRole::kNode);
   register_handler<ReportRequestRatesRequest>(PeerRole::kNode);
   register_handler<ReportLatencyRequest>(PeerRole::kNode);
   register_handler<ReportSilentPeerRequest>(PeerRole::kNode);

@@ -33,6 +33,8 @@ struct ClusterSpecification {
   // The cluster has this many chunk groups for each node.
   uint32_t chunk_groups_per_node = 8;
   std::vector<Export> exports;
+  // Tests start with a lower version, which the controller then raises.
+  FeatureVersion feature_version = kNewestFeatureVersion;
 };
 
 // Fails with kInvalidArgument unless `address` has the form host:port.

@@ -61,14 +61,15 @@ void Leader::stop_tasks() {
 
 Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest request) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
-  const NodeId node = request.status.node;
-  const MapVersion version = request.status.map_version;
-  if (request.cluster != get_map().cluster_id || node.value >= nodes_.size()) {
+  auto& [cluster, status] = request.report;
+  const NodeId node = status.node;
+  const MapVersion version = status.map_version;
+  if (cluster != get_map().cluster_id || node.value >= nodes_.size()) {
     co_return make_error(ErrorCode::kInvalidArgument, "node {} of cluster {} is not in cluster {}",
-                         node, request.cluster, get_map().cluster_id);
+                         node, cluster, get_map().cluster_id);
   }
   NodeRecord& record = nodes_[node.value];
-  record.status = std::move(request.status);
+  record.status = std::move(status);
   record.report_time = get_loop().get_time();
   silence_detector_.record_report(node, record.report_time);
   if (version >= get_map().version && record.silent_nodes_version == silent_nodes_version_ &&
@@ -78,16 +79,9 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   }
   nodes_[node.value].silent_nodes_version = silent_nodes_version_;
   if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
-  ReportNodeResponse response{.usage = usage_};
-  if (version < get_map().version) response.update = get_update(version);
+  ReportNodeResponse response{{.usage = usage_}, silent_nodes_};
+  if (version < get_map().version) response.summary.update = get_update(version);
   co_return response;
-}
-
-Task<Result<ReportAndListSilentNodesResponse>> Leader::handle_request(
-    ReportAndListSilentNodesRequest request) {
-  CO_ASSIGN_OR_RETURN(ReportNodeResponse report,
-                      co_await handle_request(std::move(request.report)));
-  co_return ReportAndListSilentNodesResponse{std::move(report), silent_nodes_};
 }
 
 Task<Result<rpc::Empty>> Leader::handle_request(ReportRequestRatesRequest request) {
@@ -197,6 +191,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(watch_silent_nodes());
   tasks_.spawn_task(store_balanced_rates());
   tasks_.spawn_task(watch_latencies());
+  tasks_.spawn_task(raise_feature_version());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_awaited_node_reports()) continue;
@@ -278,6 +273,27 @@ Task<> Leader::adopt_newer_map() {
     if ((*newer_map)->version > map.version) map = std::move(**newer_map);
     return Status();
   }));
+}
+
+// Each attempt asks every node again, because a node may return to the older release until then.
+Task<> Leader::raise_feature_version() {
+  while (get_map().feature_version < kNewestFeatureVersion) {
+    co_await sleep_for(options_.report_interval);
+    const std::vector<NodeInfo> nodes = get_map().nodes;
+    FeatureVersion version = kNewestFeatureVersion;
+    for (const NodeInfo& node : nodes) {
+      if (node.state == NodeState::kRemoved || version <= get_map().feature_version) continue;
+      rpc::Channel& channel = router_.get_endpoint().get_channel(node.address, LaneIndex(),
+                                                                 rpc::TrafficClass::kMetadata);
+      const Result<FeatureVersion> supported_version =
+          co_await channel.call(GetSupportedVersionRequest{}, kControllerCallTimeout);
+      version = std::min(version, supported_version.value_or(kFeatureVersion1));
+    }
+    static_cast<void>(co_await change_map([&](ClusterMap& map) {
+      if (map.nodes == nodes) map.feature_version = std::max(map.feature_version, version);
+      return Status();
+    }));
+  }
 }
 
 bool Leader::has_awaited_node_reports() const {

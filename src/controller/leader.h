@@ -30,8 +30,6 @@ class Leader {
   void stop_tasks();
 
   Task<Result<ReportNodeResponse>> handle_request(ReportNodeRequest request);
-  Task<Result<ReportAndListSilentNodesResponse>> handle_request(
-      ReportAndListSilentNodesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportRequestRatesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportLatencyRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportSilentPeerRequest request);
@@ -63,6 +61,7 @@ class Leader {
   Task<> store_balanced_rates();
   Task<> watch_latencies();
   Task<> adopt_newer_map();
+  Task<> raise_feature_version();
   [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;
   void summarize_usage();

@@ -39,7 +39,7 @@ Task<> report_request_rates_forever(ShardRouter& router, ControllerOptions optio
     }
     ReportRequestRatesRequest request{find_sustained_rates(recent_rates)};
     if (request.rates.empty()) continue;
-    // The next report replaces a lost one. A controller of release 0.1.0 refuses the method.
+    // The next report replaces a lost one.
     static_cast<void>(
         co_await router.call_leader(kControllerShard, std::move(request), options.report_interval));
   }

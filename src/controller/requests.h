@@ -13,36 +13,39 @@
 
 namespace reelfs::controller {
 
-struct ReportNodeResponse {
+struct ClusterSummary {
   // Set if the controller has a newer map.
   std::optional<MapUpdate> update;
   // Unset until the controller's leader has heard from the nodes.
   std::optional<FileSystemUsage> usage;
 };
 
-// From a node to the controller shard. The controller answers when it has a map that is newer than
-// status.map_version or a new list of silent nodes, so that both spread without delay, or else
-// after one report interval. In a large cluster it answers at once.
-struct ReportNodeRequest {
-  static constexpr MethodId kMethod{110};
-  using Response = ReportNodeResponse;
-
-  ClusterId cluster;
-  NodeStatus status;
-};
-
-struct ReportAndListSilentNodesResponse {
-  ReportNodeResponse report;
+struct ReportNodeResponse {
+  ClusterSummary summary;
   // See SilentNodeDetector::list_silent_nodes.
   std::vector<NodeId> silent_nodes;
 };
 
-// Like ReportNodeRequest, which only a controller of an earlier release needs.
-struct ReportAndListSilentNodesRequest {
-  static constexpr MethodId kMethod{119};
-  using Response = ReportAndListSilentNodesResponse;
+struct NodeReport {
+  ClusterId cluster;
+  NodeStatus status;
+};
 
-  ReportNodeRequest report;
+// From a node to the controller shard. The controller answers when it has a map that is newer than
+// status.map_version or a new list of silent nodes, so that both spread without delay, or else
+// after one report interval. In a large cluster it answers at once.
+struct ReportNodeRequest {
+  static constexpr MethodId kMethod{119};
+  using Response = ReportNodeResponse;
+
+  NodeReport report;
+};
+
+// From the controller to lane 0 of a node. Returns the node's kNewestFeatureVersion. A node of
+// version 1 refuses the method.
+struct GetSupportedVersionRequest {
+  static constexpr MethodId kMethod{140};
+  using Response = FeatureVersion;
 };
 
 // From a lane to the controller shard, for the shards that the lane leads.

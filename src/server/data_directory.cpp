@@ -11,7 +11,7 @@ namespace {
 
 constexpr const char* kManifestPath = "manifest";
 constexpr const char* kNewManifestPath = "manifest.new";
-// The manifest starts with this text, the format version and a newline, in every version.
+// The manifest starts with this text, the map's feature version and a newline, in every version.
 constexpr std::string_view kManifestPrefix = "reelfs data directory, format ";
 
 struct ManifestEnvelope {
@@ -37,11 +37,11 @@ Result<Manifest> decode_manifest(std::string_view input) {
   if (!input.starts_with(kManifestPrefix) || line_end == std::string_view::npos) return damage;
   uint32_t version = 0;
   std::from_chars(&input[kManifestPrefix.size()], &input[line_end], version);
-  if (version > kDataDirectoryFormatVersion) {
+  if (version > kNewestFeatureVersion.value) {
     return make_error(ErrorCode::kNotSupported,
                       "the data directory has format {}, but this release reads formats up to {}; "
                       "install a newer release",
-                      version, kDataDirectoryFormatVersion);
+                      version, kNewestFeatureVersion);
   }
   const auto envelope = decode_value<ManifestEnvelope>(input.substr(line_end + 1));
   if (version == 0 || !envelope || compute_crc32c(envelope->content) != envelope->checksum)
@@ -104,8 +104,8 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, Nod
 Status store_manifest(Disk& disk, const Manifest& manifest) {
   ManifestEnvelope envelope{.content = encode_value(manifest)};
   envelope.checksum = compute_crc32c(envelope.content);
-  const std::string content =
-      fmt::format("{}{}\n{}", kManifestPrefix, kDataDirectoryFormatVersion, encode_value(envelope));
+  const std::string content = fmt::format("{}{}\n{}", kManifestPrefix, manifest.map.feature_version,
+                                          encode_value(envelope));
   RETURN_IF_ERROR(replace_file(disk, kManifestPath, kNewManifestPath, content));
   return disk.sync_directory("");
 }

@@ -9,8 +9,6 @@
 
 namespace reelfs::server {
 
-inline constexpr uint32_t kDataDirectoryFormatVersion = 1;
-
 struct Manifest {
   NodeId node;
   // The identity that the log gets if it is new. Set from formatting until the first start.

@@ -104,7 +104,6 @@ void Lane::start_metadata_services() {
     const NodeInfo* info = map_holder_.get_map().find_node(node);
     return info == nullptr ? std::nullopt : std::optional(info->address);
   };
-  // An older controller refuses the method, and lists the peer after a missed report.
   const auto report_silent_peer = [this](NodeId peer) {
     tasks_.spawn_task(router_.call_leader(
         kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));

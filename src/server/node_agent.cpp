@@ -19,8 +19,9 @@ constexpr Duration kPeerMapTimeout = 1s;
 // A removed node serves as a gateway until every client has refreshed its list of nodes.
 constexpr Duration kRemovedNodeLifetime = 2min;
 
-}  // namespace
+Task<Result<FeatureVersion>> get_supported_version() { co_return kNewestFeatureVersion; }
 
+}  // namespace
 NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
     : context_(context),
       lanes_(lanes),
@@ -41,6 +42,10 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
   router_.get_endpoint().register_handler<ListDivergentReplicasRequest>(
       PeerRole::kAdministrator,
       [this](ListDivergentReplicasRequest, rpc::CallContext) { return list_divergent_replicas(); });
+  router_.get_endpoint().register_handler<controller::GetSupportedVersionRequest>(
+      PeerRole::kNode, [](controller::GetSupportedVersionRequest, rpc::CallContext) {
+        return get_supported_version();
+      });
   tasks_.spawn_task(refresh_statistics());
   tasks_.spawn_task(run_reports());
 }
@@ -146,9 +151,9 @@ Task<> NodeAgent::run_reports() {
 }
 
 Task<std::optional<ClusterMap>> NodeAgent::send_report() {
-  controller::ReportNodeRequest request{context_.options.cluster_id, co_await collect_status()};
-  if (needs_whole_map_) request.status.map_version = MapVersion();
-  auto response = co_await call_controller(std::move(request));
+  controller::NodeReport report{context_.options.cluster_id, co_await collect_status()};
+  if (needs_whole_map_) report.status.map_version = MapVersion();
+  auto response = co_await call_controller(std::move(report));
   if (!response) co_return co_await fetch_map_from_peer();
   if (response->usage) context_.usage.set_value(response->usage);
   if (!response->update) co_return std::nullopt;
@@ -159,14 +164,10 @@ Task<std::optional<ClusterMap>> NodeAgent::send_report() {
   co_return std::move(*map);
 }
 
-Task<Result<controller::ReportNodeResponse>> NodeAgent::call_controller(
-    controller::ReportNodeRequest request) {
+Task<Result<controller::ClusterSummary>> NodeAgent::call_controller(controller::NodeReport report) {
   const Duration timeout = context_.options.controller.report_interval + kReportTimeoutMargin;
   auto response = co_await router_.call_leader(
-      kControllerShard, controller::ReportAndListSilentNodesRequest{request}, timeout);
-  if (has_error(response, ErrorCode::kNotSupported)) {
-    co_return co_await router_.call_leader(kControllerShard, std::move(request), timeout);
-  }
+      kControllerShard, controller::ReportNodeRequest{std::move(report)}, timeout);
   CO_RETURN_IF_ERROR(response);
   if (response->silent_nodes != silent_nodes_) {
     silent_nodes_ = std::move(response->silent_nodes);
@@ -175,7 +176,7 @@ Task<Result<controller::ReportNodeResponse>> NodeAgent::call_controller(
       return true;
     });
   }
-  co_return std::move(response->report);
+  co_return std::move(response->summary);
 }
 
 // The controller may be down, or may have moved to nodes that the local map does not name. Asking

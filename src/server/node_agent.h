@@ -30,8 +30,7 @@ class NodeAgent {
   Task<> run_reports();
   // Returns the newer map that the controller, or else another node, has.
   Task<std::optional<ClusterMap>> send_report();
-  Task<Result<controller::ReportNodeResponse>> call_controller(
-      controller::ReportNodeRequest request);
+  Task<Result<controller::ClusterSummary>> call_controller(controller::NodeReport report);
   Task<std::optional<ClusterMap>> fetch_map_from_peer();
   Task<> install_map(ClusterMap map);
   Task<> store_map();

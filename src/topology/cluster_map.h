@@ -1,4 +1,5 @@
-// The controller's description of the cluster. Every node holds a recent copy.
+// The controller's description of the cluster. Every node holds a recent copy. Nodes of different
+// releases compare checksums of the encoded map, so its types define kMinimumEncodedFieldCount.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +10,7 @@
 #include "base/hash.h"
 #include "base/ids.h"
 #include "topology/export.h"
+#include "topology/feature_version.h"
 #include "topology/revocation.h"
 
 namespace reelfs {
@@ -29,6 +31,8 @@ enum class NodeState : uint8_t {
 };
 
 struct NodeInfo {
+  static constexpr size_t kMinimumEncodedFieldCount = 4;
+
   NodeId id;
   std::string address;
   std::string failure_domain;
@@ -38,6 +42,8 @@ struct NodeInfo {
 };
 
 struct ShardInfo {
+  static constexpr size_t kMinimumEncodedFieldCount = 5;
+
   ShardId id;
   // The first replica is the preferred leader.
   std::vector<NodeId> replicas;
@@ -46,11 +52,15 @@ struct ShardInfo {
   std::vector<DiskId> initial_disks;
   // The former replicas, until the last of `replicas` has become a voter in their stead.
   std::vector<NodeId> leaving_replicas;
+  // It lost one of `initial_disks` before it had a leader. It holds nothing and is never used.
+  bool is_abandoned = false;
 
   friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
 };
 
 struct ChunkGroupInfo {
+  static constexpr size_t kMinimumEncodedFieldCount = 3;
+
   ChunkGroupId id;
   std::vector<NodeId> members;
   // The former members, until the last of `members` has received the chunks.
@@ -60,6 +70,8 @@ struct ChunkGroupInfo {
 };
 
 struct ClusterMap {
+  static constexpr size_t kMinimumEncodedFieldCount = 16;
+
   MapVersion version;
   // Keys of the directory name hash and of open tokens. The latter is never sent to clients.
   HashKey name_hash_key{};
@@ -81,6 +93,8 @@ struct ClusterMap {
   std::vector<Export> exports;
   // Sorted.
   std::vector<Revocation> revocations;
+  // Every node that has not been removed supports this version. It never decreases.
+  FeatureVersion feature_version = kFeatureVersion1;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

@@ -14,6 +14,8 @@ namespace reelfs {
 
 // An IPv4 network is stored in its IPv4-mapped IPv6 form.
 struct IpNetwork {
+  static constexpr size_t kMinimumEncodedFieldCount = 2;
+
   std::array<uint8_t, 16> address{};
   uint8_t prefix_length = 0;
 
@@ -22,6 +24,8 @@ struct IpNetwork {
 
 // Several exports may have one path. The one with the most specific network applies to a client.
 struct Export {
+  static constexpr size_t kMinimumEncodedFieldCount = 6;
+
   // What clients mount. Absolute, without "." and "..", and without repeated or trailing slashes.
   std::string path;
   // The directory that `path` named when the export was added.

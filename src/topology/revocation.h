@@ -11,6 +11,8 @@
 namespace reelfs {
 
 struct Revocation {
+  static constexpr size_t kMinimumEncodedFieldCount = 2;
+
   std::string name;
   // 0 for every certificate with that name, future ones included.
   uint64_t serial_number = 0;

@@ -66,6 +66,29 @@ TEST(Codec, OlderInputKeepsDefaultsAndNewerInputIsRejected) {
   EXPECT_FALSE(decode_value<Version1>(encode_value(Version2{4, 5})));
 }
 
+TEST(Codec, OlderDecoderAcceptsAppendedFieldsThatHaveTheirDefaults) {
+  struct Version1 {
+    uint32_t first = 0;
+  };
+  struct Version2 {
+    uint32_t first = 0;
+    uint32_t second = 9;
+    Outer third;
+  };
+  EXPECT_EQ(encode_value(Version2{4}), encode_value(Version1{4}));
+  EXPECT_EQ(decode_value<Version2>(encode_value(Version2{4, 0})).value().second, 0);
+}
+
+TEST(Codec, DefaultOfAnEnclosingAggregateDecidesWhatIsOmitted) {
+  struct Enclosing {
+    Inner inner{InodeId(7), WallTime(1s)};
+    std::pair<Inner, int> pair{{InodeId(8)}, 0};
+  };
+  const auto decoded = decode_value<Enclosing>(encode_value(Enclosing{Inner(), {Inner(), 0}}));
+  EXPECT_EQ(decoded.value().inner, Inner());
+  EXPECT_EQ(decoded.value().pair.first, Inner());
+}
+
 TEST(Codec, LengthBeyondInputAndIntegerOverflowAreRejected) {
   EXPECT_FALSE(decode_value<std::vector<Outer>>(encode_value(uint64_t{1} << 40)));
   EXPECT_FALSE(decode_value<uint8_t>(encode_value(uint32_t{256})));

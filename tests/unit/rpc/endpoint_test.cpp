@@ -28,7 +28,7 @@ struct UnregisteredRequest {
 struct MalformedEchoRequest {
   static constexpr MethodId kMethod = EchoRequest::kMethod;
   using Response = std::string;
-  int length_without_content = 50;
+  int length_without_content = 0;
 };
 struct CounterMessage {
   static constexpr MethodId kMethod{903};
@@ -149,7 +149,7 @@ CO_TEST_F(EndpointTest, RejectsUnknownMethodsAndMalformedOrOversizedRequests) {
   EXPECT_TRUE(
       has_error(co_await channel_.call(UnregisteredRequest{}, 1s), ErrorCode::kNotSupported));
   EXPECT_TRUE(
-      has_error(co_await channel_.call(MalformedEchoRequest{}, 1s), ErrorCode::kCorruptData));
+      has_error(co_await channel_.call(MalformedEchoRequest{50}, 1s), ErrorCode::kCorruptData));
   EXPECT_TRUE(
       has_error(co_await channel_.call(EchoRequest{std::string(kMaximumFrameSize, 'x')}, 1s),
                 ErrorCode::kValueTooLarge));

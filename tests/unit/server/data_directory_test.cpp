@@ -43,8 +43,8 @@ TEST_F(DataDirectoryTest, RefusesAnotherClusterOrNode) {
 }
 
 TEST_F(DataDirectoryTest, RefusesANewerFormat) {
-  write_file("manifest", "reelfs data directory, format 2\nanything");
-  EXPECT_THAT(load_own_manifest().error().message, HasSubstr("has format 2"));
+  write_file("manifest", "reelfs data directory, format 3\nanything");
+  EXPECT_THAT(load_own_manifest().error().message, HasSubstr("has format 3"));
 }
 
 TEST_F(DataDirectoryTest, RefusesForeignContent) {
