@@ -211,17 +211,24 @@ Task<> Session::send_keep_alives(Duration interval) {
   // A random phase spreads the keep-alives of sessions that were created together.
   co_await sleep_for(Duration(get_loop().generate_random() % interval.count()));
   while (!has_ended_) {
-    KeepAliveRequest request{.session = id_, .round = reports_.begin_report()};
-    if (!is_bug_planted("client.omit_held_inodes")) {
-      request.held_inodes.reserve(open_inodes_.size());
-      for (const auto& [id, inode] : open_inodes_) request.held_inodes.push_back(id);
-    }
-    const Result<ReportRound> round =
-        co_await client_.call(route_, std::move(request), kKeepAliveTimeout);
-    if (round) reports_.receive_round(*round);
-    if (has_error(round, ErrorCode::kSessionExpired)) has_ended_ = true;
-    if (round || !is_transient(round.error().code)) co_await sleep_for(interval);
+    const Status status = co_await renew_session(kKeepAliveTimeout);
+    if (status || !is_transient(status.error().code)) co_await sleep_for(interval);
   }
+}
+
+Task<Status> Session::renew_session(Duration timeout) {
+  KeepAliveRequest request{.session = id_, .round = reports_.begin_report()};
+  if (!is_bug_planted("client.omit_held_inodes")) {
+    request.held_inodes.reserve(open_inodes_.size());
+    for (const auto& [id, inode] : open_inodes_) request.held_inodes.push_back(id);
+  }
+  const TimePoint send_time = get_loop().get_time();
+  Result<ReportRound> round = co_await client_.call(route_, std::move(request), timeout);
+  if (has_error(round, ErrorCode::kSessionExpired)) has_ended_ = true;
+  if (!round) co_return make_error(std::move(round.error()));
+  reports_.receive_round(*round);
+  renewal_time_ = std::max(renewal_time_, send_time);
+  co_return Status();
 }
 
 std::shared_ptr<OpenInode> Session::hold_inode(InodeId inode) {

@@ -33,6 +33,9 @@ class Session {
   // second step. A session that is destroyed without this expires like that of a crashed client.
   Task<Status> close_session(std::optional<Duration> timeout = std::nullopt);
 
+  // Sends one keep-alive now, in addition to the periodic ones.
+  Task<Status> renew_session(Duration timeout);
+
   Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry,
                                         LookupDetail detail = LookupDetail::kCurrentAttributes);
   // See MetadataCache::find_entry_without_groups.
@@ -80,6 +83,8 @@ class Session {
   [[nodiscard]] SessionId get_id() const { return id_; }
   // True once the session is known to have expired, or was closed.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
+  // When the last successful keep-alive was sent.
+  [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
   // Returns kSessionExpired if has_ended().
   [[nodiscard]] Status check_not_ended() const;
   [[nodiscard]] bool is_inode_open(InodeId inode) const { return open_inodes_.contains(inode); }
@@ -105,6 +110,7 @@ class Session {
   Route route_;
   SessionId id_;
   bool has_ended_ = false;
+  TimePoint renewal_time_;
   // The cache checks permissions, so it needs the ids that the server would use.
   bool squashes_root_ = false;
   SlotTable slots_;

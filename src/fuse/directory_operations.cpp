@@ -98,8 +98,9 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
                      offset);
   };
   operations.releasedir = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
-    get_mount_state(handle).directories.take_handle(HandleId(file->fh));
-    fuse_reply_err(handle, 0);
+    Request request(get_mount_state(handle), handle);
+    request.get_state().directories.take_handle(HandleId(file->fh));
+    fuse_reply_err(request.take_handle(), 0);
   };
 }
 

@@ -43,6 +43,8 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
+  if ((file_info.flags & O_ACCMODE) != O_RDONLY)
+    request.get_state().writable_handles.try_emplace({node, id});
   if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong)
     get_file_size(request, node).add_readable_handle(id);
   if ((file_info.flags & O_TRUNC) != 0) get_file_size(request, node).record_truncation(0);
@@ -52,6 +54,11 @@ std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
   std::unique_ptr<FileHandle> handle = state.files.take_handle(id);
   state.nodes.get_node(handle->node).file_size.remove_handle(id);
   return handle;
+}
+
+// For a handle that the kernel has not received.
+void discard_handle(MountState& state, HandleId id) {
+  state.writable_handles.erase({unregister_handle(state, id)->node, id});
 }
 
 Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file_info) {
@@ -70,7 +77,7 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
   if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
-    unregister_handle(request.get_state(), HandleId(file_info.fh));
+    discard_handle(request.get_state(), HandleId(file_info.fh));
   }
   co_return Status();
 }
@@ -94,7 +101,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   const KernelNodeId node(entry.ino);
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
-    unregister_handle(request.get_state(), HandleId(file_info.fh));
+    discard_handle(request.get_state(), HandleId(file_info.fh));
     request.get_state().nodes.forget_lookups(node, 1);
   }
   co_return Status();
@@ -103,8 +110,12 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
 Task<Status> serve_read(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                         size_t length) {
   get_page_cache(request, node).mark_populated();
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  CO_ASSIGN_OR_RETURN(const Bytes data, co_await open->file->read_at(offset, length));
+  Result<Bytes> result;
+  do {
+    CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+    result = co_await open->file->read_at(offset, length);
+  } while (has_error(result, ErrorCode::kSessionExpired));
+  CO_ASSIGN_OR_RETURN(const Bytes data, std::move(result));
   if (data.size() < length) get_file_size(request, node).lower_size(offset + data.size());
   // A short read changes the kernel's size of the file, so it stays in order with other replies.
   if (data.size() == length && length >= kMinimumBackgroundReplySize) {
@@ -128,16 +139,25 @@ Task<Status> serve_write(Request& request, KernelNodeId node, HandleId id, uint6
 }
 
 // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
+Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                               Bytes data) {
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  request.get_state().writable_handles[{node, id}] = open;
+  const uint64_t file_size = open->file->get_known_size();
+  if (offset >= file_size) co_return Status();
+  co_return co_await open->file->write_at(offset, data.get_slice(0, file_size - offset));
+}
+
 Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                               Bytes data) {
   get_page_cache(request, node).mark_modified();
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  if (const uint64_t file_size = open->file->get_known_size(); offset < file_size) {
-    CO_RETURN_IF_ERROR(
-        co_await open->file->write_at(offset, data.get_slice(0, file_size - offset)));
+  Status status = co_await buffer_write_back(request, node, id, offset, data);
+  if (status) {
+    fuse_reply_write(request.take_handle(), data.size());
+  } else {
+    get_page_cache(request, node).record_write_back_error(status.error().code);
   }
-  fuse_reply_write(request.take_handle(), data.size());
-  co_return Status();
+  co_return status;
 }
 
 // `kernel_offset` is where the kernel believes that the file ends.
@@ -181,8 +201,12 @@ Task<Status> serve_release(Request& request, HandleId id) {
     get_page_cache(request, handle->node).confirm_refresh(*handle->unconfirmed_refresh);
   }
   client::OpenFile& file = *handle->current->file;
-  if (const Status status = co_await file.close_file(); !status) {
+  const Status status = co_await file.close_file();
+  const auto writable = request.get_state().writable_handles.extract({handle->node, id});
+  if (!status) {
     // The kernel discards this error. It can concern writes through a mapping.
+    if (writable && writable.mapped())
+      get_page_cache(request, handle->node).record_write_back_error(status.error().code);
     spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
   }
   co_return Status();

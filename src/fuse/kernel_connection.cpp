@@ -50,8 +50,14 @@ KernelConnection::~KernelConnection() {
   fuse_session_destroy(session_);
 }
 
-Status KernelConnection::mount_device(const std::string& mount_point,
-                                      const fuse_lowlevel_ops& operations, Callback on_unmount) {
+Status KernelConnection::mount_device(const std::string& mount_point, fuse_lowlevel_ops operations,
+                                      Callback on_unmount) {
+  operations.retrieve_reply = [](fuse_req_t handle, void* connection, fuse_ino_t /*node*/,
+                                 off_t /*offset*/, fuse_bufvec* /*data*/) {
+    ++static_cast<KernelConnection*>(connection)->received_marker_count_;
+    static_cast<KernelConnection*>(connection)->marker_waiters_.notify_all();
+    fuse_reply_none(handle);
+  };
   std::string program_name = "reelfs";
   std::string mount_options = "-ofsname=reelfs,subtype=reelfs";
   if (geteuid() == 0) mount_options += ",allow_other";
@@ -159,6 +165,16 @@ void KernelConnection::finish_work() {
 
 Task<> KernelConnection::wait_for_workers() {
   while (pending_work_count_ > 0) co_await work_waiters_.wait();
+}
+
+// The kernel answers a retrieval, here of no bytes, with a request at the end of its queue.
+Task<Status> KernelConnection::wait_for_device_queue(KernelNodeId file) {
+  const int result = fuse_lowlevel_notify_retrieve(session_, file.value, 0, 0, this);
+  if (result == -ENOENT) co_return make_error(ErrorCode::kStaleInode);
+  if (result != 0) co_return make_system_error("notify", "/dev/fuse", -result);
+  const uint64_t marker_number = ++sent_marker_count_;
+  while (received_marker_count_ < marker_number) co_await marker_waiters_.wait();
+  co_return Status();
 }
 
 ssize_t KernelConnection::write_reply(int descriptor, iovec* buffers, int buffer_count,

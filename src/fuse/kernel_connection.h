@@ -33,7 +33,7 @@ class KernelConnection {
   ~KernelConnection();
 
   // `on_unmount` is called when the kernel ends the connection.
-  Status mount_device(const std::string& mount_point, const fuse_lowlevel_ops& operations,
+  Status mount_device(const std::string& mount_point, fuse_lowlevel_ops operations,
                       Callback on_unmount);
 
   // Returns the state of the mount to which a callback's user data belongs.
@@ -58,6 +58,10 @@ class KernelConnection {
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
   Task<> wait_for_workers();
+  [[nodiscard]] size_t get_pending_work_count() const { return pending_work_count_; }
+  // Waits until the requests that could be read from the device now have been dispatched. `file`
+  // is any regular file. Returns kStaleInode if the kernel does not have it.
+  Task<Status> wait_for_device_queue(KernelNodeId file);
 
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
@@ -81,6 +85,9 @@ class KernelConnection {
   uint32_t offered_flags_ = 0;
   size_t pending_work_count_ = 0;
   WaitList work_waiters_;
+  uint64_t sent_marker_count_ = 0;
+  uint64_t received_marker_count_ = 0;
+  WaitList marker_waiters_;
   std::vector<std::pair<KernelNodeId, Future<bool>>> size_raises_;
 };
 

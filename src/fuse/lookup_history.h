@@ -32,6 +32,11 @@ struct RecentLookups {
   void add_lookup(Lookup lookup);
   // Returns `name` with the result of its lookup.
   [[nodiscard]] ResolvedName resolve_name(KernelName name) const;
+  // Returns what the lookup of `name` has found, or InodeId().
+  [[nodiscard]] InodeId find_inode(const KernelName& name) const {
+    if (last.name == name) return last.inode;
+    return previous.name == name ? previous.inode : InodeId();
+  }
 
   Lookup last;
   Lookup previous;

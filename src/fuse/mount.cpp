@@ -20,8 +20,6 @@
 namespace reelfs::fuse {
 namespace {
 
-// Bounds the kernel's concurrent read-ahead, write-back and release requests.
-constexpr unsigned kMaximumBackgroundRequests = 256;
 constexpr Duration kCloseTimeout = 30s;
 
 void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
@@ -72,7 +70,7 @@ Task<Status> close_with_timeout(std::shared_ptr<client::Session> session) {
 Task<Status> stop_serving(MountState& state) {
   state.is_stopping = true;
   Status status;
-  if (auto session = state.sessions.find_live_session()) {
+  if (auto session = state.sessions.find_current_session()) {
     status = co_await close_with_timeout(std::move(session));
   }
   state.requests.cancel_tasks();

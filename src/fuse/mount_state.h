@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
 
 #include "client/directory_reader.h"
+#include "fuse/background_requests.h"
 #include "fuse/calling_thread.h"
 #include "fuse/group_reader.h"
 #include "fuse/kernel_connection.h"
@@ -72,9 +74,12 @@ struct MountState {
   client::Client client;
   SessionProvider sessions;
   KernelConnection kernel;
+  BackgroundRequests background_requests{kernel};
   NodeTable nodes;
   LookupHistory lookups;
   HandleTable<FileHandle> files;
+  // Each stays until its release is complete, with the file of its last write-back or nullptr.
+  absl::btree_map<std::pair<KernelNodeId, HandleId>, std::shared_ptr<SessionFile>> writable_handles;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
   KilledCallerMonitor killed_callers;

@@ -5,6 +5,7 @@
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
 #include "fuse/link_protection.h"
+#include "fuse/publication.h"
 #include "fuse/size_refresh.h"
 #include "fuse/special_file_access.h"
 #include "protocol/conditional_operations.h"
@@ -64,6 +65,7 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
 }
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
+  CO_RETURN_IF_ERROR(co_await commit_before_link(request, node));
   const Credentials credentials = request.read_credentials();
   CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await check_link_protection(
       *request.get_session(), credentials, request.get_inode(node))));
@@ -107,6 +109,11 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
   const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
   const InodeId directory = lookups.resolve_name(destination).directory.value_or(InodeId());
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
+  CO_RETURN_IF_ERROR(co_await commit_before_rename(request, source, lookups.find_inode(source)));
+  if (mode == RenameMode::kExchange) {
+    CO_RETURN_IF_ERROR(
+        co_await commit_before_rename(request, destination, lookups.find_inode(destination)));
+  }
   if (directory != InodeId() && mode == RenameMode::kReplace) {
     // The name has changed between the kernel's lookups. The rename would succeed and delete
     // nothing.

@@ -71,6 +71,7 @@ class NodeTable {
   [[nodiscard]] KernelNode* find_node(KernelNodeId id);
   // Returns the node of `inode`, which is not a directory, while the kernel knows it.
   [[nodiscard]] std::optional<KernelNodeId> find_file(InodeId inode) const;
+  [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:
   // The parent is KernelNodeId() for a node that is not a directory.

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
+
+#include "base/result.h"
 
 namespace reelfs::fuse {
 
@@ -34,10 +37,18 @@ class PageCacheState {
   void mark_populated() { may_have_pages_ = true; }
   [[nodiscard]] bool may_have_pages() const { return may_have_pages_; }
 
+  // Keeps the failure of a write-back for the next rename or link, because munmap returns no error.
+  void record_write_back_error(ErrorCode code) { write_back_error_ = code; }
+  Status take_write_back_error() {
+    const std::optional<ErrorCode> code = std::exchange(write_back_error_, std::nullopt);
+    return code ? make_error(*code) : Status();
+  }
+
  private:
   std::optional<uint64_t> cached_counter_;
   uint64_t epoch_ = 0;
   bool may_have_pages_ = false;
+  std::optional<ErrorCode> write_back_error_;
 };
 
 }  // namespace reelfs::fuse

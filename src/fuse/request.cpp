@@ -33,8 +33,11 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
   }
   const std::shared_ptr<SessionFile> previous = handle.current;
   if (!previous->session->has_ended()) co_return previous;
-  if (!previous->file->is_replaceable()) co_return make_error(ErrorCode::kSessionExpired);
+  if (state_.is_stopping || !previous->file->is_replaceable())
+    co_return make_error(ErrorCode::kSessionExpired);
 
+  CO_ASSIGN_OR_RETURN(auto session, co_await state_.sessions.obtain_session());
+  set_session(std::move(session));
   auto file =
       co_await session_->open_file(handle.credentials, previous->file->get_inode(), handle.options);
   if (!file) co_return make_error(ErrorCode::kSessionExpired);

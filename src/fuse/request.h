@@ -62,6 +62,7 @@ class Request {
 
   MountState& state_;
   fuse_req_t handle_;
+  BackgroundRequests::Registration registration_{state_.background_requests};
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
 };

@@ -1,0 +1,50 @@
+#include "fuse/background_requests.h"
+
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace reelfs::fuse {
+
+BackgroundRequests::Registration::Registration(BackgroundRequests& requests) : requests_(requests) {
+  fuse_in_header header = {};
+  std::memcpy(&header, requests.kernel_.get_request(), sizeof(header));
+  if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE && header.opcode != FUSE_RELEASE &&
+      header.opcode != FUSE_RELEASEDIR) {
+    return;
+  }
+  sequence_ = ++requests.dispatched_count_;
+  if (header.opcode == FUSE_WRITE) written_node_ = KernelNodeId(header.nodeid);
+  requests.unanswered_requests_.push_back(*this);
+}
+
+BackgroundRequests::Registration::~Registration() {
+  if (!is_linked()) return;
+  requests_.unanswered_requests_.erase(requests_.unanswered_requests_.iterator_to(*this));
+  requests_.reply_waiters_.notify_all();
+}
+
+Task<Status> BackgroundRequests::wait_for_queued_requests(KernelNodeId file) {
+  while (true) {
+    while (unanswered_requests_.size() >= kMaximumBackgroundRequests) {
+      co_await reply_waiters_.wait();
+    }
+    const uint64_t first_count = dispatched_count_;
+    const size_t unanswered_count = unanswered_requests_.size() + kernel_.get_pending_work_count();
+    CO_RETURN_IF_ERROR(co_await kernel_.wait_for_device_queue(file));
+    // If fewer requests were active at the start of that wait, the second queue was empty.
+    if (unanswered_count + dispatched_count_ - first_count < kMaximumBackgroundRequests) {
+      co_return Status();
+    }
+  }
+}
+
+Task<> BackgroundRequests::wait_for_writes(KernelNodeId node) {
+  const auto is_awaited = [node, last_sequence = dispatched_count_](const Registration& request) {
+    return request.written_node_ == node && request.sequence_ <= last_sequence;
+  };
+  while (std::ranges::any_of(unanswered_requests_, is_awaited)) co_await reply_waiters_.wait();
+}
+
+}  // namespace reelfs::fuse
