@@ -14,8 +14,8 @@ namespace {
 
 // Further reads share the next round, which bounds the packet rate under load.
 constexpr uint64_t kMaximumRoundsInFlight = 2;
-// A round goes to all followers this often, which shows the ones that answer first.
-constexpr TickCount kFullReadRoundTicks = 20;
+// A read round and an entry go to all followers this often, which shows the ones that answer first.
+constexpr TickCount kFullRoundTicks = 20;
 // A transfer waits this long for an instant without uncommitted entries, whose proposers would not
 // learn their outcome.
 constexpr TickCount kTransferDrainTicks = 2;
@@ -23,6 +23,12 @@ constexpr size_t kTypicalVoterCount = 8;
 
 bool can_succeed_leader(const Progress& follower) {
   return follower.is_voter && follower.is_verified && follower.can_lead && follower.is_reachable();
+}
+
+// Read rounds prefer the lowest rank. They share packets with the entries that are sent at once.
+constexpr int kReaderRankCount = 4;
+int get_reader_rank(const Progress& follower) {
+  return (follower.is_batched ? 2 : 0) + (follower.is_slow_reader ? 1 : 0);
 }
 
 }  // namespace
@@ -93,7 +99,9 @@ LogIndex Leader::get_compaction_limit() const {
 
 LogIndex Leader::propose_entry(EntryType type, Bytes payload) {
   const LogIndex index = log_.get_last_index().get_next();
+  unreleased_byte_count_ += payload.size();
   log_.append_entry({index, term_, type, std::move(payload)});
+  if (type != EntryType::kData || unreleased_byte_count_ >= kAppendByteLimit) release_batch();
   return index;
 }
 
@@ -108,6 +116,7 @@ void Leader::advance_commit_index() {
   if (index < first_index_ || index <= log_.get_commit_index()) return;
   const LogIndex previous_commit_index = log_.get_commit_index();
   log_.advance_commit_index(index);
+  choose_batched_followers();
   // The first entry was proposed after the electors restarted, and has committed without them.
   if (awaited_elector_count_) verify_electors();
   for (Progress& follower : followers_) {
@@ -123,6 +132,8 @@ void Leader::advance_tick() {
   must_resend_round_ = confirmed_round_ < sent_round_at_tick_;
   sent_round_at_tick_ = sent_round_;
   ++ticks_since_full_round_;
+  release_batch();
+  if (++tick_count_ % kFullRoundTicks == 0) suspend_batching();
   if (transfer_ && ++transfer_->elapsed_ticks > kTransferTicks) transfer_.reset();
 }
 
@@ -150,12 +161,12 @@ void Leader::send_read_requests() {
   };
   auto needed_count =
       static_cast<ptrdiff_t>(get_quorum_size(log_.get_configuration().voters.size()) - 1);
-  const bool asks_all = is_resend || ticks_since_full_round_ >= kFullReadRoundTicks ||
+  const bool asks_all = is_resend || ticks_since_full_round_ >= kFullRoundTicks ||
                         std::ranges::count_if(followers_, is_responsive) < needed_count;
   if (asks_all) ticks_since_full_round_ = 0;
-  for (const bool is_slow_reader : {false, true}) {
+  for (int rank = 0; rank < kReaderRankCount; ++rank) {
     for (Progress& follower : followers_) {
-      if (follower.is_slow_reader != is_slow_reader) continue;
+      if (get_reader_rank(follower) != rank) continue;
       if (asks_all ? !follower.is_voter : !is_responsive(follower) || needed_count-- <= 0) continue;
       follower.sent_read_round = sent_round_;
       output_.messages.push_back({follower.member, {term_, ReadRequest{sent_round_}}});

@@ -14,7 +14,7 @@ namespace reelfs::raft {
 
 // The leader role for one term. leader.cpp has commitment, reads, membership and transfer;
 // replication.cpp has the exchange with each follower; verification.cpp decides when an unverified
-// replica starts to count.
+// replica starts to count; batching.cpp decides which followers get an entry at once.
 class Leader {
  public:
   // Appends the term's first entry: `forced_configuration` if it is given, and otherwise a no-op.
@@ -43,6 +43,12 @@ class Leader {
   // Produces the messages that are due. Returns true if the leader has handed over and must step
   // down.
   [[nodiscard]] bool send_messages();
+
+  // While this is true, the driver watches the commit index and calls suspend_batching if it is
+  // late.
+  [[nodiscard]] bool is_withholding_uncommitted_entries() const;
+  // Sends every entry to every voter until the next commit.
+  void suspend_batching();
 
   void handle_append_response(Member sender, const AppendResponse& response);
   void handle_read_response(Member sender, const ReadResponse& response);
@@ -100,6 +106,10 @@ class Leader {
   [[nodiscard]] bool has_lost_electors() const;
   void verify_electors();
 
+  void choose_batched_followers();
+  void release_batch();
+  [[nodiscard]] LogIndex get_last_sendable_index(const Progress& follower) const;
+
   Member self_;
   HardState& hard_state_;
   Term term_;
@@ -113,6 +123,11 @@ class Leader {
   LogIndex last_index_at_tick_;
   LogIndex last_index_at_previous_tick_;
   std::optional<Transfer> transfer_;
+
+  // The end of the latest batch, and the size of the entries after it.
+  LogIndex released_index_;
+  size_t unreleased_byte_count_ = 0;
+  TickCount tick_count_ = 0;
 
   ReadRound requested_round_;
   ReadRound sent_round_;

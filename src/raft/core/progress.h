@@ -47,6 +47,8 @@ struct Progress {
   bool is_elector = false;
 
   LogIndex next_index;
+  // It gets only the entries up to Leader::released_index_.
+  bool is_batched = false;
   bool is_probing = false;
   bool is_fetching = false;
   bool needs_heartbeat = false;

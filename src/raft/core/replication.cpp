@@ -110,9 +110,7 @@ void Leader::replicate_to(Progress& follower) {
     follower.start_probing(log_.get_base().index);
     follower.needs_heartbeat = true;
   }
-  // A learner cannot campaign, so it must never have a better log than every voter: it would then
-  // block a joint election in which an uncommitted promotion names it.
-  const LogIndex last = follower.is_voter ? log_.get_last_index() : log_.get_commit_index();
+  const LogIndex last = get_last_sendable_index(follower);
   while (!follower.is_probing && !follower.is_fetching && follower.next_index <= last &&
          follower.in_flight_byte_count < kInFlightByteLimit) {
     const LogIndex first_cached_index = log_.get_first_cached_index();

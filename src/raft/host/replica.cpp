@@ -15,6 +15,11 @@ constexpr size_t kCongestionByteLimit = size_t{16} << 20;
 constexpr TickCount kBlockedApplyTicks = 40;
 constexpr Duration kLogReadRetryDelay = 100ms;
 constexpr Duration kBlockedApplyRetryDelay = 2ms;
+constexpr Duration kMinimumHedgeDelay = 2ms;
+constexpr Duration kMaximumHedgeDelay = 50ms;
+// The hedge delay doubles after a late commit and otherwise shrinks by this fraction, so about one
+// observed commit in 20 is late, whatever the latency of the disks and the network.
+constexpr int kHedgeDelayDecayDivisor = 32;
 
 }  // namespace
 
@@ -115,9 +120,32 @@ std::optional<LogWrite> Replica::flush_output() {
   for (const FetchRequest& request : std::exchange(output.fetches, {})) {
     scope_.spawn_task(send_stored_entries(request, core_.get_term()));
   }
+  const Leader* leader = core_.get_leader();
+  if (!is_hedge_scheduled_ && leader != nullptr && leader->is_withholding_uncommitted_entries()) {
+    is_hedge_scheduled_ = true;
+    scope_.spawn_task(hedge_late_commit());
+  }
   notify_state_machine();
   core_.release_entries(applied_index_);
   return write;
+}
+
+// Lets the batched followers replace a follower that has died or slowed down.
+Task<> Replica::hedge_late_commit() {
+  const LogIndex index = core_.get_log().get_last_index();
+  hedge_delay_ = std::clamp(hedge_delay_, kMinimumHedgeDelay, kMaximumHedgeDelay);
+  co_await sleep_for(hedge_delay_);
+  is_hedge_scheduled_ = false;
+  Leader* leader = core_.get_leader();
+  if (leader == nullptr) co_return;
+  if (core_.get_log().get_commit_index() < index) {
+    record_coverage("raft.hedge_late_commit");
+    leader->suspend_batching();
+    hedge_delay_ *= 2;
+  } else {
+    hedge_delay_ -= hedge_delay_ / kHedgeDelayDecayDivisor;
+  }
+  schedule_flush();
 }
 
 void Replica::notify_state_machine() {

@@ -55,6 +55,7 @@ class Replica final : public Group {
   Task<std::vector<Entry>> read_stored_entries(LogIndex first, LogIndex last);
   Task<> apply_stored_entries(LogIndex first, LogIndex last);
   Task<> send_stored_entries(FetchRequest request, Term term);
+  Task<> hedge_late_commit();
   void watch_followers(Leader& leader);
   [[nodiscard]] Error make_not_leader_error() const;
 
@@ -73,6 +74,8 @@ class Replica final : public Group {
   LogIndex reported_commit_index_;
   size_t unapplied_byte_count_ = 0;
   ReadWaiters read_waiters_;
+  bool is_hedge_scheduled_ = false;
+  Duration hedge_delay_{};
 
   std::unique_ptr<StateMachine> state_machine_;
   SnapshotSender snapshot_sender_;

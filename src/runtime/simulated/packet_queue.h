@@ -22,9 +22,12 @@ class PacketQueue {
   void set_costs(const PacketCosts& costs) { costs_ = costs; }
   [[nodiscard]] Duration get_frame_cost() const { return costs_.frame; }
   [[nodiscard]] bool has_costs() const { return costs_.packet + costs_.handshake > Duration(); }
+  // Counted while the host has costs.
+  [[nodiscard]] int64_t get_packet_count() const { return packet_count_; }
 
   // Both return the time at which the work is finished.
   Duration add_packets(Duration now, int packet_count) {
+    packet_count_ += packet_count;
     return packet_end_time_ = std::max(packet_end_time_, now) + (packet_count * costs_.packet);
   }
   Duration add_handshake(Duration now) {
@@ -35,6 +38,7 @@ class PacketQueue {
 
  private:
   PacketCosts costs_;
+  int64_t packet_count_ = 0;
   Duration packet_end_time_{};
   Duration handshake_end_time_{};
 };

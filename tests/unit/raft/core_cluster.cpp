@@ -265,7 +265,18 @@ void CoreCluster::drain_events() {
       is_busy |= !nodes_[node].writes.empty() && !nodes_[node].is_stalled;
       complete_write(node);
     }
+    if (!is_busy) is_busy = hedge_late_commits();
   }
+}
+
+bool CoreCluster::hedge_late_commits() {
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (!is_leader(node) || !get_core(node).get_leader()->is_withholding_uncommitted_entries())
+      continue;
+    get_core(node).get_leader()->suspend_batching();
+    flush_node(node);
+  }
+  return !packets_.empty();
 }
 
 void CoreCluster::run_ticks(TickCount tick_count) {

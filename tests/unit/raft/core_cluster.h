@@ -109,6 +109,8 @@ class CoreCluster {
 
   [[nodiscard]] bool can_deliver(const Packet& packet) const;
   [[nodiscard]] std::optional<Entry> find_entry(const Node& node, LogIndex index) const;
+  // Stands for the timer of the driver. Returns true if it sent any packet.
+  bool hedge_late_commits();
   void check_leader(Node& node);
   void check_committed_entries(Node& node);
   void check_reads(Node& node);

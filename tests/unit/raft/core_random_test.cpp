@@ -156,6 +156,8 @@ class CoreExplorer {
       cluster_.send_snapshots(node);
     } else if (choice < 22) {
       cluster_.start_read(node);
+    } else if (choice < 24) {
+      leader.suspend_batching();
     } else {
       cluster_.propose_entry(node, std::to_string(++proposal_count_));
     }
