@@ -10,8 +10,7 @@ A replica without the `verified` flag counts toward no commit, read or majority.
 
 1. The leader sees its new random incarnation, proposes a no-op, commits that without it, and then sends a permission
    that names the incarnation.
-2. Every voter grants one candidate its vote. The winner has the best log of all, and a voter is verified when it holds
-   the winner's first entry.
+2. It takes part in a [joint election](joint-elections.md), which at first required every voter.
 
 New replicas were going to need their own rules: who may create one, and how a stale message or a repeated bootstrap is
 kept from creating a voter. They need none, because **every replica is created unverified**, which makes it the same as a

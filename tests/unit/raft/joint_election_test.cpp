@@ -107,6 +107,38 @@ TEST(JointElectionTest, CandidateDoesNotAddUpTheVotesOfSuccessivelyRestoredDisks
   EXPECT_THAT(restore_two_voters_in_turn(kTrustJointVotes), HasSubstr("two leaders"));
 }
 
+// Node 1 votes for node 4 and is restored. Nodes 0 to 3 elect node 0 in an earlier term. Node 3
+// gets no entry from it, and then gives node 4 its third vote.
+std::string elect_beside_absent_candidate(std::string_view planted_bug) {
+  CoreCluster cluster(5, 5, /*seed=*/1, /*restored_disk_limit=*/1);
+  cluster.get_hooks().plant_bug(planted_bug);
+  const CoreCluster::Disk image = cluster.get_disk(1);
+  const Term later_term(image.hard_state.term.value + 2);
+  for (size_t node = 0; node < 5; ++node) cluster.start_node(node);
+  cluster.set_filter([&](const CoreCluster::Packet& packet) {
+    return !is_binding_vote_request(packet) ||
+           (packet.recipient == 1 && packet.message.term == later_term);
+  });
+  while (cluster.get_core(1).get_term() < later_term) tick_one_node(cluster, 4, 1);
+  cluster.restore_disk(1, image);
+  cluster.reboot_node(0);
+  cluster.get_hooks().set_path_probability("raft.skip_absent_voter_wait", 1);
+  cluster.set_filter([](const CoreCluster::Packet& packet) {
+    const bool is_append = std::holds_alternative<AppendRequest>(packet.message.body);
+    return packet.recipient != 4 && (packet.recipient != 3 || !is_append);
+  });
+  EXPECT_TRUE(cluster.run_campaign(0));
+  cluster.connect_only({3, 4});
+  tick_one_node(cluster, 4, kIdleHeartbeatTicks);
+  EXPECT_TRUE(cluster.is_leader(4));
+  return cluster.get_violation();
+}
+
+TEST(JointElectionTest, WinnerCommitsNothingWhileAnAbsentCandidateCanStillWin) {
+  EXPECT_EQ(elect_beside_absent_candidate(""), "");
+  EXPECT_THAT(elect_beside_absent_candidate(kTrustJointVotes), HasSubstr("lacks the committed"));
+}
+
 // Five voters that allow for one restored disk. Node 0 leads.
 class FiveVoterTest : public testing::Test {
  protected:
