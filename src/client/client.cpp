@@ -45,7 +45,7 @@ Client::Client(Network& network, ClientOptions options)
       own_route_{.seed = get_loop().generate_random()},
       metadata_budget_(options_.metadata_cache_bytes),
       write_budget_(options_.write_buffer_bytes),
-      read_ahead_budget_(options_.read_ahead_bytes) {}
+      read_caches_(options_.read_ahead_bytes) {}
 
 Task<Status> Client::discover_nodes(std::optional<Duration> timeout) {
   if (has_node_directory_) co_return Status();

@@ -15,6 +15,7 @@
 #include "client/memory_budget.h"
 #include "client/node_selector.h"
 #include "client/proof_table.h"
+#include "client/read_cache.h"
 #include "client/transfer_limiter.h"
 #include "protocol/data_operations.h"
 #include "protocol/lock_operations.h"
@@ -131,7 +132,7 @@ class Client {
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
-  [[nodiscard]] MemoryBudget& get_read_ahead_budget() { return read_ahead_budget_; }
+  [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
 
   [[nodiscard]] MemoryBudget& get_metadata_budget() { return metadata_budget_; }
 
@@ -207,7 +208,7 @@ class Client {
   absl::flat_hash_map<ShardId, size_t> hedged_call_counts_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
-  MemoryBudget read_ahead_budget_;
+  ReadCachePool read_caches_;
   TaskScope scope_;
 };
 

@@ -44,8 +44,15 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryReader::read_entries_afte
   while (true) {
     const auto first_entry =
         std::ranges::upper_bound(entries_, cookie, {}, &DirectoryEntry::cookie);
-    if (first_entry != entries_.end() || is_last_page_) {
+    if (first_entry != entries_.end()) {
       co_return std::span<const DirectoryEntry>(first_entry, entries_.end());
+    }
+    if (is_last_page_) {
+      // Programs keep the descriptor of a directory that they have listed.
+      entries_ = std::vector<DirectoryEntry>();
+      returned_links_.clear_links();
+      request_.cookie = cookie;
+      co_return std::span<const DirectoryEntry>();
     }
     CO_RETURN_IF_ERROR(co_await fetch_page(end_cookie_));
     request_.cookie = cookie;

@@ -29,7 +29,7 @@ OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
       reported_error_count_(inode_->get_write_buffer().get_error_count()) {
   if (options_.is_direct) return;
   read_cache_ = std::make_unique<ReadCache>(
-      inode_->get_session().get_client().get_read_ahead_budget(),
+      inode_->get_session().get_client().get_read_caches(),
       [this](uint64_t offset, uint32_t length) {
         return send_read(*inode_, *authority_, offset, length);
       },
