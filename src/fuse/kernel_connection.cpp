@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -30,12 +33,44 @@ constexpr int kMaximumRequestsPerBatch = 32;
 // saves the kernel's getattr before a chown and its getxattr before every write.
 constexpr uint32_t kAddedInitializationFlags =
     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2;
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6 permits MAP_SHARED of an O_APPEND descriptor.
+constexpr uint64_t kDirectIoAllowMmapFlag = uint64_t{1} << 36;
 
 ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
   return read(descriptor, buffer, size);
 }
 
+// For calls that wait for this daemon's replies. A thread that shared the device's descriptor would
+// keep a killed daemon from closing it, and wait for ever.
+void run_without_descriptors(absl::FunctionRef<void()> function) {
+  std::thread([function] {
+    close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+    function();
+  }).join();
+}
+
+Status remount_unchanged(const std::string& mount_point, dev_t device) {
+  const FileDescriptor root(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+  if (!root.is_open() || find_device_number(root.get_value(), "") != device) {
+    return make_error(ErrorCode::kNotFound, "the mount is no longer at {}", mount_point);
+  }
+  const FileDescriptor context(fspick(root.get_value(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
+  if (!context.is_open() ||
+      fsconfig(context.get_value(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) != 0) {
+    return make_system_error("remount", mount_point);
+  }
+  return {};
+}
+
 }  // namespace
+
+std::optional<dev_t> find_device_number(int directory, const std::string& path) {
+  struct statx attributes = {};
+  if (statx(directory, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &attributes) != 0) {
+    return std::nullopt;
+  }
+  return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+}
 
 KernelConnection::KernelConnection(MountState& state, Process& process)
     : state_(state),
@@ -46,7 +81,9 @@ KernelConnection::KernelConnection(MountState& state, Process& process)
 KernelConnection::~KernelConnection() {
   watcher_.reset();
   if (session_ == nullptr) return;
-  fuse_session_unmount(session_);
+  // libfuse unmounts by path, unless the connection has ended. Then it only frees memory.
+  pollfd device{.fd = fuse_session_fd(session_)};
+  if (owns_mount_point_ || poll(&device, 1, 0) == 1) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
@@ -59,7 +96,7 @@ Status KernelConnection::mount_device(const std::string& mount_point, fuse_lowle
     fuse_reply_none(handle);
   };
   std::string program_name = "reelfs";
-  std::string mount_options = "-ofsname=reelfs,subtype=reelfs";
+  std::string mount_options = "-ofsname=reelfs,subtype=reelfs,noatime";
   if (geteuid() == 0) mount_options += ",allow_other";
   for (const std::string& flag : state_.options.kernel_flags) mount_options += "," + flag;
   std::array argument_values = {program_name.data(), mount_options.data()};
@@ -125,19 +162,25 @@ Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string pat
                                                                  bool sends_setattr) {
   const auto size = std::make_shared<std::optional<uint64_t>>();
   const auto read_size = [path = std::move(path), sends_setattr, size] {
-    // A thread that shared the device's descriptor would keep a killed daemon from closing it, and
-    // wait for its reply for ever.
-    std::thread([&] {
-      close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+    run_without_descriptors([&] {
       if (sends_setattr) utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
       struct statx attributes = {};
       if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) == 0) {
         *size = attributes.stx_size;
       }
-    }).join();
+    });
   };
   co_await start_work(lookup_pool_, read_size).get_value();
   co_return *size;
+}
+
+Task<Status> KernelConnection::evict_unused_nodes(dev_t device) {
+  const auto status = std::make_shared<Status>();
+  const auto remount = [mount_point = state_.options.mount_point, device, status] {
+    run_without_descriptors([&] { *status = remount_unchanged(mount_point, device); });
+  };
+  co_await start_work(lookup_pool_, remount).get_value();
+  co_return *status;
 }
 
 // `work` blocks in the kernel until the event loop has answered other requests.
@@ -183,9 +226,10 @@ ssize_t KernelConnection::write_reply(int descriptor, iovec* buffers, int buffer
   // Notifications, which come from other threads, have the request id 0.
   const uint64_t request_id = static_cast<fuse_out_header*>(buffers[0].iov_base)->unique;
   if (request_id != 0 && request_id == connection.initialization_request_id_ && buffer_count == 2 &&
-      buffers[1].iov_len >= FUSE_COMPAT_22_INIT_OUT_SIZE) {
-    static_cast<fuse_init_out*>(buffers[1].iov_base)->flags |=
-        connection.offered_flags_ & kAddedInitializationFlags;
+      buffers[1].iov_len >= sizeof(fuse_init_out)) {
+    auto& reply = *static_cast<fuse_init_out*>(buffers[1].iov_base);
+    reply.flags |= connection.offered_flags_ & kAddedInitializationFlags;
+    reply.flags2 |= (connection.offered_flags_ & kDirectIoAllowMmapFlag) >> 32;
   }
   return writev(descriptor, buffers, buffer_count);
 }
@@ -224,6 +268,7 @@ void KernelConnection::record_initialization(size_t request_size) {
   if (request.header.opcode != FUSE_INIT) return;
   initialization_request_id_ = request.header.unique;
   offered_flags_ = request.body.flags;
+  if ((offered_flags_ & FUSE_INIT_EXT) != 0) offered_flags_ |= uint64_t{request.body.flags2} << 32;
 }
 
 }  // namespace reelfs::fuse

@@ -21,6 +21,10 @@ namespace reelfs::fuse {
 
 struct MountState;
 
+// Returns st_dev of `path`, or of `directory` itself if `path` is empty. It sends no request to a
+// FUSE daemon whose mount point that is.
+[[nodiscard]] std::optional<dev_t> find_device_number(int directory, const std::string& path);
+
 // A mounted FUSE device, served on the calling event loop: a request is read, sent to the cluster
 // and, unless it is a large read, answered without a handoff between threads. Destroying it
 // unmounts.
@@ -35,6 +39,8 @@ class KernelConnection {
   // `on_unmount` is called when the kernel ends the connection.
   Status mount_device(const std::string& mount_point, fuse_lowlevel_ops operations,
                       Callback on_unmount);
+  // Keeps the destructor from unmounting whatever is at the mount point now.
+  void disown_mount_point() { owns_mount_point_ = false; }
 
   // Returns the state of the mount to which a callback's user data belongs.
   static MountState& get_state(void* user_data) {
@@ -55,6 +61,9 @@ class KernelConnection {
   // Looks up `path` in this mount, and returns the kernel's size of the file without a getattr.
   // With `sends_setattr` it first makes the kernel send one, which the mount answers as a getattr.
   Task<std::optional<uint64_t>> read_cached_size(std::string path, bool sends_setattr);
+  // Makes the kernel forget the nodes that nothing uses, and drop their pages. `device` is the
+  // mount's st_dev.
+  Task<Status> evict_unused_nodes(dev_t device);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
   Task<> wait_for_workers();
@@ -78,11 +87,12 @@ class KernelConnection {
   WorkerPool& invalidation_pool_;
   WorkerPool& reply_pool_;
   fuse_session* session_ = nullptr;
+  bool owns_mount_point_ = true;
   std::optional<DescriptorWatcher> watcher_;
   Callback on_unmount_;
   std::shared_ptr<char[]> buffer_;
   uint64_t initialization_request_id_ = 0;
-  uint32_t offered_flags_ = 0;
+  uint64_t offered_flags_ = 0;
   size_t pending_work_count_ = 0;
   WaitList work_waiters_;
   uint64_t sent_marker_count_ = 0;

@@ -1,5 +1,6 @@
 #include "fuse/mount.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
@@ -13,6 +14,7 @@
 #include "fuse/connection_watchdog.h"
 #include "fuse/daemon.h"
 #include "fuse/dispatch.h"
+#include "fuse/node_eviction.h"
 #include "runtime/future.h"
 #include "runtime/real/blocked_signals.h"
 #include "runtime/real/run_on_loop.h"
@@ -84,6 +86,7 @@ void raise_kernel_read_ahead(dev_t device) {
       << (kMaximumTransferSize >> 10);
 }
 
+// Returns after the kernel has processed the reply to FUSE_INIT, which sets the read-ahead.
 Result<dev_t> read_device_number(const std::string& mount_point) {
   struct stat root = {};
   if (stat(mount_point.c_str(), &root) != 0) return make_system_error("stat", mount_point);
@@ -99,9 +102,14 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
       run_on_loop(loop, [&] { return std::make_unique<MountState>(options, *process); });
 
   const Status start_status = run_task_on_loop(loop, start_serving(*state, pthread_self()));
+  const Result<dev_t> device =
+      start_status.and_then([&] { return read_device_number(options.mount_point); });
+  if (device) {
+    raise_kernel_read_ahead(*device);
+    run_on_loop(loop,
+                [&] { state->requests.spawn_task(evict_nodes_periodically(*state, *device)); });
+  }
   if (start_status) {
-    const Result<dev_t> device = read_device_number(options.mount_point);
-    if (device) raise_kernel_read_ahead(*device);
     const auto watchdog = device.and_then(ConnectionWatchdog::start_watchdog);
     if (!watchdog) {
       spdlog::warn("if this daemon is killed, calls on {} can block until umount -f: {}",
@@ -111,21 +119,21 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
     stop_signals.wait_for_signal();
   }
   const Status stop_status = run_task_on_loop(loop, stop_serving(*state));
+  // After umount -l or a move, the path can lead to another mount.
+  if (device && find_device_number(AT_FDCWD, options.mount_point) != *device)
+    run_on_loop(loop, [&] { state->kernel.disown_mount_point(); });
   run_on_loop(loop, [&] { state.reset(); });
   process->stop_threads();
   return start_status ? stop_status : start_status;
 }
 
 bool is_reelfs_mount_point(const std::filesystem::path& path) {
-  struct statx attributes = {};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID, &attributes) != 0 ||
-      (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
-    return false;
-  }
-  const std::string prefix = fmt::format("{} ", attributes.stx_mnt_id);
+  const std::optional<dev_t> device = find_device_number(AT_FDCWD, path);
+  if (!device || device == find_device_number(AT_FDCWD, path.parent_path())) return false;
+  const std::string device_field = fmt::format(" {}:{} /", major(*device), minor(*device));
   std::ifstream mount_table("/proc/self/mountinfo");
   for (std::string line; std::getline(mount_table, line);) {
-    if (line.starts_with(prefix)) return line.find(" - fuse.reelfs ") != std::string::npos;
+    if (absl::StrContains(line, device_field)) return absl::StrContains(line, " - fuse.reelfs ");
   }
   return false;
 }

@@ -17,6 +17,8 @@ struct MountOptions {
   // Flags such as "ro", which the kernel enforces. The defaults are rw, exec, nosuid and nodev.
   std::vector<std::string> kernel_flags;
   bool runs_in_foreground = false;
+  // How many unused inodes the kernel may cache, with their pages; see node_eviction.h.
+  size_t cached_inode_limit = 250'000;
   // How long to try to reach the cluster before the mount fails.
   Duration connect_timeout = 30s;
 };

@@ -24,7 +24,8 @@ TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
     mkdir a b
     trap 'fusermount3 -u -z a; fusermount3 -u -z b' EXIT
     {0} a -o rw,_netdev,server={1}
-    {0} b -n -o ro
+    {0} $PWD/b -n -o ro,kernel-cache,busy-poll=0,cached-inodes=1000
+    pgrep -f -- "--kernel-cache --busy-poll 0 --cached-inodes 1000 -- $PWD/b$"
     {0} b -n -o ro
     [[ $(grep -c " $PWD/b " /proc/mounts) == 1 ]]
     [[ $(findmnt --noheadings --output SOURCE b) == cluster/client.toml ]]

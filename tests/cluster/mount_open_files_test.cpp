@@ -1,5 +1,6 @@
 // Open files of a mount: their publication, their mappings, and the replacement of their session.
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <fstream>
@@ -151,6 +152,73 @@ TEST_F(MountOpenFilesTest, DescriptorsWorkAfterTheSessionOfAStoppedDaemonHasEnde
     cat b/appended b/written
   )sh",
                          "appended\nappended\nwrittenwritten"));
+}
+
+TEST_F(MountOpenFilesTest, AppendDescriptorCanBeMapped) {
+  const FileDescriptor file = open_file("a/log", O_RDWR | O_CREAT | O_APPEND);
+  ASSERT_EQ(write(file.get_value(), "one", 3), 3);
+  const SharedMapping mapping(file, kMappedPageSize);
+  if (mapping.get_error_number() == ENODEV &&
+      run_script("dpkg --compare-versions $(uname -r) lt 6.6")) {
+    GTEST_SKIP() << "the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP";
+  }
+  ASSERT_EQ(mapping.get_error_number(), 0);
+  mapping.get_data()[0] = 'O';
+  ASSERT_TRUE(run_script("printf two >>b/log"));
+  ASSERT_EQ(write(file.get_value(), "three", 5), 5);
+  EXPECT_EQ(read_file_text(file), "Onetwothree");
+  EXPECT_STREQ(mapping.get_data(), "Onetwothree");
+  mapping.get_data()[3] = 'T';
+  ASSERT_EQ(msync(mapping.get_data(), kMappedPageSize, MS_SYNC), 0);
+  EXPECT_EQ(read_file_text(open_file("b/log", O_RDONLY)), "OneTwothree");
+}
+
+TEST_F(MountOpenFilesTest, MountReportsThatReadsKeepTheAccessTime) {
+  struct statvfs usage = {};
+  ASSERT_EQ(statvfs(get_path("a").c_str(), &usage), 0);
+  EXPECT_EQ(usage.f_flag & (ST_NOATIME | ST_RELATIME), ST_NOATIME);
+}
+
+TEST_F(MountOpenFilesTest, DaemonOfADetachedMountLeavesTheNextMountAlone) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir reused
+    reelfs mount --config cluster/client.toml $PWD/reused
+    trap 'fusermount3 -quz reused' EXIT
+    old_pid=$(pgrep --oldest --full "client.toml $PWD/reused$")
+    exec 3>reused/file
+    umount -l reused
+    reelfs mount --config cluster/client.toml reused 3>&-
+    kill $old_pid
+    while [[ -e /proc/$old_pid/exe ]]; do sleep 0.05; done
+    ls reused
+  )sh",
+                         "file"));
+}
+
+TEST_F(MountOpenFilesTest, EvictionDropsOnlyUnusedInodes) {
+  // The kernel drops a file's pages with its inode.
+  EXPECT_TRUE(run_script(R"sh(
+    source functions
+    mkdir -p b/shot/mounted b/many
+    touch b/many/{1..200}
+    echo content | tee b/unused >b/open
+    start_daemon small --cached-inodes 100 --flag ro
+    mount -t tmpfs tmpfs small/shot/mounted
+    options=$(findmnt -no OPTIONS small)
+    exec 3<small/open
+    (
+      cd small/shot
+      count_pages() { fincore --noheadings --output PAGES ../$1; }
+      cat ../unused ../open
+      (($(count_pages unused) == 1))
+      du -s ../many
+      until (($(count_pages unused) == 0)); do ((SECONDS < 60)); sleep 0.3; du -s ../many; done
+      (($(count_pages open) == 1))
+      mountpoint mounted
+      [[ $(env pwd -P) == "$PWD" ]]
+    )
+    [[ $(findmnt -no OPTIONS small) == "$options" ]]
+  )sh"));
 }
 
 }  // namespace

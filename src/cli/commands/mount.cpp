@@ -79,6 +79,11 @@ void add_mount_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--kernel-cache", arguments->uses_kernel_cache,
                    "Let the kernel cache leased names and attributes; not strictly linearizable");
+  command
+      .add_option("--cached-inodes", arguments->options.cached_inode_limit,
+                  "How many unused inodes the kernel may cache before the mount evicts them")
+      ->check(CLI::Range(size_t{1}, size_t{1} << 32))
+      ->capture_default_str();
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
       ->required();
   set_command_action(command, [arguments] { return mount_file_system(*arguments); });
