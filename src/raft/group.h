@@ -44,6 +44,10 @@ class Group {
   // Steps down in favor of the voter on `node` as soon as it has caught up, and abandons the
   // attempt if it does not within a second. Without `node`, chooses the most up-to-date voter.
   virtual Status transfer_leadership(std::optional<NodeId> node) = 0;
+  // True if this replica leads, and a voter with a healthy disk could replace it.
+  [[nodiscard]] virtual bool has_healthy_successor() const = 0;
+  // Ends the current leadership within a few ticks, even without a successor.
+  virtual void abandon_leadership() = 0;
   // Makes this replica the only voter and verifies it; the group then grows back to the target
   // nodes as they answer. Acknowledged entries that this replica lacks are lost, so it is only for
   // an administrator who knows that the awaited voters will never return with their disks. Call it

@@ -10,6 +10,7 @@
 #include "raft/log/shared_log.h"
 #include "raft/state_machine.h"
 #include "rpc/endpoint.h"
+#include "runtime/disk_condition.h"
 
 namespace reelfs::raft {
 
@@ -31,6 +32,8 @@ struct HostOptions {
   // How many disks of a group may have been rolled back at one time. With five unverified voters, 2
   // requires all of them for an election, and 1 requires four.
   size_t restored_disk_limit = 2;
+  // Of the disk that stores the log and the state machines. See LeadershipPolicy.
+  std::function<DiskCondition()> get_disk_condition = [] { return DiskCondition::kHealthy; };
 };
 
 // The time from the first read of each confirmed ReadIndex round to its confirmation.
@@ -72,8 +75,6 @@ class Host {
   [[nodiscard]] virtual Group* find_group(ShardId shard) = 0;
   // Ordered by shard.
   [[nodiscard]] virtual std::vector<GroupStatus> get_group_statuses() const = 0;
-  // True while a log write has been outstanding for so long that the host gives up its leaderships.
-  [[nodiscard]] virtual bool is_disk_stalled() const = 0;
   // Covers all groups since the last call.
   virtual ReadRoundTimes take_read_round_times() = 0;
 };

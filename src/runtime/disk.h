@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "runtime/disk_monitor.h"
 
 namespace reelfs {
 
@@ -63,6 +64,8 @@ class Disk {
   // Returns the sorted names in the directory.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<DiskUsage> get_usage() = 0;
+  // Receives the durations and errors of the reads, writes and syncs. Does not block.
+  virtual DiskMonitor& get_monitor() = 0;
 };
 
 }  // namespace reelfs

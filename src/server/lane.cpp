@@ -69,10 +69,7 @@ controller::NodeStatus Lane::get_status() const {
     status.request_count += nfs_server_->get_call_count();
     status.connection_count += nfs_server_->get_connection_count();
   }
-  if (replica_supervisor_) {
-    status.replicas = replica_supervisor_->get_replica_statuses();
-    status.is_disk_stalled = replica_supervisor_->is_disk_stalled();
-  }
+  if (replica_supervisor_) status.replicas = replica_supervisor_->get_replica_statuses();
   return status;
 }
 
@@ -108,6 +105,9 @@ void Lane::start_metadata_services() {
     tasks_.spawn_task(router_.call_leader(
         kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));
   };
+  const auto get_disk_condition = [&monitor = context_.get_disk_monitor()] {
+    return monitor.get_condition();
+  };
   storage::ReplicaSet& replicas = replicas_.emplace(
       *context_.storage, endpoint_,
       raft::HostOptions{.node = options.node,
@@ -117,7 +117,8 @@ void Lane::start_metadata_services() {
                         .own_address = options.address,
                         .tick_interval = options.tick_interval,
                         .on_silent_peer = report_silent_peer,
-                        .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit()});
+                        .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit(),
+                        .get_disk_condition = get_disk_condition});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {

@@ -6,6 +6,7 @@
 
 #include "server/call_on_loop.h"
 #include "server/data_directory.h"
+#include "server/disk_prober.h"
 #include "server/memory_limiter.h"
 #include "server/nfs_supervisor.h"
 #include "server/node_agent.h"
@@ -100,6 +101,9 @@ class AssembledNode final : public Node {
       context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
     }
     CO_RETURN_IF_ERROR(open_stores(*manifest));
+    tasks_.spawn_task(run_disk_monitor(context_.get_disk_monitor()));
+    tasks_.spawn_task(probe_faulty_disk_forever(process.get_data_disk(),
+                                                process.create_worker_pool("disk-probe", 1)));
     const NodeOptions& options = context_.options;
     if (options.process_memory) {
       memory_limiter_.emplace(options.cache_bytes, *options.process_memory,

@@ -78,11 +78,11 @@ Task<NodeStatus> NodeAgent::collect_status() {
                     .map_version = router_.get_map().version,
                     .uptime = get_loop().get_time() - start_time_,
                     .disk_usage = context_.chunk_store->get_usage(),
+                    .is_disk_stalled = is_disk_faulty(context_.get_disk_monitor().get_condition()),
                     .is_low_on_space = context_.storage->is_low_on_space()};
   for (NodeStatus& part :
        co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.get_status(); })) {
     status.map_version = std::min(status.map_version, part.map_version);
-    status.is_disk_stalled |= part.is_disk_stalled;
     std::ranges::move(part.replicas, std::back_inserter(status.replicas));
     status.request_count += part.request_count;
     status.shard_request_count += part.shard_request_count;

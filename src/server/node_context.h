@@ -37,6 +37,10 @@ struct NodeContext {
         options(std::move(node_options)),
         chunk_cache(options.chunks.cache_bytes) {}
 
+  [[nodiscard]] DiskMonitor& get_disk_monitor() const {
+    return process.get_data_disk().get_monitor();
+  }
+
   Process& process;
   const NodeOptions options;
   std::unique_ptr<storage::NodeStorage> storage;

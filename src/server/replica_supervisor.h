@@ -24,7 +24,6 @@ class ReplicaSupervisor {
   // Asks each leadership to pass to another voter. Returns how many were asked.
   size_t transfer_leaderships();
   [[nodiscard]] std::vector<controller::ReplicaStatus> get_replica_statuses() const;
-  [[nodiscard]] bool is_disk_stalled() const { return replicas_.get_host().is_disk_stalled(); }
 
  private:
   // The progress of the preferred replica, as its leader sees it.

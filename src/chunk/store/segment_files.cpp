@@ -6,7 +6,6 @@
 namespace reelfs::chunk {
 namespace {
 
-constexpr const char* kSegmentDirectory = "chunks";
 constexpr size_t kMaximumOpenSegmentCount = 256;
 
 std::string format_segment_name(SegmentId segment) {

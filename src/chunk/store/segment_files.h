@@ -10,6 +10,8 @@
 
 namespace reelfs::chunk {
 
+inline constexpr const char* kSegmentDirectory = "chunks";
+
 // The directory of segment files, with a bounded cache of open files. Thread-safe; calls block.
 class SegmentFiles {
  public:

@@ -40,7 +40,11 @@ class Core {
   // Campaigns at once, because the connection to the leader has closed.
   void suspect_leader();
   // A replica that cannot lead does not campaign, and hands its leadership to one that can.
-  void set_can_lead(bool can_lead) { can_lead_ = can_lead; }
+  void set_can_lead(bool can_lead) {
+    must_respond_ |= std::exchange(can_lead_, can_lead) != can_lead;
+  }
+  // Ends the leadership without a successor.
+  void step_down() { become_follower(std::nullopt); }
 
   // The caller sets LogWrite::shard, and reports the writes' completion in order.
   [[nodiscard]] std::optional<LogWrite> prepare_output();

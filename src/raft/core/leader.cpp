@@ -21,10 +21,6 @@ constexpr TickCount kFullRoundTicks = 20;
 constexpr TickCount kTransferDrainTicks = 2;
 constexpr size_t kTypicalVoterCount = 8;
 
-bool can_succeed_leader(const Progress& follower) {
-  return follower.is_voter && follower.is_verified && follower.can_lead && follower.is_reachable();
-}
-
 // Read rounds prefer the lowest rank. They share packets with the entries that are sent at once.
 constexpr int kReaderRankCount = 4;
 int get_reader_rank(const Progress& follower) {
@@ -250,6 +246,8 @@ void Leader::reconcile_members(std::map<NodeId, DiskId> current_disks) {
   if (step.configuration) {
     record_coverage("raft.change_members");
     propose_configuration(*step.configuration);
+  } else if (step.successor && !find_follower(*step.successor)->can_lead) {
+    resign_if_replaceable();
   } else if (step.successor) {
     transfer_ = Transfer{*step.successor, log_.get_last_index()};
   }
@@ -259,7 +257,7 @@ Status Leader::start_transfer(std::optional<NodeId> node) {
   if (node == self_.node || (transfer_ && (!node || node == transfer_->successor.node))) return {};
   const Progress* successor = nullptr;
   for (const Progress& follower : followers_) {
-    if (!can_succeed_leader(follower) || (node && follower.member.node != *node)) continue;
+    if (!follower.can_succeed_leader() || (node && follower.member.node != *node)) continue;
     if (successor == nullptr || follower.match_index > successor->match_index) {
       successor = &follower;
     }
@@ -273,7 +271,7 @@ Status Leader::start_transfer(std::optional<NodeId> node) {
 
 void Leader::resign_if_replaceable() {
   for (const Progress& follower : followers_) {
-    if (!transfer_ && can_succeed_leader(follower) &&
+    if (!transfer_ && follower.can_succeed_leader() &&
         follower.match_index >= last_index_at_previous_tick_) {
       transfer_ = Transfer{follower.member, log_.get_last_index()};
     }
@@ -285,7 +283,7 @@ void Leader::resign_if_replaceable() {
 bool Leader::try_hand_over() {
   const Progress* successor = find_follower(transfer_->successor);
   const LogIndex last_index = log_.get_last_index();
-  if (successor == nullptr || !can_succeed_leader(*successor) || successor->is_probing ||
+  if (successor == nullptr || !successor->can_succeed_leader() || successor->is_probing ||
       successor->match_index < transfer_->index || successor->next_index <= last_index ||
       (log_.get_commit_index() < last_index && transfer_->elapsed_ticks < kTransferDrainTicks)) {
     return false;

@@ -31,6 +31,9 @@ struct Progress {
   }
   [[nodiscard]] bool has_answered_reads() const { return read_round >= sent_read_round; }
   [[nodiscard]] bool is_reachable() const { return has_responded && silent_ticks < kElectionTicks; }
+  [[nodiscard]] bool can_succeed_leader() const {
+    return is_voter && is_verified && can_lead && is_reachable();
+  }
 
   Member member;
   bool is_voter = false;

@@ -7,7 +7,6 @@
 namespace reelfs::raft {
 namespace {
 
-constexpr TickCount kDiskStallTicks = 10;
 constexpr TickCount kCompactionPollTicks = 4;
 
 Task<Result<rpc::Empty>> wait_for_chunk_result(Result<Future<Status>> result) {
@@ -117,20 +116,16 @@ Task<> LaneHost::run_ticks() {
   for (;;) {
     co_await sleep_for(options_.tick_interval);
     ++tick_;
-    const bool is_stalled = is_disk_stalled();
-    if (is_stalled) record_coverage("raft.disk_stalled");
+    const DiskCondition disk_condition = options_.get_disk_condition();
+    if (disk_condition == DiskCondition::kStalled) record_coverage("raft.disk_stalled");
     peers_.begin_tick();
     for (const auto& [shard, replica] : replicas_) {
-      replica->advance_tick(is_stalled);
+      replica->advance_tick(disk_condition);
       if (tick_ % kCompactionPollTicks == 0) replica->compact_log();
     }
     peers_.finish_tick();
     if (peers_.has_queued_batches()) schedule_flush();
   }
-}
-
-bool LaneHost::is_disk_stalled() const {
-  return !write_ticks_.empty() && tick_ - write_ticks_.front() >= kDiskStallTicks;
 }
 
 void LaneHost::schedule_flush() {
@@ -165,11 +160,9 @@ void LaneHost::flush_replicas() {
 }
 
 void LaneHost::submit_writes(std::vector<LogWrite> writes, Callback on_durable) {
-  write_ticks_.push_back(tick_);
-  context_.log.submit_writes(std::move(writes), [this, lifetime = std::weak_ptr(lifetime_),
+  context_.log.submit_writes(std::move(writes), [lifetime = std::weak_ptr(lifetime_),
                                                  on_durable = std::move(on_durable)]() mutable {
     if (lifetime.expired()) return;
-    write_ticks_.pop_front();
     on_durable();
   });
 }

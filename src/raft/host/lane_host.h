@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <utility>
@@ -21,7 +20,6 @@ class LaneHost final : public Host {
   void remove_group(ShardId shard, LogPosition committed_position) override;
   [[nodiscard]] Group* find_group(ShardId shard) override { return find_replica(shard); }
   [[nodiscard]] std::vector<GroupStatus> get_group_statuses() const override;
-  [[nodiscard]] bool is_disk_stalled() const override;
   ReadRoundTimes take_read_round_times() override {
     return std::exchange(context_.read_round_times, {});
   }
@@ -67,8 +65,6 @@ class LaneHost final : public Host {
   PeerTable peers_;
   ReplicaContext context_;
   TickCount tick_ = 0;
-  // The tick at which each incomplete log write was submitted.
-  std::deque<TickCount> write_ticks_;
   std::vector<ShardId> unflushed_shards_;
   bool is_flush_scheduled_ = false;
   std::map<ShardId, Tombstone> tombstones_;

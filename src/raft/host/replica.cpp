@@ -53,10 +53,11 @@ void Replica::complete_write() {
   schedule_flush();
 }
 
-void Replica::advance_tick(bool is_disk_stalled) {
+void Replica::advance_tick(DiskCondition disk_condition) {
   const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
-  core_.set_can_lead(!is_disk_stalled && blocked_apply_ticks_ < kBlockedApplyTicks);
+  leadership_policy_.advance_tick(
+      blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled);
   core_.advance_tick();
   if (Leader* leader = core_.get_leader()) {
     watch_followers(*leader);
@@ -307,6 +308,12 @@ Status Replica::transfer_leadership(std::optional<NodeId> node) {
   if (!is_leader()) return make_error(make_not_leader_error());
   schedule_flush();
   return core_.get_leader()->start_transfer(node);
+}
+
+bool Replica::has_healthy_successor() const {
+  const Leader* leader = core_.get_leader();
+  return leader != nullptr &&
+         std::ranges::any_of(leader->get_followers(), &Progress::can_succeed_leader);
 }
 
 Status Replica::force_recovery() {

@@ -5,6 +5,7 @@
 
 #include "raft/core/core.h"
 #include "raft/group.h"
+#include "raft/host/leadership_policy.h"
 #include "raft/host/read_waiters.h"
 #include "raft/host/replica_context.h"
 #include "raft/host/snapshot_receiver.h"
@@ -26,7 +27,7 @@ class Replica final : public Group {
   void receive_message(Member sender, Message message);
   Result<Future<Status>> receive_snapshot_chunk(SnapshotChunk chunk);
   void complete_write();
-  void advance_tick(bool is_disk_stalled);
+  void advance_tick(DiskCondition disk_condition);
   void compact_log();
   // Queues the due messages, and returns the due log write.
   std::optional<LogWrite> flush_output();
@@ -41,6 +42,8 @@ class Replica final : public Group {
   Task<Status> confirm_leadership() override;
   Status set_target_nodes(std::vector<NodeId> nodes) override;
   Status transfer_leadership(std::optional<NodeId> node) override;
+  [[nodiscard]] bool has_healthy_successor() const override;
+  void abandon_leadership() override { leadership_policy_.abandon_leadership(); }
   Status force_recovery() override;
 
   void schedule_flush();
@@ -62,6 +65,7 @@ class Replica final : public Group {
   ReplicaContext& context_;
   ShardId shard_;
   Core core_;
+  LeadershipPolicy leadership_policy_{core_};
   bool is_flush_scheduled_ = false;
 
   LogIndex applied_index_;

@@ -12,6 +12,7 @@
 
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/io_vectors.h"
+#include "runtime/real/timed_disk_operation.h"
 
 namespace reelfs {
 namespace {
@@ -165,14 +166,64 @@ class PosixFile final : public File {
   std::string path_;
 };
 
+// Returns call(), and reports its duration and its I/O error to `monitor`.
+template <typename Call>
+auto monitor_disk_call(DiskMonitor& monitor, DiskOperationKind kind, Call call) {
+  const TimedDiskOperation operation(monitor, kind);
+  auto result = call();
+  if (has_error(result, ErrorCode::kIoError)) monitor.record_error(describe_error(result.error()));
+  return result;
+}
+
+// allocate_space and set_size are not monitored, because their duration depends on the size.
+class MonitoredFile final : public File {
+ public:
+  MonitoredFile(FileDescriptor descriptor, std::string path, std::shared_ptr<DiskMonitor> monitor)
+      : file_(std::move(descriptor), std::move(path)), monitor_(std::move(monitor)) {}
+
+  Result<Bytes> read_at(uint64_t offset, size_t length) override {
+    return monitor_disk_call(*monitor_, DiskOperationKind::kRead,
+                             [&] { return file_.read_at(offset, length); });
+  }
+  Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
+    return monitor_write([&] { return file_.write_at(offset, buffers); });
+  }
+  Status write_uncached_at(uint64_t offset, std::span<const std::string_view> buffers) override {
+    return monitor_write([&] { return file_.write_uncached_at(offset, buffers); });
+  }
+  Status sync_data() override {
+    return monitor_write([&] { return file_.sync_data(); });
+  }
+  Status write_back_range(uint64_t offset, uint64_t length) override {
+    return monitor_write([&] { return file_.write_back_range(offset, length); });
+  }
+  Status allocate_space(uint64_t size) override { return file_.allocate_space(size); }
+  Status set_size(uint64_t size) override { return file_.set_size(size); }
+  Result<uint64_t> get_size() override { return file_.get_size(); }
+  void disable_read_ahead() override { file_.disable_read_ahead(); }
+
+ private:
+  template <typename Call>
+  Status monitor_write(Call call) {
+    return monitor_disk_call(*monitor_, DiskOperationKind::kWrite, call);
+  }
+
+  PosixFile file_;
+  std::shared_ptr<DiskMonitor> monitor_;
+};
+
 }  // namespace
 
 Result<std::shared_ptr<File>> PosixDisk::open_file(const std::string& path, OpenMode mode) {
   std::string full_path = resolve_path(path);
   const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kCreateIfMissing ? O_CREAT : 0);
-  FileDescriptor descriptor(open(full_path.c_str(), flags, S_IRUSR | S_IWUSR));
-  if (!descriptor.is_open()) return make_disk_error("open", full_path);
-  return std::make_shared<PosixFile>(std::move(descriptor), std::move(full_path));
+  return monitor_disk_call(
+      *monitor_, DiskOperationKind::kRead, [&]() -> Result<std::shared_ptr<File>> {
+        FileDescriptor descriptor(open(full_path.c_str(), flags, S_IRUSR | S_IWUSR));
+        if (!descriptor.is_open()) return make_disk_error("open", full_path);
+        return std::make_shared<MonitoredFile>(std::move(descriptor), std::move(full_path),
+                                               monitor_);
+      });
 }
 
 Status PosixDisk::remove_file(const std::string& path) {
@@ -197,7 +248,9 @@ Status PosixDisk::sync_directory(const std::string& path) {
   const std::string full_path = resolve_path(path);
   const FileDescriptor descriptor(open(full_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_open()) return make_disk_error("open directory", full_path);
-  return check_disk_call(fsync(descriptor.get_value()), "sync directory", full_path);
+  return monitor_disk_call(*monitor_, DiskOperationKind::kWrite, [&] {
+    return check_disk_call(fsync(descriptor.get_value()), "sync directory", full_path);
+  });
 }
 
 Result<std::vector<std::string>> PosixDisk::list_directory(const std::string& path) {

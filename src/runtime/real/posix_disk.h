@@ -18,11 +18,14 @@ class PosixDisk final : public Disk {
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskUsage> get_usage() override;
+  DiskMonitor& get_monitor() override { return *monitor_; }
 
  private:
   [[nodiscard]] std::string resolve_path(const std::string& path) const { return root_ / path; }
 
   std::filesystem::path root_;
+  // Shared with the open files.
+  std::shared_ptr<DiskMonitor> monitor_ = std::make_shared<DiskMonitor>();
 };
 
 }  // namespace reelfs

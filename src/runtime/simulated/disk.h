@@ -29,6 +29,10 @@ class SimulatedDisk final : public Disk {
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskUsage> get_usage() override;
+  // The durations come from SimulatedWorkerPool.
+  DiskMonitor& get_monitor() override { return *monitor_; }
+  // Called when a process starts.
+  void reset_monitor() { monitor_ = std::make_unique<DiskMonitor>(); }
 
   // Growth beyond `total_bytes` fails with kNoSpace.
   void set_capacity(uint64_t total_bytes) { capacity_ = total_bytes; }
@@ -73,6 +77,7 @@ class SimulatedDisk final : public Disk {
   void change_entries(EntryChange change);
 
   Random& random_;
+  std::unique_ptr<DiskMonitor> monitor_ = std::make_unique<DiskMonitor>();
   Entries entries_;
   Entries durable_entries_;
   std::vector<EntryChange> unsynced_changes_;

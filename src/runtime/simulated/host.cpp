@@ -24,6 +24,7 @@ SimulatedProcess& SimulatedHost::start_process(PeerIdentity identity) {
   REELFS_CHECK(get_process() == nullptr, "host {} already has a live process", name_);
   finish_ending_process();
   is_powered_ = true;
+  data_disk_.reset_monitor();
   if (identity.name.empty()) identity.name = name_;
   return processes_.emplace_back(network_, *this, std::move(identity));
 }

@@ -12,7 +12,8 @@ void SimulatedWorkerPool::submit_work(Callback work, Callback completion) {
 void SimulatedWorkerPool::resume_threads() {
   for (Thread& thread : threads_) {
     if (!thread.item && !queue_.empty()) {
-      thread = {.item = std::move(queue_.front())};
+      thread = {.item = std::move(queue_.front()),
+                .start_tick = process_.get_data_disk().get_monitor().begin_operation()};
       queue_.pop_front();
     }
     if (thread.item && !thread.is_scheduled) {
@@ -30,6 +31,7 @@ void SimulatedWorkerPool::schedule_step(Thread& thread, Duration maximum_delay) 
   thread.is_scheduled = true;
   const Duration delay =
       scheduler_.get_random().generate_duration(maximum_delay / 10, maximum_delay);
+  thread.duration += delay;
   scheduler_.schedule_event(delay, [this, &thread] { run_step(thread); });
 }
 
@@ -45,6 +47,7 @@ void SimulatedWorkerPool::run_step(Thread& thread) {
     // Test hooks find the calling process through the current loop.
     item.loop->call_function(item.work);
     if (host.get_data_disk().get_sync_count() != sync_count) {
+      thread.kind = DiskOperationKind::kWrite;
       schedule_step(thread, host.get_disk_latency());
       return;
     }
@@ -52,6 +55,8 @@ void SimulatedWorkerPool::run_step(Thread& thread) {
   item.loop->post([work = std::move(item.work), done = std::move(item.completion)]() mutable {
     if (done) done();
   });
+  host.get_data_disk().get_monitor().finish_operation(thread.start_tick, thread.kind,
+                                                      thread.duration);
   thread = {};
   resume_threads();
 }

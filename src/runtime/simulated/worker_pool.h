@@ -10,7 +10,8 @@
 namespace reelfs {
 
 // Each work item runs at one instant, a random delay after it reaches a thread. If it synced the
-// data disk, its thread stays busy, and its completion waits, for the host's sync latency.
+// data disk, its thread stays busy, and its completion waits, for the host's sync latency. The
+// monitor of the data disk sees each item as one operation.
 class SimulatedWorkerPool final : public WorkerPool {
  public:
   SimulatedWorkerPool(Scheduler& scheduler, SimulatedProcess& process, size_t thread_count)
@@ -29,6 +30,10 @@ class SimulatedWorkerPool final : public WorkerPool {
   };
   struct Thread {
     std::optional<Item> item;
+    DiskMonitor::Tick start_tick;
+    // The sum of the delays so far.
+    Duration duration{};
+    DiskOperationKind kind = DiskOperationKind::kRead;
     bool has_run_work = false;
     bool is_scheduled = false;
   };

@@ -20,6 +20,7 @@ struct HostProcess {
   ListFactory factory;
   rpc::Endpoint endpoint;
   std::unique_ptr<Host> host;
+  TaskScope tasks;
 };
 
 // Simulated machines that run Raft hosts on the real log. Nodes are numbered from 0.

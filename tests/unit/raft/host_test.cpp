@@ -19,6 +19,9 @@ class HostTest : public testing::Test {
   }
   bool is_leader(size_t node) { return cluster_.get_host(node).find_group(kShard)->is_leader(); }
   Term get_term(size_t node) { return cluster_.get_status(node, kShard).term; }
+  void set_disk_full(size_t node, bool is_full) {
+    cluster_.get_machine(node).get_data_disk().get_monitor().set_full(is_full);
+  }
   void block_link(size_t source, size_t destination) {
     cluster_.get_network().block_link(cluster_.get_machine(source),
                                       cluster_.get_machine(destination));
@@ -195,7 +198,8 @@ TEST_F(HostTest, NodeWithAStalledDiskGivesUpItsLeadership) {
   cluster_.get_machine(0).set_disk_stalled(true);
   cluster_.propose_payload(0, kShard, "entry");
   EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1) || is_leader(2); }, 1s));
-  EXPECT_TRUE(cluster_.get_host(0).is_disk_stalled());
+  EXPECT_EQ(cluster_.get_machine(0).get_data_disk().get_monitor().get_condition(),
+            DiskCondition::kStalled);
 }
 
 TEST_F(HostTest, SlowDisksOnEveryNodeCauseNoElection) {
@@ -208,6 +212,32 @@ TEST_F(HostTest, SlowDisksOnEveryNodeCauseNoElection) {
   for (const size_t node : {0, 1, 2}) cluster_.get_machine(node).set_disk_stalled(false);
   EXPECT_TRUE(wait_for_convergence());
   EXPECT_EQ(get_term(0), term);
+}
+
+TEST_F(HostTest, UnhealthyLeaderResignsOnlyForAHealthySuccessor) {
+  const Term term = get_term(0);
+  for (const size_t node : {2, 1, 0}) {
+    set_disk_full(node, true);
+    run_for(1s);
+  }
+  EXPECT_EQ(get_term(0), term);
+  EXPECT_FALSE(cluster_.get_host(0).find_group(kShard)->has_healthy_successor());
+  set_disk_full(2, false);
+  EXPECT_TRUE(cluster_.run_until([&] { return is_leader(2); }, 300ms));
+}
+
+TEST_F(HostTest, UnhealthyDisksElectALeaderIfNoDiskIsHealthy) {
+  for (const size_t node : {1, 2}) set_disk_full(node, true);
+  run_for(1s);
+  cluster_.get_machine(0).kill_process();
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry", 2s));
+}
+
+TEST_F(HostTest, StalledLeaderIsReplacedByUnhealthyDisksThatMakeProgress) {
+  for (const size_t node : {1, 2}) set_disk_full(node, true);
+  cluster_.get_machine(0).set_disk_stalled(true);
+  cluster_.propose_payload(0, kShard, "entry");
+  EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1) || is_leader(2); }, 6s));
 }
 
 TEST_F(HostTest, LeaderThatCannotApplyIsCongestedAndHandsOver) {

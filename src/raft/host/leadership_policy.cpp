@@ -1,0 +1,44 @@
+#include "raft/host/leadership_policy.h"
+
+#include <algorithm>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::raft {
+namespace {
+
+// The time in which only voters with a healthy disk campaign.
+constexpr TickCount kHealthyCampaignTicks = 2 * kElectionTicks;
+// The times in which a leader tries a transfer, which is faster than an election.
+constexpr TickCount kStalledTransferTicks = 2 * kTransferTicks;
+constexpr TickCount kAbandonedTransferTicks = 5;
+
+}  // namespace
+
+void LeadershipPolicy::advance_tick(DiskCondition condition) {
+  const bool is_stalled = condition == DiskCondition::kStalled;
+  leaderless_ticks_ = core_.get_leader_member() ? 0 : leaderless_ticks_ + 1;
+  stalled_ticks_ = is_stalled ? stalled_ticks_ + 1 : 0;
+  abandoned_ticks_ = abandoned_term_ == core_.get_term() ? abandoned_ticks_ + 1 : 0;
+  core_.set_can_lead(condition == DiskCondition::kHealthy ||
+                     (!is_stalled && leaderless_ticks_ >= kHealthyCampaignTicks));
+  if (core_.get_leader() == nullptr) return;
+  if (abandoned_ticks_ >= kAbandonedTransferTicks ||
+      (stalled_ticks_ >= kStalledTransferTicks && is_quorum_ahead_of_leader())) {
+    record_coverage("raft.step_down_without_successor");
+    core_.step_down();
+  }
+}
+
+bool LeadershipPolicy::is_quorum_ahead_of_leader() const {
+  const LogState& log = core_.get_log();
+  const size_t current_count =
+      std::ranges::count_if(core_.get_leader()->get_followers(), [&](const Progress& follower) {
+        return follower.is_voter && follower.is_verified && follower.is_reachable() &&
+               follower.match_index == log.get_last_index();
+      });
+  return log.get_durable_index() < log.get_last_index() &&
+         current_count >= get_quorum_size(log.get_configuration().voters.size());
+}
+
+}  // namespace reelfs::raft

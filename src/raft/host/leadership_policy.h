@@ -1,0 +1,31 @@
+#pragma once
+
+#include "raft/core/core.h"
+#include "runtime/disk_condition.h"
+
+namespace reelfs::raft {
+
+// Decides from the condition of its disk whether a replica may lead. With an unhealthy disk, a
+// leader resigns if a successor has a healthy one, and a follower campaigns only after the healthy
+// voters have failed to elect a leader. Affects only liveness.
+class LeadershipPolicy {
+ public:
+  explicit LeadershipPolicy(Core& core) : core_(core) {}
+
+  // Called before Core::advance_tick.
+  void advance_tick(DiskCondition condition);
+  // See Group::abandon_leadership.
+  void abandon_leadership() { abandoned_term_ = core_.get_term(); }
+
+ private:
+  // True if a quorum without the leader has stored entries that the leader's disk has not.
+  [[nodiscard]] bool is_quorum_ahead_of_leader() const;
+
+  Core& core_;
+  TickCount leaderless_ticks_ = 0;
+  TickCount stalled_ticks_ = 0;
+  Term abandoned_term_;
+  TickCount abandoned_ticks_ = 0;
+};
+
+}  // namespace reelfs::raft
