@@ -40,13 +40,14 @@ class BoundedChunkList {
 }  // namespace
 
 struct ChunkStore::Components {
-  struct UnverifiedChunk {
+  struct VerifiedChunk {
     Bytes data;
     BlockChecksums checksums;
   };
 
   Components(Process& process, storage::KeyValueStore& index_store, const StoreOptions& options)
       : files(process.get_data_disk()),
+        disk_monitor(process.get_data_disk().get_monitor()),
         index(index_store),
         space(process.get_data_disk(), options.reserve_bytes),
         read_pool(process.create_worker_pool("chunk-read", options.reader_count)),
@@ -85,13 +86,13 @@ struct ChunkStore::Components {
     }
   }
 
-  static Result<UnverifiedChunk> read_unverified_chunk(File& file, const ChunkLocation& location) {
-    ASSIGN_OR_RETURN(Bytes data, file.read_at(location.offset, location.size));
-    if (data.size() != location.size) return make_error(ErrorCode::kCorruptData);
-    return UnverifiedChunk{std::move(data), location.checksums};
+  static Result<VerifiedChunk> read_verified_chunk(File& file, const ChunkLocation& location) {
+    ASSIGN_OR_RETURN(Bytes data, read_verified_range(file, location, 0, location.size));
+    return VerifiedChunk{std::move(data), location.checksums};
   }
 
   SegmentFiles files;
+  DiskMonitor& disk_monitor;
   ChunkIndex index;
   DiskSpace space;
   WorkerPool& read_pool;
@@ -226,6 +227,8 @@ ChunkUsage ChunkStore::get_usage() {
           .chunk_count = totals.chunk_count};
 }
 
+DiskMonitor& ChunkStore::get_disk_monitor() { return components_->disk_monitor; }
+
 uint64_t ChunkStore::get_write_count() { return components_->write_count; }
 
 uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
@@ -250,7 +253,7 @@ Task<Result<std::vector<ChunkReference>>> ChunkStore::list_segment_chunks(Segmen
 
 Task<Status> ChunkStore::relocate_chunk(ChunkReference chunk) {
   auto copy = co_await run_blocking(components_->maintenance_pool, [=, this] {
-    return components_->read_location(chunk, Components::read_unverified_chunk);
+    return components_->read_location(chunk, Components::read_verified_chunk);
   });
   if (has_error(copy, ErrorCode::kNotFound)) co_return Status();
   if (!copy) {

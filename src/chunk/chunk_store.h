@@ -57,6 +57,7 @@ class ChunkStore {
   // The disk figures are those of the last write or reclaim_segments.
   [[nodiscard]] ChunkUsage get_usage();
   [[nodiscard]] uint64_t get_available_bytes();
+  [[nodiscard]] DiskMonitor& get_disk_monitor();
   // The number of write_chunk calls so far.
   [[nodiscard]] uint64_t get_write_count();
 
@@ -65,7 +66,8 @@ class ChunkStore {
   Task<Result<std::vector<SegmentId>>> reclaim_segments();
   // Returns the live chunks of a sealed segment.
   Task<Result<std::vector<ChunkReference>>> list_segment_chunks(SegmentId segment);
-  // Moves a chunk to the end of an open segment, unless it is deleted meanwhile.
+  // Moves a chunk to the end of an open segment, unless it is deleted meanwhile. A damaged copy
+  // stays where it is, fails with kCorruptData and is reported by take_damaged_chunks.
   Task<Status> relocate_chunk(ChunkReference chunk);
 
  private:

@@ -48,6 +48,9 @@ class Peers {
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
   [[nodiscard]] NodeId get_own_node() const { return own_node_; }
+  [[nodiscard]] DiskCondition get_disk_condition(NodeId node) const {
+    return map_holder_.get_disk_condition(node);
+  }
 
   // A data lane talks to the lane of the same index, so that its local copy needs no encoding and
   // it has one connection per peer.

@@ -38,7 +38,12 @@ Task<> LaneContext::flush_store() {
 
 Error LaneContext::report_store_failure(const Error& cause) {
   const std::string message = "the metadata store failed: " + describe_error(cause);
-  storage_.process_.exit_with_error(message);
+  DiskMonitor& monitor = storage_.process_.get_data_disk().get_monitor();
+  if (cause.code == ErrorCode::kCorruptData) {
+    monitor.record_permanent_error(message);
+  } else {
+    monitor.record_error(message);
+  }
   return {ErrorCode::kUnavailable, message};
 }
 
@@ -51,11 +56,18 @@ Task<Status> LaneContext::run_operation(WorkerPool& pool, StoreOperation operati
       pool, [store = &get_store(), operation = std::move(operation)] { return operation(*store); });
 }
 
+// The store refuses further writes until a restart. A restart does not repair corruption, so the
+// node then keeps running, and its log still counts toward quorums.
+void LaneContext::handle_write_failure(const Error& cause) {
+  const Error error = report_store_failure(cause);
+  if (cause.code != ErrorCode::kCorruptData) storage_.process_.exit_with_error(error.message);
+}
+
 Task<> LaneContext::repeat_until_success(WorkerPool& pool, StoreOperation operation) {
   while (true) {
     const Status status = co_await run_operation(pool, operation);
     if (status) co_return;
-    if (!has_error(status, ErrorCode::kNoSpace)) report_store_failure(status.error());
+    if (!has_error(status, ErrorCode::kNoSpace)) handle_write_failure(status.error());
     record_coverage("storage.write_retried");
     co_await run_blocking(pool, [log = storage_.log_.get()] {
       log->release_reserved_space();

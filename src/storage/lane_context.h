@@ -28,8 +28,7 @@ class LaneContext {
   Task<> write_until_success(StoreOperation operation);
   // Makes the completed writes durable. Concurrent callers share one flush.
   Task<> flush_store();
-  // Ends the process, because a replica that cannot read or write its rows must not serve. Returns
-  // the transient error for the caller, for the simulation, in which the call returns.
+  // Marks the disk as failing, so that other replicas lead. Returns a transient error.
   Error report_store_failure(const Error& cause);
 
   // The size of one leadership's row cache.
@@ -47,6 +46,7 @@ class LaneContext {
 
  private:
   Task<Status> run_operation(WorkerPool& pool, StoreOperation operation);
+  void handle_write_failure(const Error& cause);
   Task<> repeat_until_success(WorkerPool& pool, StoreOperation operation);
   Task<> run_flushes();
 

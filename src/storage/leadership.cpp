@@ -103,8 +103,12 @@ Task<Status> Leadership::load_missed_rows(AppliedRowReader& reader) {
   record_coverage("storage.step_restarted");
   LaneContext& lane = *lane_;
   const Status status = co_await reader.load_missed_rows(lane.get_reader_pool());
-  if (!status) co_return make_error(lane.report_store_failure(status.error()));
-  co_return Status();
+  if (status) co_return Status();
+  lane.report_store_failure(status.error());
+  // Callers rely on a step being interrupted only by the end of the leadership.
+  if (is_active()) group_->abandon_leadership();
+  while (is_active()) co_await admission_waiters_.wait();
+  co_return make_inactive_error();
 }
 
 void Leadership::trim_cache() {

@@ -44,16 +44,25 @@ ScanPage scan_simulated_rows(const SimulatedRows& rows, const ScanRequest& reque
   return page;
 }
 
+// The rows are in memory, but the corruption of SimulatedDisk::set_read_error applies to them.
+Status check_simulated_checksums(File& file) {
+  const Result<Bytes> result = file.read_at(0, 0);
+  return has_error(result, ErrorCode::kCorruptData) ? make_error(result.error()) : Status();
+}
+
 class SimulatedSnapshot final : public KeyValueSnapshot {
  public:
-  explicit SimulatedSnapshot(std::shared_ptr<const SimulatedRows> rows) : rows_(std::move(rows)) {}
+  SimulatedSnapshot(std::shared_ptr<const SimulatedRows> rows, std::shared_ptr<File> file)
+      : rows_(std::move(rows)), file_(std::move(file)) {}
 
   Result<ScanPage> scan_rows(const ScanRequest& request) override {
+    RETURN_IF_ERROR(check_simulated_checksums(*file_));
     return scan_simulated_rows(*rows_, request);
   }
 
  private:
   std::shared_ptr<const SimulatedRows> rows_;
+  std::shared_ptr<File> file_;
 };
 
 class SimulatedStore final : public KeyValueStore {
@@ -74,12 +83,16 @@ class SimulatedStore final : public KeyValueStore {
       file_size_ = size - decoder.get_remaining_input().size();
     }
     RETURN_IF_ERROR(file_->set_size(file_size_));
+    // A failed sync can leave records only in clean pages.
+    const std::string_view records = content.get_view().substr(0, file_size_);
+    RETURN_IF_ERROR(file_->write_at(0, {&records, 1}));
     RETURN_IF_ERROR(file_->sync_data());
     return disk_.sync_directory("");
   }
 
   Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override {
     if (is_cache_miss(mode)) return make_error(kCacheMissCode);
+    RETURN_IF_ERROR(check_simulated_checksums(*file_));
     const auto row = rows_->find(key);
     if (row == rows_->end()) return std::nullopt;
     return row->second;
@@ -87,11 +100,12 @@ class SimulatedStore final : public KeyValueStore {
 
   Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override {
     if (is_cache_miss(mode)) return make_error(kCacheMissCode);
+    RETURN_IF_ERROR(check_simulated_checksums(*file_));
     return scan_simulated_rows(*rows_, request);
   }
 
   std::shared_ptr<KeyValueSnapshot> create_snapshot() override {
-    return std::make_shared<SimulatedSnapshot>(rows_);
+    return std::make_shared<SimulatedSnapshot>(rows_, file_);
   }
 
   std::unique_ptr<KeyValueBatch> create_batch() override { return std::make_unique<Batch>(*this); }

@@ -3,12 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/hash.h"
 #include "base/ids.h"
+#include "runtime/disk_condition.h"
 #include "topology/export.h"
 #include "topology/feature_version.h"
 #include "topology/revocation.h"
@@ -114,6 +116,9 @@ struct ClusterMap {
   friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
 };
 
+// The nodes whose disk is not healthy.
+using UnhealthyDisks = std::map<NodeId, DiskCondition>;
+
 // One lane's current map. Do not keep the reference across a suspension.
 class ClusterMapHolder {
  public:
@@ -122,9 +127,16 @@ class ClusterMapHolder {
   [[nodiscard]] const ClusterMap& get_map() const { return *map_; }
   [[nodiscard]] std::shared_ptr<const ClusterMap> share_map() const { return map_; }
   void set_map(std::shared_ptr<const ClusterMap> map) { map_ = std::move(map); }
+  // A hint from the controller, which is up to two report intervals old.
+  [[nodiscard]] DiskCondition get_disk_condition(NodeId node) const {
+    const auto disk = unhealthy_disks_.find(node);
+    return disk == unhealthy_disks_.end() ? DiskCondition::kHealthy : disk->second;
+  }
+  void set_unhealthy_disks(UnhealthyDisks disks) { unhealthy_disks_ = std::move(disks); }
 
  private:
   std::shared_ptr<const ClusterMap> map_;
+  UnhealthyDisks unhealthy_disks_;
 };
 
 }  // namespace reelfs

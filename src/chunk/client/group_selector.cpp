@@ -21,6 +21,7 @@ bool GroupSelector::is_full(NodeId node, const WriteExclusions& exclusions) {
 bool GroupSelector::is_responsive(NodeId node, const WriteExclusions& exclusions) {
   const WriteTargetState& state = get_state(node);
   return peers_.get_data_channel(node).is_healthy() && state.overdue_call_count == 0 &&
+         peers_.get_disk_condition(node) == DiskCondition::kHealthy &&
          get_loop().get_time() >= state.avoidance_end_time &&
          !exclusions.failed_nodes.contains(node) && !is_full(node, exclusions);
 }

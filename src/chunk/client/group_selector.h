@@ -36,7 +36,7 @@ class GroupSelector {
 
   // The reference stays valid.
   WriteTargetState& get_state(NodeId node) { return states_[node]; }
-  // False if the node is unreachable, slow or full.
+  // False if the node is unreachable or slow, or its disk is not healthy.
   bool is_responsive(NodeId node, const WriteExclusions& exclusions);
 
   // Returns a random group whose members are all responsive, preferring groups with a local member

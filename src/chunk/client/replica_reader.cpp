@@ -106,9 +106,12 @@ std::vector<NodeId> ReplicaReader::order_members(ChunkGroupId group) const {
   if (members.empty()) return members;
   const auto first_index = static_cast<ptrdiff_t>(get_loop().generate_random() % members.size());
   std::ranges::rotate(members, members.begin() + first_index);
-  std::ranges::partition(
-      members, [this](NodeId node) { return peers_.get_data_channel(node).is_healthy(); });
-  if (const auto own = std::ranges::find(members, peers_.get_own_node()); own != members.end()) {
+  const auto preferred_end = std::ranges::partition(members, [this](NodeId node) {
+                               return peers_.get_data_channel(node).is_healthy() &&
+                                      !is_disk_faulty(peers_.get_disk_condition(node));
+                             }).begin();
+  if (const auto own = std::find(members.begin(), preferred_end, peers_.get_own_node());
+      own != preferred_end) {
     std::rotate(members.begin(), own, own + 1);
   }
   return members;

@@ -61,6 +61,7 @@ Task<> CopyRepairer::repair_suspects_forever() {
   while (true) {
     co_await sleep_for(context_.options.poll_period);
     for (const ChunkReference& chunk : context_.store.take_damaged_chunks()) add_suspect(chunk);
+    if (!co_await verify_replacement()) continue;
     ChunkList due_chunks;
     for (const auto& [chunk, retry_time] : suspects_) {
       if (!retry_time || *retry_time <= get_loop().get_time()) due_chunks.push_back(chunk);
@@ -71,6 +72,7 @@ Task<> CopyRepairer::repair_suspects_forever() {
 }
 
 Task<Status> CopyRepairer::examine_suspect(ChunkReference chunk) {
+  if (unreadable_replacement_) co_return make_error(ErrorCode::kIoError);
   if (co_await repair_suspect(chunk)) {
     suspects_.erase(chunk);
   } else {
@@ -97,7 +99,21 @@ Task<bool> CopyRepairer::repair_suspect(ChunkReference chunk) {
   spdlog::warn("the copy of chunk {:x} of inode {} in group {} is damaged: {}", chunk.id.nonce,
                chunk.id.inode, chunk.group,
                status ? "replaced from another member" : describe_error(status.error()));
+  if (status && co_await context_.store.verify_chunk(chunk) == CopyState::kCorrupt) {
+    unreadable_replacement_ = chunk;
+  }
   co_return status.has_value();
+}
+
+Task<bool> CopyRepairer::verify_replacement() {
+  if (!unreadable_replacement_) co_return true;
+  if (co_await context_.store.verify_chunk(*unreadable_replacement_) == CopyState::kCorrupt) {
+    context_.store.get_disk_monitor().record_error(
+        "a chunk is unreadable even after it was written again");
+    co_return false;
+  }
+  unreadable_replacement_.reset();
+  co_return true;
 }
 
 bool CopyRepairer::has_unrepaired_copy(ChunkGroupId group) const {

@@ -30,6 +30,8 @@ class CopyRepairer {
   Task<Status> examine_suspect(ChunkReference chunk);
   // Returns false if the copy is still damaged.
   Task<bool> repair_suspect(ChunkReference chunk);
+  // Returns false, and marks the disk as failing, while unreadable_replacement_ is unreadable.
+  Task<bool> verify_replacement();
 
   const MaintenanceContext& context_;
   ReplicaReader reader_;
@@ -39,6 +41,8 @@ class CopyRepairer {
   TimePoint quiet_time_ = TimePoint::min();
   // The time of the next attempt; none before the first.
   std::map<ChunkReference, std::optional<TimePoint>> suspects_;
+  // A copy that was damaged right after its repair. Further repairs would fail too, so they wait.
+  std::optional<ChunkReference> unreadable_replacement_;
 };
 
 }  // namespace reelfs::chunk

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
 
@@ -56,14 +57,26 @@ class ChunkIndex::Update {
     if (!previous && requires_existence) return false;
     BucketSummary& bucket = edit_bucket(chunk.group, get_bucket(chunk.id));
     if (previous) {
-      bucket.byte_count -= previous->size;
       SegmentSummary& segment = edit_segment(previous->segment);
+      REELFS_CHECK(segment.chunk_count > 0 &&
+                       segment.live_bytes >= previous->size + kHeaderAllowance &&
+                       bucket.byte_count >= previous->size,
+                   "the chunk index omits a chunk of size={} from its summaries: segment={} "
+                   "chunk_count={} live_bytes={} bucket_byte_count={}",
+                   previous->size, previous->segment, segment.chunk_count, segment.live_bytes,
+                   bucket.byte_count);
+      bucket.byte_count -= previous->size;
       segment.live_bytes -= previous->size + kHeaderAllowance;
       --segment.chunk_count;
     }
     if (location != nullptr) {
       bucket.byte_count += location->size;
       SegmentSummary& segment = edit_segment(location->segment);
+      REELFS_CHECK(
+          location->size == chunk.size && location->offset + location->size <= segment.size,
+          "a chunk of size={} does not fit its location: segment={} segment_size={} offset={} "
+          "size={}",
+          chunk.size, location->segment, segment.size, location->offset, location->size);
       segment.live_bytes += location->size + kHeaderAllowance;
       ++segment.chunk_count;
     }
@@ -218,7 +231,11 @@ Result<std::vector<ChunkReference>> ChunkIndex::scan_for_chunks(
 Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
                              const std::vector<bool>& is_relocation) {
   Update update(*this);
-  update.edit_segment(segment).size = batch.end_offset;
+  SegmentSummary& summary = update.edit_segment(segment);
+  REELFS_CHECK(!summary.is_sealed && batch.end_offset > summary.size,
+               "cannot append a batch with end_offset={}: segment={} size={} is_sealed={}",
+               batch.end_offset, segment, summary.size, summary.is_sealed);
+  summary.size = batch.end_offset;
   update.mark_segment_unchecked(segment);
   for (size_t index = 0; index < batch.chunks.size(); ++index) {
     const auto& [chunk, location] = batch.chunks[index];
@@ -260,7 +277,15 @@ Status ChunkIndex::mark_segments_checked(const std::vector<SegmentId>& segments)
   return {};
 }
 
+void ChunkIndex::assert_segment_empty(SegmentId segment) {
+  const SegmentSummary summary = get_segment(segment);
+  REELFS_CHECK(summary.chunk_count == 0 && summary.live_bytes == 0,
+               "cannot discard segment={} with chunk_count={} live_bytes={}", segment,
+               summary.chunk_count, summary.live_bytes);
+}
+
 Status ChunkIndex::erase_segments(const std::vector<SegmentId>& segments) {
+  for (const SegmentId segment : segments) assert_segment_empty(segment);
   const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
   for (const SegmentId segment : segments) batch->erase_row(make_segment_key(segment));
   RETURN_IF_ERROR(batch->commit_writes());

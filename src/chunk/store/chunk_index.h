@@ -59,6 +59,8 @@ class ChunkIndex {
   Status mark_segments_checked(const std::vector<SegmentId>& segments);
   Status flush_to_disk();
 
+  // Aborts the process if `segment` has a live chunk.
+  void assert_segment_empty(SegmentId segment);
   [[nodiscard]] SegmentSummary get_segment(SegmentId segment);
   [[nodiscard]] std::map<SegmentId, SegmentSummary> get_segments();
   // Omits open segments, and includes erased ones.

@@ -7,21 +7,41 @@
 namespace reelfs::chunk {
 namespace {
 
+Status rewrite_range(File& file, uint64_t offset, const Bytes& content) {
+  const std::string_view buffer = content.get_view();
+  return file.write_at(offset, {&buffer, 1});
+}
+
+// Removes the torn chunks from `batch`, which starts at `offset`, and makes the others durable.
+// After a failed write-back the page cache holds them in pages that it considers clean, so another
+// fdatasync alone would not write them.
+Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch) {
+  const uint64_t header_end =
+      batch.chunks.empty() ? batch.end_offset : batch.chunks.front().location.offset;
+  ASSIGN_OR_RETURN(const Bytes header, file.read_at(offset, header_end - offset));
+  RETURN_IF_ERROR(rewrite_range(file, offset, header));
+  for (LocatedChunk& entry : std::exchange(batch.chunks, {})) {
+    const Result<Bytes> data = read_verified_range(file, entry.location, 0, entry.location.size);
+    if (!data) {
+      record_coverage("chunk.torn_batch");
+      continue;
+    }
+    if (!is_bug_planted("chunk.trust_clean_pages"))
+      RETURN_IF_ERROR(rewrite_range(file, entry.location.offset, *data));
+    batch.chunks.push_back(std::move(entry));
+  }
+  return file.sync_data();
+}
+
 // A batch is written after its predecessor is durable, so only the last one can be torn.
 Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
-  // After a process crash the last batch may be only in the page cache.
-  RETURN_IF_ERROR(file.sync_data());
   ASSIGN_OR_RETURN(std::optional<StoredBatch> batch,
                    read_batch(file, segment, index.get_segment(segment).size));
   while (batch) {
     ASSIGN_OR_RETURN(std::optional<StoredBatch> next_batch,
                      read_batch(file, segment, batch->end_offset));
-    const auto is_torn = [&](const LocatedChunk& entry) {
-      return !read_verified_range(file, entry.location, 0, entry.location.size);
-    };
-    if (!next_batch && std::erase_if(batch->chunks, is_torn) > 0) {
-      record_coverage("chunk.torn_batch");
-    }
+    if (!next_batch)
+      RETURN_IF_ERROR(recover_last_batch(file, index.get_segment(segment).size, *batch));
     RETURN_IF_ERROR(index.add_batch(segment, *batch));
     batch = std::move(next_batch);
   }

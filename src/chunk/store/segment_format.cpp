@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
 #include "runtime/test_hooks.h"
@@ -93,6 +94,10 @@ Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uin
 
 Result<Bytes> read_verified_range(File& file, const ChunkLocation& location, uint32_t offset,
                                   uint32_t length) {
+  REELFS_CHECK(location.checksums.size() == count_blocks(location.size) &&
+                   uint64_t{offset} + length <= location.size,
+               "cannot verify offset={} length={} of a chunk with size={} checksum_count={}",
+               offset, length, location.size, location.checksums.size());
   const uint32_t first_block = offset / kBlockSize;
   const uint32_t begin = first_block * kBlockSize;
   const uint32_t end = std::min(count_blocks(offset + length) * kBlockSize, location.size);

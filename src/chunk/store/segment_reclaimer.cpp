@@ -66,6 +66,7 @@ Result<std::vector<SegmentId>> SegmentReclaimer::prepare_empty_segments() {
 }
 
 Result<bool> SegmentReclaimer::shrink_segment(SegmentId segment) {
+  index_.assert_segment_empty(segment);
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
   ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
   const uint64_t step_bytes = options_.removal_step_bytes;
@@ -78,6 +79,7 @@ Result<bool> SegmentReclaimer::shrink_segment(SegmentId segment) {
 Status SegmentReclaimer::remove_segments(const std::vector<SegmentId>& segments) {
   if (!segments.empty()) {
     record_coverage("chunk.segment_removed");
+    for (const SegmentId segment : segments) index_.assert_segment_empty(segment);
     RETURN_IF_ERROR(files_.remove_segments(segments));
     RETURN_IF_ERROR(index_.erase_segments(segments));
   }

@@ -11,7 +11,7 @@ namespace {
 constexpr TickCount kHealthyCampaignTicks = 2 * kElectionTicks;
 // The times in which a leader tries a transfer, which is faster than an election.
 constexpr TickCount kStalledTransferTicks = 2 * kTransferTicks;
-constexpr TickCount kAbandonedTransferTicks = 5;
+constexpr TickCount kAbandonedLeadershipTicks = 5;
 
 }  // namespace
 
@@ -23,7 +23,7 @@ void LeadershipPolicy::advance_tick(DiskCondition condition) {
   core_.set_can_lead(condition == DiskCondition::kHealthy ||
                      (!is_stalled && leaderless_ticks_ >= kHealthyCampaignTicks));
   if (core_.get_leader() == nullptr) return;
-  if (abandoned_ticks_ >= kAbandonedTransferTicks ||
+  if (abandoned_ticks_ >= kAbandonedLeadershipTicks ||
       (stalled_ticks_ >= kStalledTransferTicks && is_quorum_ahead_of_leader())) {
     record_coverage("raft.step_down_without_successor");
     core_.step_down();

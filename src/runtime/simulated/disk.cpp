@@ -20,11 +20,16 @@ UnsyncedDataFate draw_unsynced_data_fate(Random& random) {
 
 class SimulatedDisk::OpenFile final : public File {
  public:
-  OpenFile(SimulatedDisk& disk, std::shared_ptr<FileContent> content)
-      : disk_(disk), content_(std::move(content)) {}
+  OpenFile(SimulatedDisk& disk, std::shared_ptr<FileContent> content, std::string path)
+      : disk_(disk), content_(std::move(content)), path_(std::move(path)) {}
 
   Result<Bytes> read_at(uint64_t offset, size_t length) override {
     RETURN_IF_ERROR(disk_.check_online());
+    if (disk_.read_error_ && path_.starts_with(disk_.unreadable_path_prefix_)) {
+      const Error error{*disk_.read_error_, fmt::format("simulated read error in '{}'", path_)};
+      if (error.code == ErrorCode::kIoError) disk_.monitor_->record_error(error.message);
+      return make_error(error);
+    }
     return Bytes(content_->read_bytes(offset, length));
   }
   Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
@@ -39,7 +44,11 @@ class SimulatedDisk::OpenFile final : public File {
   Status sync_data() override {
     RETURN_IF_ERROR(disk_.begin_sync());
     if (std::exchange(disk_.is_next_sync_failing_, false)) {
-      content_->discard_cache(draw_unsynced_data_fate(disk_.random_), disk_.random_);
+      if (disk_.random_.generate_bool()) {
+        content_->mark_pages_clean();
+      } else {
+        content_->discard_cache(draw_unsynced_data_fate(disk_.random_), disk_.random_);
+      }
       disk_.used_bytes_.reset();
       return make_error(ErrorCode::kIoError, "simulated fdatasync failure");
     }
@@ -59,6 +68,7 @@ class SimulatedDisk::OpenFile final : public File {
  private:
   SimulatedDisk& disk_;
   std::shared_ptr<FileContent> content_;
+  std::string path_;
 };
 
 Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path, OpenMode mode) {
@@ -67,7 +77,7 @@ Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path, 
     change_entries({.added_path = path, .content = std::make_shared<FileContent>()});
   }
   ASSIGN_OR_RETURN(auto content, find_file(path));
-  return std::make_shared<OpenFile>(*this, std::move(content));
+  return std::make_shared<OpenFile>(*this, std::move(content), path);
 }
 
 Status SimulatedDisk::remove_file(const std::string& path) {

@@ -37,8 +37,13 @@ class SimulatedDisk final : public Disk {
   // Growth beyond `total_bytes` fails with kNoSpace.
   void set_capacity(uint64_t total_bytes) { capacity_ = total_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
-  // The next sync_data fails and tears the data that it should have synced.
+  // The next sync_data fails, and either tears its data or leaves it only in clean pages.
   void set_next_sync_failing(bool is_failing) { is_next_sync_failing_ = is_failing; }
+  // Reads of the files whose path starts with `path_prefix` fail with `code`, if it is set.
+  void set_read_error(std::optional<ErrorCode> code, std::string path_prefix = "") {
+    read_error_ = code;
+    unreadable_path_prefix_ = std::move(path_prefix);
+  }
   // Calls `callback` once, at the start of the next sync_data or sync_directory.
   void call_before_next_sync(Callback callback) { before_next_sync_ = std::move(callback); }
   // While offline, every call fails and has no effect.
@@ -86,6 +91,8 @@ class SimulatedDisk final : public Disk {
   mutable std::optional<uint64_t> used_bytes_;
   uint64_t sync_count_ = 0;
   bool is_next_sync_failing_ = false;
+  std::optional<ErrorCode> read_error_;
+  std::string unreadable_path_prefix_;
   bool is_offline_ = false;
   Callback before_next_sync_;
 };

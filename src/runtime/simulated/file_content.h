@@ -22,6 +22,8 @@ class FileContent {
   void write_bytes(uint64_t offset, std::string_view data);
   void set_size(uint64_t size);
   void sync_content();
+  // The effect of a failed write-back on ext4: the cache keeps pages that the device lacks.
+  void mark_pages_clean() { dirty_page_indexes_.clear(); }
   // With kTorn, each sector and the size take their old or their new value.
   void discard_cache(UnsyncedDataFate fate, Random& random);
 

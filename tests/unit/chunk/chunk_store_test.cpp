@@ -85,6 +85,21 @@ class ChunkStoreTest : public SimulatedTest {
     }
     ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
   }
+  // Returns how many chunks were intact after a failed sync and a restart, but not on the device.
+  size_t count_false_copies_after_failed_syncs() {
+    size_t false_copy_count = 0;
+    for (int round = 0; round < 20; ++round) {
+      const ChunkReference chunk = make_chunk(20'000);
+      disk_.set_next_sync_failing(true);
+      start_on_loop(get_store_loop(), write_content(chunk));
+      simulator_.run_for(1s);
+      start_store();
+      const bool is_counted = run_task(store_->verify_chunk(chunk)) == CopyState::kIntact;
+      restart_after_power_loss(UnsyncedDataFate::kLost);
+      if (is_counted && !read_content(chunk)) ++false_copy_count;
+    }
+    return false_copy_count;
+  }
 
   StoreOptions options_{.segment_bytes = 100'000};
   SimulatedHost& host_ = simulator_.create_host("node0");
@@ -180,6 +195,23 @@ TEST_F(ChunkStoreTest, FailedSyncEndsTheProcessWithoutAcknowledging) {
   EXPECT_THAT(host_.get_latest_process().get_exit_message(), testing::HasSubstr("fdatasync"));
 }
 
+TEST_F(ChunkStoreTest, ChunkRecoveredAfterAFailedWriteBackIsOnTheDevice) {
+  EXPECT_EQ(count_false_copies_after_failed_syncs(), 0);
+  simulator_.get_hooks().plant_bug("chunk.trust_clean_pages");
+  EXPECT_GT(count_false_copies_after_failed_syncs(), 0);
+}
+
+TEST_F(ChunkStoreTest, IndexAssertsItsInvariants) {
+  const ChunkReference chunk = write_chunks(1, 100).front();
+  restart_after_power_loss();
+  ChunkIndex index(*index_store_);
+  EXPECT_DEATH(static_cast<void>(index.erase_chunks({&chunk, 1})), "omits a chunk of size=100");
+  ASSERT_TRUE(is_ok(index.load_summaries()));
+  EXPECT_DEATH(static_cast<void>(index.erase_segments({SegmentId(1)})), "chunk_count=1");
+  EXPECT_DEATH(static_cast<void>(index.add_batch(SegmentId(1), {.end_offset = 9000})),
+               "is_sealed=true");
+}
+
 TEST_F(ChunkStoreTest, DamageAffectsOnlyReadsOfItsBlock) {
   const ChunkReference chunk = write_chunks(1, 3 * kBlockSize).front();
   ASSERT_TRUE(corrupt_content(disk_, get_content(chunk), kBlockSize + 5));
@@ -249,11 +281,25 @@ TEST_F(ChunkStoreTest, SegmentOfTinyLiveChunksIsNotSparse) {
   EXPECT_TRUE(run_task(store_->reclaim_segments())->empty());
 }
 
-TEST_F(ChunkStoreTest, RelocationKeepsDamageDetectable) {
-  const ChunkReference chunk = keep_every_nth(write_chunks(4, 9000), 4).front();
+TEST_F(ChunkStoreTest, RelocationReportsADamagedCopyAndDoesNotMoveIt) {
+  const ChunkReference chunk = write_chunks(1, 9000).front();
   ASSERT_TRUE(corrupt_content(disk_, get_content(chunk), 100));
-  compact_segments();
+  const uint64_t segment_bytes = store_->get_usage().segment_bytes;
+  EXPECT_TRUE(has_error(run_task(store_->relocate_chunk(chunk)), ErrorCode::kCorruptData));
+  EXPECT_EQ(store_->take_damaged_chunks(), std::vector{chunk});
+  EXPECT_EQ(store_->get_usage().segment_bytes, segment_bytes);
   EXPECT_EQ(run_task(store_->verify_chunk(chunk)), CopyState::kCorrupt);
+}
+
+TEST_F(ChunkStoreTest, RelocationDoesNotReplaceARepairedCopy) {
+  for (const ChunkReference& chunk : write_chunks(10, 1000)) {
+    ASSERT_TRUE(corrupt_content(disk_, get_content(chunk), 100));
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(store_->relocate_chunk(chunk));
+    tasks.push_back(write_content(chunk));
+    ASSERT_TRUE(is_ok(run_task(wait_for_all(std::move(tasks))).back()));
+    expect_intact({chunk});
+  }
 }
 
 TEST_F(ChunkStoreTest, RelocationDoesNotResurrectADeletedChunk) {
