@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/disk_monitor.h"
 #include "runtime/simulated/loop.h"
 #include "runtime/worker_pool.h"
 
