@@ -28,6 +28,10 @@ Result<Attributes> answer_lookup(const Credentials& credentials, const CachedLoo
   return *cached.attributes;
 }
 
+bool is_directory(const Result<Attributes>& attributes) {
+  return attributes && attributes->type == FileType::kDirectory;
+}
+
 Status check_inode_access(const Credentials& credentials, const Attributes& attributes,
                           uint8_t access_mask) {
   return check_access(credentials, get_permissions(attributes), attributes.type, access_mask);
@@ -52,11 +56,18 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
     co_await prepare_lookup(request, detail);
     cached = find_entry(request.entry, detail);
   }
-  if (cached) co_return answer_lookup(request.credentials, *cached);
+  if (cached) {
+    Result<Attributes> answer = answer_lookup(request.credentials, *cached);
+    if (detail != LookupDetail::kDirectoryPermissions || !is_directory(answer)) co_return answer;
+    if (const auto permissions = co_await get_directory_permissions(answer->inode)) {
+      set_permissions(*answer, *permissions);
+      co_return answer;
+    }
+  }
   const LeaseTick tick = begin_read();
   const LeaseTick path_tick = paths_.get_leases().get_tick();
   Result<Attributes> reply = co_await client_.call(route_, request);
-  if (detail == LookupDetail::kDirectoryIdentity)
+  if (detail != LookupDetail::kCurrentAttributes)
     paths_.store_entry(request.entry, reply, path_tick);
   if (reply.has_value() || has_error(reply, ErrorCode::kNotFound)) {
     store_entry(request.entry, reply.has_value() ? &*reply : nullptr, tick);
@@ -74,7 +85,7 @@ Task<> MetadataCache::prepare_lookup(const LookupRequest& request, LookupDetail 
     const InodeId inode = needs_inode(*entry, detail) ? entry->inode : InodeId();
     co_await leases_.acquire_lease(name.directory);
     co_await revalidate_inode(inode);
-  } else if (detail == LookupDetail::kDirectoryIdentity && paths_.contains_entry(name)) {
+  } else if (detail != LookupDetail::kCurrentAttributes && paths_.contains_entry(name)) {
     co_await paths_.get_leases().acquire_lease(name.directory);
   } else if (auto page =
                  prefetches_.record_miss(request, leases_.find_lease(name.directory) != nullptr)) {
@@ -89,7 +100,12 @@ std::optional<Result<Attributes>> MetadataCache::find_entry_without_groups(
   const auto cached = find_entry(request.entry, LookupDetail::kDirectoryIdentity);
   if (!cached || depends_on_groups(request.credentials, cached->permissions, kAccessExecute))
     return std::nullopt;
-  return answer_lookup(request.credentials, *cached);
+  Result<Attributes> answer = answer_lookup(request.credentials, *cached);
+  if (!is_directory(answer)) return answer;
+  const std::optional<Permissions> permissions = find_directory_permissions(answer->inode);
+  if (!permissions) return std::nullopt;
+  set_permissions(*answer, *permissions);
+  return answer;
 }
 
 Task<Result<Attributes>> MetadataCache::get_attributes(InodeId inode) {
@@ -102,6 +118,28 @@ Task<Result<Attributes>> MetadataCache::get_attributes(InodeId inode) {
     leases_.record_miss(get_covering_directory(*reply), inode.value);
   }
   co_return reply;
+}
+
+bool MetadataCache::has_attributes(InodeId inode) {
+  const CachedInode* cached = find_inode(inode);
+  return cached != nullptr && !cached->attributes.has_partial_times;
+}
+
+Task<Result<Permissions>> MetadataCache::get_directory_permissions(InodeId directory) {
+  if (is_enabled_) {
+    if (!find_directory_permissions(directory) && leases_.find_lease(directory) != nullptr)
+      co_await leases_.acquire_lease(directory);
+    LeaseSet& path_leases = paths_.get_leases();
+    if (!find_directory_permissions(directory) &&
+        (path_leases.find_lease(directory) != nullptr ||
+         path_leases.record_miss(directory, directory.value))) {
+      co_await path_leases.acquire_lease(directory);
+    }
+    if (const auto permissions = find_directory_permissions(directory)) co_return *permissions;
+  }
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await client_.call(route_, GetAttributesRequest{directory}));
+  co_return get_permissions(attributes);
 }
 
 Task<Result<rpc::Empty>> MetadataCache::check_access(CheckAccessRequest request) {

@@ -17,7 +17,8 @@ namespace reelfs::client {
 
 // Whether a lookup that finds a directory must return its current attributes. A path walk needs
 // only the inode, which the parent's lease covers also while the directory itself keeps changing.
-enum class LookupDetail : uint8_t { kCurrentAttributes, kDirectoryIdentity };
+// kDirectoryPermissions adds the current mode and owners to that.
+enum class LookupDetail : uint8_t { kCurrentAttributes, kDirectoryPermissions, kDirectoryIdentity };
 
 // Answers one session's reads from memory while it holds the lease that covers them, and sends the
 // other reads to the cluster. Either way they are linearizable.
@@ -26,10 +27,13 @@ class MetadataCache {
   MetadataCache(Client& client, Route& route);
 
   Task<Result<Attributes>> lookup_entry(LookupRequest request, LookupDetail detail);
-  // Answers a lookup with kDirectoryIdentity if that needs neither the cluster nor the
+  // Answers a lookup with kDirectoryPermissions if that needs neither the cluster nor the
   // supplementary groups, which `request` may omit.
   std::optional<Result<Attributes>> find_entry_without_groups(const LookupRequest& request);
   Task<Result<Attributes>> get_attributes(InodeId inode);
+  // True if get_attributes would send no request now.
+  bool has_attributes(InodeId inode);
+  Task<Result<Permissions>> get_directory_permissions(InodeId directory);
   Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
   Task<Result<std::string>> read_symlink(InodeId inode);
   Task<Result<OpenResponse>> open_file(OpenRequest request);

@@ -83,6 +83,17 @@ Task<Result<Attributes>> Session::get_attributes(InodeId inode) {
   co_return merge_local_state(co_await cache_.get_attributes(inode));
 }
 
+std::optional<Attributes> Session::find_open_attributes(InodeId inode) const {
+  const std::shared_ptr<OpenInode> held = find_open_inode(inode);
+  if (!held) return std::nullopt;
+  return held->get_merged_attributes();
+}
+
+Task<Result<Permissions>> Session::get_directory_permissions(InodeId directory) {
+  CO_RETURN_IF_ERROR(check_not_ended());
+  co_return co_await cache_.get_directory_permissions(directory);
+}
+
 Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
   co_await flush_inode(request.inode);
   co_return merge_local_state(co_await call(std::move(request)));

@@ -46,6 +46,12 @@ class Session {
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
   // The size includes this session's buffered writes; the times do not.
   Task<Result<Attributes>> get_attributes(InodeId inode);
+  // True if get_attributes would send no request now.
+  bool has_cached_attributes(InodeId inode) { return cache_.has_attributes(inode); }
+  // Returns the newest attributes that the session has seen of a file that it holds open.
+  [[nodiscard]] std::optional<Attributes> find_open_attributes(InodeId inode) const;
+  // Unlike get_attributes, this is answered from the cache while files are added and removed.
+  Task<Result<Permissions>> get_directory_permissions(InodeId directory);
   // Flushes the inode's buffered writes first.
   Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
   Task<Result<Attributes>> create_directory(Credentials credentials, EntryName entry,

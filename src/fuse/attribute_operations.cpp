@@ -1,8 +1,8 @@
 // The FUSE operations on attributes, extended attributes and the whole file system.
 #include <sys/xattr.h>
-#include <unistd.h>
 
 #include "fuse/conversions.h"
+#include "fuse/directory_attributes.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
 #include "fuse/size_refresh.h"
@@ -28,8 +28,28 @@ Status reply_with_value(Request& request, std::string_view value, size_t capacit
   return {};
 }
 
+// The kernel follows a create with a permission check for no rights, which needs no round trip.
+std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId id) {
+  KernelNode& node = request.get_state().nodes.get_node(id);
+  if (node.creating_thread == 0 || node.creating_thread != request.get_thread_id())
+    return std::nullopt;
+  node.creating_thread = 0;
+  return request.get_session()->find_open_attributes(node.inode);
+}
+
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
+  if (request.get_state().nodes.get_node(node).directory) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await read_directory_attributes(request, node));
+    request.reply_with_attributes(attributes);
+    co_return Status();
+  }
+  if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
+    co_await announce_file_size(request.get_state(), *attributes);
+    request.reply_with_attributes(*attributes);
+    co_return Status();
+  }
   client::Session& session = *request.get_session();
   const InodeId inode = request.get_inode(node);
   // git and rsync rely on a modification time that does not change again without a new write.
@@ -66,13 +86,6 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
   }
 
   request.reply_with_attributes(attributes);
-  co_return Status();
-}
-
-Task<Status> serve_check_access(Request& request, KernelNodeId node, int mask) {
-  CO_RETURN_IF_ERROR(co_await request.get_session()->check_access(
-      request.read_credentials(), request.get_inode(node),
-      static_cast<uint8_t>(mask & (R_OK | W_OK | X_OK))));
   co_return Status();
 }
 
@@ -132,9 +145,6 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     dispatch_request(handle, serve_set_attributes, KernelNodeId(node),
                      convert_to_changes(*values, field_mask),
                      file != nullptr ? std::optional(HandleId(file->fh)) : std::nullopt);
-  };
-  operations.access = [](fuse_req_t handle, fuse_ino_t node, int mask) {
-    dispatch_request(handle, serve_check_access, KernelNodeId(node), mask);
   };
   operations.getxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, size_t capacity) {
     dispatch_request(handle, serve_get_extended_attribute, KernelNodeId(node), std::string(name),

@@ -71,9 +71,9 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
 
   // The kernel's buffer is at least a page, so these two entries fit.
   ListingReply reply(request, capacity);
-  const KernelNode& directory = request.get_state().nodes.get_node(node);
+  const KernelDirectory& directory = request.get_state().nodes.get_directory(node);
   if (offset < kOffsetAfterSelf) {
-    reply.add_entry(make_dot_entry(".", directory.inode, kOffsetAfterSelf));
+    reply.add_entry(make_dot_entry(".", directory.attributes.inode, kOffsetAfterSelf));
   }
   if (offset < kOffsetAfterParent) {
     reply.add_entry(make_dot_entry("..", directory.parent_inode, kOffsetAfterParent));

@@ -99,6 +99,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   co_await announce_file_size(request.get_state(), (*file)->get_opened_attributes());
   const fuse_entry_param entry = request.register_entry(name, (*file)->get_opened_attributes());
   const KernelNodeId node(entry.ino);
+  request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));

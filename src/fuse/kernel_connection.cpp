@@ -96,7 +96,7 @@ Status KernelConnection::mount_device(const std::string& mount_point, fuse_lowle
     fuse_reply_none(handle);
   };
   std::string program_name = "reelfs";
-  std::string mount_options = "-ofsname=reelfs,subtype=reelfs,noatime";
+  std::string mount_options = "-ofsname=reelfs,subtype=reelfs,noatime,default_permissions";
   if (geteuid() == 0) mount_options += ",allow_other";
   for (const std::string& flag : state_.options.kernel_flags) mount_options += "," + flag;
   std::array argument_values = {program_name.data(), mount_options.data()};

@@ -68,8 +68,8 @@ void LookupHistory::record_request(const char* request) {
   fuse_in_header header = {};
   std::memcpy(&header, request, sizeof(header));
   // Auditing and security modules read extended attributes during a walk.
-  if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_READLINK ||
-      header.opcode == FUSE_GETXATTR) {
+  if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
+      header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR) {
     return;
   }
   if (ThreadState* thread = find_thread(static_cast<pid_t>(header.pid))) thread->retry.reset();

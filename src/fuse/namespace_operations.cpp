@@ -4,10 +4,8 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
-#include "fuse/link_protection.h"
 #include "fuse/publication.h"
 #include "fuse/size_refresh.h"
-#include "fuse/special_file_access.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/permissions.h"
 
@@ -25,20 +23,17 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
 }
 
 // The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
+// The permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   client::Session& session = *request.get_session();
   auto reply =
       session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name));
   if (!reply) {
     reply = co_await session.lookup_entry(request.read_credentials(), request.get_entry(name),
-                                          client::LookupDetail::kDirectoryIdentity);
+                                          client::LookupDetail::kDirectoryPermissions);
   }
   Result<Attributes>& attributes = *reply;
   if (attributes) {
-    if (attributes->type == FileType::kFifo || attributes->type == FileType::kSocket) {
-      CO_RETURN_IF_ERROR(co_await check_special_file_access(
-          request.get_thread_id(), request.read_credentials(), *attributes));
-    }
     if (co_await request.get_state().lookups.record_lookup(request.get_thread_id(), name,
                                                            *attributes)) {
       request.reply_with_alias(name, *attributes);
@@ -66,13 +61,10 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
   CO_RETURN_IF_ERROR(co_await commit_before_link(request, node));
-  const Credentials credentials = request.read_credentials();
-  CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await check_link_protection(
-      *request.get_session(), credentials, request.get_inode(node))));
   co_return co_await reply_with_found_entry(
       request, name,
-      co_await request.get_session()->link_inode(credentials, request.get_inode(node),
-                                                 request.get_entry(name)));
+      co_await request.get_session()->link_inode(request.read_credentials(),
+                                                 request.get_inode(node), request.get_entry(name)));
 }
 
 Task<Status> request_retry(Request& request, KernelName name) {

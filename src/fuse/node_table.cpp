@@ -13,18 +13,29 @@ void erase_if_mapped_to(Index& index, const Key& key, KernelNodeId id) {
   if (position != index.end() && position->second == id) index.erase(position);
 }
 
+void record_attributes(KernelNode& node, const Attributes& attributes) {
+  node.inode = attributes.inode;
+  if (attributes.type != FileType::kDirectory) return;
+  if (!node.directory) node.directory = std::make_unique<KernelDirectory>();
+  node.directory->attributes = attributes;
+}
+
 }  // namespace
 
-NodeTable::NodeTable() { nodes_[kRootNode.value].inode = kRootInode; }
+NodeTable::NodeTable() {
+  record_attributes(nodes_[kRootNode.value],
+                    {.inode = kRootInode, .type = FileType::kDirectory, .link_count = 1});
+}
 
-KernelNodeId NodeTable::add_lookup(const KernelName& name, InodeId inode, FileType type) {
-  const bool is_directory = type == FileType::kDirectory;
+KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& attributes) {
+  const bool is_directory = attributes.type == FileType::kDirectory;
   const auto [position, is_new] = ids_by_identity_.try_emplace(
-      IdentityKey(is_directory ? name.parent : KernelNodeId(), inode), last_id_.get_next());
+      IdentityKey(is_directory ? name.parent : KernelNodeId(), attributes.inode),
+      last_id_.get_next());
   const KernelNodeId id = position->second;
   if (is_new) last_id_ = id;
   KernelNode& node = nodes_[id.value];
-  node.inode = inode;
+  record_attributes(node, attributes);
   ++node.lookup_count;
   if (is_directory && (is_new || find_directory(name) != id)) attach_directory(id, name);
   // A directory had this name. A rename of the file must not move that directory's node.
@@ -32,11 +43,13 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, InodeId inode, FileTy
   return id;
 }
 
-KernelNodeId NodeTable::add_alias(const KernelName& name, InodeId inode) {
+KernelNodeId NodeTable::add_alias(const KernelName& name, const Attributes& attributes) {
   directories_by_name_.erase(NameKey(name.parent, name.name));
   last_id_ = last_id_.get_next();
-  nodes_[last_id_.value] = {
-      .inode = inode, .lookup_count = 1, .parent_inode = get_node(name.parent).inode};
+  KernelNode& node = nodes_[last_id_.value];
+  node.lookup_count = 1;
+  record_attributes(node, attributes);
+  if (node.directory) node.directory->parent_inode = get_node(name.parent).inode;
   return last_id_;
 }
 
@@ -90,17 +103,17 @@ std::optional<KernelNodeId> NodeTable::find_moved_node(const ResolvedName& entry
 void NodeTable::attach_directory(KernelNodeId id, const KernelName& name) {
   KernelNode& node = get_node(id);
   remove_from_indexes(id, node);
-  node.location = name;
-  node.parent_inode = get_node(name.parent).inode;
+  node.directory->location = name;
+  node.directory->parent_inode = get_node(name.parent).inode;
   ids_by_identity_[IdentityKey(name.parent, node.inode)] = id;
   directories_by_name_[NameKey(name.parent, name.name)] = id;
 }
 
 void NodeTable::remove_from_indexes(KernelNodeId id, const KernelNode& node) {
-  const KernelNodeId parent = node.location ? node.location->parent : KernelNodeId();
+  const KernelNodeId parent = node.directory ? node.directory->location.parent : KernelNodeId();
   erase_if_mapped_to(ids_by_identity_, IdentityKey(parent, node.inode), id);
-  if (node.location) {
-    erase_if_mapped_to(directories_by_name_, NameKey(parent, node.location->name), id);
+  if (node.directory) {
+    erase_if_mapped_to(directories_by_name_, NameKey(parent, node.directory->location.name), id);
   }
 }
 

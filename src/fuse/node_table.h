@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -39,12 +40,21 @@ struct ResolvedName {
   std::optional<InodeId> directory;
 };
 
+struct KernelDirectory {
+  // Where the kernel has attached the node. Unused for the root.
+  KernelName location;
+  InodeId parent_inode = kRootInode;
+  // The last ones that the kernel was told.
+  Attributes attributes;
+};
+
 struct KernelNode {
   InodeId inode;
   uint64_t lookup_count = 0;
-  // Directories other than the root: where the kernel has attached the node.
-  std::optional<KernelName> location;
-  InodeId parent_inode = kRootInode;
+  // The thread whose next request is the permission check that follows its create, or 0.
+  pid_t creating_thread = 0;
+  // Null for other types.
+  std::unique_ptr<KernelDirectory> directory;
   std::optional<LinkObservation> link_observation;
   PageCacheState page_cache;
   KernelFileSize file_size;
@@ -58,9 +68,9 @@ class NodeTable {
   NodeTable();
 
   // Counts one reply that tells the kernel that `name` refers to `inode`.
-  KernelNodeId add_lookup(const KernelName& name, InodeId inode, FileType type);
+  KernelNodeId add_lookup(const KernelName& name, const Attributes& attributes);
   // Counts one reply with a new node, which no later lookup returns.
-  KernelNodeId add_alias(const KernelName& name, InodeId inode);
+  KernelNodeId add_alias(const KernelName& name, const Attributes& attributes);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
   // Mirrors a rename that the kernel has made itself, so that the moved directories keep their
   // nodes. An unknown directory is taken from the last lookup of its name by any thread.
@@ -68,6 +78,7 @@ class NodeTable {
 
   // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
   [[nodiscard]] KernelNode& get_node(KernelNodeId id);
+  [[nodiscard]] KernelDirectory& get_directory(KernelNodeId id) { return *get_node(id).directory; }
   [[nodiscard]] KernelNode* find_node(KernelNodeId id);
   // Returns the node of `inode`, which is not a directory, while the kernel knows it.
   [[nodiscard]] std::optional<KernelNodeId> find_file(InodeId inode) const;

@@ -53,7 +53,7 @@ fuse_entry_param Request::register_entry(const KernelName& name,
   const bool is_stable = get_cache_seconds() > 0 &&
                          session_->get_cache().is_entry_stable(get_entry(name), attributes.inode);
   const fuse_entry_param entry{
-      .ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
+      .ino = state_.nodes.add_lookup(name, attributes).value,
       .attr = convert_to_stat(stable != nullptr ? *stable : attributes),
       .attr_timeout = stable != nullptr ? get_cache_seconds() : 0,
       .entry_timeout = is_stable && (attributes.type == FileType::kDirectory ||
@@ -75,12 +75,12 @@ void Request::reply_with_entry(const KernelName& name, const Attributes& attribu
 }
 
 void Request::reply_with_alias(const KernelName& name, const Attributes& attributes) {
-  send_entry({.ino = state_.nodes.add_alias(name, attributes.inode).value,
-              .attr = convert_to_stat(attributes)});
+  send_entry(
+      {.ino = state_.nodes.add_alias(name, attributes).value, .attr = convert_to_stat(attributes)});
 }
 
 void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes) {
-  send_entry({.ino = state_.nodes.add_lookup(name, attributes.inode, attributes.type).value,
+  send_entry({.ino = state_.nodes.add_lookup(name, attributes).value,
               .attr = convert_to_stat(attributes)});
 }
 

@@ -27,6 +27,12 @@ inline Permissions get_permissions(const Attributes& attributes) {
   return {attributes.mode, attributes.user, attributes.group};
 }
 
+inline void set_permissions(Attributes& attributes, const Permissions& permissions) {
+  attributes.mode = permissions.mode;
+  attributes.user = permissions.user;
+  attributes.group = permissions.group;
+}
+
 [[nodiscard]] bool is_group_member(const Credentials& credentials, GroupId group);
 // True for the owner and for root.
 [[nodiscard]] bool has_owner_rights(const Credentials& credentials, UserId owner);

@@ -78,11 +78,11 @@ TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
     for name in first second; do
       ./reelfs mount --config client.toml $name 2>&1 | diff /dev/null -
     done
-    # The daemon reads the caller's supplementary groups and system call in /proc.
+    # The daemon reads the caller's supplementary groups in /proc.
     touch first/group/file
     if touch first/file; then exit 1; fi
     mkfifo -m 0 first/group/fifo
-    if (: <>first/group/fifo); then test "$(cat /proc/sys/kernel/yama/ptrace_scope)" -gt 0; fi
+    if (: <>first/group/fifo); then exit 1; fi
     # The lock fails unless the daemon lowers the kernel's size through its own mount point.
     printf 0123456789 >first/group/file
     exec 3<first/group/file

@@ -1,6 +1,7 @@
 // Calls on a directory's path, while another mount changes what that path refers to. The kernel
 // repeats a call only once after ESTALE, so the mount must not depend on a second repetition.
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <deque>
 #include <functional>
@@ -80,7 +81,10 @@ TEST_F(ReplacedDirectoryTest, RemovedDirectoryAcceptsAttributeChangesUntilItIsRe
   ASSERT_EQ(rename_path(remote_root_, "p/y", "p/x"), 0);
   const std::set results = {get_error_number(fchmod(directory.get_value(), 0700)),
                             get_error_number(futimens(directory.get_value(), nullptr))};
-  if (struct stat attributes = {}; fstat(directory.get_value(), &attributes) == 0) {
+  struct stat attributes = {};
+  ASSERT_EQ(fstat(directory.get_value(), &attributes), 0);
+  const bool is_reclaimed = flistxattr(directory.get_value(), nullptr, 0) < 0;
+  if (!is_reclaimed) {
     EXPECT_EQ(results, std::set{0});
     EXPECT_EQ(attributes.st_mode, S_IFDIR | 0700);
   }

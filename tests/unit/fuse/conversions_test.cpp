@@ -7,7 +7,6 @@
 
 #include "fuse/daemon.h"
 #include "fuse/group_reader.h"
-#include "fuse/special_file_access.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -54,19 +53,6 @@ TEST(GroupReaderTest, ReadsGroupsOfCallingThread) {
   GroupReader reader;
   EXPECT_EQ(reader.read_groups(gettid()), expected);
   EXPECT_EQ(reader.read_groups(gettid()), expected);
-}
-
-TEST(SpecialFileAccessTest, DerivesRightsFromSystemCall) {
-  const auto describe_call = [](int call_number, int flags) {
-    return fmt::format("{} 0xffffffffffffff9c 0x7ffd0 {:#x} 0x0 0x0 0x0 0x1 0x2", call_number,
-                       flags);
-  };
-  EXPECT_EQ(parse_required_access(describe_call(SYS_openat, O_WRONLY), FileType::kFifo),
-            kAccessWrite);
-  EXPECT_EQ(parse_required_access(describe_call(SYS_openat, O_PATH), FileType::kFifo), 0);
-  EXPECT_EQ(parse_required_access(describe_call(SYS_unlinkat, 0), FileType::kFifo), 0);
-  EXPECT_EQ(parse_required_access(describe_call(SYS_connect, 0), FileType::kSocket), kAccessWrite);
-  EXPECT_EQ(parse_required_access("running", FileType::kFifo), std::nullopt);
 }
 
 TEST(DaemonTest, ReturnsErrorWithWhichDaemonFailedToStart) {

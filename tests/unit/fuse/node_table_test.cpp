@@ -8,7 +8,7 @@ namespace {
 class NodeTableTest : public testing::Test {
  protected:
   KernelNodeId look_up_directory(KernelNodeId parent, const std::string& name, uint64_t inode) {
-    return nodes_.add_lookup({parent, name}, InodeId(inode), FileType::kDirectory);
+    return nodes_.add_lookup({parent, name}, {InodeId(inode), FileType::kDirectory});
   }
 
   NodeTable nodes_;
@@ -18,8 +18,8 @@ class NodeTableTest : public testing::Test {
 
 TEST_F(NodeTableTest, FileHasOneNodeUntilEveryLookupIsForgotten) {
   const KernelNodeId node =
-      nodes_.add_lookup({first_parent_, "a"}, InodeId(20), FileType::kRegular);
-  EXPECT_EQ(nodes_.add_lookup({second_parent_, "b"}, InodeId(20), FileType::kRegular), node);
+      nodes_.add_lookup({first_parent_, "a"}, {InodeId(20), FileType::kRegular});
+  EXPECT_EQ(nodes_.add_lookup({second_parent_, "b"}, {InodeId(20), FileType::kRegular}), node);
   nodes_.forget_lookups(node, 1);
   EXPECT_EQ(nodes_.get_node(node).inode, InodeId(20));
   nodes_.forget_lookups(node, 1);
@@ -32,7 +32,7 @@ TEST_F(NodeTableTest, RemotelyMovedDirectoryGetsNewNodeOnlyUnderAnotherParent) {
   const KernelNodeId moved_node = look_up_directory(second_parent_, "shot", 20);
   EXPECT_NE(moved_node, node);
   EXPECT_EQ(nodes_.get_node(node).inode, InodeId(20));
-  EXPECT_EQ(nodes_.get_node(moved_node).parent_inode, InodeId(11));
+  EXPECT_EQ(nodes_.get_directory(moved_node).parent_inode, InodeId(11));
 }
 
 TEST_F(NodeTableTest, LocallyExchangedDirectoriesKeepTheirNodes) {
@@ -54,7 +54,7 @@ TEST_F(NodeTableTest, ForgettingReplacedDirectoryKeepsItsSuccessor) {
 
 TEST_F(NodeTableTest, RenameOfFileDoesNotMoveDirectoryThatHadItsName) {
   const KernelNodeId node = look_up_directory(first_parent_, "name", 20);
-  nodes_.add_lookup({first_parent_, "name"}, InodeId(21), FileType::kRegular);
+  nodes_.add_lookup({first_parent_, "name"}, {InodeId(21), FileType::kRegular});
   nodes_.apply_rename({{first_parent_, "name"}}, {{second_parent_, "file"}}, false);
   EXPECT_NE(look_up_directory(second_parent_, "directory", 20), node);
 }

@@ -1,0 +1,16 @@
+// The kernel checks permissions itself, and sends a getattr for each directory of a path walk. That
+// request looks the same as the one for a stat. But a directory's permissions stay leased while its
+// entries change, whereas its times then cost a request to each of its partitions.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace reelfs::fuse {
+
+// Returns the current permissions of the directory `node`, with the last known other attributes.
+Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNodeId node);
+
+// Returns attributes of the directory `node` that are current as far as the caller can use them.
+Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeId node);
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,62 @@
+#include "fuse/system_call.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+
+namespace reelfs::fuse {
+namespace {
+
+bool is_one_of(int64_t number, std::initializer_list<int64_t> numbers) {
+  return std::ranges::find(numbers, number) != numbers.end();
+}
+
+}  // namespace
+
+SystemCall::SystemCall(std::string description) : description_(std::move(description)) {
+  std::istringstream fields(description_);
+  std::array<uint64_t, 5> arguments = {};
+  fields >> number_ >> std::hex;
+  for (uint64_t& argument : arguments) fields >> argument;
+  if (!fields) number_ = -1;
+  if (number_ == SYS_unlinkat) flags_ = arguments[2];
+  if (number_ == SYS_renameat2) flags_ = arguments[4];
+}
+
+bool SystemCall::is_rename() const {
+  return is_one_of(number_, {SYS_rename, SYS_renameat, SYS_renameat2});
+}
+
+bool SystemCall::is_removal() const {
+  return is_one_of(number_, {SYS_unlink, SYS_unlinkat, SYS_rmdir});
+}
+
+bool SystemCall::may_delete_directory() const {
+  return is_rename() ? flags_ == 0 : number_ == SYS_rmdir || (flags_ & AT_REMOVEDIR) != 0;
+}
+
+bool SystemCall::is_stat() const {
+  return is_one_of(number_, {SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx});
+}
+
+// No number here is one that the C library of a 32-bit program uses for stat.
+bool SystemCall::needs_only_permissions() const {
+  return is_rename() || is_removal() ||
+         is_one_of(number_,
+                   {SYS_open,      SYS_openat,     SYS_openat2,  SYS_creat,      SYS_mkdir,
+                    SYS_mkdirat,   SYS_mknod,      SYS_mknodat,  SYS_link,       SYS_linkat,
+                    SYS_symlink,   SYS_symlinkat,  SYS_readlink, SYS_readlinkat, SYS_access,
+                    SYS_faccessat, SYS_faccessat2, SYS_chdir,    SYS_fchdir,     SYS_chmod,
+                    SYS_fchmodat,  SYS_chown,      SYS_lchown,   SYS_fchownat,   SYS_utimensat,
+                    SYS_truncate,  SYS_execve,     SYS_getxattr, SYS_lgetxattr,  SYS_setxattr,
+                    SYS_lsetxattr});
+}
+
+bool SystemCall::unlocks_after_lookup() const {
+  return is_stat() || (needs_only_permissions() && !is_rename() && !is_removal());
+}
+
+}  // namespace reelfs::fuse

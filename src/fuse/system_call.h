@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace reelfs::fuse {
+
+// The system call in which a thread waits for the mount. Every predicate is false for a thread that
+// cannot be inspected.
+class SystemCall {
+ public:
+  SystemCall() = default;
+  // `description` is the result of read_system_call.
+  explicit SystemCall(std::string description);
+
+  [[nodiscard]] bool is_rename() const;
+  [[nodiscard]] bool is_removal() const;
+  // True for an rmdir, and for a rename that replaces its destination.
+  [[nodiscard]] bool may_delete_directory() const;
+  [[nodiscard]] bool is_stat() const;
+  // True if the call is known to use a directory's attributes only for permission checks.
+  [[nodiscard]] bool needs_only_permissions() const;
+  // True if the call is known to release its locks after a lookup that finds a directory.
+  [[nodiscard]] bool unlocks_after_lookup() const;
+
+  // Compares the arguments and the stack pointer too.
+  friend bool operator==(const SystemCall&, const SystemCall&) = default;
+
+ private:
+  std::string description_;
+  int64_t number_ = -1;
+  // Of unlinkat or renameat2.
+  uint64_t flags_ = 0;
+};
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,107 @@
+// Permission checks that only the kernel can make, and their coherence between mounts.
+#include <sys/fsuid.h>
+#include <sys/inotify.h>
+#include <sys/stat.h>
+
+#include <functional>
+#include <future>
+
+#include "cluster/guest_mount_fixture.h"
+#include "cluster/mount_semantics_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountPermissionsTest : public MountSemanticsTest {
+ protected:
+  // Returns the errno of `call` in a thread of a user who owns no file.
+  static int call_as_other_user(const std::function<int()>& call) {
+    return std::async(std::launch::async,
+                      [&] {
+                        setfsuid(4001);
+                        return get_error_number(call());
+                      })
+        .get();
+  }
+};
+
+TEST_F(MountPermissionsTest, WatchingADirectoryNeedsReadPermission) {
+  ASSERT_TRUE(run_script("mkdir -m 700 a/private; mkdir -m 755 a/public; chmod 755 ."));
+  const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+  const auto watch_directory = [&](const std::string& path) {
+    return call_as_other_user(
+        [&] { return inotify_add_watch(watcher.get_value(), get_path(path).c_str(), IN_CREATE); });
+  };
+  EXPECT_EQ(watch_directory("a/public"), 0);
+  EXPECT_EQ(watch_directory("a/private"), EACCES);
+}
+
+TEST_F(MountPermissionsTest, OpeningADeviceNeedsPermission) {
+  EXPECT_TRUE(run_script(R"sh(
+    mount --internal-only -o remount,bind,dev a
+    mknod -m 600 a/private c 1 3; mknod -m 644 a/public c 1 3
+    cd a
+    setpriv --reuid 4001 cat public
+    setpriv --reuid 4001 cat private || true
+  )sh",
+                         "private: Permission denied"));
+}
+
+// faccessat sends the servers no request, so only the kernel's copy of the mode decides.
+TEST_F(MountPermissionsTest, RemoteChangeOfTheModeAppliesAtOnce) {
+  ASSERT_TRUE(run_script("mkdir a/directory; touch a/file"));
+  const FileDescriptor root = open_file("a", O_PATH);
+  for (const std::string name : {"directory", "file"}) {
+    const FileDescriptor handle = open_file("a/" + name, O_PATH);
+    const auto check_handle = [&] {
+      return faccessat(handle.get_value(), "", R_OK, AT_EACCESS | AT_EMPTY_PATH);
+    };
+    const auto check_path = [&] {
+      return faccessat(root.get_value(), name.c_str(), R_OK, AT_EACCESS);
+    };
+    // The first change then finds the attributes cached under a lease.
+    ASSERT_TRUE(run_script("for _ in {1..15}; do stat a/" + name + "; sleep 0.1; done"));
+    for (int round = 0; round < 20; ++round) {
+      const bool is_readable = round % 2 == 1;
+      ASSERT_EQ(chmod(get_path("b/" + name).c_str(), is_readable ? 0755 : 0700), 0);
+      EXPECT_EQ(round % 4 < 2 ? call_as_other_user(check_handle) : call_as_other_user(check_path),
+                is_readable ? 0 : EACCES);
+    }
+  }
+}
+
+TEST_F(MountPermissionsTest, StatAfterAPermissionCheckHasTheCurrentTimes) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir a/directory
+    for index in {1..50}; do
+      touch b/directory/$index
+      cat a/directory/$index
+      test "$(stat -c %y a/directory)" = "$(stat -c %y b/directory)"
+      test "$(stat -c %y a/directory)" != "${previous_time:-}"
+      previous_time=$(stat -c %y a/directory)
+    done
+  )sh"));
+}
+
+TEST_F(GuestMountTest, OtherUsersNeitherPlantLinksNorInvalidateDirectories) {
+  EXPECT_TRUE(run_in_guest(R"sh(
+    run_as_other_user() { setpriv --reuid 4001 --regid 4001 --clear-groups "$@"; }
+    echo 1 | tee /proc/sys/fs/protected_{sym,hard}links
+    mkdir -m 1777 a/sticky
+    install -m 600 /dev/null a/target
+    run_as_other_user ln -s ../target b/sticky/link
+    if cat a/sticky/link; then exit 1; fi
+    if run_as_other_user ln a/target a/sticky/hard-link; then exit 1; fi
+
+    mkdir -m 700 a/private
+    mkdir -p a/private/shot/scratch
+    mount -t tmpfs tmpfs a/private/shot/scratch
+    cd a/private/shot
+    if run_as_other_user stat /mnt/a/private/shot; then exit 1; fi
+    test "$(readlink /proc/self/cwd)" = /mnt/a/private/shot
+    mountpoint scratch
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
