@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "metadata/damage.h"
 #include "protocol/inode_operations.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -38,6 +39,7 @@ Task<Result<Attributes>> NamespaceReader::look_up_entry(LookupRequest request) {
 Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
   const metadata::HashedName name =
       directory_router_.hash_entry({key.first, std::move(key.second)});
+  InodeId unlinked_inode;
   for (int attempt = 0; attempt < kLookupAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
                         co_await directory_router_.call_partition(
@@ -48,6 +50,12 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
     if (attributes.has_value() && attributes->link_count > 0) {
       details.attributes = *attributes;
       co_return details;
+    }
+    // The entry was read after its inode had lost its last link, so no resend would succeed.
+    if (std::exchange(unlinked_inode, details.target->inode) == details.target->inode) {
+      co_return metadata::report_damage(
+          fmt::format("an entry of directory {} names inode {}, which has no links", name.directory,
+                      unlinked_inode));
     }
     record_coverage("gateway.entry_removed_during_lookup");
   }

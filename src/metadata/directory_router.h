@@ -29,7 +29,10 @@ class DirectoryRouter {
     ShardId shard = find_owner(directory, hash);
     if constexpr (requires { request.id; }) {
       // After a split the client knows the layout first, and the home shard has a backlog.
-      if (!layouts_.contains(directory)) shard = request.id.prior_owner.value_or(shard);
+      const std::optional<ShardId>& hint = request.id.prior_owner;
+      if (hint && hint->value < router_.get_map().shards.size() && !layouts_.contains(directory)) {
+        shard = *hint;
+      }
     }
     for (Duration timeout = kDefaultShardTimeout;; timeout = deadline - get_loop().get_time()) {
       if (owner != nullptr) *owner = shard;

@@ -2,7 +2,19 @@
 
 #include <algorithm>
 
+#include "runtime/test_hooks.h"
+
 namespace reelfs::metadata {
+
+void PartitionCounters::add_entry(const EntryTarget& target) {
+  ++entry_count;
+  if (target.type == FileType::kDirectory) ++subdirectory_count;
+}
+
+void PartitionCounters::subtract_entry(const EntryTarget& target) {
+  if (entry_count > 0) --entry_count;
+  if (target.type == FileType::kDirectory && subdirectory_count > 0) --subdirectory_count;
+}
 
 void PartitionCounters::merge_counters(const PartitionCounters& other) {
   entry_count += other.entry_count;
@@ -32,6 +44,17 @@ LayoutRow load_layout(storage::View& view, InodeId directory) {
 
 BucketRow load_bucket(storage::View& view, InodeId directory, NameHash hash) {
   return view.get_row<BucketRow>(make_bucket_key(directory, hash)).value_or(BucketRow());
+}
+
+std::vector<storage::Row> scan_buckets(storage::View& view, InodeId directory, NameHash start,
+                                       NameHash end, size_t row_limit) {
+  std::vector<storage::Row> rows =
+      view.scan_rows(make_bucket_key(directory, start), make_bucket_key(directory, end), row_limit);
+  if (is_bug_planted(start == NameHash() ? "metadata.truncate_partition_scan"
+                                         : "metadata.truncate_range_scan")) {
+    rows.resize(rows.size() / 2);
+  }
+  return rows;
 }
 
 std::optional<EntryTarget> find_target(const BucketRow& bucket, std::string_view name) {

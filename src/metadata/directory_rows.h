@@ -30,6 +30,7 @@ struct BucketEntry {
 
 // The entries whose names have one hash, ordered by collision_index. Almost always one.
 using BucketRow = std::vector<BucketEntry>;
+using HashedBucket = std::pair<NameHash, BucketRow>;
 inline constexpr size_t kBucketCapacity = size_t{1} << kCollisionBits;
 
 struct PartitionRow {
@@ -56,6 +57,9 @@ struct PartitionCounters {
   // When modification_time was assigned. It differs from that time after utimens.
   WallTime update_time;
 
+  void add_entry(const EntryTarget& target);
+  // A count that is already 0 stays 0.
+  void subtract_entry(const EntryTarget& target);
   // Adds the counts of `other`, and takes the modification time that was assigned last.
   void merge_counters(const PartitionCounters& other);
 };
@@ -93,6 +97,10 @@ Result<PartitionRow> load_partition(storage::View& view, ShardId shard, InodeId 
 // Requires the home shard. A directory that never split has one entry.
 [[nodiscard]] LayoutRow load_layout(storage::View& view, InodeId directory);
 [[nodiscard]] BucketRow load_bucket(storage::View& view, InodeId directory, NameHash hash);
+// Returns up to `row_limit` bucket rows with start <= hash < end.
+[[nodiscard]] std::vector<storage::Row> scan_buckets(storage::View& view, InodeId directory,
+                                                     NameHash start, NameHash end,
+                                                     size_t row_limit);
 [[nodiscard]] std::optional<EntryTarget> find_target(const BucketRow& bucket,
                                                      std::string_view name);
 // Assigns `target` to `name`, or removes `name`. A replaced entry keeps its collision index.

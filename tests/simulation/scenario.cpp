@@ -7,6 +7,7 @@
 #include "checker/check_history.h"
 #include "checker/workloads/workload.h"
 #include "client/path.h"
+#include "metadata/damage.h"
 #include "runtime/simulated/record_network.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
@@ -56,6 +57,9 @@ class Scenario {
     }
     for (std::string& violation : checker::check_history(get_history())) {
       report.violations.push_back(std::move(violation));
+    }
+    if (simulator_.get_hooks().get_coverage_count(metadata::kDamageCoverageName) > 0) {
+      report.violations.emplace_back("a node reported damaged metadata");
     }
     report.coverage = simulator_.get_hooks().get_coverage();
     report.trace_digest = simulator_.get_trace_digest();

@@ -32,8 +32,7 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
   // The first bucket may have no entry after the cookie, and one more row shows that a page is
   // full.
   for (const storage::Row& row :
-       view.scan_rows(make_bucket_key(listing.directory, start),
-                      make_bucket_key(listing.directory, partition.end), listing.entry_limit + 2)) {
+       scan_buckets(view, listing.directory, start, partition.end, listing.entry_limit + 2)) {
     for (BucketEntry& entry : storage::decode_row<BucketRow>(row.value)) {
       const DirectoryCookie cookie = make_cookie(parse_bucket_hash(row.key), entry.collision_index);
       if (cookie <= listing.cookie) continue;

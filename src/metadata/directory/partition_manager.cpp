@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "metadata/damage.h"
 #include "metadata/directory/split_plan.h"
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
@@ -18,10 +19,9 @@ namespace {
 constexpr uint64_t kSplittableSizeFactor = 4;
 constexpr Duration kSplitConflictDelay = 5ms;
 constexpr Duration kSplitFailureDelay = 500ms;
+constexpr Duration kSplitDamageDelay = 10s;
 // An overloaded shard is slow to reach the others, and only the split can relieve it.
 constexpr Duration kSplitPrepareTimeout = 4 * kPrepareTimeout;
-
-using Buckets = std::vector<storage::Row>;
 
 // The partitions of a directory reach a threshold together, and their splits then conflict at the
 // home shard. So one split creates all the partitions that its cause can use. Size uses half of the
@@ -32,6 +32,11 @@ size_t choose_partition_count(const SplitOptions& options, size_t used_count, bo
                          : std::min<size_t>(options.partition_limit, used_count + 1);
 }
 
+Duration choose_retry_delay(ErrorCode code) {
+  if (code == ErrorCode::kConflict) return kSplitConflictDelay;
+  return code == ErrorCode::kCorruptData ? kSplitDamageDelay : kSplitFailureDelay;
+}
+
 CheckPartitionUnchanged make_unchanged_check(InodeId directory, const PartitionRow& row,
                                              const PartitionCounters& counters) {
   return {directory, counters.change_counter, row.permissions, row.end};
@@ -39,25 +44,25 @@ CheckPartitionUnchanged make_unchanged_check(InodeId directory, const PartitionR
 
 // Adds the effects that move the range from points[i] to points[i + 1] to shards[i].
 void add_split_effects(Plan& plan, ShardId own_shard, InodeId directory, PartitionRow partition,
-                       const Buckets& buckets, const std::vector<NameHash>& points,
+                       std::vector<HashedBucket> buckets, const std::vector<NameHash>& points,
                        const std::vector<ShardId>& shards) {
-  plan.add_effect(own_shard, ShrinkPartition{directory, points.front()});
   if (!is_bug_planted("metadata.split_forgets_records"))
     partition.previous_owners.push_back(own_shard);
+  ShrinkPartition shrink{directory, points.front()};
   ExtendLayout layout_change{directory};
-  const auto get_hash = [](const storage::Row& row) { return parse_bucket_hash(row.key); };
-  auto bucket = std::ranges::lower_bound(buckets, points.front(), {}, get_hash);
+  auto bucket = std::ranges::lower_bound(buckets, points.front(), {}, &HashedBucket::first);
   for (size_t index = 0; index < points.size(); ++index) {
     AdoptPartition adoption{directory, partition};
     adoption.partition.start = points[index];
     if (index + 1 < points.size()) adoption.partition.end = points[index + 1];
-    for (; bucket != buckets.end() && get_hash(*bucket) < adoption.partition.end; ++bucket) {
-      adoption.buckets.emplace_back(get_hash(*bucket),
-                                    storage::decode_row<BucketRow>(bucket->value));
+    for (; bucket != buckets.end() && bucket->first < adoption.partition.end; ++bucket) {
+      shrink.erased_entry_count += bucket->second.size();
+      adoption.buckets.push_back(std::move(*bucket));
     }
     plan.add_effect(shards[index], std::move(adoption));
     layout_change.new_entries.push_back({points[index], shards[index]});
   }
+  plan.add_effect(own_shard, shrink);
   plan.add_effect(get_home_shard(directory), std::move(layout_change));
 }
 
@@ -75,10 +80,13 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
   is_congested |= count_concurrent_changes(entry.directory) >= options.concurrency_threshold;
   hashes.push_back(entry.hash);
   const bool is_hot = hashes.size() >= options.change_threshold;
-  if (!is_hot && entry_count < options.entry_threshold) return;
+  if (!is_hot &&
+      (entry_count < options.entry_threshold || delayed_size_splits_.contains(entry.directory))) {
+    return;
+  }
   splitting_directories_.insert(entry.directory);
-  std::vector<NameHash> hot_hashes = std::exchange(hashes, {});
-  if (!is_hot) hot_hashes.clear();
+  std::vector<NameHash> hot_hashes;
+  if (is_hot) hot_hashes.swap(hashes);
   leader_.spawn_task(run_split(entry.directory, std::move(hot_hashes)));
 }
 
@@ -125,11 +133,14 @@ Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_
                  leader_.get_shard_id(), duration / 1ms,
                  status ? "done" : describe_error(status.error()));
   }
-  if (!status.has_value()) {
-    co_await sleep_for(has_error(status, ErrorCode::kConflict) ? kSplitConflictDelay
-                                                               : kSplitFailureDelay);
-  }
+  // A directory that has all the partitions that its size can use may still split for load.
+  const bool delays_only_size = hot_hashes.empty() && has_error(status, ErrorCode::kNoSpace);
+  auto& delayed_directories = delays_only_size ? delayed_size_splits_ : splitting_directories_;
   splitting_directories_.erase(directory);
+  if (status.has_value()) co_return;
+  delayed_directories.insert(directory);
+  co_await sleep_for(choose_retry_delay(status.error().code));
+  delayed_directories.erase(directory);
 }
 
 Task<Status> PartitionManager::split_partition(InodeId directory,
@@ -154,13 +165,20 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   CO_RETURN_IF_ERROR(co_await locks.acquire_locks(claims, WaitPolicy::kWaitForAny, kLockTimeout));
   running_splits_.try_emplace(directory);
   const size_t bucket_limit = kSplittableSizeFactor * options.entry_threshold;
-  CO_ASSIGN_OR_RETURN(const PartitionState state, co_await read_partition(directory, bucket_limit));
+  CO_ASSIGN_OR_RETURN(PartitionState state, co_await read_partition(directory, bucket_limit));
   if (state.counters.entry_count > bucket_limit) co_return make_error(ErrorCode::kNoSpace);
+  uint64_t scanned_entry_count = 0;
+  for (const auto& [hash, bucket] : state.buckets) scanned_entry_count += bucket.size();
+  if (scanned_entry_count != state.counters.entry_count) {
+    co_return report_damage(
+        fmt::format("directory {} has {} entries in its range on shard {}, but entry_count {}",
+                    directory, scanned_entry_count, own_shard, state.counters.entry_count));
+  }
 
   std::vector<NameHash> samples = hot_hashes;
   std::erase_if(samples, [&](NameHash hash) { return !state.row.contains_hash(hash); });
   if (hot_hashes.empty()) {
-    for (const storage::Row& row : state.buckets) samples.push_back(parse_bucket_hash(row.key));
+    for (const auto& [hash, bucket] : state.buckets) samples.push_back(hash);
   }
   const std::vector<NameHash> points =
       choose_split_points(std::move(samples), state.row.start, state.row.end, shards.size());
@@ -169,7 +187,8 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   Plan plan(own_shard, kSplitPrepareTimeout);
   plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode.row)});
   plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
-  add_split_effects(plan, own_shard, directory, state.row, state.buckets, points, shards);
+  add_split_effects(plan, own_shard, directory, state.row, std::move(state.buckets), points,
+                    shards);
   CO_RETURN_IF_ERROR(co_await commit_plan(plan, locks));
   record_coverage(used_count == 1 ? "metadata.directory_split" : "metadata.partition_split");
   co_return {};
@@ -179,7 +198,7 @@ Task<> PartitionManager::monitor_idle_partitions() {
   std::map<InodeId, uint64_t> previous_counters;
   while (true) {
     co_await sleep_for(leader_.get_options().splits.idle_timeout);
-    const Result<Buckets> rows = co_await leader_.scan_table(Table::kActivePartition);
+    const auto rows = co_await leader_.scan_table(Table::kActivePartition);
     if (!rows.has_value()) co_return;
     std::map<InodeId, uint64_t> counters;
     for (const storage::Row& row : *rows) {
@@ -214,9 +233,10 @@ Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(
     if (!row) return make_error(ErrorCode::kStaleInode);
     PartitionState state{*row,
                          view.get_row<PartitionCounters>(make_counters_key(directory)).value()};
-    if (bucket_limit > 0) {
-      state.buckets = view.scan_rows(make_bucket_key(directory, row->start),
-                                     make_bucket_key(directory, row->end), bucket_limit);
+    for (const storage::Row& bucket :
+         scan_buckets(view, directory, row->start, row->end, bucket_limit)) {
+      state.buckets.emplace_back(parse_bucket_hash(bucket.key),
+                                 storage::decode_row<BucketRow>(bucket.value));
     }
     return state;
   });

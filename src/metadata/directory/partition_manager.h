@@ -18,7 +18,7 @@ class PartitionManager {
   explicit PartitionManager(ShardLeader& leader) : leader_(leader) {}
 
   // Notes a change of `entry`, after which its partition has `entry_count` entries. May be called
-  // inside a step.
+  // inside a step, after its last read.
   void record_change(const HashedName& entry, uint64_t entry_count);
   // Like storage::Leadership::confirm_step. Meanwhile the change counts as a user of the partition.
   Task<Status> confirm_change(InodeId directory, storage::StepReceipt receipt);
@@ -33,7 +33,7 @@ class PartitionManager {
   struct PartitionState {
     PartitionRow row;
     PartitionCounters counters;
-    std::vector<storage::Row> buckets;
+    std::vector<HashedBucket> buckets;
   };
 
   struct RecentChanges {
@@ -57,6 +57,8 @@ class PartitionManager {
   absl::flat_hash_map<InodeId, size_t> unconfirmed_change_counts_;
   // The directories whose split is running or has just been attempted.
   absl::flat_hash_set<InodeId> splitting_directories_;
+  // The directories that have just found no shard for a split by size.
+  absl::flat_hash_set<InodeId> delayed_size_splits_;
   std::map<InodeId, WaitList> running_splits_;
 };
 

@@ -1,7 +1,5 @@
 #include "metadata/lease/changed_leases.h"
 
-#include <algorithm>
-
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
@@ -10,12 +8,9 @@ namespace {
 
 // True if a check of `steps` shows that `entry` is no subdirectory before the change.
 bool excludes_subdirectory(const ShardSteps& steps, const HashedName& entry) {
-  return std::ranges::any_of(steps.checks, [&](const Check& check) {
-    const auto* observed = std::get_if<CheckEntry>(&check);
-    return observed != nullptr && observed->entry.directory == entry.directory &&
-           observed->entry.name == entry.name &&
-           (!observed->expected.target || observed->expected.target->type != FileType::kDirectory);
-  });
+  const CheckEntry* check = find_entry_check(steps, entry);
+  return check != nullptr &&
+         (!check->expected.target || check->expected.target->type != FileType::kDirectory);
 }
 
 struct ChangedLeaseCollector {

@@ -1,3 +1,4 @@
+#include "metadata/damage.h"
 #include "metadata/transaction/steps.h"
 #include "runtime/test_hooks.h"
 
@@ -32,6 +33,13 @@ struct CheckEvaluator {
   ShardId shard;
 };
 
+// An entry count of 0 that is wrong would let rmdir detach the entries.
+Status verify_emptiness(storage::View& view, ShardId shard, InodeId directory) {
+  if (scan_buckets(view, directory, NameHash(), kNameHashEnd, 1).empty()) return {};
+  return report_damage(
+      fmt::format("directory {} has entries on shard {}, but entry_count 0", directory, shard));
+}
+
 }  // namespace
 
 Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const HashedName& entry) {
@@ -55,6 +63,14 @@ InodeState make_inode_state(const InodeRow& row) {
           .layout_version = row.layout_version};
 }
 
+const CheckEntry* find_entry_check(const ShardSteps& steps, const HashedName& entry) {
+  for (const Check& step : steps.checks) {
+    const auto* check = std::get_if<CheckEntry>(&step);
+    if (check != nullptr && check->entry == entry) return check;
+  }
+  return nullptr;
+}
+
 Status validate_checks(storage::View& view, const ShardSteps& steps) {
   for (const Check& check : steps.checks) {
     if (!std::visit(CheckEvaluator{view, steps.shard}, check)) {
@@ -63,6 +79,17 @@ Status validate_checks(storage::View& view, const ShardSteps& steps) {
       return make_error(
           Error{.code = ErrorCode::kConflict,
                 .detail = parent_check != nullptr ? parent_check->directory.value : 0});
+    }
+    if (const auto* emptiness = std::get_if<CheckEmptiness>(&check);
+        emptiness != nullptr && emptiness->expected) {
+      RETURN_IF_ERROR(verify_emptiness(view, steps.shard, emptiness->directory));
+    }
+  }
+  // A shard has at most one partition of a directory.
+  for (const Effect& effect : steps.effects) {
+    const auto* adoption = std::get_if<AdoptPartition>(&effect);
+    if (adoption != nullptr && view.get_value(make_partition_key(adoption->directory))) {
+      return make_error(ErrorCode::kConflict);
     }
   }
   return {};

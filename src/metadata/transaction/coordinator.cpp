@@ -6,6 +6,7 @@
 
 #include "metadata/messages.h"
 #include "metadata/service.h"
+#include "metadata/transaction/invariants.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -15,10 +16,14 @@ namespace {
 constexpr Duration kAbortTimeout = 100ms;
 constexpr Duration kResolveRetryDelay = 50ms;
 
-// Any failure of a participant is a conflict. One that names a stale pointer has priority.
+// Any failure of a participant is a conflict, except damage. One that names a stale pointer has
+// priority.
 void merge_failure(Status& status, const Error& failure) {
   if (status.has_value()) status = make_error(ErrorCode::kConflict);
-  if (failure.code == ErrorCode::kConflict && failure.detail != 0) status = make_error(failure);
+  if (failure.code == ErrorCode::kCorruptData ||
+      (failure.code == ErrorCode::kConflict && failure.detail != 0)) {
+    status = make_error(failure);
+  }
 }
 
 // False if a ValidateRequest is enough for the steps of a remote shard.
@@ -104,11 +109,16 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
 
   storage::StepReceipt receipt;
   if (status.has_value()) {
+    const auto participant_count = std::ranges::count_if(plan.remote_steps_, needs_intent);
+    REELFS_CHECK(std::ssize(record.intents) == participant_count,
+                 "a commit has {} intents for {} participants", record.intents.size(),
+                 participant_count);
     // Taken after the prepares, so that it is later than every time stored on a participant.
     record.commit_time = leader_.get_time();
     status = co_await leader_.get_leadership().evaluate_step(
         [&](storage::View& view) -> Status {
           RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
+          check_transaction_invariants(plan.local_steps_, plan.remote_steps_);
           RETURN_IF_ERROR(
               leader_.get_leases().admit_change(list_changed_leases(view, plan.local_steps_)));
           RETURN_IF_ERROR(on_commit(view));

@@ -1,5 +1,8 @@
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
+#include "metadata/damage.h"
 #include "metadata/directory/partition_manager.h"
 #include "metadata/session/leader_state.h"
 #include "metadata/shard_leader.h"
@@ -9,12 +12,6 @@
 namespace reelfs::metadata {
 namespace {
 
-// Adds `increment`, which is 1 or -1, to the counts that include `target`.
-void count_entry(PartitionCounters& counters, const EntryTarget& target, int increment) {
-  counters.entry_count += increment;
-  if (target.type == FileType::kDirectory) counters.subdirectory_count += increment;
-}
-
 void set_modification_time(PartitionCounters& counters, std::optional<WallTime> time,
                            WallTime now) {
   counters.update_time = std::max(now, counters.update_time + Duration(1));
@@ -23,30 +20,36 @@ void set_modification_time(PartitionCounters& counters, std::optional<WallTime> 
 
 class EffectWriter {
  public:
-  EffectWriter(ShardLeader& leader, storage::View& view, WallTime now, Status& status)
-      : leader_(leader), view_(view), now_(now), status_(status) {}
+  EffectWriter(ShardLeader& leader, storage::View& view, WallTime now)
+      : leader_(leader), view_(view), now_(now) {}
 
-  void operator()(const SetEntry& effect) const {
-    const auto& [directory, hash, name] = effect.entry;
-    BucketRow bucket = load_bucket(view_, directory, hash);
-    const std::optional<EntryTarget> old_target = find_target(bucket, name);
-    update_bucket(bucket, name, effect.target);
-    if (bucket.empty()) {
-      view_.erase_row(make_bucket_key(directory, hash));
-    } else {
-      view_.put_row(make_bucket_key(directory, hash), bucket);
+  // Any read can restart the step, so the effects change only rows until this is called.
+  Status finish_effects() {
+    for (const auto& [entry, entry_count] : changed_entries_) {
+      leader_.get_partitions().record_change(*entry, entry_count);
     }
+    if (has_added_orphan_) leader_.get_sessions().notify_orphan_added();
+    return std::move(status_);
+  }
+
+  void operator()(const SetEntry& effect) {
+    const InodeId directory = effect.entry.directory;
+    const std::optional<EntryTarget> old_target = store_entry(effect.entry, effect.target);
     update_row<PartitionCounters>(make_counters_key(directory), [&](PartitionCounters& counters) {
-      if (old_target) count_entry(counters, *old_target, -1);
-      if (effect.target) count_entry(counters, *effect.target, 1);
+      if (old_target && counters.entry_count == 0) {
+        report_damage(fmt::format("directory {} had an entry on shard {}, but entry_count 0",
+                                  directory, leader_.get_shard_id()));
+      }
+      if (old_target) counters.subtract_entry(*old_target);
+      if (effect.target) counters.add_entry(*effect.target);
       ++counters.change_counter;
       set_modification_time(counters, std::nullopt, now_);
-      leader_.get_partitions().record_change(effect.entry, counters.entry_count);
+      changed_entries_.emplace_back(&effect.entry, counters.entry_count);
     });
     if (leader_.get_shard_id() != get_home_shard(directory)) set_idle(directory, false);
   }
 
-  void operator()(const CreateInode& effect) const {
+  void operator()(const CreateInode& effect) {
     const InodeRow& row = effect.row;
     view_.insert_row(make_inode_key(effect.inode), row);
     if (row.type != FileType::kDirectory) return;
@@ -57,20 +60,26 @@ class EffectWriter {
                                        .update_time = row.change_time});
   }
 
-  void operator()(const AddToLinkCount& effect) const {
+  void operator()(const AddToLinkCount& effect) {
+    // A dangling entry can be removed.
+    if (effect.increment < 0 && !view_.get_value(make_inode_key(effect.inode))) return;
     update_inode(effect.inode, [&](InodeRow& row) {
+      if (row.link_count == 0 && effect.increment <= 0) {
+        report_damage(fmt::format("inode {} had an entry, but link_count 0", effect.inode));
+        return;
+      }
       row.link_count += effect.increment;
       if (row.link_count > 0) return;
       view_.insert_row(Key(Table::kOrphan, effect.inode.value), rpc::Empty());
-      leader_.get_sessions().notify_orphan_added();
+      has_added_orphan_ = true;
     });
   }
 
-  void operator()(const SetParent& effect) const {
+  void operator()(const SetParent& effect) {
     update_inode(effect.directory, [&](InodeRow& row) { row.parent = effect.parent; });
   }
 
-  void operator()(const RemovePartition& effect) const {
+  void operator()(const RemovePartition& effect) {
     view_.erase_row(make_partition_key(effect.directory));
     view_.erase_row(make_counters_key(effect.directory));
     if (leader_.get_shard_id() != get_home_shard(effect.directory)) {
@@ -78,12 +87,12 @@ class EffectWriter {
     }
   }
 
-  void operator()(const SetPartitionPermissions& effect) const {
+  void operator()(const SetPartitionPermissions& effect) {
     update_row<PartitionRow>(make_partition_key(effect.directory),
                              [&](PartitionRow& row) { row.permissions = effect.permissions; });
   }
 
-  void operator()(const SetDirectoryAttributes& effect) const {
+  void operator()(const SetDirectoryAttributes& effect) {
     update_inode(effect.directory, [&](InodeRow& row) {
       row.permissions = effect.permissions;
       row.access_time = effect.access_time.value_or(row.access_time);
@@ -94,9 +103,9 @@ class EffectWriter {
     });
   }
 
-  void operator()(const MarkPartitionIdle& effect) const { set_idle(effect.directory, true); }
+  void operator()(const MarkPartitionIdle& effect) { set_idle(effect.directory, true); }
 
-  void operator()(const SetIdleCounters& effect) const {
+  void operator()(const SetIdleCounters& effect) {
     update_row<LayoutRow>(make_layout_key(effect.directory), [&](LayoutRow& layout) {
       for (LayoutEntry& entry : layout) {
         if (entry.shard == effect.partition_shard) entry.idle_counters = effect.counters;
@@ -104,29 +113,38 @@ class EffectWriter {
     });
   }
 
-  void operator()(const ShrinkPartition& effect) const {
+  void operator()(const ShrinkPartition& effect) {
     const InodeId directory = effect.directory;
-    update_row<PartitionRow>(make_partition_key(directory),
-                             [&](PartitionRow& row) { row.end = effect.end; });
+    NameHash old_end;
+    update_row<PartitionRow>(make_partition_key(directory), [&](PartitionRow& row) {
+      old_end = std::exchange(row.end, effect.end);
+    });
+    uint64_t erased_entry_count = 0;
     update_row<PartitionCounters>(make_counters_key(directory), [&](PartitionCounters& counters) {
+      // Misplaced entries from old_end on stay, for fsck to reconnect.
       for (const storage::Row& row :
-           view_.scan_rows(make_bucket_key(directory, effect.end),
-                           make_bucket_key(directory, kNameHashEnd), kNoRowLimit)) {
+           scan_buckets(view_, directory, effect.end, old_end, kNoRowLimit)) {
         for (const BucketEntry& entry : storage::decode_row<BucketRow>(row.value)) {
-          count_entry(counters, entry.target, -1);
+          counters.subtract_entry(entry.target);
+          ++erased_entry_count;
         }
         view_.erase_row(row.key);
       }
     });
+    if (status_.has_value() && erased_entry_count != effect.erased_entry_count) {
+      status_ = report_damage(fmt::format(
+          "a split of directory {} on shard {} would erase {} entries, but moves {}", directory,
+          leader_.get_shard_id(), erased_entry_count, effect.erased_entry_count));
+    }
   }
 
-  void operator()(const AdoptPartition& effect) const {
+  void operator()(const AdoptPartition& effect) {
     PartitionRow partition = effect.partition;
     partition.adoption = load_adoption_counter(view_).get_next();
     view_.put_row(Key(Table::kAdoptionCounter), partition.adoption);
     PartitionCounters counters;
     for (const auto& [hash, bucket] : effect.buckets) {
-      for (const BucketEntry& entry : bucket) count_entry(counters, entry.target, 1);
+      for (const BucketEntry& entry : bucket) counters.add_entry(entry.target);
       view_.insert_row(make_bucket_key(effect.directory, hash), bucket);
     }
     view_.insert_row(make_partition_key(effect.directory), partition);
@@ -134,7 +152,7 @@ class EffectWriter {
     view_.insert_row(make_activity_key(effect.directory), rpc::Empty());
   }
 
-  void operator()(const ExtendLayout& effect) const {
+  void operator()(const ExtendLayout& effect) {
     LayoutRow layout = load_layout(view_, effect.directory);
     layout.insert(layout.end(), effect.new_entries.begin(), effect.new_entries.end());
     std::ranges::sort(layout, {}, &LayoutEntry::start);
@@ -144,37 +162,53 @@ class EffectWriter {
   }
 
  private:
+  // Returns the previous target.
+  std::optional<EntryTarget> store_entry(const HashedName& entry,
+                                         const std::optional<EntryTarget>& target) {
+    const auto& [directory, hash, name] = entry;
+    BucketRow bucket = load_bucket(view_, directory, hash);
+    const std::optional<EntryTarget> old_target = find_target(bucket, name);
+    update_bucket(bucket, name, target);
+    if (bucket.empty()) {
+      view_.erase_row(make_bucket_key(directory, hash));
+    } else {
+      view_.put_row(make_bucket_key(directory, hash), bucket);
+    }
+    return old_target;
+  }
+
   template <typename Row>
-  [[nodiscard]] Row load_existing_row(const Key& key) const {
+  std::optional<Row> load_existing_row(const Key& key) {
     std::optional<Row> row = view_.get_row<Row>(key);
-    if (row) return std::move(*row);
+    if (row) return row;
     record_coverage("metadata.effect_on_missing_row");
     status_ = make_error(ErrorCode::kConflict, "shard {} lacks the row of table {} for inode {}",
                          leader_.get_shard_id(), int{std::string_view(key)[0]},
                          Key::parse_integer(key, 0));
-    return {};
+    return row;
   }
 
   template <typename Row, typename Function>
-  void update_row(const Key& key, Function update) const {
-    Row row = load_existing_row<Row>(key);
-    update(row);
-    view_.put_row(key, row);
+  void update_row(const Key& key, Function update) {
+    std::optional<Row> row = load_existing_row<Row>(key);
+    if (!row) return;
+    update(*row);
+    view_.put_row(key, *row);
   }
 
   template <typename Function>
-  void update_inode(InodeId inode, Function update) const {
+  void update_inode(InodeId inode, Function update) {
     update_row<InodeRow>(make_inode_key(inode), [&](InodeRow& row) {
       record_inode_change(row, now_);
       update(row);
     });
   }
 
-  void set_idle(InodeId directory, bool is_idle) const {
+  void set_idle(InodeId directory, bool is_idle) {
     auto partition = load_existing_row<PartitionRow>(make_partition_key(directory));
-    if (partition.is_idle == is_idle) return;
-    partition.is_idle = is_idle;
-    view_.put_row(make_partition_key(directory), partition);
+    if (!partition || partition->is_idle == is_idle) return;
+    partition->is_idle = is_idle;
+    view_.put_row(make_partition_key(directory), *partition);
     if (is_idle) {
       view_.erase_row(make_activity_key(directory));
     } else {
@@ -185,17 +219,19 @@ class EffectWriter {
   ShardLeader& leader_;
   storage::View& view_;
   WallTime now_;
-  Status& status_;
+  Status status_;
+  // With the entry count of the partition after each change.
+  absl::InlinedVector<std::pair<const HashedName*, uint64_t>, 2> changed_entries_;
+  bool has_added_orphan_ = false;
 };
 
 }  // namespace
 
 Status apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
                      WallTime commit_time) {
-  Status status;
-  const EffectWriter writer(leader, view, commit_time, status);
+  EffectWriter writer(leader, view, commit_time);
   for (const Effect& effect : steps.effects) std::visit(writer, effect);
-  return status;
+  return writer.finish_effects();
 }
 
 }  // namespace reelfs::metadata

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/damage.h"
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
@@ -94,10 +95,12 @@ Task<Result<rpc::Empty>> Participant::resolve_intent(ResolveRequest request) {
         const Key key = make_intent_key(request.intent);
         const std::optional<IntentRow> intent = view.get_row<IntentRow>(key);
         if (!intent) return {};
+        REELFS_CHECK(intents_.contains(request.intent), "intent {}.{} of shard {} holds no locks",
+                     request.intent.id.term, request.intent.id.counter, leader_.get_shard_id());
         if (request.commit_time) {
           // A leader that holds the committed intent also holds every row that preceded it.
           const Status status = apply_effects(leader_, view, intent->steps, *request.commit_time);
-          REELFS_CHECK(status.has_value(), "{}", describe_error(status.error()));
+          if (!status.has_value()) report_damage(describe_error(status.error()));
         }
         view.erase_row(key);
         intents_.erase(request.intent);

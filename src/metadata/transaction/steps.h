@@ -19,6 +19,8 @@ struct HashedName {
   InodeId directory;
   NameHash hash;
   std::string name;
+
+  friend bool operator==(const HashedName&, const HashedName&) = default;
 };
 
 // What an operation on an entry depends on.
@@ -108,15 +110,17 @@ struct SetIdleCounters {
   ShardId partition_shard;
   std::optional<PartitionCounters> counters;
 };
-// Erases the entries from `end` on.
+// Erases the entries of the partition's range from `end` on.
 struct ShrinkPartition {
   InodeId directory;
   NameHash end;
+  // The number of those entries, which other shards adopt.
+  uint64_t erased_entry_count = 0;
 };
 struct AdoptPartition {
   InodeId directory;
   PartitionRow partition;
-  std::vector<std::pair<NameHash, BucketRow>> buckets;
+  std::vector<HashedBucket> buckets;
 };
 struct ExtendLayout {
   InodeId directory;
@@ -140,13 +144,18 @@ Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const Ha
                                           std::string_view name);
 [[nodiscard]] InodeState make_inode_state(const InodeRow& row);
 
+// Returns nullptr if `steps` do not check `entry`.
+[[nodiscard]] const CheckEntry* find_entry_check(const ShardSteps& steps, const HashedName& entry);
+
 // Returns the locks that keep the checks of `steps` true and isolate its effects.
 [[nodiscard]] LockClaims list_claims(const ShardSteps& steps);
 // Returns kConflict unless every check holds.
 // Error::detail is the directory of a failed CheckParent, and otherwise 0.
+// Returns kCorruptData if the effects would lose entries because the rows are damaged.
 Status validate_checks(storage::View& view, const ShardSteps& steps);
-// Returns kConflict if a row that an effect changes is missing. The checks exclude that, except on
-// a deposed leader, whose plan can name rows that its successor has created.
+// Notifies `leader` of the changes, so the step must not read afterwards. Skips an effect whose row
+// is missing, applies the others and returns kConflict. The checks exclude that, except with
+// damaged rows, or on a deposed leader, whose plan can name rows that its successor has created.
 Status apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
                      WallTime commit_time);
 

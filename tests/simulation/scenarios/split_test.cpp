@@ -1,5 +1,6 @@
 // Directories with several partitions.
 #include "client/directory_reader.h"
+#include "metadata/damage.h"
 #include "runtime/wait_for_all.h"
 #include "simulation/scenarios/file_system_test.h"
 
@@ -120,6 +121,85 @@ TEST_F(SplitTest, BusyPartitionSplitsAgainAndKeepsCountingChanges) {
   EXPECT_GT(get_coverage("metadata.partition_split"), 0);
   EXPECT_GE(client_.get_attributes(directory_).change_counter,
             before.change_counter + (uint64_t{2} * kNameCount * kRoundCount));
+}
+
+TEST_F(SplitTest, PartitionAboveTheEntryThresholdSplitsForLoad) {
+  // The split by size creates 8 partitions, and each then grows to over twice the threshold.
+  for (uint32_t index = 0; index < 20 * kSplitThreshold; ++index) {
+    client_.create_file(directory_, fmt::format("frame{}", index));
+  }
+  const DirectoryLayout layout = client_.send_copy(GetDirectoryLayoutRequest{directory_}).value();
+  std::map<ShardId, std::vector<std::string>> names_by_shard;
+  const auto entries = client_.run_task(client::list_directory(session_, {}, directory_)).value();
+  for (const DirectoryEntry& entry : entries) {
+    names_by_shard[find_owner(layout, get_hash_after(entry.cookie))].push_back(entry.name);
+  }
+  const auto partition = std::ranges::find_if(names_by_shard, [](const auto& names) {
+    return names.second.size() > kSplitThreshold + 8 && names.second.size() < 4 * kSplitThreshold;
+  });
+  ASSERT_NE(partition, names_by_shard.end());
+  std::vector<Task<>> tasks;
+  for (const std::string& name : std::span(partition->second).first(8)) {
+    ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, name}))));
+    tasks.push_back(create_and_remove_entry({directory_, name}, 100));
+  }
+  client_.run_task(wait_for_all(std::move(tasks)));
+  EXPECT_GT(get_coverage("metadata.partition_split"), 0);
+}
+
+// The first scan of a split reads the entries to move, and the second those to erase.
+TEST_F(SplitTest, TruncatedScanPreventsTheSplitAndLosesNoEntry) {
+  for (const char* bug : {"metadata.truncate_partition_scan", "metadata.truncate_range_scan"}) {
+    const InodeId directory = client_.create_directory(directory_, bug);
+    const uint64_t report_count = get_coverage(metadata::kDamageCoverageName);
+    simulator_.get_hooks().plant_bug(bug);
+    std::multiset<std::string> names;
+    for (uint32_t index = 0; index < 2 * kSplitThreshold; ++index) {
+      client_.create_file(directory, *names.insert(std::to_string(index)));
+    }
+    simulator_.run_for(1s);
+    simulator_.get_hooks().plant_bug("");
+    EXPECT_EQ(get_coverage(metadata::kDamageCoverageName), report_count + 1) << bug;
+    EXPECT_EQ(get_coverage("metadata.directory_split"), 0) << bug;
+    EXPECT_EQ(client_.list_names(directory), names) << bug;
+  }
+}
+
+TEST_F(SplitTest, PriorOwnerThatIsNoShardIsIgnored) {
+  uint64_t sequence = 0;
+  for (const ShardId shard : {ShardId(999), kControllerShard}) {
+    CreateRequest request{.id = client_.make_request_id(++sequence),
+                          .entry = {directory_, std::to_string(shard.value)}};
+    request.id.prior_owner = shard;
+    EXPECT_TRUE(is_ok(client_.send_copy(request)));
+  }
+}
+
+TEST(RestartedStepTest, CountsEachChangeOnceTowardASplit) {
+  constexpr uint32_t kRenameCount = 20;
+  Simulator simulator;
+  ClusterOptions options{.node_count = 3};
+  // The create is one change, and each rename two.
+  options.node.metadata.splits = {.change_threshold = (2 * kRenameCount) + 2, .rate_window = 60min};
+  SimulatedCluster cluster(simulator, options);
+  ASSERT_TRUE(is_ok(cluster.wait_until_healthy()));
+  TestClient client(cluster, {.metadata_cache_bytes = 0});
+  SimulatedHooks& hooks = simulator.get_hooks();
+  for (const char* path :
+       {"storage.evict_row_cache", "storage.block_cache_miss", "storage.early_write_back"}) {
+    hooks.set_path_probability(path, 1);
+  }
+  const auto rename_file = [&](uint32_t index) {
+    ASSERT_TRUE(is_ok(client.run_task(client.get_session().rename_entry(
+        {}, {kRootInode, std::to_string(index)}, {kRootInode, std::to_string(index + 1)}))));
+    simulator.run_for(200ms);
+  };
+  client.create_file(kRootInode, "0");
+  for (uint32_t index = 0; index < kRenameCount; ++index) rename_file(index);
+  EXPECT_GT(hooks.get_coverage_count("storage.step_restarted"), kRenameCount);
+  EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), 0);
+  rename_file(kRenameCount);
+  EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), 1);
 }
 
 TEST_F(SplitTest, ConcurrentCrossShardChangesSplitBelowTheRateThreshold) {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+
+#include "metadata/transaction/steps.h"
+
+namespace reelfs::metadata {
+
+// Aborts the process if the steps of one transaction would damage a consistent tree:
+// - Each SetEntry has a CheckEntry.
+// - The link count of each inode changes by as much as the number of its entries.
+// - A split moves its whole range, and as many entries as it erases, to the shards that the new
+//   layout names.
+// The result depends only on the steps, so damaged rows cannot cause an abort. Requires that all
+// checks have been validated, because the reads of a plan can contradict each other.
+void check_transaction_invariants(const ShardSteps& local_steps,
+                                  std::span<const ShardSteps> remote_steps);
+
+}  // namespace reelfs::metadata
