@@ -1,6 +1,9 @@
 // How values are shown to administrators.
 #pragma once
 
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
 #include <array>
 #include <string>
 #include <string_view>
@@ -8,6 +11,15 @@
 #include "topology/cluster_map.h"
 
 namespace reelfs::admin {
+
+// Clients choose names and paths, which must not control the administrator's terminal.
+inline std::string escape_control_characters(const std::string& text) {
+  // UTF-8 encodes the C1 controls as 0xc2 0x80 to 0xc2 0x9f.
+  const bool has_c1_control = std::ranges::adjacent_find(text, [](uint8_t first, uint8_t second) {
+                                return first == 0xc2 && second <= 0x9f;
+                              }) != text.end();
+  return has_c1_control ? absl::CHexEscape(text) : absl::Utf8SafeCHexEscape(text);
+}
 
 inline std::string format_shard_name(ShardId shard) {
   return shard == kControllerShard ? "controller" : std::to_string(shard.value);

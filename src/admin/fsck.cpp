@@ -1,29 +1,62 @@
 #include "admin/fsck.h"
 
+#include <algorithm>
 #include <array>
 
 #include "admin/fsck/checks.h"
+#include "admin/fsck/repair.h"
 
 namespace reelfs::admin {
+namespace {
+
+// One repair can uncover the next: the entries of a partition become misplaced with its removal.
+constexpr int kMaximumRepairRoundCount = 8;
+
+Task<> run_check(fsck::Context& context, std::string_view name,
+                 Task<Status> (*check)(fsck::Context&)) {
+  Status status = co_await context.get_connection().refresh_map();
+  if (status) status = co_await check(context);
+  if (status) co_return;
+  context.add_finding(DamageKind::kUnchecked, fmt::format("the check of the {} did not finish: {}",
+                                                          name, describe_error(status.error())));
+}
+
+Task<> check_metadata(fsck::Context& context) {
+  // Intents come first, because waiting for them settles the tree of an idle cluster.
+  co_await run_check(context, "transactions", fsck::check_intents);
+  co_await run_check(context, "tree", fsck::check_tree);
+  co_await run_check(context, "blocks", fsck::check_blocks);
+  co_await run_check(context, "sessions", fsck::check_sessions);
+  co_await run_check(context, "replicas", fsck::check_replicas);
+}
+
+std::string choose_remedy(fsck::Context& context) {
+  if (context.get_repair_plan().is_empty()) return "";
+  const Status status = fsck::check_can_repair(context);
+  return fmt::format("{}run 'reelfs fsck --repair'",
+                     status ? "" : describe_error(status.error()) + ", then ");
+}
+
+}  // namespace
 
 Task<FsckReport> run_fsck(ClusterConnection& connection, FsckOptions options) {
-  using Check = Task<Status> (*)(fsck::Context&);
-  // Intents come first, because waiting for them settles the tree of an idle cluster.
-  constexpr std::array<std::pair<std::string_view, Check>, 4> kChecks = {
-      {{"transactions", fsck::check_intents},
-       {"tree", fsck::check_tree},
-       {"replicas", fsck::check_replicas},
-       {"file data", fsck::check_chunks}}};
-  fsck::Context context(connection, std::move(options));
-  for (const auto& [name, check] : kChecks) {
-    Status status = co_await connection.refresh_map();
-    if (status) status = co_await check(context);
-    if (status) continue;
-    context.add_finding(DamageKind::kUnchecked,
-                        fmt::format("the check of the {} did not finish: {}", name,
-                                    describe_error(status.error())));
+  // For the feature version. A failure recurs in the first check, which reports it.
+  std::ignore = co_await connection.refresh_map();
+  std::vector<std::string> repairs;
+  for (int round = 0;; ++round) {
+    fsck::Context context(connection, options);
+    co_await check_metadata(context);
+    if (options.repairs_damage && round < kMaximumRepairRoundCount &&
+        !context.get_repair_plan().is_empty() && fsck::check_can_repair(context)) {
+      const size_t previous_repair_count = repairs.size();
+      std::ranges::move(co_await fsck::apply_repairs(context), std::back_inserter(repairs));
+      if (repairs.size() > previous_repair_count) continue;
+    }
+    context.get_report().remedy = choose_remedy(context);
+    context.get_report().repairs = std::move(repairs);
+    co_await run_check(context, "file data", fsck::check_chunks);
+    co_return std::move(context.get_report());
   }
-  co_return std::move(context.get_report());
 }
 
 std::string_view get_damage_name(DamageKind kind) {
@@ -38,6 +71,8 @@ std::string_view get_damage_name(DamageKind kind) {
                                  "wrong_partition_counters",
                                  "wrong_partition_permissions",
                                  "misplaced_entry",
+                                 "wrong_blocks",
+                                 "unpurged_session",
                                  "unresolved_intent",
                                  "divergent_replica",
                                  "unreadable_chunk",
@@ -55,6 +90,8 @@ std::string format_fsck_text(const FsckReport& report) {
     text += fmt::format("  {}: {}\n", get_damage_name(finding.kind), finding.description);
   if (report.omitted_finding_count > 0)
     text += fmt::format("  and {} more\n", report.omitted_finding_count);
+  if (!report.remedy.empty()) text += fmt::format("remedy: {}\n", report.remedy);
+  if (!report.repairs.empty()) text += fmt::format("made {} repairs\n", report.repairs.size());
   return text +
          fmt::format(
              "checked {} inodes ({} directories), {} entries, {} shard replicas and {} chunks\n",

@@ -1,4 +1,4 @@
-// The online check of a file system. It changes nothing.
+// The online check and repair of a file system.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +23,8 @@ enum class DamageKind : uint8_t {
   kWrongPartitionCounters,
   kWrongPartitionPermissions,
   kMisplacedEntry,
+  kWrongBlocks,
+  kUnpurgedSession,
   kUnresolvedIntent,
   kDivergentReplica,
   kUnreadableChunk,
@@ -45,11 +47,16 @@ struct FsckOptions {
   size_t maximum_finding_count = 1000;
   // Receives one line of text at a time, about once per second.
   std::function<void(const std::string&)> report_progress;
+  // If false, nothing is changed.
+  bool repairs_damage = false;
+  // Receives each element of FsckReport::repairs as soon as it is committed.
+  std::function<void(const std::string&)> report_repair;
 };
 
 struct FsckReport {
   [[nodiscard]] bool is_clean() const { return findings.empty(); }
 
+  // What remains after the repairs.
   std::vector<Finding> findings;
   // Findings beyond FsckOptions::maximum_finding_count.
   uint64_t omitted_finding_count = 0;
@@ -58,6 +65,9 @@ struct FsckReport {
   uint64_t entry_count = 0;
   uint64_t chunk_count = 0;
   uint64_t replica_count = 0;
+  std::vector<std::string> repairs;
+  // Empty unless some of the findings can be repaired.
+  std::string remedy;
 };
 
 // Checks the tree, that the replicas of each shard agree, and that every copy of every extent is

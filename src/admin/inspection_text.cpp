@@ -1,6 +1,6 @@
-#include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
+#include "admin/display_text.h"
 #include "admin/inspection.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
@@ -9,15 +9,6 @@
 
 namespace reelfs::admin {
 namespace {
-
-// Clients choose names and paths, which must not control the administrator's terminal.
-std::string escape_control_characters(const std::string& text) {
-  // UTF-8 encodes the C1 controls as 0xc2 0x80 to 0xc2 0x9f.
-  const bool has_c1_control = std::ranges::adjacent_find(text, [](uint8_t first, uint8_t second) {
-                                return first == 0xc2 && second <= 0x9f;
-                              }) != text.end();
-  return has_c1_control ? absl::CHexEscape(text) : absl::Utf8SafeCHexEscape(text);
-}
 
 std::string format_lock_range(const FileLock& lock) {
   if (lock.family == LockFamily::kFlock) return "flock";

@@ -164,7 +164,9 @@ std::string format_fsck_json(const FsckReport& report) {
                      {"directory_count", report.directory_count},
                      {"entry_count", report.entry_count},
                      {"chunk_count", report.chunk_count},
-                     {"replica_count", report.replica_count}};
+                     {"replica_count", report.replica_count},
+                     {"repairs", report.repairs},
+                     {"remedy", report.remedy}};
   for (const Finding& finding : report.findings) {
     json["findings"].push_back(
         {{"kind", get_damage_name(finding.kind)}, {"description", finding.description}});

@@ -67,7 +67,7 @@ struct PartitionCounters {
 struct LayoutEntry {
   NameHash start;
   ShardId shard;
-  // Set while the partition is idle.
+  // Set while the partition is idle. A repair does not update its counts, which nothing reads.
   std::optional<PartitionCounters> idle_counters;
 };
 

@@ -7,6 +7,7 @@
 #include "metadata/operations/operations.h"
 #include "metadata/operations/peek_handlers.h"
 #include "metadata/operations/rename_source.h"
+#include "metadata/repair/handlers.h"
 #include "metadata/session/handlers.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
@@ -84,6 +85,7 @@ MetadataService::MetadataService(storage::ReplicaSet& replicas, ShardRouter& rou
   file::register_handlers(*this);
   session::register_handlers(*this);
   nfs::register_handlers(*this);
+  repair::register_handlers(*this);
   replicas_.add_observer(
       {.on_gained = [this](const auto& leadership) { start_leader(leadership); },
        .on_lost = [this](const auto& leadership) { stop_leader(leadership->get_shard_id()); }});

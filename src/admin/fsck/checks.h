@@ -1,4 +1,5 @@
-// The parts of fsck. Each adds its findings to the context, and fails if it cannot finish.
+// The parts of fsck. Each adds its findings and their repairs to the context, and fails if it
+// cannot finish.
 #pragma once
 
 #include "admin/fsck/context.h"
@@ -9,6 +10,10 @@ namespace reelfs::admin::fsck {
 Task<Status> check_tree(Context& context);
 // Every transaction that exists now ends within FsckOptions::settle_timeout.
 Task<Status> check_intents(Context& context);
+// Each inode has as many blocks as it counts, and none beyond its size.
+Task<Status> check_blocks(Context& context);
+// No ended session has kept a lock or a request record.
+Task<Status> check_sessions(Context& context);
 // The replicas of each shard have the same rows at one log index.
 Task<Status> check_replicas(Context& context);
 // Every member of its group has an intact copy of each referenced chunk.

@@ -4,7 +4,6 @@
 #include "admin/fsck/checks.h"
 #include "chunk/inspection.h"
 #include "metadata/file/content_rows.h"
-#include "server/requests.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -118,26 +117,17 @@ class ChunkCheck {
   // The chunks of an unlinked inode, or of blocks that are being erased, may be collected already.
   Task<Result<bool>> is_still_referenced(const ChunkUse& use) {
     const InodeId inode(metadata::Key::parse_integer(use.block_key, 0));
-    CO_ASSIGN_OR_RETURN(const auto erasure, co_await read_row<metadata::file::BlockRange>(
-                                                metadata::file::make_erasure_key(inode), 1));
+    CO_ASSIGN_OR_RETURN(const auto erasure,
+                        co_await context_.read_row<metadata::file::BlockRange>(
+                            shard_, metadata::file::make_erasure_key(inode), 1));
     if (erasure && erasure->contains_block(metadata::Key::parse_integer(use.block_key, 1)))
       co_return false;
-    CO_ASSIGN_OR_RETURN(const auto row,
-                        co_await read_row<metadata::InodeRow>(metadata::make_inode_key(inode), 1));
+    CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<metadata::InodeRow>(
+                                            shard_, metadata::make_inode_key(inode), 1));
     if (!row || row->link_count == 0) co_return false;
-    CO_ASSIGN_OR_RETURN(const auto extents, co_await read_row<ExtentList>(use.block_key, 2));
+    CO_ASSIGN_OR_RETURN(const auto extents,
+                        co_await context_.read_row<ExtentList>(shard_, use.block_key, 2));
     co_return extents&& std::ranges::count(*extents, use.chunk, &metadata::file::Extent::chunk) > 0;
-  }
-
-  template <typename Row>
-  Task<Result<std::optional<Row>>> read_row(std::string_view key, size_t integer_count) {
-    CO_ASSIGN_OR_RETURN(
-        const server::RowPage page,
-        co_await context_.get_connection().get_router().call_leader(
-            shard_, server::ScanRowsRequest{std::string(key), storage::get_successor_key(key)},
-            kShardCallTimeout));
-    if (page.rows.empty()) co_return std::nullopt;
-    co_return context_.decode_row<Row>(shard_, page.rows.front(), integer_count);
   }
 
   Context& context_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "runtime/wait_for_all.h"
-#include "server/requests.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -24,6 +23,7 @@ Task<> visit_next_shards(ShardId& next_shard, size_t shard_count,
 }  // namespace
 
 void Context::add_finding(DamageKind kind, std::string description) {
+  found_kinds_.insert(kind);
   if (report_.findings.size() >= std::max<size_t>(options_.maximum_finding_count, 1)) {
     ++report_.omitted_finding_count;
   } else if (std::ranges::count(report_.findings, description, &Finding::description) == 0) {
@@ -31,11 +31,15 @@ void Context::add_finding(DamageKind kind, std::string description) {
   }
 }
 
+void Context::report_progress(const std::string& line) const {
+  if (options_.report_progress) options_.report_progress(line);
+}
+
 void Context::begin_phase(std::string name) {
   phase_ = std::move(name);
   phase_row_count_ = 0;
   progress_time_ = get_loop().get_time();
-  if (options_.report_progress) options_.report_progress(phase_);
+  report_progress(phase_);
 }
 
 Task<Status> Context::visit_shards(size_t shard_count,
@@ -52,9 +56,9 @@ Task<Status> Context::visit_shards(size_t shard_count,
   co_return outcome;
 }
 
-Task<Status> Context::scan_pages(ShardId shard, metadata::Table table, PageVisitor visitor) {
-  const metadata::Key prefix(table);
-  server::ScanRowsRequest request{std::string(prefix), std::string(prefix.get_prefix_end())};
+Task<Status> Context::scan_range_pages(ShardId shard, metadata::Key begin, metadata::Key end,
+                                       PageVisitor visitor) {
+  server::ScanRowsRequest request{std::string(begin), std::string(end)};
   while (true) {
     CO_ASSIGN_OR_RETURN(server::RowPage page, co_await connection_.get_router().call_leader(
                                                   shard, request, kShardCallTimeout));

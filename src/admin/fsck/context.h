@@ -1,18 +1,41 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
 #include "admin/fsck.h"
 #include "base/codec.h"
 #include "metadata/keys.h"
+#include "metadata/repair/messages.h"
+#include "server/requests.h"
 #include "storage/row.h"
 
 namespace reelfs::admin::fsck {
 
 // Long enough to wait for an election.
 inline constexpr Duration kShardCallTimeout = 10s;
+
+using metadata::repair::PurgeSessionRequest;
+using metadata::repair::RepairBlocksRequest;
+using metadata::repair::RepairLinksRequest;
+using metadata::repair::RepairPartitionRequest;
+
+template <typename Request>
+using RequestsByShard = std::multimap<ShardId, Request>;
+
+struct RepairPlan {
+  [[nodiscard]] bool is_empty() const {
+    return partitions.empty() && links.empty() && blocks.empty() && sessions.empty();
+  }
+
+  RequestsByShard<RepairPartitionRequest> partitions;
+  RequestsByShard<RepairLinksRequest> links;
+  RequestsByShard<RepairBlocksRequest> blocks;
+  RequestsByShard<PurgeSessionRequest> sessions;
+};
 
 // What the checks of one run share: access to the rows, and the report.
 class Context {
@@ -25,24 +48,55 @@ class Context {
   [[nodiscard]] ClusterConnection& get_connection() const { return connection_; }
   [[nodiscard]] const FsckOptions& get_options() const { return options_; }
   [[nodiscard]] FsckReport& get_report() { return report_; }
+  [[nodiscard]] RepairPlan& get_repair_plan() { return repair_plan_; }
+  // From before the first read of a row.
+  [[nodiscard]] FeatureVersion get_initial_feature_version() const {
+    return initial_feature_version_;
+  }
 
   void add_finding(DamageKind kind, std::string description);
+  // Includes the findings that the report omits.
+  [[nodiscard]] bool has_finding(DamageKind kind) const { return found_kinds_.contains(kind); }
+  void report_progress(const std::string& line) const;
   // Names the work that the progress lines describe.
   void begin_phase(std::string name);
 
   // Runs `function` for the shards below `shard_count`, several at a time. Returns the first error.
   Task<Status> visit_shards(size_t shard_count, std::function<Task<Status>(ShardId)> function);
   // Passes the rows of a table to `visitor` in key order. The pages are read at different instants.
-  Task<Status> scan_pages(ShardId shard, metadata::Table table, PageVisitor visitor);
+  Task<Status> scan_pages(ShardId shard, metadata::Table table, PageVisitor visitor) {
+    const metadata::Key prefix(table);
+    return scan_range_pages(shard, prefix, prefix.get_prefix_end(), std::move(visitor));
+  }
 
-  // Calls `visitor(key, row)` for each row that has `integer_count` key integers and a value of
-  // type Row, and reports the others.
+  // Calls `visitor(key, row)` for each row with begin <= key < end that has `integer_count` key
+  // integers and a value of type Row, and reports the others.
+  template <typename Row, typename Visitor>
+  Task<Status> scan_range(ShardId shard, metadata::Key begin, metadata::Key end,
+                          size_t integer_count, Visitor visitor) {
+    co_return co_await scan_range_pages(shard, begin, end, [&](std::vector<storage::Row> rows) {
+      return visit_page<Row>(shard, std::move(rows), integer_count, visitor);
+    });
+  }
   template <typename Row, typename Visitor>
   Task<Status> scan_table(ShardId shard, metadata::Table table, size_t integer_count,
                           Visitor visitor) {
-    co_return co_await scan_pages(shard, table, [&](std::vector<storage::Row> rows) {
-      return visit_page<Row>(shard, std::move(rows), integer_count, visitor);
-    });
+    const metadata::Key prefix(table);
+    return scan_range<Row>(shard, prefix, prefix.get_prefix_end(), integer_count,
+                           std::move(visitor));
+  }
+
+  // Returns nullopt if the row is absent or malformed.
+  template <typename Row>
+  Task<Result<std::optional<Row>>> read_row(ShardId shard, std::string_view key,
+                                            size_t integer_count) {
+    CO_ASSIGN_OR_RETURN(
+        const server::RowPage page,
+        co_await connection_.get_router().call_leader(
+            shard, server::ScanRowsRequest{std::string(key), storage::get_successor_key(key)},
+            kShardCallTimeout));
+    if (page.rows.empty()) co_return std::nullopt;
+    co_return decode_row<Row>(shard, page.rows.front(), integer_count);
   }
 
   // Returns nullopt, and reports the row once, if it is malformed.
@@ -55,6 +109,8 @@ class Context {
   }
 
  private:
+  Task<Status> scan_range_pages(ShardId shard, metadata::Key begin, metadata::Key end,
+                                PageVisitor visitor);
   template <typename Row, typename Visitor>
   Task<> visit_page(ShardId shard, std::vector<storage::Row> rows, size_t integer_count,
                     Visitor& visitor) {
@@ -69,7 +125,10 @@ class Context {
 
   ClusterConnection& connection_;
   FsckOptions options_;
+  FeatureVersion initial_feature_version_ = connection_.get_map().feature_version;
   FsckReport report_;
+  std::set<DamageKind> found_kinds_;
+  RepairPlan repair_plan_;
   std::string phase_;
   uint64_t phase_row_count_ = 0;
   TimePoint progress_time_;

@@ -1,9 +1,12 @@
-// Confirms the suspects of a tree scan while clients change the tree.
+// Confirms the suspects of a tree scan while clients change the tree, and plans their repair.
 //
-// A round reads the suspects' witness rows, then the intents, scans the tree again, and reads the
-// intents and the witnesses once more. If a witness is unchanged and no intent names its inode, no
-// operation on it overlapped the scan, so a suspect that the scan found again is real.
+// The suspects' witness rows are read first. A round then reads the intents, scans the tree again,
+// and reads the intents and the witnesses. If a witness is unchanged and no intent names its inode,
+// no operation on it overlapped the scan. Only a split moves entries without changing a witness, so
+// rounds follow until each directory has had one without a split. A suspect that all of them found
+// is real, and together they have found every entry of its inode.
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -16,8 +19,8 @@
 namespace reelfs::admin::fsck {
 namespace {
 
-// A split moves entries without changing their inodes, so a round that overlaps one is repeated.
-// One entry takes part in only a few splits, so a suspect that survives this many rounds is real.
+// One entry takes part in only a few splits, so a suspect that survives this many rounds is
+// reported. It is not repaired.
 constexpr int kMaximumRoundCount = 8;
 
 using RowHashes = std::map<RowAddress, std::optional<uint64_t>>;
@@ -25,9 +28,9 @@ using RowHashes = std::map<RowAddress, std::optional<uint64_t>>;
 struct Activity {
   // The inodes that some intent names.
   std::set<InodeId> busy_inodes;
-  // The number of partitions that splits have ever created.
-  uint64_t layout_entry_count = 0;
-  bool has_pending_split = false;
+  // Of the directories that have ever split.
+  std::map<InodeId, size_t> partition_counts;
+  std::set<InodeId> splitting_directories;
 };
 
 template <typename Step>
@@ -43,33 +46,47 @@ void record_step(const Step& step, Activity& activity) {
   using metadata::AdoptPartition;
   using metadata::ExtendLayout;
   using metadata::ShrinkPartition;
-  activity.has_pending_split |= std::is_same_v<Step, AdoptPartition> ||
-                                std::is_same_v<Step, ExtendLayout> ||
-                                std::is_same_v<Step, ShrinkPartition>;
+  if constexpr (std::is_same_v<Step, AdoptPartition> || std::is_same_v<Step, ExtendLayout> ||
+                std::is_same_v<Step, ShrinkPartition>) {
+    activity.splitting_directories.insert(step.directory);
+  }
 }
 
-Task<Status> read_shard_activity(Context& context, ShardId shard, Activity& activity) {
+Task<Status> read_intents(Context& context, Activity& activity) {
   const auto record = [&](const auto& step) { record_step(step, activity); };
-  CO_RETURN_IF_ERROR(co_await context.scan_table<metadata::IntentRow>(
-      shard, metadata::Table::kIntent, 2,
-      [&](std::string_view /*key*/, const metadata::IntentRow& intent) {
-        for (const metadata::Check& check : intent.steps.checks) std::visit(record, check);
-        for (const metadata::Effect& effect : intent.steps.effects) std::visit(record, effect);
-      }));
-  co_return co_await context.scan_table<metadata::LayoutRow>(
-      shard, metadata::Table::kLayout, 1,
-      [&](std::string_view /*key*/, const metadata::LayoutRow& layout) {
-        activity.layout_entry_count += layout.size();
-      });
+  const auto record_intent = [&](std::string_view /*key*/, const metadata::IntentRow& intent) {
+    for (const metadata::Check& check : intent.steps.checks) std::visit(record, check);
+    for (const metadata::Effect& effect : intent.steps.effects) std::visit(record, effect);
+  };
+  CO_RETURN_IF_ERROR(co_await context.get_connection().refresh_map());
+  co_return co_await context.visit_shards(context.get_connection().get_map().shards.size(),
+                                          [&](ShardId shard) {
+                                            return context.scan_table<metadata::IntentRow>(
+                                                shard, metadata::Table::kIntent, 2, record_intent);
+                                          });
 }
 
-Task<Result<Activity>> read_activity(Context& context) {
-  CO_RETURN_IF_ERROR(co_await context.get_connection().refresh_map());
-  Activity activity;
-  CO_RETURN_IF_ERROR(co_await context.visit_shards(
-      context.get_connection().get_map().shards.size(),
-      [&](ShardId shard) { return read_shard_activity(context, shard, activity); }));
-  co_return activity;
+Task<Status> read_layouts(Context& context, Activity& activity) {
+  const auto record_layout = [&](std::string_view key, const metadata::LayoutRow& layout) {
+    activity.partition_counts[InodeId(metadata::Key::parse_integer(key, 0))] = layout.size();
+  };
+  co_return co_await context.visit_shards(context.get_connection().get_map().shards.size(),
+                                          [&](ShardId shard) {
+                                            return context.scan_table<metadata::LayoutRow>(
+                                                shard, metadata::Table::kLayout, 1, record_layout);
+                                          });
+}
+
+std::set<InodeId> list_split_directories(const Activity& before, const Activity& after) {
+  std::set<InodeId> directories = before.splitting_directories;
+  directories.insert(after.splitting_directories.begin(), after.splitting_directories.end());
+  for (const auto& [directory, partition_count] : after.partition_counts) {
+    const auto previous = before.partition_counts.find(directory);
+    if (previous == before.partition_counts.end() || previous->second != partition_count) {
+      directories.insert(directory);
+    }
+  }
+  return directories;
 }
 
 Task<Status> hash_shard_rows(Context& context, ShardId shard, RowHashes& hashes) {
@@ -101,17 +118,24 @@ Task<Result<RowHashes>> hash_witnesses(Context& context, const std::vector<Suspe
   co_return hashes;
 }
 
-// Keeps the suspects that are confirmed. Returns false if a split overlapped the round.
-Task<Result<bool>> confirm_suspects(Context& context, std::vector<Suspect>& suspects) {
-  CO_ASSIGN_OR_RETURN(const RowHashes hashes_before, co_await hash_witnesses(context, suspects));
-  CO_ASSIGN_OR_RETURN(const Activity before, co_await read_activity(context));
-  CO_ASSIGN_OR_RETURN(const TreeScan scan, co_await scan_tree(context));
+// Keeps the suspects that are confirmed. Returns the directories whose split overlapped the round.
+Task<Result<std::set<InodeId>>> confirm_suspects(Context& context, const RowHashes& hashes_before,
+                                                 std::vector<Suspect>& suspects,
+                                                 EntriesByInode& entries) {
+  // A split has logged all of its intents before it changes the layout, hence the order of the
+  // reads.
+  Activity before;
+  Activity after;
+  CO_RETURN_IF_ERROR(co_await read_layouts(context, before));
+  CO_RETURN_IF_ERROR(co_await read_intents(context, before));
+  CO_ASSIGN_OR_RETURN(const TreeScan scan, co_await scan_tree(context, entries));
+  CO_RETURN_IF_ERROR(co_await read_intents(context, after));
+  CO_RETURN_IF_ERROR(co_await read_layouts(context, after));
   std::set<std::string_view> descriptions;
   for (const Suspect& suspect : scan.suspects) descriptions.insert(suspect.finding.description);
   std::erase_if(suspects, [&](const Suspect& suspect) {
     return !descriptions.contains(suspect.finding.description);
   });
-  CO_ASSIGN_OR_RETURN(const Activity after, co_await read_activity(context));
   CO_ASSIGN_OR_RETURN(const RowHashes hashes_after, co_await hash_witnesses(context, suspects));
   std::erase_if(suspects, [&](const Suspect& suspect) {
     return std::ranges::any_of(suspect.witnesses, [&](const RowAddress& witness) {
@@ -120,28 +144,75 @@ Task<Result<bool>> confirm_suspects(Context& context, std::vector<Suspect>& susp
              after.busy_inodes.contains(witness.inode);
     });
   });
-  co_return !before.has_pending_split && !after.has_pending_split &&
-      before.layout_entry_count == after.layout_entry_count;
+  co_return list_split_directories(before, after);
+}
+
+// True if the first witness of `suspect` is an inode for RepairLinksRequest.
+bool concerns_links(const Suspect& suspect) {
+  using enum DamageKind;
+  constexpr std::array kKinds = {kDirectoryLoop,  kOrphanInode, kDanglingEntry,
+                                 kWrongLinkCount, kWrongParent, kMisplacedEntry};
+  return std::ranges::count(kKinds, suspect.finding.kind) > 0;
+}
+
+void plan_repairs(const std::vector<Suspect>& suspects, const RowHashes& hashes,
+                  EntriesByInode& entries, RepairPlan& plan) {
+  std::set<RowAddress> inodes;
+  std::set<InodeId> loop_members;
+  std::set<std::pair<ShardId, InodeId>> partitions;
+  for (const Suspect& suspect : suspects) {
+    if (concerns_links(suspect)) inodes.insert(suspect.witnesses.front());
+    if (suspect.finding.kind == DamageKind::kDirectoryLoop) {
+      loop_members.insert(suspect.witnesses.front().inode);
+    }
+    for (const RowAddress& row : suspect.witnesses) {
+      if (row.table != metadata::Table::kInode) partitions.emplace(row.shard, row.inode);
+    }
+  }
+  for (const RowAddress& row : inodes) {
+    plan.links.emplace(
+        row.shard, RepairLinksRequest{row.inode, hashes.at(row), std::move(entries.at(row.inode)),
+                                      loop_members.contains(row.inode)});
+  }
+  for (const auto& [shard, directory] : partitions) {
+    plan.partitions.emplace(shard, RepairPartitionRequest{directory});
+  }
 }
 
 }  // namespace
 
 Task<Status> check_tree(Context& context) {
   context.begin_phase("checking the tree");
-  CO_ASSIGN_OR_RETURN(TreeScan scan, co_await scan_tree(context));
+  EntriesByInode entries;
+  CO_ASSIGN_OR_RETURN(TreeScan scan, co_await scan_tree(context, entries));
   FsckReport& report = context.get_report();
   report.inode_count = scan.inode_count;
   report.directory_count = scan.directory_count;
   report.entry_count = scan.entry_count;
 
+  for (const Suspect& suspect : scan.suspects) {
+    if (concerns_links(suspect)) entries.try_emplace(suspect.witnesses.front().inode);
+  }
+  RowHashes hashes;
+  // The directories that have split in every round.
+  std::set<InodeId> unstable_directories;
   bool is_conclusive = false;
   for (int round = 0; round < kMaximumRoundCount && !is_conclusive && !scan.suspects.empty();
        ++round) {
     record_coverage("fsck.recheck_tree");
     context.begin_phase(fmt::format("rechecking {} suspects", scan.suspects.size()));
     co_await sleep_for(context.get_options().recheck_delay);
-    CO_ASSIGN_OR_RETURN(is_conclusive, co_await confirm_suspects(context, scan.suspects));
+    if (round == 0) {
+      CO_ASSIGN_OR_RETURN(hashes, co_await hash_witnesses(context, scan.suspects));
+    }
+    CO_ASSIGN_OR_RETURN(const std::set<InodeId> split_directories,
+                        co_await confirm_suspects(context, hashes, scan.suspects, entries));
+    if (round == 0) unstable_directories = split_directories;
+    std::erase_if(unstable_directories,
+                  [&](InodeId directory) { return !split_directories.contains(directory); });
+    is_conclusive = unstable_directories.empty();
   }
+  if (is_conclusive) plan_repairs(scan.suspects, hashes, entries, context.get_repair_plan());
   for (Suspect& suspect : scan.suspects)
     context.add_finding(suspect.finding.kind, std::move(suspect.finding.description));
   if (scan.is_truncated) {

@@ -37,8 +37,9 @@ using PartitionScans = absl::btree_map<InodeId, PartitionScan>;
 // Reads all inodes first, and then checks the partitions and entries against them.
 class TreeScanner {
  public:
-  explicit TreeScanner(Context& context)
+  TreeScanner(Context& context, EntriesByInode& collected_entries)
       : context_(context),
+        collected_entries_(collected_entries),
         map_(context.get_connection().share_map()),
         index_(map_->shards.size()) {}
 
@@ -127,11 +128,22 @@ class TreeScanner {
           for (const metadata::BucketEntry& entry : bucket) {
             check_entry_position(shard, key, entry, partitions[parse_inode(key)]);
             check_entry_target(parse_inode(key), entry);
+            collect_entry(shard, key, entry);
           }
         }));
     for (const auto& [directory, partition] : partitions)
       check_counters(shard, directory, partition);
     co_return Status();
+  }
+
+  void collect_entry(ShardId shard, std::string_view key, const metadata::BucketEntry& entry) {
+    const auto entries = collected_entries_.find(entry.target.inode);
+    if (entries == collected_entries_.end()) return;
+    metadata::repair::StoredEntry stored{
+        shard, {parse_inode(key), metadata::parse_bucket_hash(key), entry.name}, entry.target};
+    if (std::ranges::count(entries->second, stored) == 0) {
+      entries->second.push_back(std::move(stored));
+    }
   }
 
   [[nodiscard]] metadata::LayoutRow get_layout(InodeId directory) const {
@@ -197,7 +209,7 @@ class TreeScanner {
     const NameHash hash = compute_name_hash(map_->name_hash_key, entry.name);
     if (hash == metadata::parse_bucket_hash(key) && partition.start <= hash && hash < partition.end)
       return;
-    add_suspect(DamageKind::kMisplacedEntry, {{shard, Table::kPartition, parse_inode(key)}},
+    add_suspect(DamageKind::kMisplacedEntry, {locate_inode(entry.target.inode)},
                 "{} has hash {}, but is under hash {} on shard {}, which covers [{}, {})",
                 describe_entry(parse_inode(key), entry), hash, metadata::parse_bucket_hash(key),
                 shard, partition.start, partition.end);
@@ -295,6 +307,7 @@ class TreeScanner {
   }
 
   Context& context_;
+  EntriesByInode& collected_entries_;
   std::shared_ptr<const ClusterMap> map_;
   InodeIndex index_;
   std::map<InodeId, metadata::LayoutRow> layouts_;
@@ -306,8 +319,8 @@ class TreeScanner {
 
 }  // namespace
 
-Task<Result<TreeScan>> scan_tree(Context& context) {
-  TreeScanner scanner(context);
+Task<Result<TreeScan>> scan_tree(Context& context, EntriesByInode& collected_entries) {
+  TreeScanner scanner(context, collected_entries);
   co_return co_await scanner.scan_shards();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <vector>
 
 #include "admin/fsck/context.h"
@@ -19,7 +20,7 @@ struct RowAddress {
 
 struct Suspect {
   Finding finding;
-  // Any operation that could explain the finding changes one of these rows.
+  // Any operation that could explain the finding changes one of these rows, or is a split.
   std::vector<RowAddress> witnesses;
 };
 
@@ -32,8 +33,11 @@ struct TreeScan {
   uint64_t entry_count = 0;
 };
 
+using EntriesByInode = std::map<InodeId, std::vector<metadata::repair::StoredEntry>>;
+
+// Adds the entries that name an inode of `collected_entries` to its list, unless they are in it.
 // Keeps 2 bytes per inode in memory, 32 more per directory, about 20 more per file with several
 // links, and 32 per range of 1,024 inode numbers that is in use.
-Task<Result<TreeScan>> scan_tree(Context& context);
+Task<Result<TreeScan>> scan_tree(Context& context, EntriesByInode& collected_entries);
 
 }  // namespace reelfs::admin::fsck

@@ -9,12 +9,19 @@ namespace {
 struct FsckArguments {
   std::string config_path;
   bool prints_json = false;
+  bool repairs_damage = false;
 };
 
 Status check_file_system(const FsckArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   admin::FsckOptions options;
   options.report_progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+  options.repairs_damage = arguments.repairs_damage;
+  // Flushed, so that an interrupted run has listed its changes.
+  options.report_repair = [stream = arguments.prints_json ? stderr : stdout](const auto& line) {
+    fmt::print(stream, "repaired {}\n", line);
+    std::ignore = std::fflush(stream);
+  };
   const admin::FsckReport report =
       client->run_task(admin::run_fsck(client->get_connection(), std::move(options)));
   fmt::print("{}", arguments.prints_json ? admin::format_fsck_json(report)
@@ -31,6 +38,8 @@ void add_fsck_command(CLI::App& app) {
       "fsck", "Check the tree, the replicas and the file data. The exit code is 0 only if clean.");
   add_config_option(command, arguments->config_path, "An administrator's client.toml");
   command.add_flag("--json", arguments->prints_json, "Print JSON");
+  command.add_flag("--repair", arguments->repairs_damage,
+                   "Reconnect unreachable files and correct counts. Clients may stay active.");
   set_command_action(command, [arguments] { return check_file_system(*arguments); });
 }
 

@@ -49,7 +49,6 @@ class PartitionManager {
   Task<Status> split_partition(InodeId directory, const std::vector<NameHash>& hot_hashes);
   Task<Status> mark_partition_idle(InodeId directory, const PartitionState& state);
   Task<Result<PartitionState>> read_partition(InodeId directory, size_t bucket_limit);
-  Task<Status> commit_plan(const Plan& plan, LockHolder& locks);
 
   ShardLeader& leader_;
   TimePoint window_end_;

@@ -26,11 +26,13 @@ struct ChangedLeaseCollector {
           {get_lease_directory(effect.inode, row->type, row->parent), LeaseScope::kContent});
     }
   }
+  void operator()(const SetLinkCount& effect) const { (*this)(AddToLinkCount{effect.inode}); }
   void operator()(const SetParent& effect) const {
     keys.push_back({effect.directory, LeaseScope::kContent});
   }
   // These change nothing that a client can have read.
   void operator()(const CreateInode& /*effect*/) const {}
+  void operator()(const EraseMisplacedEntry& /*effect*/) const {}
   void operator()(const MarkPartitionIdle& /*effect*/) const {}
   void operator()(const SetIdleCounters& /*effect*/) const {}
   void operator()(const auto& effect) const {

@@ -30,6 +30,8 @@ class Planner {
         age_(age),
         is_retry_(is_retry),
         plan_(leader.get_shard_id()) {}
+  // For a transaction that belongs to no session, and so does not call read_own_entry.
+  Planner(ShardLeader& leader, Age age) : Planner(leader, {}, {}, age, /*is_retry=*/false) {}
 
   // Reads the entry by which the request was routed. If the request has already run on a previous
   // owner of the entry, this fails and get_previous_reply has the reply.

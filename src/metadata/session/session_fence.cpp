@@ -43,15 +43,28 @@ Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest reque
     const IntervalSet known = load_interval_set(view, expired_key);
     const IntervalSet added = compute_difference(request.expired_sessions, known);
     if (added.empty()) return rpc::Empty();
-    const Key unpurged_key(Table::kUnpurgedSessions);
-    view.put_row(unpurged_key, compute_union(load_interval_set(view, unpurged_key), added));
+    schedule_purge(view, added);
     view.put_row(expired_key, compute_union(known, added));
     expired_by_home_.erase(request.home_shard);
-    has_unpurged_sessions_ = true;
-    purge_waiter_.notify_all();
     return rpc::Empty();
   };
   co_return co_await leader_.get_leadership().execute_step(log_sessions);
+}
+
+Task<Result<bool>> SessionFence::repeat_purge(SessionId session) {
+  return leader_.get_leadership().execute_step(
+      [this, session](storage::View& view) -> Result<bool> {
+        if (!is_session_expired(view, session)) return false;
+        schedule_purge(view, {{session.value, session.value}});
+        return true;
+      });
+}
+
+void SessionFence::schedule_purge(storage::View& view, const IntervalSet& sessions) {
+  const Key key(Table::kUnpurgedSessions);
+  view.put_row(key, compute_union(load_interval_set(view, key), sessions));
+  has_unpurged_sessions_ = true;
+  purge_waiter_.notify_all();
 }
 
 Task<Status> SessionFence::run_purges() {

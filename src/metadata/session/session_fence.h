@@ -22,10 +22,14 @@ class SessionFence {
 
   bool is_session_expired(storage::View& view, SessionId session);
   Task<Result<rpc::Empty>> fence_sessions(FenceSessionsRequest request);
+  // Returns false, and does nothing, if `session` has not expired.
+  Task<Result<bool>> repeat_purge(SessionId session);
   // Runs for the whole term, and begins with the sessions that earlier leaders left.
   Task<Status> run_purges();
 
  private:
+  // The step must not read afterwards.
+  void schedule_purge(storage::View& view, const IntervalSet& sessions);
   Task<Status> purge_sessions(IntervalSet sessions);
   // Erases the rows of `sessions` in `table`, whose keys begin with a session id.
   Task<Status> purge_table(Table table, const IntervalSet& sessions);

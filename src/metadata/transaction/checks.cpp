@@ -28,6 +28,11 @@ struct CheckEvaluator {
            partition->permissions == check.permissions &&
            counters->change_counter == check.change_counter;
   }
+  bool operator()(const CheckMisplacedEntry& check) const {
+    const auto& [directory, hash, name] = check.entry;
+    const std::optional<EntryTarget> target = find_target(load_bucket(view, directory, hash), name);
+    return target && target->inode == check.inode;
+  }
 
   storage::View& view;
   ShardId shard;

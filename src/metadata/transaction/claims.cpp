@@ -37,6 +37,11 @@ struct ClaimCollector {
     // A stat of the directory waits for the intents that claim its home partition.
     add_claim(kShared, kPartition, step.directory);
   }
+  void operator()(const CheckMisplacedEntry& step) const { add_entry_claims(kShared, step.entry); }
+  void operator()(const EraseMisplacedEntry& step) const {
+    add_entry_claims(kExclusive, step.entry);
+  }
+  void operator()(const SetLinkCount& step) const { add_claim(kExclusive, kInode, step.inode); }
   // The remaining steps concern a whole partition.
   void operator()(const auto& step) const { add_claim(kExclusive, kPartition, step.directory); }
 

@@ -139,6 +139,17 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
   co_return receipt;
 }
 
+Task<Status> Coordinator::commit_plan(const Plan& plan, LockHolder& locks,
+                                      std::optional<CommitFunction> on_commit) {
+  const auto run_callback = [&](storage::View& view) {
+    return on_commit ? (*on_commit)(view) : Status();
+  };
+  Attempt attempt(leader_);
+  CO_ASSIGN_OR_RETURN(const storage::StepReceipt receipt,
+                      co_await propose_plan(attempt, plan, locks, run_callback));
+  co_return co_await leader_.get_leadership().confirm_step(receipt);
+}
+
 Task<Result<Outcome>> Coordinator::get_outcome(GetOutcomeRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<Outcome> {

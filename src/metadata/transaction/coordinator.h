@@ -87,6 +87,9 @@ class Coordinator {
   // After kNotLeader the outcome is unknown; after any other error the attempt has aborted.
   Task<Result<storage::StepReceipt>> propose_plan(Attempt& attempt, const Plan& plan,
                                                   LockHolder& locks, CommitFunction on_commit);
+  // Proposes `plan` in a new attempt, and confirms it.
+  Task<Status> commit_plan(const Plan& plan, LockHolder& locks,
+                           std::optional<CommitFunction> on_commit = std::nullopt);
 
   Task<Result<Outcome>> get_outcome(GetOutcomeRequest request);
 

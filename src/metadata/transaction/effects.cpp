@@ -161,6 +161,32 @@ class EffectWriter {
                          [](InodeRow& row) { row.layout_version = row.layout_version.get_next(); });
   }
 
+  void operator()(const EraseMisplacedEntry& effect) {
+    const std::optional<EntryTarget> target = store_entry(effect.entry, std::nullopt);
+    const Key key = make_counters_key(effect.entry.directory);
+    if (!target || !view_.get_value(key)) return;
+    update_row<PartitionCounters>(key, [&](auto& counters) { counters.subtract_entry(*target); });
+  }
+
+  void operator()(const SetLinkCount& effect) {
+    if (!view_.get_value(make_inode_key(effect.inode))) return;
+    update_inode(effect.inode, [&](InodeRow& row) { row.link_count = effect.link_count; });
+    const Key orphan_key(Table::kOrphan, effect.inode.value);
+    if (effect.link_count > 0) {
+      view_.erase_row(orphan_key);
+    } else {
+      view_.put_row(orphan_key, rpc::Empty());
+      has_added_orphan_ = true;
+    }
+  }
+
+  void operator()(const SetEntryCounts& effect) {
+    update_row<PartitionCounters>(make_counters_key(effect.directory), [&](auto& counters) {
+      counters.entry_count = effect.entry_count;
+      counters.subdirectory_count = effect.subdirectory_count;
+    });
+  }
+
  private:
   // Returns the previous target.
   std::optional<EntryTarget> store_entry(const HashedName& entry,

@@ -30,6 +30,7 @@ struct LinkChange {
   InodeId inode;
   int64_t link_increment = 0;
   int64_t entry_increment = 0;
+  bool is_repair = false;
 };
 
 class LinkChangeCollector {
@@ -46,6 +47,9 @@ class LinkChangeCollector {
   }
   void add_effect(const ShardSteps& /*steps*/, const AddToLinkCount& effect) {
     get_change(effect.inode).link_increment += effect.increment;
+  }
+  void add_effect(const ShardSteps& /*steps*/, const SetLinkCount& effect) {
+    get_change(effect.inode).is_repair = true;
   }
   void add_effect(const ShardSteps& /*steps*/, const auto& /*effect*/) {}
 
@@ -68,7 +72,7 @@ void check_link_counts(const TransactionSteps& transaction) {
     }
   }
   for (const LinkChange& change : collector.get_changes()) {
-    REELFS_CHECK(change.link_increment == change.entry_increment,
+    REELFS_CHECK(change.is_repair || change.link_increment == change.entry_increment,
                  "a transaction adds {} to the link count of inode {}, but {} to its entries",
                  change.link_increment, change.inode, change.entry_increment);
   }

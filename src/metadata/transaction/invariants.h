@@ -8,7 +8,8 @@ namespace reelfs::metadata {
 
 // Aborts the process if the steps of one transaction would damage a consistent tree:
 // - Each SetEntry has a CheckEntry.
-// - The link count of each inode changes by as much as the number of its entries.
+// - The link count of each inode changes by as much as the number of its entries, unless it is
+//   being repaired.
 // - A split moves its whole range, and as many entries as it erases, to the shards that the new
 //   layout names.
 // The result depends only on the steps, so damaged rows cannot cause an abort. Requires that all

@@ -127,11 +127,32 @@ struct ExtendLayout {
   LayoutRow new_entries;
 };
 
-using Check =
-    std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness, CheckPartitionUnchanged>;
+// The following steps are for repairs only. A misplaced entry is one that no lookup reads, because
+// its shard does not own its hash.
+struct CheckMisplacedEntry {
+  HashedName entry;
+  InodeId inode;
+};
+struct EraseMisplacedEntry {
+  HashedName entry;
+};
+// Has no effect on a missing inode.
+struct SetLinkCount {
+  InodeId inode;
+  uint32_t link_count = 0;
+};
+struct SetEntryCounts {
+  InodeId directory;
+  uint64_t entry_count = 0;
+  uint64_t subdirectory_count = 0;
+};
+
+using Check = std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness,
+                           CheckPartitionUnchanged, CheckMisplacedEntry>;
 using Effect = std::variant<SetEntry, CreateInode, AddToLinkCount, SetParent, RemovePartition,
                             SetPartitionPermissions, SetDirectoryAttributes, MarkPartitionIdle,
-                            SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout>;
+                            SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout,
+                            EraseMisplacedEntry, SetLinkCount, SetEntryCounts>;
 
 struct ShardSteps {
   ShardId shard;

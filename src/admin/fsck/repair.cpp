@@ -1,0 +1,131 @@
+#include "admin/fsck/repair.h"
+
+#include "admin/display_text.h"
+#include "admin/path_resolver.h"
+
+namespace reelfs::admin::fsck {
+namespace {
+
+using metadata::repair::LinkChanges;
+
+constexpr Duration kRepairRetryDelay = 20ms;
+
+class RepairSender {
+ public:
+  explicit RepairSender(Context& context) : context_(context), paths_(context.get_connection()) {}
+
+  template <typename Request>
+  Task<> send_requests(const RequestsByShard<Request>& requests) {
+    std::ignore = co_await context_.visit_shards(
+        context_.get_connection().get_map().shards.size(),
+        [&](ShardId shard) { return send_shard_requests(shard, requests); });
+  }
+
+  std::vector<std::string> take_descriptions() { return std::move(descriptions_); }
+
+ private:
+  template <typename Request>
+  Task<Status> send_shard_requests(ShardId shard, const RequestsByShard<Request>& requests) {
+    for (auto [next, end] = requests.equal_range(shard); next != end; ++next) {
+      const Request& request = next->second;
+      const auto response = co_await send_request(shard, request);
+      if (!response.has_value()) {
+        context_.report_progress(fmt::format("a repair on shard {} failed: {}", shard,
+                                             describe_error(response.error())));
+      } else if constexpr (std::is_same_v<typename Request::Response, LinkChanges>) {
+        record_repair(co_await describe_link_changes(request.inode, *response));
+      } else if (*response) {
+        record_repair(describe_repair(shard, request));
+      }
+    }
+    co_return Status();
+  }
+
+  // A conflict is with a client's transaction or lease.
+  template <typename Request>
+  Task<Result<typename Request::Response>> send_request(ShardId shard, const Request& request) {
+    const TimePoint deadline = get_loop().get_time() + kShardCallTimeout;
+    while (true) {
+      auto response = co_await context_.get_connection().get_router().call_leader(
+          shard, request, kShardCallTimeout);
+      if (!has_error(response, ErrorCode::kConflict) || get_loop().get_time() >= deadline) {
+        co_return response;
+      }
+      co_await sleep_for(kRepairRetryDelay);
+    }
+  }
+
+  void record_repair(std::string description) {
+    if (context_.get_options().report_repair) context_.get_options().report_repair(description);
+    descriptions_.push_back(std::move(description));
+  }
+
+  static std::string describe_repair(ShardId shard, const RepairPartitionRequest& request) {
+    return fmt::format("directory {}: corrected its partition on shard {}", request.directory,
+                       shard);
+  }
+  static std::string describe_repair(ShardId /*shard*/, const RepairBlocksRequest& request) {
+    return fmt::format("inode {}: counted its blocks, and released those beyond its size",
+                       request.inode);
+  }
+  static std::string describe_repair(ShardId shard, const PurgeSessionRequest& request) {
+    return fmt::format("session {}: released its locks and request records on shard {}",
+                       request.session, shard);
+  }
+
+  Task<std::string> describe_link_changes(InodeId inode, const LinkChanges& changes) {
+    std::string text = fmt::format("inode {}: link count {}", inode, changes.link_count);
+    for (const EntryName& entry : changes.added_entries) {
+      text += fmt::format(", added '{}'", co_await find_entry_path(entry));
+    }
+    for (const EntryName& entry : changes.removed_entries) {
+      text += fmt::format(", removed '{}'", co_await find_entry_path(entry));
+    }
+    if (changes.original_directory) {
+      text += fmt::format(", from '{}'", co_await find_entry_path({*changes.original_directory}));
+    }
+    co_return text;
+  }
+
+  Task<std::string> find_entry_path(EntryName entry) {
+    std::string path = co_await paths_.find_path(entry.directory);
+    if (entry.directory != kRootInode) path += '/';
+    co_return escape_control_characters(path + entry.name);
+  }
+
+  Context& context_;
+  PathResolver paths_;
+  std::vector<std::string> descriptions_;
+};
+
+}  // namespace
+
+Status check_can_repair(const Context& context) {
+  if (context.get_initial_feature_version() < kFeatureVersion2) {
+    return make_error(ErrorCode::kNotSupported, "upgrade every node");
+  }
+  if (context.has_finding(DamageKind::kDivergentReplica)) {
+    return make_error(ErrorCode::kCorruptData, "replace the disk of each divergent replica");
+  }
+  if (context.has_finding(DamageKind::kMalformedRow)) {
+    return make_error(ErrorCode::kCorruptData, "use a release of reelfs that can decode every row");
+  }
+  if (context.has_finding(DamageKind::kUnchecked)) {
+    return make_error(ErrorCode::kUnavailable, "remove the cause of each 'unchecked' finding");
+  }
+  return {};
+}
+
+Task<std::vector<std::string>> apply_repairs(Context& context) {
+  context.begin_phase("repairing");
+  const RepairPlan& plan = context.get_repair_plan();
+  RepairSender sender(context);
+  // Partitions come first, because the repair of links changes their counts by differences.
+  co_await sender.send_requests(plan.partitions);
+  co_await sender.send_requests(plan.links);
+  co_await sender.send_requests(plan.blocks);
+  co_await sender.send_requests(plan.sessions);
+  co_return sender.take_descriptions();
+}
+
+}  // namespace reelfs::admin::fsck

@@ -1,0 +1,328 @@
+// Each kind of damage that a truncated or stale scan of release 0.2.0 can have left.
+#include <gmock/gmock.h>
+
+#include "client/directory_reader.h"
+#include "metadata/damage.h"
+#include "metadata/file/content_rows.h"
+#include "metadata/file/lock_list.h"
+#include "metadata/repair/messages.h"
+#include "unit/admin/fsck_fixture.h"
+
+namespace reelfs::admin {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// /shot is a split directory.
+class FsckRepairTest : public FsckTest {
+ protected:
+  static constexpr size_t kFrameCount = 16;
+
+  FsckRepairTest() {
+    for (size_t index = 0; index < kFrameCount; ++index) {
+      EXPECT_TRUE(is_ok(run_client(publish_file(fmt::format("/shot/{}", index), 100))));
+    }
+    shot_ = find_inode("/shot");
+    layout_ = call_shard(get_home_shard(shot_), GetDirectoryLayoutRequest{shot_});
+    for (const std::string& name : list_names("/shot")) {
+      if (find_name_owner(name) != get_home_shard(shot_)) moved_names_.push_back(name);
+    }
+    EXPECT_GE(moved_names_.size(), 6);
+  }
+
+  InodeId find_inode(const std::string& path) {
+    return run_client(client::resolve_path(*session_, {}, path)).value_or(Attributes()).inode;
+  }
+  std::set<std::string> list_names(const std::string& path) {
+    const auto entries =
+        run_client(client::list_directory(*session_, {}, find_inode(path))).value();
+    std::set<std::string> names;
+    for (const DirectoryEntry& entry : entries) names.insert(entry.name);
+    return names;
+  }
+  ShardId find_name_owner(const std::string& name) {
+    return find_owner(layout_, hash_name(shot_, name).hash);
+  }
+  // A prepare conflicts with a client's lease.
+  void wait_for_lease_expiry() { simulator_.run_for(3s); }
+
+  // The split has erased the entry without moving it.
+  metadata::EntryTarget erase_entry(const std::string& name) {
+    const metadata::HashedName entry = hash_name(shot_, name);
+    const auto state = call_shard(find_name_owner(name), metadata::PeekEntryRequest{entry});
+    wait_for_lease_expiry();
+    apply_effect(find_name_owner(name), metadata::SetEntry{entry});
+    return state.target.value_or(metadata::EntryTarget());
+  }
+  // The split has neither moved nor erased the entry.
+  void misplace_entry(const std::string& name) { set_entry(shot_, name, erase_entry(name)); }
+  void expect_file_at(const std::string& old_path, const std::string& new_path) {
+    published_files_[new_path] = published_files_.extract(old_path).mapped();
+  }
+  // Returns a name that a split has moved, or would have.
+  std::string choose_moved_name(const std::string& prefix) {
+    for (char letter = 'a';; ++letter) {
+      if (find_name_owner(prefix + letter) != get_home_shard(shot_)) return prefix + letter;
+    }
+  }
+
+  void repair_damage() { report_ = simulator_.run_task(start_fsck(/*repairs_damage=*/true)); }
+  void expect_complete_repair() {
+    EXPECT_THAT(find_damage(), testing::Not(IsEmpty()));
+    EXPECT_THAT(format_fsck_text(report_), HasSubstr("\nremedy: run 'reelfs fsck --repair'\n"));
+    repair_damage();
+    EXPECT_TRUE(report_.is_clean()) << format_fsck_text(report_);
+    EXPECT_EQ(report_.remedy, "");
+    expect_intact_files();
+  }
+  void expect_refused_repair(std::string_view remedy) {
+    repair_damage();
+    EXPECT_THAT(report_.repairs, IsEmpty());
+    EXPECT_THAT(report_.remedy, HasSubstr(remedy));
+  }
+
+  InodeId shot_;
+  DirectoryLayout layout_;
+  std::vector<std::string> moved_names_;
+};
+
+TEST_F(FsckRepairTest, ReconnectsMisplacedFilesAndDirectoriesUnderTheirNames) {
+  const std::string subdirectory = choose_moved_name("layer-");
+  ASSERT_TRUE(is_ok(run_client(publish_file("/shot/" + subdirectory + "/frame", 100))));
+  const std::set<std::string> names = list_names("/shot");
+  misplace_entry(subdirectory);
+  for (const std::string& name : moved_names_) misplace_entry(name);
+  EXPECT_TRUE(has_error(run_client(read_published_files()), ErrorCode::kNotFound));
+  EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kMisplacedEntry));
+  expect_complete_repair();
+  EXPECT_EQ(list_names("/shot"), names);
+  EXPECT_EQ(report_.repairs.size(), moved_names_.size() + 1);
+  EXPECT_THAT(report_.repairs, Contains(HasSubstr("added '/shot/" + subdirectory + "'")));
+  repair_damage();
+  EXPECT_THAT(report_.repairs, IsEmpty());
+}
+
+TEST_F(FsckRepairTest, KeepsBothFilesIfTheNameHasBeenUsedAgain) {
+  const std::string path = "/shot/" + choose_moved_name(std::string(kMaximumNameLength - 1, 'x'));
+  const std::string stem = path.substr(0, path.size() - std::string(".recovered-1").size());
+  ASSERT_TRUE(is_ok(run_client(publish_file(path, 100))));
+  misplace_entry(path.substr(std::string("/shot/").size()));
+  expect_file_at(path, stem + ".recovered-2");
+  ASSERT_TRUE(is_ok(run_client(publish_file(path, 100))));
+  ASSERT_TRUE(is_ok(run_client(publish_file(stem + ".recovered-1", 100))));
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, DropsTheOldCopyOfAnEntryThatWasMoved) {
+  for (const std::string& name : std::span(moved_names_).first(3)) {
+    const InodeId inode = find_inode("/shot/" + name);
+    wait_for_lease_expiry();
+    set_entry(shot_, name, {{inode}});
+  }
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {shot_, moved_names_[0]}))));
+  published_files_.erase("/shot/" + moved_names_[0]);
+  ASSERT_TRUE(
+      is_ok(run_client(session_->rename_entry({}, {shot_, moved_names_[1]}, {outer_, "moved"}))));
+  expect_file_at("/shot/" + moved_names_[1], "/outer/moved");
+  simulator_.run_for(1min);
+  const std::set<std::string> names = list_names("/shot");
+  expect_complete_repair();
+  EXPECT_EQ(list_names("/shot"), names);
+}
+
+TEST_F(FsckRepairTest, PutsInodesWithoutANameIntoLostAndFound) {
+  const InodeId linked = find_inode("/shot/" + moved_names_[1]);
+  ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, linked, {kRootInode, "link"}))));
+  for (const std::string& name : std::span(moved_names_).first(2)) {
+    expect_file_at("/shot/" + name,
+                   fmt::format("/lost+found/{}-{}", shot_, erase_entry(name).inode));
+  }
+  set_entry(outer_, "inner", std::nullopt);
+  expect_file_at("/outer/inner/frame", fmt::format("/lost+found/{}-{}/frame", outer_, inner_));
+  expect_complete_repair();
+  EXPECT_THAT(report_.repairs, Contains(HasSubstr("from '/shot/'")));
+  EXPECT_EQ(run_client(session_->get_attributes(linked))->link_count, 2);
+  EXPECT_EQ(run_client(session_->get_attributes(find_inode("/lost+found")))->mode, 0700);
+}
+
+TEST_F(FsckRepairTest, AvoidsALostAndFoundThatOtherUsersCanEnter) {
+  ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {kRootInode, "lost+found"}))));
+  const InodeId inode = erase_entry(moved_names_[0]).inode;
+  expect_file_at("/shot/" + moved_names_[0], fmt::format("/lost+found.1/{}-{}", shot_, inode));
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, RecoversTheEntriesOfRemovedDirectories) {
+  // One has lost its partition, and the other has kept it.
+  apply_effect(outer_, metadata::RemovePartition{outer_});
+  wait_for_lease_expiry();
+  set_entry(kRootInode, "outer", std::nullopt);
+  for (const InodeId directory : {outer_, inner_}) {
+    apply_effect(directory, metadata::AddToLinkCount{directory, -1});
+  }
+  expect_file_at("/outer/inner/frame", fmt::format("/lost+found/{}-{}-frame", inner_, file_));
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, RevivedNameOfAFileBecomesAHardLink) {
+  set_entry(inner_, "frame.tmp", {{file_}});
+  expect_complete_repair();
+  EXPECT_THAT(list_names("/outer/inner"), ElementsAre("frame", "frame.tmp"));
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {inner_, "frame.tmp"}))));
+  simulator_.run_for(1min);
+  expect_intact_files();
+}
+
+TEST_F(FsckRepairTest, RemovesRevivedNamesOfDirectoriesAndOfDeletedFiles) {
+  set_entry(inner_, "old name", {{outer_, FileType::kDirectory}});
+  set_entry(inner_, "deleted", {{make_shard_scoped_id<InodeId>(ShardId(1), 999'999)}});
+  expect_complete_repair();
+  EXPECT_THAT(list_names("/outer/inner"), ElementsAre("frame"));
+}
+
+TEST_F(FsckRepairTest, CorrectsAParentPointer) {
+  apply_effect(inner_, metadata::SetParent{inner_, shot_});
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, BreaksLoopsOfEntriesWithAndWithoutOneOfParentPointers) {
+  std::string name = "outer";
+  std::string path = "/outer/inner/frame";
+  InodeId parent = kRootInode;
+  for (const bool has_parent_loop : {false, true}) {
+    wait_for_lease_expiry();
+    set_entry(parent, name, std::nullopt);
+    set_entry(inner_, "outer", {{outer_, FileType::kDirectory}});
+    if (has_parent_loop) apply_effect(outer_, metadata::SetParent{outer_, inner_});
+    name = fmt::format("{}-{}-outer", has_parent_loop ? inner_ : parent, outer_);
+    const std::string old_path = std::exchange(path, "/lost+found/" + name + "/inner/frame");
+    expect_file_at(old_path, path);
+    expect_complete_repair();
+    parent = find_inode("/lost+found");
+  }
+}
+
+TEST_F(FsckRepairTest, CorrectsCountsAndPermissionsAfterWhichTheDirectorySplits) {
+  apply_effect(inner_, metadata::SetEntryCounts{inner_, 3, 1});
+  apply_effect(outer_, metadata::SetPartitionPermissions{outer_, {}});
+  const auto publish_frames = [&](size_t first_index) {
+    for (size_t index = first_index; index < first_index + 6; ++index) {
+      ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/outer/inner/{}", index), 100))));
+    }
+    simulator_.run_for(15s);
+  };
+  publish_frames(0);
+  EXPECT_EQ(call_shard(get_home_shard(inner_), GetDirectoryLayoutRequest{inner_}).size(), 1);
+  expect_complete_repair();
+  publish_frames(6);
+  EXPECT_GT(call_shard(get_home_shard(inner_), GetDirectoryLayoutRequest{inner_}).size(), 1);
+  expect_intact_files();
+}
+
+TEST_F(FsckRepairTest, ErasesBlocksBeyondTheSizeAndBlocksOfADeletedFile) {
+  using metadata::file::kBlockSize;
+  const ShardId shard = get_home_shard(file_);
+  for (const InodeId inode : {file_, make_shard_scoped_id<InodeId>(shard, 999'999)}) {
+    const metadata::file::ExtentList extents{
+        {3 * kBlockSize, 10, 0, {.id = {.inode = inode}, .size = 10}}};
+    store_row_on_all_replicas(shard, metadata::file::make_block_key(inode, 3),
+                              encode_value(extents));
+  }
+  EXPECT_THAT(find_damage(), Contains(DamageKind::kWrongBlocks));
+  expect_complete_repair();
+  EXPECT_EQ(report_.repairs.size(), 2);
+  EXPECT_EQ(report_.chunk_count, 1);
+  const auto attributes =
+      run_client(session_->set_attributes({.inode = file_, .size = 4 * kBlockSize}));
+  EXPECT_EQ(attributes.value().allocated_bytes, kChunkedFileSize);
+}
+
+TEST_F(FsckRepairTest, ReleasesTheLockOfAnEndedSession) {
+  client::Session& ended_session = client_->process.adopt_object(
+      run_client(client::Session::create_session(client_->client)).value());
+  const SessionId session = ended_session.get_id();
+  call_shard(get_home_shard(session), CloseSessionRequest{session});
+  simulator_.run_for(30s);
+  const ShardId shard = get_home_shard(file_);
+  const metadata::Key locks_key(metadata::Table::kFileLocks, file_.value);
+  store_row_on_all_replicas(shard, locks_key,
+                            encode_value(metadata::file::LockList{{.session = session}}));
+  store_row_on_all_replicas(
+      shard, metadata::Key(metadata::Table::kLockedInode, session.value, file_.value),
+      encode_value(rpc::Empty()));
+  EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kUnpurgedSession));
+  expect_complete_repair();
+  EXPECT_THAT(call_shard(shard, server::HashRowsRequest{{std::string(locks_key)}}),
+              ElementsAre(std::nullopt));
+}
+
+TEST_F(FsckRepairTest, DamagedClusterKeepsServingAndLosesNothingMore) {
+  const ShardId other_shard(get_home_shard(inner_) == ShardId(0) ? 1 : 0);
+  for (const char* name : {"removed", "renamed"}) {
+    set_entry(inner_, name, {{make_shard_scoped_id<InodeId>(other_shard, 999'999)}});
+  }
+  apply_effect(inner_, metadata::SetEntryCounts{inner_});
+  EXPECT_TRUE(has_error(run_client(session_->lookup_entry({}, {inner_, "removed"})),
+                        ErrorCode::kCorruptData));
+  EXPECT_TRUE(is_ok(run_client(session_->remove_entry({}, {inner_, "removed"}))));
+  EXPECT_TRUE(is_ok(run_client(session_->rename_entry({}, {inner_, "renamed"}, {inner_, "new"}))));
+  EXPECT_TRUE(
+      has_error(run_client(session_->remove_entry({}, {outer_, "inner"}, RemoveKind::kDirectory)),
+                ErrorCode::kCorruptData));
+  EXPECT_GE(simulator_.get_hooks().get_coverage_count(metadata::kDamageCoverageName), 4);
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, ChangesNothingWhileAReplicaIsUncheckedOrDivergent) {
+  misplace_entry(moved_names_[0]);
+  cluster_->get_host(NodeId(1)).kill_process();
+  expect_refused_repair("'unchecked'");
+  cluster_->start_node(NodeId(1));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  store_row(NodeId(2), kRootShard, metadata::Key(metadata::Table::kInlineData, 777'777), "other");
+  expect_refused_repair("divergent replica");
+}
+
+TEST_F(FsckRepairTest, RequestFailsOnceItsInodeHasChanged) {
+  const InodeId inode = erase_entry(moved_names_[0]).inode;
+  const ShardId shard = get_home_shard(inode);
+  const metadata::repair::RepairLinksRequest request{
+      inode, call_shard(shard, server::HashRowsRequest{
+                                   {std::string(metadata::make_inode_key(inode))}})[0]};
+  repair_damage();
+  EXPECT_TRUE(has_error(simulator_.run_task(node_process_.get_main_loop(),
+                                            connection_->get_router().call_leader(shard, request)),
+                        ErrorCode::kStaleInode));
+  EXPECT_EQ(list_names("/lost+found").size(), 1);
+}
+
+TEST_F(FsckRepairTest, InterruptedAndConcurrentRepairsUnderLoadRepairEachInodeOnce) {
+  for (const std::string& name : std::span(moved_names_).first(3)) {
+    expect_file_at("/shot/" + name,
+                   fmt::format("/lost+found/{}-{}", shot_, erase_entry(name).inode));
+  }
+  for (const std::string& name : std::span(moved_names_).subspan(3)) misplace_entry(name);
+  for (int index = 0; index < 2; ++index)
+    client_->process.get_main_loop().spawn_task(shuffle_entries());
+  // Two repairs run at once, and both are cancelled when either has made its first change.
+  for (int round = 0; round < 2; ++round) {
+    bool has_repaired = false;
+    const FsckOptions options{.recheck_delay = 100ms,
+                              .repairs_damage = true,
+                              .report_repair = [&](const auto& /*line*/) { has_repaired = true; }};
+    TaskScope repairs;
+    for (int index = 0; index < 2; ++index) {
+      repairs.spawn_task(run_fsck(cluster_->get_admin_connection(), options));
+    }
+    ASSERT_TRUE(simulator_.run_until([&] { return has_repaired; }, 1min));
+  }
+  expect_complete_repair();
+  EXPECT_EQ(list_names("/lost+found").size(), 3);
+  EXPECT_EQ(list_names("/shot").size(), kFrameCount - 3);
+}
+
+}  // namespace
+}  // namespace reelfs::admin
