@@ -23,6 +23,9 @@ struct NetworkOptions {
   // 0 chooses a count from the number of cores.
   size_t handshake_thread_count = 0;
   Duration handshake_timeout = 10s;
+  // A connection replaces the keys of both directions after this many TLS records. RFC 8446,
+  // section 5.5, allows 2^24.5 per AES-GCM key.
+  uint64_t key_update_record_count = uint64_t{1} << 22;
 };
 
 struct RealProcessOptions {

@@ -50,7 +50,8 @@ std::unique_ptr<Connection> TlsNetwork::connect_to(const std::string& address, L
                                         handshake_loops_.front()->context.get_own_identity(),
                                         std::ref(acceptor->handler));
   }
-  auto transport = std::make_shared<TlsTransport>(get_loop(), address);
+  auto transport =
+      std::make_shared<TlsTransport>(get_loop(), address, options_.key_update_record_count);
   HandshakeLoop& target = choose_handshake_loop();
   target.spawn_task(complete_outgoing_connection(
       target.context,
@@ -157,12 +158,14 @@ Task<> TlsNetwork::complete_incoming_connection(const TlsContext& context,
                   socket->lane);
     co_return;
   }
-  acceptor->loop->post_from_any_thread([acceptor, socket = std::move(*socket),
-                                        address = std::move(accepted.peer_address)]() mutable {
-    auto transport = std::make_shared<TlsTransport>(get_loop(), std::move(address));
-    transport->attach_socket(std::move(socket));
-    acceptor->handler(Transport::create_connection(std::move(transport)));
-  });
+  acceptor->loop->post_from_any_thread(
+      [acceptor, key_update_record_count = options_.key_update_record_count,
+       socket = std::move(*socket), address = std::move(accepted.peer_address)]() mutable {
+        auto transport =
+            std::make_shared<TlsTransport>(get_loop(), std::move(address), key_update_record_count);
+        transport->attach_socket(std::move(socket));
+        acceptor->handler(Transport::create_connection(std::move(transport)));
+      });
 }
 
 }  // namespace reelfs

@@ -97,6 +97,7 @@ void TlsTransport::request_frames() {
 void TlsTransport::handle_readable_socket() {
   const std::shared_ptr<Transport> self = shared_from_this();
   if (Status status = receive_input(); !status) close_with_error(std::move(status.error()));
+  if (session_ && is_key_update_due()) flush_frames();
   deliver_frames();
 }
 
@@ -121,6 +122,7 @@ Status TlsTransport::decrypt_input() {
       if (SSL_get_error(session_->ssl.get(), 0) == SSL_ERROR_WANT_READ) break;
       return make_tls_error();
     }
+    ++record_count_;
     RETURN_IF_ERROR(assembler_.commit_bytes(scratch, size, incoming_frames_));
   }
   return {};
@@ -162,13 +164,32 @@ Status TlsTransport::send_output() {
   return {};
 }
 
+// OpenSSL refuses an update while it has read only part of a handshake message.
+bool TlsTransport::is_key_update_due() const {
+  return record_count_ >= key_update_record_count_ &&
+         SSL_is_init_finished(session_->ssl.get()) == 1;
+}
+
+Status TlsTransport::update_keys_if_due() {
+  if (!is_key_update_due()) return {};
+  record_count_ = 0;
+  if (SSL_key_update(session_->ssl.get(), SSL_KEY_UPDATE_REQUESTED) != 1 ||
+      SSL_do_handshake(session_->ssl.get()) != 1) {
+    return make_tls_error();
+  }
+  return {};
+}
+
 Status TlsTransport::encrypt_frames() {
+  RETURN_IF_ERROR(update_keys_if_due());
   while (!outgoing_frames_.empty() && output_.size() < kSocketTransferSize) {
     const std::string_view plaintext = take_plaintext();
     size_t size = 0;
     if (SSL_write_ex(session_->ssl.get(), plaintext.data(), plaintext.size(), &size) != 1) {
       return make_tls_error();
     }
+    ++record_count_;
+    RETURN_IF_ERROR(update_keys_if_due());
   }
   return {};
 }

@@ -15,7 +15,9 @@ namespace reelfs {
 // and the large buffers belong to the thread instead of the connection.
 class TlsTransport final : public Transport {
  public:
-  using Transport::Transport;
+  TlsTransport(EventLoop& loop, std::string peer_address, uint64_t key_update_record_count)
+      : Transport(loop, std::move(peer_address)),
+        key_update_record_count_(key_update_record_count) {}
 
   // Starts the transfer of frames, or closes `socket` if the transport is closed.
   void attach_socket(AuthenticatedSocket socket);
@@ -37,6 +39,8 @@ class TlsTransport final : public Transport {
   Status decrypt_input();
 
   Status send_output();
+  [[nodiscard]] bool is_key_update_due() const;
+  Status update_keys_if_due();
   Status encrypt_frames();
   // Removes up to one record of plaintext from `outgoing_frames_`. Valid until the next call.
   std::string_view take_plaintext();
@@ -45,6 +49,10 @@ class TlsTransport final : public Transport {
   FileDescriptor descriptor_;
   std::unique_ptr<TlsSession> session_;
   std::optional<DescriptorWatcher> watcher_;
+  uint64_t key_update_record_count_;
+  // An upper bound of the records since this side's last key update. It includes those received,
+  // because a peer of release 0.2.0 replaces its key only on request.
+  uint64_t record_count_ = 0;
 
   // Ciphertext that OpenSSL has not read. Empty outside receive_input.
   std::string_view input_;

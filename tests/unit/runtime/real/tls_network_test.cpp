@@ -1,17 +1,22 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
 #include <deque>
 
+#include "runtime/real/frame_assembler.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/run_on_loop.h"
 #include "runtime/real/tcp_socket.h"
+#include "runtime/real/tls_context.h"
 #include "runtime/real/wait_until.h"
 
 namespace reelfs {
 namespace {
 
 constexpr LaneIndex kListeningLane{3};
+// Every test with more than a few frames thereby includes key updates.
+constexpr uint64_t kKeyUpdateRecordCount = 10;
 
 // One end of a connection and what it has received. Used only on the loop of its process.
 struct RecordedConnection {
@@ -38,8 +43,11 @@ struct RecordedConnection {
 class NetworkHost {
  public:
   explicit NetworkHost(const TlsCredentials& credentials, Duration handshake_timeout = 60s)
-      : process_(*RealProcess::create(
-            {.credentials = credentials, .network = {.handshake_timeout = handshake_timeout}})) {}
+      : process_(
+            *RealProcess::create({.credentials = credentials,
+                                  .network = {.handshake_timeout = handshake_timeout,
+                                              .key_update_record_count = kKeyUpdateRecordCount}})) {
+  }
   ~NetworkHost() { process_->stop_threads(); }
 
   std::string start_listening() {
@@ -184,6 +192,65 @@ TEST_P(TransportTest, OversizedFrameClosesTheConnection) {
   sender_.run_function(
       [&] { sending_end_.connection->send_frame(std::string(kMaximumFrameSize + 1, 'x')); });
   EXPECT_THAT(sender_.wait_for_close(sending_end_).message, testing::HasSubstr("the limit is"));
+}
+
+// The peer is a blocking OpenSSL session that, like release 0.2.0, starts no key update.
+class KeyUpdateTest : public TlsNetworkTest {
+ protected:
+  KeyUpdateTest() {
+    fcntl(socket_.get_value(), F_SETFL, 0);
+    SSL_set_fd(ssl_, socket_.get_value());
+    SSL_set_msg_callback(ssl_, count_message);
+    SSL_set_msg_callback_arg(ssl_, this);
+    EXPECT_EQ(SSL_do_handshake(ssl_), 1);
+  }
+
+  static void count_message(int is_sent, int /*version*/, int content_type, const void* data,
+                            size_t /*size*/, SSL* /*ssl*/, void* argument) {
+    auto& test = *static_cast<KeyUpdateTest*>(argument);
+    if (content_type == SSL3_RT_HANDSHAKE &&
+        *static_cast<const uint8_t*>(data) == SSL3_MT_KEY_UPDATE) {
+      ++(is_sent != 0 ? test.sent_update_count_ : test.received_update_count_);
+    }
+  }
+
+  void write_record() const {
+    ASSERT_GT(SSL_write(ssl_, kEmptyFrame.data(), sizeof(FrameHeader)), 0);
+  }
+  void read_record() const {
+    FrameHeader header;
+    ASSERT_EQ(SSL_read(ssl_, header.data(), sizeof(header)), sizeof(header));
+  }
+
+  static constexpr FrameHeader kEmptyFrame{};
+  TlsContext context_ = *TlsContext::create(issue_for_role(PeerRole::kClient));
+  std::unique_ptr<TlsSession> session_ = context_.create_client_session(kListeningLane);
+  SSL* ssl_ = session_->ssl.get();
+  FileDescriptor socket_ = *start_connecting(*resolve_address(address_));
+  size_t sent_update_count_ = 0;
+  size_t received_update_count_ = 0;
+};
+
+TEST_F(KeyUpdateTest, SenderReplacesItsKey) {
+  const RecordedConnection& end = server_.wait_for_end(0);
+  for (size_t index = 0; index <= 3 * kKeyUpdateRecordCount; ++index) {
+    server_.run_function([&] { end.connection->send_frame(""); });
+    read_record();
+  }
+  EXPECT_EQ(received_update_count_, 3);
+}
+
+TEST_F(KeyUpdateTest, ReceiverThatSendsNoFrameMakesItsPeerReplaceItsKey) {
+  const RecordedConnection& end = server_.wait_for_end(0);
+  for (size_t index = 0; index < kKeyUpdateRecordCount; ++index) write_record();
+  fcntl(socket_.get_value(), F_SETFL, O_NONBLOCK);
+  char byte = 0;
+  ASSERT_TRUE(
+      wait_until([&] { return SSL_read(ssl_, &byte, 1) < 0 && received_update_count_ == 1; }));
+  write_record();
+  EXPECT_EQ(sent_update_count_, 1);
+  EXPECT_TRUE(
+      server_.wait_for_condition([&] { return end.frames.size() == kKeyUpdateRecordCount + 1; }));
 }
 
 TEST_F(TlsNetworkTest, FramesQueuedWhileResolvingAHostNameArrive) {
