@@ -45,6 +45,11 @@ Task<> add_node_activity(ClusterConnection& connection, NodeId node, ClusterActi
   }
 }
 
+Task<NamedRate> name_directory_rate(PathResolver& paths, InodeId directory, double rate) {
+  std::string path = co_await paths.find_path(directory);
+  co_return {std::move(path), rate};
+}
+
 }  // namespace
 
 Task<Result<std::vector<SessionSummary>>> list_sessions(ClusterConnection& connection) {
@@ -106,9 +111,13 @@ Task<ClusterActivity> collect_activity(ClusterConnection& connection, PathResolv
   co_await wait_for_all_with_limit(std::move(calls), kNodeCallConcurrency);
   gateway::Activity total;
   for (const auto& [id, node] : activity.nodes) total.merge_activity(node.requests);
+  // In parallel, so that the timeouts of unavailable shards do not add up.
+  std::vector<Task<NamedRate>> searches;
   for (const auto& [directory, rate] : gateway::rank_rates(total.directory_rates, row_limit)) {
-    activity.directories.push_back({co_await paths.find_path(directory), rate});
+    searches.push_back(name_directory_rate(paths, directory, rate));
   }
+  activity.directories =
+      co_await wait_for_all_with_limit(std::move(searches), kNodeCallConcurrency);
   for (const auto& [client, rate] : gateway::rank_rates(total.client_rates, row_limit)) {
     activity.clients.push_back({client, rate});
   }

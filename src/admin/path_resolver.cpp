@@ -6,6 +6,8 @@
 namespace reelfs::admin {
 namespace {
 
+constexpr Duration kPathValidationInterval = 1s;
+// Bounds the cache, and the time until a failed search is repeated.
 constexpr Duration kPathLifetime = 1min;
 // A missing name is better than a late answer.
 constexpr Duration kPathCallTimeout = 500ms;
@@ -22,11 +24,7 @@ Task<std::string> PathResolver::find_path(InodeId inode) {
   }
   std::string path;
   for (size_t depth = 0; inode != kRootInode; ++depth) {
-    if (!entries_.contains(inode)) {
-      ParentEntry entry = co_await search_parent(inode);
-      entries_[inode] = std::move(entry);
-    }
-    const ParentEntry& entry = entries_.at(inode);
+    const ParentEntry entry = co_await find_parent_entry(inode);
     if (entry.directory == InodeId() || depth == kPathDepthLimit) {
       co_return fmt::format("<inode {}>{}", inode, path);
     }
@@ -36,43 +34,52 @@ Task<std::string> PathResolver::find_path(InodeId inode) {
   co_return path.empty() ? "/" : path;
 }
 
-Task<PathResolver::ParentEntry> PathResolver::search_parent(InodeId inode) {
-  ParentEntry result;
-  const auto read_parent = [&](const storage::Row& row) {
-    result.directory =
-        decode_value<metadata::InodeRow>(row.value).value_or(metadata::InodeRow()).parent;
+Task<PathResolver::ParentEntry> PathResolver::find_parent_entry(InodeId inode) {
+  ParentEntry entry = entries_[inode];
+  if (get_loop().get_time() < entry.next_validation_time) co_return entry;
+  metadata::InodeRow row{.change_counter = 0};
+  const auto read_inode = [&](const storage::Row& stored_row) {
+    row = decode_value<metadata::InodeRow>(stored_row.value).value_or(row);
     return false;
   };
-  std::ignore = co_await visit_rows(connection_, get_home_shard(inode),
-                                    metadata::make_inode_key(inode), kPathCallTimeout, read_parent);
-  if (result.directory == InodeId()) co_return result;
+  const Status status =
+      co_await visit_rows(connection_, get_home_shard(inode), metadata::make_inode_key(inode),
+                          kPathCallTimeout, read_inode);
+  if (status.has_value() && row.change_counter != entry.change_counter) {
+    entry = {.directory = row.parent, .change_counter = row.change_counter};
+    if (row.parent != InodeId()) entry.name = co_await search_name(row.parent, inode);
+  }
+  entry.next_validation_time = get_loop().get_time() + kPathValidationInterval;
+  co_return entries_[inode] = std::move(entry);
+}
 
-  const ShardId home_shard = get_home_shard(result.directory);
+Task<std::optional<std::string>> PathResolver::search_name(InodeId directory, InodeId inode) {
+  const ShardId home_shard = get_home_shard(directory);
   metadata::LayoutRow layout = {{.shard = home_shard}};
   const auto read_layout = [&](const storage::Row& row) {
     layout = decode_value<metadata::LayoutRow>(row.value).value_or(layout);
     return false;
   };
-  std::ignore =
-      co_await visit_rows(connection_, home_shard, metadata::make_layout_key(result.directory),
-                          kPathCallTimeout, read_layout);
+  std::ignore = co_await visit_rows(connection_, home_shard, metadata::make_layout_key(directory),
+                                    kPathCallTimeout, read_layout);
 
+  std::optional<std::string> name;
   size_t bucket_count = 0;
-  const auto is_unfinished = [&] { return !result.name && bucket_count < kSearchedBucketLimit; };
+  const auto is_unfinished = [&] { return !name && bucket_count < kSearchedBucketLimit; };
   const auto search_bucket = [&](const storage::Row& row) {
     ++bucket_count;
     for (const metadata::BucketEntry& entry :
          decode_value<metadata::BucketRow>(row.value).value_or(metadata::BucketRow())) {
-      if (entry.target.inode == inode) result.name = entry.name;
+      if (entry.target.inode == inode) name = entry.name;
     }
     return is_unfinished();
   };
-  const metadata::Key buckets(metadata::Table::kBucket, result.directory.value);
+  const metadata::Key buckets(metadata::Table::kBucket, directory.value);
   for (size_t index = 0; index < layout.size() && is_unfinished(); ++index) {
     std::ignore = co_await visit_rows(connection_, layout[index].shard, buckets, kPathCallTimeout,
                                       search_bucket);
   }
-  co_return result;
+  co_return name;
 }
 
 }  // namespace reelfs::admin

@@ -9,7 +9,7 @@
 namespace reelfs::admin {
 
 // Finds paths for display. An inode records its parent but not its name, so this searches a bounded
-// number of the parent's entries. A result can be up to a minute old.
+// number of the parent's entries. A result is up to a second old, unless a shard does not answer.
 class PathResolver {
  public:
   explicit PathResolver(ClusterConnection& connection) : connection_(connection) {}
@@ -23,9 +23,13 @@ class PathResolver {
     // InodeId() if it is unknown.
     InodeId directory;
     std::optional<std::string> name;
+    // Of the inode, before the search for `name`. Every rename advances it.
+    uint64_t change_counter = 0;
+    TimePoint next_validation_time;
   };
 
-  Task<ParentEntry> search_parent(InodeId inode);
+  Task<ParentEntry> find_parent_entry(InodeId inode);
+  Task<std::optional<std::string>> search_name(InodeId directory, InodeId inode);
 
   ClusterConnection& connection_;
   std::map<InodeId, ParentEntry> entries_;

@@ -81,13 +81,67 @@ TEST_F(MonitoringTest, BrowserPlotsTheClusterAndShowsNamesAsText) {
     grep -q 'id="health"[^>]*>degraded<' page
     grep -q '<td class="down">down</td>' page
     grep -q 'Remedy: ' page
-    grep -q '<td>/show/&lt;img src=x&gt;' page
+    grep -qF '<td>/show/&lt;img src=x&gt;\x1b[2J</td>' page
+    grep -qE '[0-9] [KMGT]?i?B of [0-9.]+ [MGT]iB used' page
     grep -q '<img' page && exit 1
     grep -qE '>updates [1-9]' page
     grep -qE '>p99 [1-9]' page
     grep -q '>not answering 1<' page
     [[ $(grep -cE '<path d="M[0-9.,]+h0L' page) == 5 ]]
   )sh"));
+}
+
+TEST_F(MonitoringTest, PageShowsThatItsNodeHangsOrHasDiedAndLeavesAGapInThePlots) {
+  EXPECT_TRUE(run_script(
+      fmt::format("url=http://{} node_pid={}", get_node(0).http_address, get_node(0).pid) +
+      R"sh(
+    source "$SOURCE_DIRECTORY/tests/cluster/browser.sh"
+    health='document.getElementById("health").textContent'
+    line_count='document.querySelector("#node-plot path").getAttribute("d").match(/M/g).length'
+    open_page $url/
+    wait_for_page "$health == 'healthy' && $line_count > 0"
+    trap 'kill -CONT $node_pid' EXIT
+    kill -STOP $node_pid
+    wait_for_page "$health == 'unknown' && (window.previousLineCount = $line_count) > 0"
+    kill -CONT $node_pid
+    trap - EXIT
+    wait_for_page "$health == 'healthy' && $line_count > previousLineCount"
+    kill -KILL $node_pid
+    wait_for_page "$health == 'unknown' && document.body.className == 'stale'"
+  )sh"));
+}
+
+TEST_F(MonitoringTest, PageShowsTheNewPathOfAMovedDirectory) {
+  EXPECT_TRUE(run_script("url=http://" + get_node(0).http_address + R"sh(
+    mkdir -p a/wip/shot a/final
+    (cd a/wip/shot && while :; do touch frame && rm frame; done) &
+    trap 'kill $!' EXIT
+    list_paths() { curl -sS --fail --noproxy '*' $url/activity.json | jq -r '.directories[].name'; }
+    until list_paths | grep -x /wip/shot; do :; done
+    mv a/wip/shot a/final/shot
+    # Each answer takes at least a second, and a path is at most a second old.
+    for _ in 1 2 3; do list_paths >/dev/null; done
+    until list_paths | grep shot >paths; do :; done
+    [[ $(<paths) == /final/shot ]]
+  )sh"));
+}
+
+TEST_F(MonitoringTest, HealthDoesNotWaitForIdleConnectionsOrOpenPages) {
+  EXPECT_TRUE(run_script("address=" + get_node(0).http_address + R"sh(
+    socket=/dev/tcp/${address/://}
+    # Together more than HttpServer::kMaximumConnectionCount.
+    for _ in {1..600}; do exec {idle}<>$socket; done
+    for _ in {1..100}; do
+      exec {page}<>$socket
+      printf 'GET /status.json HTTP/1.1\r\n\r\n' >&$page
+    done
+    curl -sS --noproxy '*' http://$address/health | grep -E 'serving|No quorum'
+    grep '"health":' <&$page
+    exec {malformed}<>$socket
+    printf 'GET / no-version\r\n\r\n' >&$malformed
+    head -1 <&$malformed
+  )sh",
+                         "400 Bad Request"));
 }
 
 }  // namespace

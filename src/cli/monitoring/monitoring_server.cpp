@@ -1,49 +1,18 @@
 #include "cli/monitoring/monitoring_server.h"
 
-#include <civetweb.h>
-
-#include <array>
-#include <future>
-
 #include "cli/monitoring/metrics.h"
+#include "runtime/real/run_on_loop.h"
 #include "runtime/real/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {
 
-constexpr int kHttpOk = 200;
-constexpr int kHttpForbidden = 403;
-constexpr int kHttpNotFound = 404;
-constexpr int kHttpMethodNotAllowed = 405;
-constexpr int kHttpUnavailable = 503;
 // A node with a stuck lane still reports its other metrics.
 constexpr Duration kCounterTimeout = 2s;
 
 constexpr std::string_view kStatusPage =
 #include "status_page.html.inc"
     ;
-
-int send_http_body(mg_connection* connection, const char* content_type, std::string_view body) {
-  const std::string header = fmt::format(
-      "HTTP/1.1 200 OK\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: close\r\n"
-      "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
-      "Content-Security-Policy: default-src 'none'; connect-src 'self'; img-src data:; "
-      "script-src 'unsafe-inline'; style-src 'unsafe-inline'\r\n\r\n",
-      content_type, body.size());
-  mg_write(connection, header.data(), header.size());
-  mg_write(connection, body.data(), body.size());
-  return kHttpOk;
-}
-
-int send_http_error(mg_connection* connection, int status, const char* message) {
-  mg_send_http_error(connection, status, "%s", message);
-  return status;
-}
-
-int send_json_document(mg_connection* connection, const Result<std::string>& document) {
-  if (document) return send_http_body(connection, "application/json", *document);
-  return send_http_error(connection, kHttpUnavailable, describe_error(document.error()).c_str());
-}
 
 // Accepts a host with or without a port.
 bool is_loopback_host(std::string_view host) {
@@ -58,65 +27,89 @@ bool is_loopback_host(std::string_view host) {
 Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start_server(const std::string& address,
                                                                          Process& process,
                                                                          server::Node& node) {
-  // The library does not report why it cannot listen.
-  if (const Result<FileDescriptor> listener = open_listening_socket(address); !listener) {
+  Result<FileDescriptor> listener = open_listening_socket(address);
+  if (!listener) {
     return make_error(listener.error().code, "http_address: {}", describe_error(listener.error()));
   }
-  auto server = std::make_unique<MonitoringServer>(process, node);
-  server->listens_on_loopback_ = is_loopback_host(address);
-  // Each open status page occupies two threads.
-  std::array<const char*, 7> options = {"listening_ports",    address.c_str(), "num_threads", "5",
-                                        "request_timeout_ms", "5000",          nullptr};
-  const mg_callbacks callbacks{.begin_request = handle_request};
-  server->context_ = mg_start(&callbacks, server.get(), options.data());
-  if (server->context_ == nullptr) {
-    return make_error(ErrorCode::kIoError, "cannot serve HTTP on {}", address);
-  }
-  return server;
+  return std::make_unique<MonitoringServer>(process, node, std::move(*listener),
+                                            is_loopback_host(address));
 }
 
-MonitoringServer::~MonitoringServer() { mg_stop(context_); }
+MonitoringServer::MonitoringServer(Process& process, server::Node& node, FileDescriptor listener,
+                                   bool listens_on_loopback)
+    : node_(node),
+      listens_on_loopback_(listens_on_loopback),
+      http_loop_(process.create_loop("http")),
+      document_loop_(process.create_loop("monitor")),
+      view_(std::in_place, process, node) {
+  run_on_loop(http_loop_, [&] {
+    http_server_.emplace(std::move(listener), [this](HttpRequest request) {
+      return handle_request(std::move(request));
+    });
+  });
+}
 
-// Answers every request, so none reaches the library's own handlers.
-int MonitoringServer::handle_request(mg_connection* connection) {
-  const mg_request_info& request = *mg_get_request_info(connection);
-  auto& server = *static_cast<MonitoringServer*>(request.user_data);
-  if (std::string_view(request.request_method) != "GET") {
-    return send_http_error(connection, kHttpMethodNotAllowed, "Only GET is supported.");
-  }
+MonitoringServer::~MonitoringServer() {
+  run_on_loop(http_loop_, [this] { http_server_.reset(); });
+  run_on_loop(document_loop_, [this] {
+    document_tasks_.cancel_tasks();
+    view_.reset();
+  });
+}
+
+Task<HttpResponse> MonitoringServer::handle_request(HttpRequest request) {
   // A web site could otherwise point its own name at loopback, and read paths through a browser.
-  const char* const host = mg_get_header(connection, "Host");
-  if (server.listens_on_loopback_ && host != nullptr && !is_loopback_host(host)) {
-    return send_http_error(connection, kHttpForbidden, "The Host header must name loopback.");
+  if (listens_on_loopback_ && request.host && !is_loopback_host(*request.host)) {
+    co_return {HttpStatus::kForbidden, "The Host header must name loopback."};
   }
-  const std::string_view path = request.local_uri != nullptr ? request.local_uri : "";
-  if (path == "/") return send_http_body(connection, "text/html; charset=utf-8", kStatusPage);
-  if (path == "/health") {
-    if (server.node_.can_serve_nfs()) return send_http_body(connection, "text/plain", "serving\n");
-    return send_http_error(connection, kHttpUnavailable, "No quorum, or no nfs_address.");
+  if (request.path == "/") {
+    co_return {HttpStatus::kOk, std::string(kStatusPage), "text/html; charset=utf-8"};
   }
-  if (path == "/metrics") {
-    return send_http_body(connection, "text/plain; version=0.0.4", server.collect_metrics());
+  if (request.path == "/health") {
+    if (node_.can_serve_nfs()) co_return {HttpStatus::kOk, "serving\n"};
+    co_return {HttpStatus::kUnavailable, "No quorum, or no nfs_address."};
   }
-  if (path == "/status.json")
-    return send_json_document(connection, server.view_.fetch_status_json());
-  if (path == "/activity.json") {
-    return send_json_document(connection, server.view_.fetch_activity_json());
-  }
-  return send_http_error(connection, kHttpNotFound,
-                         "The pages are /, /health, /metrics, /status.json and /activity.json.");
+  const Future<HttpResponse> response;
+  document_loop_.post_from_any_thread([this, path = std::move(request.path), response] {
+    document_tasks_.spawn_task(deliver_document(path, response));
+  });
+  co_return co_await response.take_value();
 }
 
-std::string MonitoringServer::collect_metrics() const {
+Task<> MonitoringServer::deliver_document(std::string path, Future<HttpResponse> result) {
+  HttpResponse response = co_await build_document(path);
+  http_loop_.post_from_any_thread([result, response = std::move(response)]() mutable {
+    result.set_value(std::move(response));
+  });
+}
+
+Task<HttpResponse> MonitoringServer::build_document(const std::string& path) {
+  if (path == "/metrics") {
+    std::string metrics = co_await collect_metrics();
+    co_return {HttpStatus::kOk, std::move(metrics), "text/plain; version=0.0.4"};
+  }
+  if (path != "/status.json" && path != "/activity.json") {
+    co_return {HttpStatus::kNotFound,
+               "The pages are /, /health, /metrics, /status.json and /activity.json."};
+  }
+  using enum ClusterView::Document;
+  Result<std::string> json =
+      co_await view_.value().fetch_document(path == "/status.json" ? kStatus : kActivity);
+  if (!json) co_return {HttpStatus::kUnavailable, describe_error(json.error())};
+  co_return {HttpStatus::kOk, std::move(*json), "application/json"};
+}
+
+Task<std::string> MonitoringServer::collect_metrics() {
   std::optional<server::NodeActivity> activity;
   if (node_.is_listening()) {
-    auto promise = std::make_shared<std::promise<server::NodeActivity>>();
-    std::future<server::NodeActivity> future = promise->get_future();
-    node_.collect_activity(
-        [promise](server::NodeActivity result) { promise->set_value(std::move(result)); });
-    if (future.wait_for(kCounterTimeout) == std::future_status::ready) activity = future.get();
+    const Future<server::NodeActivity> result;
+    node_.collect_activity([&loop = document_loop_, result](server::NodeActivity counters) {
+      loop.post_from_any_thread(
+          [result, counters = std::move(counters)] { result.set_value(counters); });
+    });
+    if (co_await result.wait_for(kCounterTimeout)) activity = result.take_ready_value();
   }
-  return format_metrics(node_.get_statistics(), activity, node_.get_divergent_replica_count());
+  co_return format_metrics(node_.get_statistics(), activity, node_.get_divergent_replica_count());
 }
 
 }  // namespace reelfs::cli

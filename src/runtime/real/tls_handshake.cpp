@@ -2,44 +2,8 @@
 
 #include <openssl/err.h>
 
-#include "runtime/real/real_event_loop.h"
-#include "runtime/wait_list.h"
-
 namespace reelfs {
 namespace {
-
-// Waits for one socket until a deadline that covers the whole handshake.
-class HandshakeWaiter {
- public:
-  HandshakeWaiter(const FileDescriptor& descriptor, Duration timeout, CancellationFlag is_cancelled)
-      : watcher_(RealEventLoop::get_current().get_poller(), descriptor.get_value()),
-        deadline_(get_loop().get_time() + timeout),
-        is_cancelled_(std::move(is_cancelled)) {}
-
-  Task<Status> wait_until_readable() {
-    watcher_.wait_until_readable([this] { readiness_.notify_all(); });
-    return wait_for_readiness();
-  }
-  Task<Status> wait_until_writable() {
-    watcher_.wait_until_writable([this] { readiness_.notify_all(); });
-    return wait_for_readiness();
-  }
-
- private:
-  Task<Status> wait_for_readiness() {
-    const Duration timeout = deadline_ - get_loop().get_time();
-    if (timeout <= Duration::zero() || !co_await readiness_.wait_for(timeout)) {
-      co_return make_error(ErrorCode::kTimeout, "the handshake timed out");
-    }
-    if (is_cancelled_ && *is_cancelled_) co_return make_error(ErrorCode::kInterrupted);
-    co_return Status();
-  }
-
-  DescriptorWatcher watcher_;
-  TimePoint deadline_;
-  CancellationFlag is_cancelled_;
-  WaitList readiness_;
-};
 
 tl::unexpected<Error> make_handshake_error(const SSL& session) {
   const std::string cause = take_openssl_error();
@@ -53,7 +17,7 @@ tl::unexpected<Error> make_handshake_error(const SSL& session) {
 }
 
 // Read-ahead is off here, so no byte after the handshake is consumed from the socket.
-Task<Status> run_handshake(AuthenticatedSocket& socket, HandshakeWaiter& waiter) {
+Task<Status> run_handshake(AuthenticatedSocket& socket, SocketWaiter& waiter) {
   SSL* const session = socket.session->ssl.get();
   SSL_set_fd(session, socket.descriptor.get_value());
   while (true) {
@@ -84,7 +48,7 @@ Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& con
   AuthenticatedSocket socket;
   CO_ASSIGN_OR_RETURN(socket.descriptor, start_connecting(address));
   {
-    HandshakeWaiter waiter(socket.descriptor, timeout, std::move(is_cancelled));
+    SocketWaiter waiter(socket.descriptor, "handshake", timeout, std::move(is_cancelled));
     CO_RETURN_IF_ERROR(co_await waiter.wait_until_writable());
     CO_RETURN_IF_ERROR(get_connect_status(socket.descriptor));
     socket.session = context.create_client_session(lane);
@@ -103,7 +67,7 @@ Task<Result<AuthenticatedSocket>> authenticate_accepted_socket(const TlsContext&
                                                                Duration timeout) {
   AuthenticatedSocket socket{std::move(descriptor), context.create_server_session()};
   {
-    HandshakeWaiter waiter(socket.descriptor, timeout, nullptr);
+    SocketWaiter waiter(socket.descriptor, "handshake", timeout);
     CO_RETURN_IF_ERROR(co_await run_handshake(socket, waiter));
   }
   co_return std::move(socket);

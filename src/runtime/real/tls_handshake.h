@@ -2,10 +2,10 @@
 // requests and thousands of them arrive together when a node fails.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "base/time.h"
+#include "runtime/real/socket_waiter.h"
 #include "runtime/real/tcp_socket.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/task.h"
@@ -19,9 +19,6 @@ struct AuthenticatedSocket {
   PeerIdentity peer_identity;
   LaneIndex lane;
 };
-
-// Set by any thread to stop work on a handshake whose result is no longer needed.
-using CancellationFlag = std::shared_ptr<std::atomic<bool>>;
 
 // Fails with kUnauthenticated unless the peer is a node of the same cluster.
 Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& context,
