@@ -50,6 +50,8 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"metadata.split_forgets_records",
        {"namespace", "move"},
        {"block_client_links", "degrade_network"}},
+      {"metadata.truncate_partition_scan", {"hot_directory"}, {"shift_wall_clock"}},
+      {"metadata.truncate_range_scan", {"hot_directory"}, {"shift_wall_clock"}},
       {"nfs.new_identity_on_resend", {"hot_directory"}, {"block_client_links"}, 0, 1.0},
       {"raft.acknowledge_before_sync", {"append"}, {"cut_all_power", "slow_disk"}},
       {"raft.commit_without_majority", {"append"}, {"isolate_node"}},

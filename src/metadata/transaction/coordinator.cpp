@@ -109,16 +109,12 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
 
   storage::StepReceipt receipt;
   if (status.has_value()) {
-    const auto participant_count = std::ranges::count_if(plan.remote_steps_, needs_intent);
-    REELFS_CHECK(std::ssize(record.intents) == participant_count,
-                 "a commit has {} intents for {} participants", record.intents.size(),
-                 participant_count);
     // Taken after the prepares, so that it is later than every time stored on a participant.
     record.commit_time = leader_.get_time();
     status = co_await leader_.get_leadership().evaluate_step(
         [&](storage::View& view) -> Status {
           RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
-          check_transaction_invariants(plan.local_steps_, plan.remote_steps_);
+          check_transaction_invariants(plan.local_steps_, plan.remote_steps_, record.intents);
           RETURN_IF_ERROR(
               leader_.get_leases().admit_change(list_changed_leases(view, plan.local_steps_)));
           RETURN_IF_ERROR(on_commit(view));

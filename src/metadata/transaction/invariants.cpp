@@ -113,9 +113,17 @@ void check_split(const TransactionSteps& transaction, const ShardSteps& source,
 }  // namespace
 
 void check_transaction_invariants(const ShardSteps& local_steps,
-                                  std::span<const ShardSteps> remote_steps) {
+                                  std::span<const ShardSteps> remote_steps,
+                                  std::span<const IntentId> intents) {
   TransactionSteps transaction{&local_steps};
-  for (const ShardSteps& steps : remote_steps) transaction.push_back(&steps);
+  for (const ShardSteps& steps : remote_steps) {
+    const auto intent_count = std::ranges::count(
+        intents, steps.shard, [](const IntentId& intent) { return intent.id.shard; });
+    REELFS_CHECK(steps.effects.empty() || intent_count == 1,
+                 "a commit names {} intents for the effects on shard {}", intent_count,
+                 steps.shard);
+    transaction.push_back(&steps);
+  }
   check_link_counts(transaction);
   if (const auto* shrink = find_step<ShrinkPartition>(local_steps.effects)) {
     check_split(transaction, local_steps, *shrink);

@@ -2,11 +2,12 @@
 
 #include <span>
 
-#include "metadata/transaction/steps.h"
+#include "metadata/transaction/rows.h"
 
 namespace reelfs::metadata {
 
 // Aborts the process if the steps of one transaction would damage a consistent tree:
+// - Each remote shard with effects has logged exactly one of `intents`.
 // - Each SetEntry has a CheckEntry.
 // - The link count of each inode changes by as much as the number of its entries, unless it is
 //   being repaired.
@@ -15,6 +16,7 @@ namespace reelfs::metadata {
 // The result depends only on the steps, so damaged rows cannot cause an abort. Requires that all
 // checks have been validated, because the reads of a plan can contradict each other.
 void check_transaction_invariants(const ShardSteps& local_steps,
-                                  std::span<const ShardSteps> remote_steps);
+                                  std::span<const ShardSteps> remote_steps,
+                                  std::span<const IntentId> intents);
 
 }  // namespace reelfs::metadata

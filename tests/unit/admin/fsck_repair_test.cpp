@@ -286,6 +286,26 @@ TEST_F(FsckRepairTest, ChangesNothingWhileAReplicaIsUncheckedOrDivergent) {
   expect_refused_repair("divergent replica");
 }
 
+// The scans of a node of release 0.2.0 can omit rows.
+TEST_F(FsckRepairTest, ChangesNothingBeforeEveryNodeIsUpgraded) {
+  misplace_entry(moved_names_[0]);
+  auto map = std::make_shared<ClusterMap>(connection_->get_map());
+  map->feature_version = kFeatureVersion1;
+  // No later map replaces this one.
+  map->version.value += 1000;
+  cluster_->get_admin_connection().offer_map(map);
+  expect_refused_repair("upgrade every node, then run");
+}
+
+using ParticipantDeathTest = FsckTest;
+
+TEST_F(ParticipantDeathTest, AbortsOnAnIntentThatItsRecoveryHasMissed) {
+  const metadata::IntentId intent{{kRootShard, Term(1), 777'777}};
+  store_row_on_all_replicas(kRootShard, metadata::make_intent_key(intent),
+                            encode_value(metadata::IntentRow()));
+  EXPECT_DEATH(call_shard(kRootShard, metadata::ResolveRequest{intent}), "holds no locks");
+}
+
 TEST_F(FsckRepairTest, RequestFailsOnceItsInodeHasChanged) {
   const InodeId inode = erase_entry(moved_names_[0]).inode;
   const ShardId shard = get_home_shard(inode);

@@ -30,14 +30,21 @@ class TransactionInvariantsDeathTest : public testing::Test {
     check_steps();
   }
 
-  void check_steps() const { check_transaction_invariants(local_, {&remote_, 1}); }
+  void check_steps() const { check_transaction_invariants(local_, {&remote_, 1}, intents_); }
   AdoptPartition& get_adoption() { return std::get<AdoptPartition>(remote_.effects.front()); }
 
   static constexpr InodeId kDirectory{1};
   static constexpr InodeId kFile{2};
   ShardSteps local_;
   ShardSteps remote_;
+  std::vector<IntentId> intents_{IntentId{{ShardId(1)}}};
 };
+
+TEST_F(TransactionInvariantsDeathTest, ParticipantHasNoIntent) {
+  plan_rename();
+  intents_.clear();
+  EXPECT_DEATH(check_steps(), "names 0 intents for the effects on shard 1");
+}
 
 TEST_F(TransactionInvariantsDeathTest, EntryChangesWithoutACheck) {
   plan_rename();
@@ -71,7 +78,7 @@ TEST_F(TransactionInvariantsDeathTest, SplitLeavesHashesWithoutAPartition) {
 
 TEST_F(TransactionInvariantsDeathTest, LayoutNamesAnotherShard) {
   plan_split();
-  remote_.shard = ShardId(2);
+  remote_.shard = intents_.front().id.shard = ShardId(2);
   EXPECT_DEATH(check_steps(), "gives shard 1 no range that starts at hash 100");
 }
 
