@@ -8,9 +8,6 @@
 namespace reelfs::admin {
 namespace {
 
-constexpr uint64_t kFullDiskBytes = uint64_t{4} << 20;
-constexpr uint64_t kNearlyFullDiskDivisor = 20;
-
 class Diagnosis {
  public:
   explicit Diagnosis(const ClusterStatus& status) : status_(status), map_(*status.map) {}
@@ -52,19 +49,33 @@ class Diagnosis {
                   fmt::format("the disk of {} is stalled", describe_node(node.id)),
                   "check the disk; to replace it, start the node on an empty data directory");
     }
-    // File data is refused long before the metadata runs low on space.
-    const chunk::ChunkUsage& usage = answer->disk_usage;
-    const bool is_full = answer->is_low_on_space ||
-                         (usage.total_bytes > 0 && usage.available_bytes < kFullDiskBytes);
-    if (is_full || usage.available_bytes < usage.total_bytes / kNearlyFullDiskDivisor) {
+    if (controller::is_nearly_full(*answer)) {
+      const bool is_full = controller::get_writable_bytes(*answer) == 0;
       get_problem(is_full ? Health::kDegraded : Health::kHealthy,
-                  fmt::format("the disk of {} is nearly full", describe_node(node.id)),
-                  "delete files, or add nodes with 'reelfs node add'");
+                  fmt::format("the disk of {} is {}", describe_node(node.id),
+                              is_full ? "full" : "nearly full"),
+                  "remove other programs' files from the disk, delete files, or add nodes with "
+                  "'reelfs node add'");
     }
     if (node.state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
                   fmt::format("when it is empty, run 'reelfs node remove --node {}'", node.id));
     }
+  }
+
+  void examine_capacity() {
+    const controller::ClusterCapacity& capacity = status_.capacity;
+    if (capacity.available_bytes >= capacity.total_bytes / controller::kNearlyFullDivisor) return;
+    const bool is_full = capacity.available_bytes == 0;
+    std::string remedy = "delete files, or add nodes with 'reelfs node add'";
+    if (!capacity.limiting_domains.empty()) {
+      remedy += fmt::format("; these failure domains need disks: {}",
+                            fmt::join(capacity.limiting_domains, ", "));
+    }
+    get_problem(
+        is_full ? Health::kDegraded : Health::kHealthy,
+        is_full ? "the cluster is full, and refuses new data" : "the cluster is nearly full",
+        std::move(remedy));
   }
 
   void examine_divergent_replica(const server::DivergentReplica& replica) {
@@ -171,6 +182,7 @@ class Diagnosis {
 
 std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   Diagnosis diagnosis(status);
+  diagnosis.examine_capacity();
   for (const ShardHealth& shard : status.shards) diagnosis.examine_shard(shard);
   for (const ChunkGroupHealth& group : status.chunk_groups) diagnosis.examine_chunk_group(group);
   for (const NodeInfo& node : status.map->nodes) diagnosis.examine_node(node);

@@ -155,8 +155,10 @@ ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
                        .nodes = std::move(nodes),
                        .divergent_replicas = std::move(divergent_replicas)};
   controller::Observation observation;
+  std::vector<const NodeStatus*> answers;
   for (const Result<NodeStatus>& node : status.nodes)
-    observation.add_node(node ? &*node : nullptr, {});
+    observation.add_node(answers.emplace_back(node ? &*node : nullptr), {});
+  status.capacity = controller::compute_capacity(*status.map, answers);
   for (const ShardInfo& shard : status.map->shards) {
     status.shards.push_back(evaluate_shard(status, shard, observation.find_leader(shard.id)));
   }

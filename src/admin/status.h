@@ -8,7 +8,7 @@
 
 #include "admin/cluster_connection.h"
 #include "chunk/inspection.h"
-#include "controller/node_status.h"
+#include "controller/capacity.h"
 #include "server/requests.h"
 
 namespace reelfs::admin {
@@ -61,6 +61,8 @@ struct ClusterStatus {
   std::vector<ShardHealth> shards;
   std::vector<ChunkGroupHealth> chunk_groups;
   std::vector<server::DivergentReplica> divergent_replicas;
+  // Of the nodes that answer.
+  controller::ClusterCapacity capacity;
 };
 
 // Asks every node, in parallel.

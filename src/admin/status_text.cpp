@@ -33,15 +33,8 @@ std::string format_problem(const Problem& problem) {
 
 std::string format_summary(const ClusterStatus& status) {
   const ClusterMap& map = *status.map;
-  uint64_t total_bytes = 0;
-  uint64_t available_bytes = 0;
-  size_t answering_count = 0;
-  for (const Result<controller::NodeStatus>& node : status.nodes) {
-    if (!node) continue;
-    ++answering_count;
-    total_bytes += node->disk_usage.total_bytes / map.replica_count;
-    available_bytes += node->disk_usage.available_bytes / map.replica_count;
-  }
+  const auto answering_count =
+      std::ranges::count_if(status.nodes, [](const auto& node) { return node.has_value(); });
   const auto shards = std::span(status.shards).first(map.shards.size());
   const std::optional<NodeId> controller = status.shards.back().leader;
   return fmt::format(
@@ -66,7 +59,8 @@ std::string format_summary(const ClusterStatus& status) {
                             }),
       status.chunk_groups.size(), map.replica_count,
       controller ? fmt::format("node {}", *controller) : "no leader", map.version,
-      format_byte_count(available_bytes), format_byte_count(total_bytes));
+      format_byte_count(status.capacity.available_bytes),
+      format_byte_count(status.capacity.total_bytes));
 }
 
 std::string format_node_table(const ClusterStatus& status) {

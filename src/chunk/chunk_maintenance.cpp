@@ -59,6 +59,15 @@ struct ChunkMaintenance::Components {
     tasks.spawn_task(collector.sweep_forever());
     tasks.spawn_task(scrub_forever(context));
     tasks.spawn_task(compact_forever(context.store, context.options));
+    tasks.spawn_task(measure_space_forever());
+  }
+
+  // The log, the key-value store and other programs change the available space too.
+  Task<> measure_space_forever() const {
+    while (true) {
+      co_await sleep_for(context.options.poll_period);
+      static_cast<void>(co_await context.store.refresh_usage());
+    }
   }
 
   MaintenanceContext context;

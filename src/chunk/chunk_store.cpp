@@ -233,6 +233,13 @@ uint64_t ChunkStore::get_write_count() { return components_->write_count; }
 
 uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
 
+Task<Status> ChunkStore::refresh_usage() {
+  return run_blocking(components_->maintenance_pool, [this]() -> Status {
+    RETURN_IF_ERROR(components_->space.refresh_usage());
+    return {};
+  });
+}
+
 Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
   SegmentReclaimer& reclaimer = *components_->reclaimer;
   WorkerPool& pool = components_->maintenance_pool;

@@ -54,10 +54,11 @@ class ChunkStore {
   // Returns the chunks that could not be read since the last call. The list may be incomplete.
   std::vector<ChunkReference> take_damaged_chunks();
 
-  // The disk figures are those of the last write or reclaim_segments.
+  // The disk figures are those of the last write, reclaim_segments or refresh_usage.
   [[nodiscard]] ChunkUsage get_usage();
   [[nodiscard]] uint64_t get_available_bytes();
   [[nodiscard]] DiskMonitor& get_disk_monitor();
+  Task<Status> refresh_usage();
   // The number of write_chunk calls so far.
   [[nodiscard]] uint64_t get_write_count();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/inspection.h"
+#include "controller/capacity.h"
 #include "controller/planner.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -319,14 +320,18 @@ Observation Leader::observe_cluster() const {
 }
 
 void Leader::summarize_usage() {
-  FileSystemUsage usage;
+  const Observation observation = observe_cluster();
+  std::vector<const NodeStatus*> statuses;
   for (const NodeInfo& node : get_map().nodes) {
     const std::optional<NodeStatus>& status = nodes_[node.id.value].status;
-    if (!status || node.state != NodeState::kActive) continue;
-    usage.total_bytes += status->disk_usage.total_bytes / get_map().replica_count;
-    usage.available_bytes += status->disk_usage.available_bytes / get_map().replica_count;
+    // A silent node's space returns with it. If it is full, it refuses no write until then.
+    const bool is_counted =
+        status && (observation.is_alive(node.id) || get_writable_bytes(*status) > 0);
+    statuses.push_back(is_counted ? &*status : nullptr);
   }
-  const Observation observation = observe_cluster();
+  const ClusterCapacity capacity = compute_capacity(get_map(), statuses);
+  if (capacity.total_bytes == 0) return;
+  FileSystemUsage usage{capacity.total_bytes, capacity.available_bytes};
   for (const auto& [shard, leader] : observation.leaders) {
     usage.inode_count += leader->byte_count / kEstimatedBytesPerInode;
   }

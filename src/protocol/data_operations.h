@@ -80,7 +80,8 @@ struct WriteRequest {
   RequestProofs proofs;
 };
 
-// fallocate. No space is reserved, because every write goes to a new chunk.
+// fallocate. Fails with kNoSpace if the range does not fit in the available space. No space is
+// reserved, because every write goes to a new chunk.
 struct AllocateRequest {
   static constexpr MethodId kMethod{323};
   using Response = Attributes;

@@ -15,8 +15,8 @@ namespace reelfs::server {
 namespace {
 
 constexpr Duration kSeedTimeout = 1s;
-constexpr Duration kSeedRetryDelay = 100ms;
-constexpr Duration kSeedWarningInterval = 10s;
+constexpr Duration kStartupRetryDelay = 100ms;
+constexpr Duration kStartupWarningInterval = 10s;
 
 Task<Result<ClusterMap>> fetch_map_from_seed(rpc::Endpoint& endpoint, const std::string& address,
                                              const NodeOptions& options) {
@@ -31,7 +31,7 @@ Task<Result<ClusterMap>> fetch_map_from_seed(rpc::Endpoint& endpoint, const std:
 // Waits for a seed whose map contains this node. Fails if a seed's map contradicts `options`.
 Task<Result<ClusterMap>> fetch_map_from_seeds(Network& network, const NodeOptions& options) {
   rpc::Endpoint endpoint(network, {});
-  TimePoint warning_time = get_loop().get_time() + kSeedWarningInterval;
+  TimePoint warning_time = get_loop().get_time() + kStartupWarningInterval;
   while (true) {
     for (const std::string& address : options.seed_addresses) {
       if (address == options.address) continue;
@@ -41,13 +41,13 @@ Task<Result<ClusterMap>> fetch_map_from_seeds(Network& network, const NodeOption
       if (map.error().code == ErrorCode::kInvalidArgument)
         co_return make_error({ErrorCode::kInvalidArgument, cause});
       if (get_loop().get_time() < warning_time) continue;
-      warning_time = get_loop().get_time() + kSeedWarningInterval;
+      warning_time = get_loop().get_time() + kStartupWarningInterval;
       spdlog::warn(
           "the data directory is empty, and the node waits for the cluster map (a node of a new "
           "cluster needs 'reelfs format' first): {}",
           cause);
     }
-    co_await sleep_for(kSeedRetryDelay);
+    co_await sleep_for(kStartupRetryDelay);
   }
 }
 
@@ -100,7 +100,8 @@ class AssembledNode final : public Node {
       CO_RETURN_IF_ERROR(store_manifest(process.get_data_disk(), *manifest));
       context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
     }
-    CO_RETURN_IF_ERROR(open_stores(*manifest));
+    CO_ASSIGN_OR_RETURN(auto store, co_await open_store_when_space_is_available());
+    CO_RETURN_IF_ERROR(open_stores(*manifest, std::move(store)));
     tasks_.spawn_task(run_disk_monitor(context_.get_disk_monitor()));
     tasks_.spawn_task(probe_faulty_disk_forever(process.get_data_disk(),
                                                 process.create_worker_pool("disk-probe", 1)));
@@ -126,10 +127,24 @@ class AssembledNode final : public Node {
     co_return Status();
   }
 
-  Status open_stores(Manifest& manifest) {
+  Task<Result<std::unique_ptr<storage::KeyValueStore>>> open_store_when_space_is_available() {
+    TimePoint warning_time = get_loop().get_time();
+    while (true) {
+      auto store =
+          raft::release_space_for_startup(context_.process.get_data_disk(), context_.options.log)
+              .and_then(context_.options.open_store);
+      if (!has_error(store, ErrorCode::kNoSpace)) co_return store;
+      if (get_loop().get_time() >= warning_time) {
+        warning_time = get_loop().get_time() + kStartupWarningInterval;
+        spdlog::warn("the node starts when its data directory has free space: {}",
+                     describe_error(store.error()));
+      }
+      co_await sleep_for(kStartupRetryDelay);
+    }
+  }
+
+  Status open_stores(Manifest& manifest, std::unique_ptr<storage::KeyValueStore> store) {
     const NodeOptions& options = context_.options;
-    raft::release_space_for_startup(context_.process.get_data_disk(), options.log);
-    ASSIGN_OR_RETURN(std::unique_ptr<storage::KeyValueStore> store, options.open_store());
     storage::StorageOptions storage_options{.lane_count = manifest.map.metadata_lane_count,
                                             .cache_bytes = options.cache_bytes,
                                             .write_back_delay = options.write_back_delay,

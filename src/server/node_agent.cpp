@@ -155,7 +155,7 @@ Task<std::optional<ClusterMap>> NodeAgent::send_report() {
   if (needs_whole_map_) report.status.map_version = MapVersion();
   auto response = co_await call_controller(std::move(report));
   if (!response) co_return co_await fetch_map_from_peer();
-  if (response->usage) context_.usage.set_value(response->usage);
+  if (response->usage) co_await install_usage(*response->usage);
   if (!response->update) co_return std::nullopt;
   Result<ClusterMap> map =
       controller::apply_map_update(router_.get_map(), std::move(*response->update));
@@ -212,6 +212,14 @@ Task<> NodeAgent::install_map(ClusterMap map) {
   if (const Status membership = check_membership(*shared_map, context_.options); !membership) {
     tasks_.spawn_task(exit_after_removal(describe_error(membership.error())));
   }
+}
+
+Task<> NodeAgent::install_usage(FileSystemUsage usage) {
+  context_.usage.set_value(usage);
+  co_await call_on_lanes(lanes_, [usage](Lane& lane) {
+    lane.get_router().set_available_bytes(usage.available_bytes);
+    return true;
+  });
 }
 
 Task<> NodeAgent::exit_after_removal(std::string message) {

@@ -34,6 +34,7 @@ class NodeAgent {
   Task<std::optional<ClusterMap>> fetch_map_from_peer();
   Task<> install_map(ClusterMap map);
   Task<> store_map();
+  Task<> install_usage(FileSystemUsage usage);
   Task<> exit_after_removal(std::string message);
 
   NodeContext& context_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -79,6 +80,9 @@ class KeyValueStore {
   virtual uint64_t estimate_byte_count(std::string_view begin, std::string_view end) = 0;
   // Returns nullptr if the store has none.
   virtual ResizableCache* get_block_cache() { return nullptr; }
+  // `handler` runs on a thread of the store, about once per second while background writes find the
+  // disk full.
+  virtual void set_full_disk_handler(std::function<void()> /*handler*/) {}
 };
 
 }  // namespace reelfs::storage

@@ -24,6 +24,10 @@ Leadership::Leadership(LaneContext& lane, raft::Group& group, Term term,
 
 bool Leadership::is_low_on_space() const { return is_active() && lane_->is_low_on_space(); }
 
+bool Leadership::has_healthy_successor() const {
+  return is_active() && group_->has_healthy_successor();
+}
+
 Task<Status> Leadership::confirm_step(StepReceipt receipt) {
   const std::shared_ptr<Leadership> self = shared_from_this();
   if (!is_active()) co_return make_inactive_error();

@@ -48,8 +48,9 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   [[nodiscard]] Term get_previous_leader_term() const { return previous_leader_term_; }
   // False for ever after the replica has stepped down. Pending and later calls get kNotLeader.
   [[nodiscard]] bool is_active() const { return group_ != nullptr; }
-  // True while the disk is so full that operations which add data must return kNoSpace.
+  // True while the disk is so full that operations which add data must be refused.
   [[nodiscard]] bool is_low_on_space() const;
+  [[nodiscard]] bool has_healthy_successor() const;
 
   // Runs `body` without waiting for replication, so the result is a hint until confirm_step.
   template <typename Body>

@@ -43,6 +43,7 @@ Result<std::unique_ptr<NodeStorage>> NodeStorage::open_storage(Process& process,
   ASSIGN_OR_RETURN(auto log, raft::SegmentedLog::open_log(process, options.log));
   RETURN_IF_ERROR(erase_shards_without_log(*store, log->list_recovered_shards(), states));
   log->start_maintenance();
+  store->set_full_disk_handler([&log = *log] { log.release_reserved_space(); });
 
   std::unique_ptr<NodeStorage> storage(new NodeStorage(process, options));
   storage->store_ = std::move(store);

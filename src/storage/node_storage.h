@@ -48,8 +48,9 @@ class NodeStorage {
 
   Process& process_;
   StorageOptions options_;
-  std::unique_ptr<KeyValueStore> store_;
   std::unique_ptr<raft::SegmentedLog> log_;
+  // Calls log_ until it is destroyed.
+  std::unique_ptr<KeyValueStore> store_;
   ShardStates recovered_states_;
   WorkerPool& reader_pool_;
   WorkerPool& flush_pool_;

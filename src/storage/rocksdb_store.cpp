@@ -15,6 +15,7 @@
 #include "base/check.h"
 #include "storage/prefetching_table_factory.h"
 #include "storage/range_deletion_collector.h"
+#include "storage/rocksdb_space_reclaimer.h"
 
 namespace reelfs::storage {
 namespace {
@@ -30,6 +31,9 @@ constexpr double kBloomBitsPerKey = 10;
 constexpr Duration kStartupPrefetchTimeout = 3s;
 // Larger values are stored in blob files, which compactions of small rows do not rewrite.
 constexpr uint64_t kMinimumBlobSize = 4096;
+// These two bound the space that a compaction needs before it frees any.
+constexpr uint64_t kBlobFileBytes = uint64_t{32} << 20;
+constexpr uint64_t kMaximumTablesPerCompaction = 8;
 // A cache-only scan that meets more tombstones than this is repeated on a worker.
 constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
 // A table file has at most this much in the disk's queue, where it delays the Raft log's fdatasync.
@@ -117,8 +121,8 @@ rocksdb::Options make_database_options(const CacheSizes& sizes, size_t table_byt
       kDeletionStepBytes));
   options.enable_blob_files = true;
   options.min_blob_size = kMinimumBlobSize;
-  options.enable_blob_garbage_collection = true;
-  options.blob_garbage_collection_force_threshold = 0.5;
+  options.blob_file_size = kBlobFileBytes;
+  options.max_compaction_bytes = kMaximumTablesPerCompaction * table_bytes;
   options.blob_cache = table.block_cache;
   options.info_log_level = rocksdb::WARN_LEVEL;
   options.stats_dump_period_sec = 0;
@@ -213,8 +217,11 @@ class RocksDbBlockCache final : public ResizableCache {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> block_cache)
-      : database_(std::move(database)), block_cache_(std::move(block_cache)) {}
+  RocksDbStore(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> block_cache,
+               std::shared_ptr<FullDiskListener> listener)
+      : database_(std::move(database)),
+        block_cache_(std::move(block_cache)),
+        space_reclaimer_(*database_, std::move(listener)) {}
 
   Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override {
     rocksdb::PinnableSlice value;
@@ -255,9 +262,14 @@ class RocksDbStore final : public KeyValueStore {
 
   ResizableCache* get_block_cache() override { return &block_cache_; }
 
+  void set_full_disk_handler(std::function<void()> handler) override {
+    space_reclaimer_.set_full_disk_handler(std::move(handler));
+  }
+
  private:
   std::shared_ptr<rocksdb::DB> database_;
   RocksDbBlockCache block_cache_;
+  RocksDbSpaceReclaimer space_reclaimer_;
 };
 
 }  // namespace
@@ -267,10 +279,13 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   const CacheSizes sizes = CacheSizes::divide_cache(cache_bytes);
   const rocksdb::BlockBasedTableOptions table = make_table_options(sizes, table_bytes);
   rocksdb::DB* database = nullptr;
-  const rocksdb::Status status =
-      rocksdb::DB::Open(make_database_options(sizes, table_bytes, table), directory, &database);
+  rocksdb::Options options = make_database_options(sizes, table_bytes, table);
+  const auto listener = std::make_shared<FullDiskListener>();
+  options.listeners.push_back(listener);
+  const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
-  return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database), table.block_cache);
+  return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database), table.block_cache,
+                                        listener);
 }
 
 }  // namespace reelfs::storage

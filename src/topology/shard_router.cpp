@@ -21,6 +21,8 @@ constexpr Duration kInitialBackoff = 1ms;
 constexpr uint32_t kMaximumBackoffDoublings = 7;
 // After this time without a failure, placement tries a shard again.
 constexpr Duration kUnreachableHintLifetime = 2s;
+// Covers a failover of the controller.
+constexpr Duration kAvailableBytesLifetime = 15s;
 
 size_t get_route_index(ShardId shard) {
   return shard == kControllerShard ? 0 : size_t{shard.value} + 1;
@@ -65,6 +67,11 @@ void ShardRouter::set_silent_nodes(std::vector<NodeId> nodes) {
         channel->assume_health(!std::ranges::binary_search(silent_nodes_, node));
     }
   }
+}
+
+void ShardRouter::set_available_bytes(uint64_t byte_count) {
+  available_bytes_ = byte_count;
+  available_bytes_expiry_time_ = get_loop().get_time() + kAvailableBytesLifetime;
 }
 
 void ShardRouter::set_path(Route& route, Path path) {

@@ -87,6 +87,12 @@ class ShardRouter {
   // Avoids `nodes`, which is sorted, until they answer a probe or a later call omits them.
   // Otherwise each lane would wait for the silence timeout when it first calls one of them.
   void set_silent_nodes(std::vector<NodeId> nodes);
+  // FileSystemUsage::available_bytes, if the controller has reported it recently.
+  [[nodiscard]] std::optional<uint64_t> get_available_bytes() const {
+    return get_loop().get_time() < available_bytes_expiry_time_ ? std::optional(available_bytes_)
+                                                                : std::nullopt;
+  }
+  void set_available_bytes(uint64_t byte_count);
 
  private:
   // How requests reach one lane of a node.
@@ -165,6 +171,8 @@ class ShardRouter {
   // Index 0 is the controller, and index 1 + id a metadata shard. Filled on first use.
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<NodeId> silent_nodes_;
+  uint64_t available_bytes_ = 0;
+  TimePoint available_bytes_expiry_time_;
   TaskScope searches_;
 };
 

@@ -19,8 +19,8 @@ Task<Status> evacuate_segment(ChunkStore& store, Throttle& throttle, SegmentId s
                                              std::bind_front(&ChunkStore::relocate_chunk, &store));
 }
 
-// Stops at `deadline`, so that emptied segments are removed while others remain to be compacted.
-// Returns whether a segment was emptied.
+// Stops at `deadline` or on a full disk, so that emptied segments are removed while others remain
+// to be compacted. Returns whether a segment was emptied.
 Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, co_await store.reclaim_segments());
   bool has_emptied_segment = false;
@@ -28,7 +28,10 @@ Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, Ti
     const Status status = co_await evacuate_segment(store, throttle, segment);
     has_emptied_segment |= status.has_value();
     reach_crash_point("chunk.segment_evacuated");
-    if (has_error(status, ErrorCode::kNoSpace) || get_loop().get_time() >= deadline) break;
+    if (has_error(status, ErrorCode::kNoSpace) || get_loop().get_time() >= deadline ||
+        (has_emptied_segment && store.get_available_bytes() == 0)) {
+      break;
+    }
   }
   co_return has_emptied_segment;
 }

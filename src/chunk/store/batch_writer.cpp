@@ -80,7 +80,8 @@ std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Reques
   std::vector<Request> admitted_requests;
   admitted_requests.reserve(requests.size());
   for (Request& request : requests) {
-    const uint64_t reserve = space_.get_reserve_bytes() / (request.relocated_checksums ? 2 : 1);
+    const uint64_t reserve = request.relocated_checksums ? space_.get_relocation_reserve_bytes()
+                                                         : space_.get_reserve_bytes();
     if (!usage) {
       complete_request(std::move(request), make_error(usage.error()));
     } else if (free_bytes < reserve + request.data.size()) {

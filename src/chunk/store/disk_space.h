@@ -24,12 +24,18 @@ class DiskSpace {
   }
 
   [[nodiscard]] uint64_t get_reserve_bytes() const { return reserve_bytes_; }
+  // The smaller reserve that applies to compaction. It is below the level at which metadata stops
+  // growing, so that compaction also works on a disk that metadata has filled.
+  [[nodiscard]] uint64_t get_relocation_reserve_bytes() const {
+    return reserve_bytes_ / kRelocationReserveDivisor;
+  }
   // These two exclude the reserve.
   [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
   [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
 
  private:
   static constexpr uint64_t kSmallDiskReserveDivisor = 8;
+  static constexpr uint64_t kRelocationReserveDivisor = 16;
 
   Disk& disk_;
   const uint64_t reserve_limit_;

@@ -2,6 +2,7 @@
 
 #include "metadata/file/attribute_rules.h"
 #include "metadata/file/edit_file.h"
+#include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
@@ -12,6 +13,12 @@ Result<ByteRange> make_writable_range(uint64_t offset, uint64_t length) {
     return make_error(ErrorCode::kFileTooLarge);
   }
   return ByteRange{offset, offset + length};
+}
+
+// A lower bound, for which the file's data is assumed to lie in `range` as far as possible.
+uint64_t count_unallocated_bytes(const InodeRow& row, ByteRange range) {
+  const uint64_t bytes_within_file = std::clamp(row.size, range.begin, range.end) - range.begin;
+  return range.end - range.begin - std::min(bytes_within_file, row.allocated_bytes);
 }
 
 Status store_data(const CommitWriteRequest& request, ByteRange range, storage::View& view,
@@ -62,7 +69,7 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
         ASSIGN_OR_RETURN(const ByteRange range,
                          make_writable_range(write.offset.value_or(row.size), length));
         if (!range.is_empty() || request.chunk) {
-          if (leader.get_leadership().is_low_on_space()) return make_error(ErrorCode::kNoSpace);
+          RETURN_IF_ERROR(check_available_space(leader));
           RETURN_IF_ERROR(store_data(request, range, view, row, editor));
           record_content_change(row, write.credentials, leader.get_time());
         }
@@ -86,8 +93,8 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
             check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
         if (request.zeroes_range) {
           RETURN_IF_ERROR(editor.erase_range(range));
-        } else if (leader.get_leadership().is_low_on_space()) {
-          return make_error(ErrorCode::kNoSpace);
+        } else {
+          RETURN_IF_ERROR(check_available_space(leader, count_unallocated_bytes(row, range)));
         }
         if (!request.keeps_size) row.size = std::max(row.size, range.end);
         record_content_change(row, request.credentials, leader.get_time());

@@ -1,6 +1,7 @@
 #include "metadata/file/extended_attributes.h"
 
 #include "metadata/shard_leader.h"
+#include "metadata/space_admission.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -105,9 +106,8 @@ Task<Result<rpc::Empty>> set_extended_attribute(ShardLeader& leader,
     RETURN_IF_ERROR(check_attribute_write(request.credentials, row));
     ExtendedAttributeMap attributes = load_attribute_map(view, request.inode, row);
     RETURN_IF_ERROR(change_attribute(attributes, request));
-    if (request.mode != ExtendedAttributeMode::kRemove &&
-        leader.get_leadership().is_low_on_space()) {
-      return make_error(ErrorCode::kNoSpace);
+    if (request.mode != ExtendedAttributeMode::kRemove) {
+      RETURN_IF_ERROR(check_available_space(leader));
     }
     if (attributes.empty()) {
       view.erase_row(make_extended_attributes_key(request.inode));

@@ -1,6 +1,7 @@
 #include "metadata/inode_allocator.h"
 #include "metadata/operations/entry_rules.h"
 #include "metadata/operations/operations.h"
+#include "metadata/space_admission.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -47,7 +48,7 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
   if (is_device && request.credentials.user != kRootUser)
     co_return make_error(ErrorCode::kNotPermitted);
   ShardLeader& leader = planner.get_leader();
-  if (leader.get_leadership().is_low_on_space()) co_return make_error(ErrorCode::kNoSpace);
+  CO_RETURN_IF_ERROR(check_available_space(leader));
 
   const bool is_directory = request.type == FileType::kDirectory;
   const ShardId shard = is_directory ? choose_directory_shard(leader) : leader.get_shard_id();

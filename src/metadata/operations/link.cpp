@@ -1,5 +1,6 @@
 #include "metadata/operations/entry_rules.h"
 #include "metadata/operations/operations.h"
+#include "metadata/space_admission.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -14,8 +15,7 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
   if (row.type == FileType::kDirectory) co_return make_error(ErrorCode::kNotPermitted);
   if (row.link_count == 0) co_return make_error(ErrorCode::kNotFound);
   if (row.link_count >= kMaximumLinkCount) co_return make_error(ErrorCode::kTooManyLinks);
-  if (planner.get_leader().get_leadership().is_low_on_space())
-    co_return make_error(ErrorCode::kNoSpace);
+  CO_RETURN_IF_ERROR(check_available_space(planner.get_leader()));
 
   planner.get_plan().add_effect(get_home_shard(request.inode), AddToLinkCount{request.inode, 1});
   const LinkId link = assign_replacement_flag(LinkId(get_loop().generate_random()), false);

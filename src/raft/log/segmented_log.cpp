@@ -16,6 +16,7 @@ constexpr uint64_t kMaximumSegmentBytes = uint64_t{1} << 30;
 constexpr uint64_t kBatchSegmentDivisor = 4;
 constexpr size_t kPreparedSegmentCount = 2;
 constexpr size_t kRetainedSegmentCountWhenLow = 1;
+constexpr uint64_t kRetentionSurplusDivisor = 4;
 constexpr size_t kLogReaderThreadCount = 2;
 constexpr Duration kLogMaintenanceInterval = 250ms;
 constexpr Duration kLogWriteRetryDelay = 20ms;
@@ -202,8 +203,13 @@ Result<std::vector<Entry>> SegmentedLog::read_entries_blocking(ShardId shard, Lo
   return make_error(ErrorCode::kNotFound, "the log has no entry {} of shard {}", first, shard);
 }
 
+// The log shrinks as the disk fills. Otherwise its old segments would cause low space, which would
+// end again when they are released.
 size_t SegmentedLog::get_retained_segment_count() const {
-  return is_low_on_space() ? kRetainedSegmentCountWhenLow : options_.retained_segment_count;
+  if (is_low_on_space()) return kRetainedSegmentCountWhenLow;
+  return std::clamp<size_t>(
+      reserve_.get_surplus_bytes() / kRetentionSurplusDivisor / options_.segment_bytes,
+      kRetainedSegmentCountWhenLow, options_.retained_segment_count);
 }
 
 void SegmentedLog::exit_after_failure(const Error& cause) {

@@ -10,7 +10,7 @@
 namespace reelfs::raft {
 
 // Watches the disk's available space, and holds some in a file for when the disk is full.
-// Thread-safe. Only is_low_on_space does not block.
+// Thread-safe. Only the const methods do not block.
 class SpaceReserve {
  public:
   SpaceReserve(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
@@ -20,19 +20,24 @@ class SpaceReserve {
   // Releases a part of the reserve, so that another writer on the disk cannot take all of it.
   void release_space();
   [[nodiscard]] bool is_low_on_space() const { return is_low_.load(std::memory_order_relaxed); }
+  // How much can be written until the disk is low on space.
+  [[nodiscard]] uint64_t get_surplus_bytes() const { return surplus_bytes_; }
 
  private:
+  void set_low_on_space(bool is_low);
+
   Disk& disk_;
   LogOptions options_;
   std::atomic<bool> is_low_ = true;
+  std::atomic<uint64_t> surplus_bytes_ = 0;
   std::mutex mutex_;
   std::shared_ptr<File> file_;
   uint64_t full_size_ = 0;
   uint64_t size_ = 0;
 };
 
-// Releases a part of the reserve if `disk` has too little space to open a database. A node calls it
-// at startup, before it writes anything else.
-void release_space_for_startup(Disk& disk, const LogOptions& options);
+// Releases a part of the reserve, and fails with kNoSpace, if `disk` has too little space to open a
+// database. A node repeats it at startup until it succeeds, before it writes anything else.
+Status release_space_for_startup(Disk& disk, const LogOptions& options);
 
 }  // namespace reelfs::raft

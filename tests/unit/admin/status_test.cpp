@@ -83,7 +83,7 @@ TEST_F(StatusTest, NamesADiskWithoutSpaceForFileData) {
   status.nodes[2]->disk_usage.available_bytes = 0;
   status = evaluate_status(status.map, status.nodes, {});
   EXPECT_EQ(status.health, Health::kDegraded);
-  EXPECT_THAT(format_status_text(status), HasSubstr("node 2 (node2:7000) is nearly full"));
+  EXPECT_THAT(format_status_text(status), HasSubstr("node 2 (node2:7000) is full"));
 }
 
 TEST_F(StatusTest, SaysForWhomARebootedMajorityWaits) {

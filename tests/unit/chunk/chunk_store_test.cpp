@@ -363,6 +363,16 @@ TEST_F(ChunkStoreTest, FullDiskKeepsTheReserveAndRecoversThroughCompaction) {
   expect_intact(write_chunks(40, 9000));
 }
 
+TEST_F(ChunkStoreTest, CompactionWorksAfterMetadataHasUsedMostOfTheReserve) {
+  const std::vector<ChunkReference> chunks = keep_every_nth(write_chunks(100, 9000), 10);
+  const std::vector<SegmentId> segments = run_task(store_->reclaim_segments()).value();
+  ASSERT_FALSE(segments.empty());
+  const auto live_chunks = run_task(store_->list_segment_chunks(segments.front())).value();
+  disk_.set_capacity(disk_.get_used_bytes() / 31 * 32);
+  EXPECT_TRUE(is_ok(run_task(store_->relocate_chunk(live_chunks.front()))));
+  expect_intact(chunks);
+}
+
 TEST_F(ChunkStoreTest, RefusesANewerFormat) {
   auto batch = index_store_->create_batch();
   batch->put_value(make_index_key(IndexTable::kVersion), encode_value(kStoreFormatVersion + 1));

@@ -139,6 +139,40 @@ TEST_F(CompactedStoreTest, ErasedRangeReturnsItsSpaceWithoutFurtherWrites) {
   EXPECT_TRUE(wait_until([&] { return store_->estimate_byte_count("", "z") == 0; }));
 }
 
+TEST(RocksDbStoreTest, ErasedValuesReturnTheirSpaceAlthoughOlderValuesRemain) {
+  constexpr int kFlushCount = 8;
+  constexpr int kRowsPerFlush = 100;
+  const std::string value(50'000, 'x');
+  const TemporaryDirectory directory;
+  const auto store = open_rocksdb_store(directory.get_path()).value();
+  const auto erasures = store->create_batch();
+  StoreContent expected;
+  for (int flush = 0; flush < kFlushCount; ++flush) {
+    const auto insertions = store->create_batch();
+    for (int row = 0; row < kRowsPerFlush; ++row) {
+      const std::string key = fmt::format("{}-{}", row, flush);
+      insertions->put_value(key, value);
+      if (flush < kFlushCount / 4 || row % 10 == 0) {
+        expected[key] = value;
+      } else {
+        erasures->erase_row(key);
+      }
+    }
+    ASSERT_TRUE(insertions->commit_writes() && store->flush_to_disk());
+  }
+  ASSERT_TRUE(erasures->commit_writes() && store->flush_to_disk());
+  EXPECT_TRUE(wait_until([&] {
+    uint64_t byte_count = 0;
+    for (const auto& file : std::filesystem::directory_iterator(directory.get_path())) {
+      std::error_code error;
+      byte_count += file.file_size(error);
+      if (error) return false;
+    }
+    return byte_count < expected.size() * value.size() / 10 * 11;
+  }));
+  EXPECT_TRUE(convert_page(store->scan_rows({"", "z"}, ReadMode::kBlocking)) == expected);
+}
+
 TEST_P(KeyValueStoreTest, ScanStopsAtEachLimit) {
   put_rows({{"a", "1"}, {"b", "2"}, {"c", "3"}});
   const auto by_end = store_->scan_rows({"a", "c"}, ReadMode::kBlocking);

@@ -273,7 +273,8 @@ TEST_F(SegmentedLogTest, StartupOnFullDiskReleasesReservedSpace) {
   append_entries(10);
   host_.cut_power();
   disk_.set_capacity(disk_.get_used_bytes());
-  release_space_for_startup(disk_, options_);
+  EXPECT_TRUE(has_error(release_space_for_startup(disk_, options_), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(release_space_for_startup(disk_, options_)));
   EXPECT_GT(disk_.get_usage()->available_bytes, 0);
   ASSERT_TRUE(is_ok(start_log()));
   EXPECT_TRUE(log_->is_low_on_space());

@@ -1,0 +1,181 @@
+#include "storage/rocksdb_space_reclaimer.h"
+
+#include <rocksdb/metadata.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <filesystem>
+
+namespace reelfs::storage {
+namespace {
+
+constexpr Duration kReclamationInterval = 1s;
+constexpr Duration kFailedCompactionPause = 5s;
+// The search for garbage pauses for this multiple of its duration.
+constexpr int kSearchPauseFactor = 4;
+// Space is scarce below this much. That is well before the chunk store or the log refuses data.
+constexpr uint64_t kScarceSpaceBytes = uint64_t{8} << 30;
+constexpr uint64_t kScarceSpaceDiskDivisor = 4;
+// The share of garbage that is worth a compaction: normally, and while space is scarce.
+constexpr uint64_t kGarbagePercent = 33;
+constexpr uint64_t kScarceSpaceGarbagePercent = 2;
+// Every flush creates a blob file, however small, and each takes a file descriptor.
+constexpr uint64_t kSurplusBlobFileLimit = 1024;
+constexpr uint64_t kExpectedBlobFileBytes = uint64_t{16} << 20;
+
+struct StoreStatistics {
+  uint64_t row_count = 0;
+  uint64_t tombstone_count = 0;
+  uint64_t table_bytes = 0;
+  uint64_t blob_count = 0;
+  uint64_t blob_bytes = 0;
+  // The blobs that compactions have found to be erased or replaced.
+  uint64_t garbage_bytes = 0;
+  // For each blob file, the oldest first.
+  std::vector<uint64_t> live_blob_bytes;
+};
+
+StoreStatistics collect_store_statistics(rocksdb::DB& database) {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database.GetColumnFamilyMetaData(&metadata);
+  StoreStatistics statistics{.table_bytes = metadata.size};
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    for (const rocksdb::SstFileMetaData& file : level.files) {
+      statistics.row_count += file.num_entries;
+      statistics.tombstone_count += file.num_deletions;
+    }
+  }
+  if (uint64_t count = 0;
+      database.GetIntProperty(rocksdb::DB::Properties::kNumDeletesActiveMemTable, &count)) {
+    statistics.tombstone_count += count;
+  }
+  for (const rocksdb::BlobMetaData& file : metadata.blob_files) {
+    statistics.blob_count += file.total_blob_count;
+    statistics.blob_bytes += file.total_blob_bytes;
+    statistics.garbage_bytes += file.garbage_blob_bytes;
+    statistics.live_blob_bytes.push_back(file.total_blob_bytes - file.garbage_blob_bytes);
+  }
+  return statistics;
+}
+
+bool should_relocate_blobs(const StoreStatistics& statistics, bool is_space_scarce) {
+  if (statistics.live_blob_bytes.size() >
+      kSurplusBlobFileLimit + statistics.blob_bytes / kExpectedBlobFileBytes) {
+    return true;
+  }
+  if (is_space_scarce) {
+    return statistics.garbage_bytes * 100 >
+           (statistics.blob_bytes + statistics.table_bytes) * kScarceSpaceGarbagePercent;
+  }
+  return statistics.garbage_bytes > kExpectedBlobFileBytes &&
+         statistics.garbage_bytes * 100 >
+             (statistics.blob_bytes + statistics.table_bytes) * kGarbagePercent;
+}
+
+// A tombstone does not say how large its row was, so each may stand for a row or for a blob.
+bool may_tombstones_hide_garbage(const StoreStatistics& statistics) {
+  const uint64_t mean_bytes =
+      std::max(statistics.table_bytes / std::max<uint64_t>(statistics.row_count, 1),
+               statistics.blob_bytes / std::max<uint64_t>(statistics.blob_count, 1));
+  return statistics.tombstone_count * mean_bytes * 100 >
+         (statistics.blob_bytes + statistics.table_bytes) * kScarceSpaceGarbagePercent;
+}
+
+// Returns the fraction of the blob files, from the oldest, whose live values fit in `byte_limit`.
+// It includes at least one file.
+double select_blob_file_fraction(const StoreStatistics& statistics, uint64_t byte_limit) {
+  size_t file_count = 0;
+  uint64_t byte_count = 0;
+  for (const uint64_t live_bytes : statistics.live_blob_bytes) {
+    byte_count += live_bytes;
+    if (file_count > 0 && byte_count > byte_limit) break;
+    ++file_count;
+  }
+  // RocksDB rounds the number of files down.
+  return std::min(1.0, (static_cast<double>(file_count) + 0.5) /
+                           static_cast<double>(statistics.live_blob_bytes.size()));
+}
+
+}  // namespace
+
+// A failed compaction has changed nothing, and RocksDB repeats it after a second. Recording the
+// error would also stop the flushes.
+void FullDiskListener::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
+                                         rocksdb::Status* error) {
+  if (!error->IsNoSpace()) return;
+  has_failed_ = true;
+  if (reason == rocksdb::BackgroundErrorReason::kCompaction) *error = rocksdb::Status::OK();
+}
+
+// RocksDB's own recovery polls every 5 s for the space of a whole memtable, and refuses Resume
+// meanwhile.
+void FullDiskListener::OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/,
+                                            rocksdb::Status error, bool* recovers_automatically) {
+  if (error.IsNoSpace()) *recovers_automatically = false;
+}
+
+RocksDbSpaceReclaimer::RocksDbSpaceReclaimer(rocksdb::DB& database,
+                                             std::shared_ptr<FullDiskListener> listener)
+    : database_(database),
+      listener_(std::move(listener)),
+      thread_([this](const std::stop_token& stop_token) { run_until_stopped(stop_token); }) {}
+
+void RocksDbSpaceReclaimer::set_full_disk_handler(std::function<void()> handler) {
+  const std::scoped_lock lock(handler_mutex_);
+  full_disk_handler_ = std::move(handler);
+}
+
+void RocksDbSpaceReclaimer::run_until_stopped(const std::stop_token& stop_token) {
+  const std::stop_callback cancellation(stop_token, [this] { is_cancelled_ = true; });
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_requested;
+  for (Duration pause = kReclamationInterval;; pause = run_step()) {
+    stop_requested.wait_for(lock, stop_token, pause, [] { return false; });
+    if (stop_token.stop_requested()) return;
+  }
+}
+
+Duration RocksDbSpaceReclaimer::run_step() {
+  if (listener_->take_failure() || needs_resumption_) {
+    if (const std::scoped_lock lock(handler_mutex_); full_disk_handler_) full_disk_handler_();
+    needs_resumption_ = database_.Resume().IsNoSpace();
+    if (needs_resumption_) return kReclamationInterval;
+  }
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(database_.GetName(), error);
+  if (error) return kReclamationInterval;
+  const bool is_space_scarce =
+      space.available < std::min(kScarceSpaceBytes, space.capacity / kScarceSpaceDiskDivisor);
+  const StoreStatistics statistics = collect_store_statistics(database_);
+  rocksdb::Status status;
+  Duration pause = kReclamationInterval;
+  if (should_relocate_blobs(statistics, is_space_scarce)) {
+    // The copies form the newest files, so successive steps reach every file.
+    status = compact_all_tables(select_blob_file_fraction(statistics, space.available / 4));
+  } else if (is_space_scarce && may_tombstones_hide_garbage(statistics)) {
+    const auto start_time = std::chrono::steady_clock::now();
+    status = compact_all_tables(0);
+    pause += kSearchPauseFactor * (std::chrono::steady_clock::now() - start_time);
+  }
+  if (status.ok() || is_cancelled_) return pause;
+  spdlog::warn("reclaiming the space of erased metadata failed: {}", status.ToString());
+  return kFailedCompactionPause;
+}
+
+rocksdb::Status RocksDbSpaceReclaimer::compact_all_tables(double blob_file_fraction) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.canceled = &is_cancelled_;
+  // A table with tombstones can reach the last level by a move, without being rewritten.
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  if (blob_file_fraction > 0) {
+    options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+    options.blob_garbage_collection_age_cutoff = blob_file_fraction;
+  }
+  return database_.CompactRange(options, nullptr, nullptr);
+}
+
+}  // namespace reelfs::storage

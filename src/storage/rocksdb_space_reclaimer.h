@@ -1,0 +1,58 @@
+#pragma once
+
+#include <rocksdb/db.h>
+#include <rocksdb/listener.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/time.h"
+
+namespace reelfs::storage {
+
+// Keeps a database usable after a background write has found the disk full.
+class FullDiskListener final : public rocksdb::EventListener {
+ public:
+  // Returns whether a background write has found the disk full since the previous call.
+  bool take_failure() { return has_failed_.exchange(false); }
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason reason, rocksdb::Status error,
+                            bool* recovers_automatically) override;
+
+ private:
+  std::atomic<bool> has_failed_ = false;
+};
+
+// Returns the space of erased rows to the file system, on a thread of its own.
+//
+// It replaces RocksDB's blob garbage collection, which copies a fixed fraction of all blob files
+// before it frees any, whatever the available space, and overlooks garbage in the newer files.
+class RocksDbSpaceReclaimer {
+ public:
+  // `listener` is one of the listeners of `database`.
+  RocksDbSpaceReclaimer(rocksdb::DB& database, std::shared_ptr<FullDiskListener> listener);
+
+  // See KeyValueStore::set_full_disk_handler.
+  void set_full_disk_handler(std::function<void()> handler);
+
+ private:
+  void run_until_stopped(const std::stop_token& stop_token);
+  // Returns the pause before the next step.
+  Duration run_step();
+  // Also copies the live values out of the oldest `blob_file_fraction` of the blob files.
+  rocksdb::Status compact_all_tables(double blob_file_fraction);
+
+  rocksdb::DB& database_;
+  std::shared_ptr<FullDiskListener> listener_;
+  std::mutex handler_mutex_;
+  std::function<void()> full_disk_handler_;
+  bool needs_resumption_ = false;
+  std::atomic<bool> is_cancelled_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace reelfs::storage

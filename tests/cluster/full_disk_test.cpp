@@ -1,0 +1,78 @@
+// Real nodes whose data directories are small file systems of their own.
+#include "cluster/linux_guest_fixture.h"
+#include "runtime/real/wait_until.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class FullDiskTest : public LinuxGuestFixture {
+ protected:
+  void TearDown() override {
+    EXPECT_TRUE(run_script(R"sh(
+      reelfs cluster stop --directory cluster
+      umount --lazy cluster/node-*/data
+    )sh"));
+    LinuxGuestFixture::TearDown();
+  }
+
+  // The cluster is mounted at "mount".
+  void start_cluster_on_small_disks(size_t node_count) {
+    ASSERT_TRUE(start_cluster(node_count));
+    ASSERT_TRUE(run_script(R"sh(
+      reelfs cluster stop --directory cluster
+      for data in cluster/node-*/data; do
+        mv $data $data.old
+        mkdir $data
+        mount -t tmpfs -o size=512m tmpfs $data
+        rm $data.old/raft/reserve
+        cp -a --sparse=never $data.old/. $data
+        rm -r $data.old
+      done
+      reelfs cluster start --directory cluster
+    )sh"));
+    ASSERT_TRUE(mount_through_node(0, "mount"));
+  }
+
+  Outcome wait_for_script(const std::string& script, std::string_view text = "") const {
+    Outcome outcome = testing::AssertionFailure();
+    const auto has_succeeded = [&] {
+      return static_cast<bool>(outcome = run_script(script, text));
+    };
+    return wait_until(has_succeeded, 2min) ? testing::AssertionSuccess() : outcome;
+  }
+};
+
+TEST_F(FullDiskTest, RemovingSmallFilesFreesAFullCluster) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_on_small_disks(3));
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir mount/files
+    # The log shrinks after the first ENOSPC.
+    for ((round = 1; $(stat -f -c %a mount) > 0; ++round)); do
+      for writer in {1..8}; do
+        split --bytes 50000 -d -a 5 /dev/urandom mount/files/$round-$writer- 2>>errors &
+      done
+      wait
+      sleep 2
+    done
+    grep -q 'No space left' errors
+    if grep -v 'No space left' errors; then exit 1; fi
+    # Every blob file keeps some live values, and the oldest keep all of them.
+    find mount/files -type f \( -name '*0' -o -name '1-?-000??' \) | xargs md5sum >kept.md5
+  )sh"));
+  ASSERT_TRUE(kill_nodes({0, 1, 2}));
+  ASSERT_TRUE(run_script("reelfs cluster start --directory cluster"));
+  ASSERT_TRUE(run_script(R"sh(
+    find mount/files -type f ! -name '*0' ! -name '1-?-000??' | xargs -P 8 -n 200 rm
+  )sh"));
+  ASSERT_TRUE(
+      wait_for_script("df -m mount cluster/node-*/data; test $(stat -f -c %a mount) -gt 15000"));
+  EXPECT_TRUE(run_script(R"sh(
+    head -c 40M /dev/zero >mount/large
+    head -c 5M /dev/urandom | split --bytes 50000 - mount/files/new-
+    md5sum --quiet --check kept.md5
+  )sh"));
+  EXPECT_TRUE(run_fsck());
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
