@@ -121,8 +121,13 @@ class Diagnosis {
   }
 
   Problem& diagnose_missing_leader(const ShardHealth& shard) {
-    // Requests do not depend on the controller.
+    // Requests depend neither on the controller nor on a shard that has not been opened yet.
     const bool is_controller = shard.shard == kControllerShard;
+    const ShardInfo& info = *map_.find_shard(shard.shard);
+    if (!is_controller && !info.accepts_directories && !info.initial_disks.empty()) {
+      return get_problem(Health::kDegraded, "new, empty shards have no leader yet",
+                         "wait; they are replaced if one of their nodes or disks is lost");
+    }
     const Health severity = is_controller ? Health::kDegraded : Health::kUnavailable;
     const std::string_view subject = is_controller ? "the controller has" : "shards have";
     if (shard.awaited_nodes.empty()) {

@@ -81,7 +81,7 @@ Task<Result<SessionSummary>> evict_session(ClusterConnection& connection, Sessio
 Task<Result<std::vector<LockSummary>>> list_locks(ClusterConnection& connection) {
   std::vector<Task<Result<std::vector<LockSummary>>>> scans;
   for (const ShardInfo& shard : connection.get_map().shards) {
-    scans.push_back(list_shard_locks(connection, shard.id));
+    if (!shard.is_abandoned) scans.push_back(list_shard_locks(connection, shard.id));
   }
   std::vector<LockSummary> locks;
   for (Result<std::vector<LockSummary>>& scan :

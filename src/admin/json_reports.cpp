@@ -104,8 +104,9 @@ std::string format_status_json(const ClusterStatus& status) {
   }
   for (const NodeInfo& node : status.map->nodes)
     json["nodes"].push_back(convert_node(node, status.nodes[node.id.value]));
-  for (const ShardInfo& shard : status.map->shards)
-    json["shards"].push_back(convert_shard(status.shards[shard.id.value]));
+  for (const ShardHealth& shard : status.shards) {
+    if (shard.shard != kControllerShard) json["shards"].push_back(convert_shard(shard));
+  }
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
     json["chunk_groups"].push_back(
         {{"id", group.id.value},

@@ -139,7 +139,7 @@ bool may_be_transferring_leadership(const ClusterMap& map,
   controller::Observation observation;
   for (const Result<NodeStatus>& node : nodes) observation.add_node(node ? &*node : nullptr, {});
   return std::ranges::any_of(map.shards, [&](const ShardInfo& shard) {
-    return observation.find_leader(shard.id) == nullptr &&
+    return !shard.is_abandoned && observation.find_leader(shard.id) == nullptr &&
            std::ranges::all_of(shard.replicas,
                                [&](NodeId node) { return observation.is_alive(node); });
   });
@@ -160,6 +160,7 @@ ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
     observation.add_node(answers.emplace_back(node ? &*node : nullptr), {});
   status.capacity = controller::compute_capacity(*status.map, answers);
   for (const ShardInfo& shard : status.map->shards) {
+    if (shard.is_abandoned) continue;
     status.shards.push_back(evaluate_shard(status, shard, observation.find_leader(shard.id)));
   }
   status.shards.push_back(

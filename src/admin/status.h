@@ -57,7 +57,7 @@ struct ClusterStatus {
   std::shared_ptr<const ClusterMap> map;
   // Indexed by NodeId. The error says why a node did not answer.
   std::vector<Result<controller::NodeStatus>> nodes;
-  // Indexed by ShardId, and followed by the controller shard.
+  // Ordered by id, so the controller shard is the last. Abandoned shards are omitted.
   std::vector<ShardHealth> shards;
   std::vector<ChunkGroupHealth> chunk_groups;
   std::vector<server::DivergentReplica> divergent_replicas;

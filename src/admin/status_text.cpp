@@ -6,6 +6,7 @@
 
 #include "admin/display_text.h"
 #include "admin/status.h"
+#include "controller/voter_count.h"
 
 namespace reelfs::admin {
 namespace {
@@ -35,7 +36,8 @@ std::string format_summary(const ClusterStatus& status) {
   const ClusterMap& map = *status.map;
   const auto answering_count =
       std::ranges::count_if(status.nodes, [](const auto& node) { return node.has_value(); });
-  const auto shards = std::span(status.shards).first(map.shards.size());
+  const auto shards = std::span(status.shards).first(status.shards.size() - 1);
+  const size_t voter_count = controller::choose_voter_count(map);
   const std::optional<NodeId> controller = status.shards.back().leader;
   return fmt::format(
       "nodes:        {} of {} answer\n"
@@ -48,11 +50,10 @@ std::string format_summary(const ClusterStatus& status) {
       std::ranges::count_if(shards,
                             [](const ShardHealth& shard) { return shard.leader.has_value(); }),
       shards.size(),
-      std::ranges::count_if(shards,
-                            [&](const ShardHealth& shard) {
-                              return shard.current_replicas.size() >= map.replica_count;
-                            }),
-      map.replica_count,
+      std::ranges::count_if(
+          shards,
+          [&](const ShardHealth& shard) { return shard.current_replicas.size() >= voter_count; }),
+      voter_count,
       std::ranges::count_if(status.chunk_groups,
                             [&](const ChunkGroupHealth& group) {
                               return group.complete_copies.size() >= map.replica_count;

@@ -22,7 +22,9 @@ void limit_request_weights(const ClusterMap& map, std::vector<ReplicaSet>& sets)
   const auto node_count = std::ranges::count(map.nodes, NodeState::kActive, &NodeInfo::state);
   for (int iteration = 0; iteration < kWeightLimitIterationCount; ++iteration) {
     double total_weight = 0;
-    for (const ReplicaSet& set : sets) total_weight += (1 + set.request_weight) * map.replica_count;
+    for (const ReplicaSet& set : sets) {
+      total_weight += (1 + set.request_weight) * static_cast<double>(set.members->size());
+    }
     const double limit = kMaximumShareOfNodeLoad * total_weight /
                          static_cast<double>(std::max<int64_t>(node_count, 1));
     for (ReplicaSet& set : sets) set.request_weight = std::min(set.request_weight, limit);
@@ -32,11 +34,12 @@ void limit_request_weights(const ClusterMap& map, std::vector<ReplicaSet>& sets)
 }  // namespace
 
 Balancer::Balancer(const ClusterMap& map, const Observation& observation,
-                   std::vector<ReplicaSet> sets, Placement::Layout layout,
+                   std::vector<ReplicaSet> sets, size_t member_count, Placement::Layout layout,
                    uint32_t maximum_moves_per_node)
     : map_(map),
       observation_(observation),
       sets_(std::move(sets)),
+      member_count_(member_count),
       maximum_moves_per_node_(maximum_moves_per_node),
       placement_(map.nodes, layout),
       incoming_move_counts_(map.nodes.size()),
@@ -53,7 +56,39 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   limit_request_weights(map, sets_);
   for (const ReplicaSet& set : sets_) {
     placement_.add_set(*set.members, compute_weight(set));
-    if (set.is_movable && !set.leaving->empty()) count_move(set);
+    if (set.is_movable && set.is_changing()) count_move(set);
+  }
+}
+
+void Balancer::shrink_sets() {
+  for (ReplicaSet& set : sets_) {
+    if (!set.is_movable || set.members->size() <= member_count_) continue;
+    NodeId node = std::ranges::min(*set.members, {}, [&](NodeId member) {
+      return std::pair(observation_.is_alive(member), is_active(member));
+    });
+    if (is_active(node) && set.is_changing()) continue;
+    if (is_active(node) && observation_.is_alive(node)) node = find_worst_member(set);
+    record_coverage("controller.shrink_set");
+    placement_.remove_weight(node, compute_weight(set));
+    std::erase(*set.members, node);
+    set.leaving->push_back(node);
+  }
+}
+
+void Balancer::grow_sets() {
+  // An even number of voters tolerates no more failures than one less, so such sets go first.
+  for (const size_t parity : {0, 1}) {
+    for (ReplicaSet& set : sets_) {
+      const size_t size = set.members->size();
+      if (size >= member_count_ || size % 2 != parity || !can_start_optional_change(set)) continue;
+      const std::vector<NodeId> members = complete_members(*set.members);
+      if (members.size() == size || !has_move_capacity(members[size], kRebalance)) continue;
+      record_coverage("controller.grow_set");
+      set.members->push_back(members[size]);
+      placement_.add_last_member(*set.members, compute_weight(set));
+      set.has_pending_member = true;
+      count_move(set);
+    }
   }
 }
 
@@ -74,16 +109,47 @@ void Balancer::evacuate_nodes() {
 void Balancer::rebalance_sets(uint64_t round) {
   for (size_t step = 0; step < std::min(sets_.size(), kSetsPerRebalancingRound); ++step) {
     ReplicaSet& set = sets_[(round * kSetsPerRebalancingRound + step) % sets_.size()];
-    // The senders are the busiest nodes, and unlike a repair this can wait.
-    if (set.sender && outgoing_move_counts_[set.sender->value] >= maximum_moves_per_node_) continue;
-    if (set.is_movable && set.leaving->empty() && count_silent_members(set) == 0) {
-      rebalance_set(set);
-    }
+    if (can_start_optional_change(set)) rebalance_set(set);
   }
 }
 
 std::optional<std::vector<NodeId>> Balancer::place_new_set() {
-  return placement_.place_new_set(map_.replica_count, base_weight_);
+  auto members = placement_.place_new_set(map_.replica_count, base_weight_);
+  if (!members) return std::nullopt;
+  members = complete_members(*members);
+  for (size_t size = map_.replica_count + 1; size <= members->size(); ++size) {
+    placement_.add_last_member(std::span(*members).first(size), base_weight_);
+  }
+  return members;
+}
+
+Balancer::MoveKind Balancer::classify_move(NodeId source) const {
+  if (is_active(source)) return kRebalance;
+  return observation_.is_alive(source) ? kDrain : kRepair;
+}
+
+bool Balancer::can_start_optional_change(const ReplicaSet& set) const {
+  // The senders are the busiest nodes.
+  if (set.sender && outgoing_move_counts_[set.sender->value] >= maximum_moves_per_node_)
+    return false;
+  return set.is_movable && !set.is_changing() && count_silent_members(set) == 0;
+}
+
+NodeId Balancer::find_worst_member(const ReplicaSet& set) const {
+  return std::ranges::max(*set.members, {}, [&](NodeId node) {
+    return std::pair(placement_.count_domain_conflicts(node, *set.members),
+                     placement_.get_load(node));
+  });
+}
+
+std::vector<NodeId> Balancer::complete_members(const std::vector<NodeId>& members) {
+  std::vector<NodeId> completed = members;
+  while (completed.size() < member_count_) {
+    const std::optional<NodeId> node = placement_.choose_node(completed);
+    if (!node || placement_.overloads_domain(*node, completed, member_count_)) return members;
+    completed.push_back(*node);
+  }
+  return completed;
 }
 
 size_t Balancer::count_silent_members(const ReplicaSet& set) const {
@@ -101,7 +167,7 @@ void Balancer::evacuate_set(ReplicaSet& set) {
   for (const NodeId node : *set.members) {
     if (!is_active(node) && (!source || !observation_.is_alive(node))) source = node;
   }
-  if (!set.leaving->empty()) {
+  if (set.is_changing()) {
     // A move finishes before the next starts, unless its destination is the one that is lost.
     source = set.members->back();
     if (is_active(*source) || observation_.is_alive(*source)) return;
@@ -118,9 +184,7 @@ void Balancer::rebalance_set(ReplicaSet& set) {
     std::erase(others, source);
     return placement_.count_domain_conflicts(node, others);
   };
-  const NodeId source = std::ranges::max(*set.members, {}, [&](NodeId node) {
-    return std::pair(count_conflicts(node, node), placement_.get_load(node));
-  });
+  const NodeId source = find_worst_member(set);
   const size_t conflict_count = count_conflicts(source, source);
   if (conflict_count > 0) {
     const std::optional<NodeId> destination = choose_replacement(set, source, kNoLoadLimit);
@@ -146,11 +210,12 @@ std::optional<NodeId> Balancer::choose_replacement(const ReplicaSet& set, NodeId
   std::erase(others, source);
   const bool was_candidate = placement_.set_candidate(source, false);
   std::optional<NodeId> destination = placement_.choose_node(others, load_limit);
-  if (destination && !has_move_capacity(*destination)) {
+  const MoveKind kind = classify_move(source);
+  if (destination && !has_move_capacity(*destination, kind)) {
     // A node that is as safe, and not above the mean load, is better than a wait for the best one.
     const std::optional<NodeId> alternative =
         placement_.choose_node(others, std::min(load_limit, placement_.get_mean_load() + 1),
-                               [this](NodeId node) { return has_move_capacity(node); });
+                               [&](NodeId node) { return has_move_capacity(node, kind); });
     if (alternative && placement_.count_domain_conflicts(*alternative, others) ==
                            placement_.count_domain_conflicts(*destination, others)) {
       destination = alternative;
@@ -161,7 +226,7 @@ std::optional<NodeId> Balancer::choose_replacement(const ReplicaSet& set, NodeId
 }
 
 void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
-  if (!has_move_capacity(destination)) return;
+  if (!has_move_capacity(destination, classify_move(source))) return;
   record_coverage("controller.start_move");
   placement_.move_weight(source, destination, compute_weight(set));
   std::erase(*set.members, source);
@@ -172,7 +237,12 @@ void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
 }
 
 void Balancer::count_move(const ReplicaSet& set) {
-  ++incoming_move_counts_[set.members->back().value];
+  MoveKind kind = kRebalance;
+  for (const NodeId source : *set.leaving) kind = std::min(kind, classify_move(source));
+  for (uint32_t& count :
+       std::span(incoming_move_counts_[set.members->back().value]).subspan(kind)) {
+    ++count;
+  }
   if (set.sender) ++outgoing_move_counts_[set.sender->value];
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -9,9 +10,10 @@
 
 namespace reelfs::controller {
 
-// A shard or a chunk group of the map that is being planned. It is moving while `leaving` is not
-// empty, and its new member is then the last.
+// A shard or a chunk group of the map that is being planned. While it moves or grows, its new
+// member is the last.
 struct ReplicaSet {
+  [[nodiscard]] bool is_changing() const { return has_pending_member || !leaving->empty(); }
   std::vector<NodeId>* members = nullptr;
   std::vector<NodeId>* leaving = nullptr;
   uint64_t byte_count = 0;
@@ -21,14 +23,21 @@ struct ReplicaSet {
   double request_weight = 0;
   // The node that sends the content to a new member, if only one does.
   std::optional<NodeId> sender;
+  // True while the last member has not joined yet.
+  bool has_pending_member = false;
 };
 
-// Replaces members of one kind of replica set, one member of a set at a time.
+// Adds, removes and replaces members of one kind of replica set, one member of a set at a time.
 class Balancer {
  public:
+  // Each set should have `member_count` members.
   Balancer(const ClusterMap& map, const Observation& observation, std::vector<ReplicaSet> sets,
-           Placement::Layout layout, uint32_t maximum_moves_per_node);
+           size_t member_count, Placement::Layout layout, uint32_t maximum_moves_per_node);
 
+  // Removes a member from each set that has too many.
+  void shrink_sets();
+  // Adds a member to the sets that have too few.
+  void grow_sets();
   // Moves members off the nodes that are not active, the most endangered sets first.
   void evacuate_nodes();
   // Moves members to other failure domains or less loaded nodes. Each `round` examines a bounded
@@ -38,12 +47,21 @@ class Balancer {
   std::optional<std::vector<NodeId>> place_new_set();
 
  private:
+  // Ordered by urgency. A move waits only for those that are at least as urgent.
+  enum MoveKind : uint8_t { kRepair, kDrain, kRebalance, kMoveKindCount };
   [[nodiscard]] bool is_active(NodeId node) const {
     return map_.nodes[node.value].state == NodeState::kActive;
   }
-  [[nodiscard]] bool has_move_capacity(NodeId node) const {
-    return incoming_move_counts_[node.value] < maximum_moves_per_node_;
+  [[nodiscard]] bool has_move_capacity(NodeId node, MoveKind kind) const {
+    return incoming_move_counts_[node.value][kind] < maximum_moves_per_node_;
   }
+  [[nodiscard]] MoveKind classify_move(NodeId source) const;
+  // False if a change of `set` that is not urgent should wait.
+  [[nodiscard]] bool can_start_optional_change(const ReplicaSet& set) const;
+  // Returns the member that shares the most failure domains, and then has the highest load.
+  [[nodiscard]] NodeId find_worst_member(const ReplicaSet& set) const;
+  // Appends nodes up to member_count_, or none if the candidates do not suffice.
+  std::vector<NodeId> complete_members(const std::vector<NodeId>& members);
   [[nodiscard]] size_t count_silent_members(const ReplicaSet& set) const;
   [[nodiscard]] uint64_t compute_weight(const ReplicaSet& set) const;
   void evacuate_set(ReplicaSet& set);
@@ -57,14 +75,15 @@ class Balancer {
   const ClusterMap& map_;
   const Observation& observation_;
   std::vector<ReplicaSet> sets_;
+  size_t member_count_;
   uint32_t maximum_moves_per_node_;
   Placement placement_;
   // The weight of an empty, idle set. It stands for the data and the requests that it will get.
   uint64_t base_weight_ = 0;
   // The mean weight of a set, without its requests.
   uint64_t mean_size_weight_ = 0;
-  // Indexed by NodeId.
-  std::vector<uint32_t> incoming_move_counts_;
+  // Indexed by NodeId. The count of a kind includes the more urgent kinds.
+  std::vector<std::array<uint32_t, kMoveKindCount>> incoming_move_counts_;
   std::vector<uint32_t> outgoing_move_counts_;
 };
 

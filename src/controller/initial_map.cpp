@@ -6,6 +6,7 @@
 #include <set>
 
 #include "controller/placement.h"
+#include "controller/voter_count.h"
 
 namespace reelfs::controller {
 namespace {
@@ -85,11 +86,12 @@ std::vector<NodeId> arrange_ring(const std::vector<NodeInfo>& nodes) {
 std::vector<std::vector<NodeId>> create_copysets(const ClusterMap& map) {
   const std::vector<NodeId> ring = arrange_ring(map.nodes);
   const Placement placement(map.nodes, Placement::Layout::kCopysets);
+  const size_t voter_count = choose_voter_count(map);
   std::vector<std::vector<NodeId>> copysets(ring.size());
   for (size_t first = 0; first < ring.size(); ++first) {
     std::vector<NodeId>& copyset = copysets[first];
-    for (size_t conflict_limit = 0; copyset.size() < map.replica_count; ++conflict_limit) {
-      for (size_t step = 0; step < ring.size() && copyset.size() < map.replica_count; ++step) {
+    for (size_t conflict_limit = 0; copyset.size() < voter_count; ++conflict_limit) {
+      for (size_t step = 0; step < ring.size() && copyset.size() < voter_count; ++step) {
         const NodeId node = ring[(first + step) % ring.size()];
         if (std::ranges::count(copyset, node) == 0 &&
             placement.count_domain_conflicts(node, copyset) <= conflict_limit) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kSustainedIntervalCount = 3;
 constexpr int64_t kMinimumRoundCount = 50;
+// A very slow lane completes few rounds. They count if they fill one part in this many of the time.
+constexpr int kBusyTimeDivisor = 20;
 
 RequestRates find_sustained_rates(const std::deque<RequestRates>& recent_rates) {
   RequestRates sustained_rates;
@@ -52,10 +54,12 @@ Task<> report_latency_forever(ShardRouter& router, ControllerOptions options, No
     co_await sleep_for(options.latency_interval);
     const auto [total_time, round_count] = host.take_read_round_times();
     recent_latencies.pop_front();
-    recent_latencies.push_back(round_count < kMinimumRoundCount ? 0s : total_time / round_count);
+    const bool is_busy = round_count >= kMinimumRoundCount ||
+                         total_time > options.latency_interval / kBusyTimeDivisor;
+    recent_latencies.push_back(is_busy ? total_time / round_count : 0s);
     const Duration latency = std::ranges::min(recent_latencies);
     if (latency == 0s) continue;
-    // The next report replaces a lost one. An older controller refuses the method.
+    // The next report replaces a lost one.
     static_cast<void>(co_await router.call_leader(
         kControllerShard, ReportLatencyRequest{node, latency}, options.report_interval));
   }

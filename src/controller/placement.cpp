@@ -38,17 +38,22 @@ Placement::Placement(const std::vector<NodeInfo>& nodes, Layout layout) : layout
   const std::vector<uint32_t> inner_domains = number_failure_domains(nodes, DomainLevel::kInner);
   for (size_t index = 0; index < nodes.size(); ++index) {
     nodes_.push_back({.outer_domain = outer_domains[index], .inner_domain = inner_domains[index]});
+    if (outer_domains[index] == index) ++outer_domain_count_;
   }
 }
 
 void Placement::add_set(std::span<const NodeId> members, uint64_t weight) {
-  for (const NodeId member : members) {
-    NodeLoad& node = nodes_[member.value];
-    node.load += weight;
-    if (layout_ != Layout::kCopysets) continue;
-    for (const NodeId peer : members) {
-      if (peer != member) node.peers.push_back(peer);
-    }
+  for (size_t size = 1; size <= members.size(); ++size)
+    add_last_member(members.first(size), weight);
+}
+
+void Placement::add_last_member(std::span<const NodeId> members, uint64_t weight) {
+  NodeLoad& node = nodes_[members.back().value];
+  node.load += weight;
+  if (layout_ != Layout::kCopysets) return;
+  for (const NodeId peer : members.first(members.size() - 1)) {
+    node.peers.push_back(peer);
+    nodes_[peer.value].peers.push_back(members.back());
   }
 }
 
@@ -104,6 +109,12 @@ size_t Placement::count_domain_conflicts(NodeId node, std::span<const NodeId> me
     conflict_count += other.inner_domain == own.inner_domain ? kInnerConflictWeight : 1;
   }
   return conflict_count;
+}
+
+bool Placement::overloads_domain(NodeId node, std::span<const NodeId> members,
+                                 size_t member_count) const {
+  return count_domain_conflicts(node, members) >=
+         std::min(kInnerConflictWeight, get_rack_limit(member_count, outer_domain_count_));
 }
 
 uint64_t Placement::get_mean_load() const {

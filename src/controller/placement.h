@@ -32,6 +32,9 @@ class Placement {
     return std::exchange(nodes_[node.value].is_candidate, is_candidate);
   }
   void add_set(std::span<const NodeId> members, uint64_t weight);
+  // Like add_set, for a set that has been added without the last of `members`.
+  void add_last_member(std::span<const NodeId> members, uint64_t weight);
+  void remove_weight(NodeId node, uint64_t weight) { nodes_[node.value].load -= weight; }
   void move_weight(NodeId source, NodeId destination, uint64_t weight);
 
   // Returns the best candidate that is not among `members` and has a load below `load_limit`, and
@@ -45,6 +48,10 @@ class Placement {
   // Returns how many `members`, other than `node` itself, share an outer failure domain with
   // `node`. One that shares the inner domain too counts several times.
   [[nodiscard]] size_t count_domain_conflicts(NodeId node, std::span<const NodeId> members) const;
+  // True if `node` shares a machine with `members`, or would give one of at least three racks the
+  // majority of `member_count`.
+  [[nodiscard]] bool overloads_domain(NodeId node, std::span<const NodeId> members,
+                                      size_t member_count) const;
   [[nodiscard]] uint64_t get_load(NodeId node) const { return nodes_[node.value].load; }
   [[nodiscard]] uint64_t get_mean_load() const;
 
@@ -60,6 +67,7 @@ class Placement {
 
   Layout layout_;
   std::vector<NodeLoad> nodes_;
+  size_t outer_domain_count_ = 0;
   // Varies the order of otherwise equal candidates.
   uint64_t choice_count_ = 0;
 };
@@ -67,6 +75,12 @@ class Placement {
 // A failure domain is "outer" or "outer/inner", such as a rack and one of its hosts.
 inline constexpr char kDomainSeparator = '/';
 enum class DomainLevel : uint8_t { kOuter, kInner };
+
+// Returns how many of `member_count` members one of `rack_count` racks may hold. With fewer than
+// three racks, one has a majority in any case.
+[[nodiscard]] constexpr size_t get_rack_limit(size_t member_count, size_t rack_count) {
+  return rack_count < 3 ? member_count : member_count / 2;
+}
 
 // Returns a number for each node, equal for the nodes of one failure domain.
 [[nodiscard]] std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,

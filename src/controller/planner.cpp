@@ -5,6 +5,7 @@
 #include "controller/balancer.h"
 #include "controller/initial_map.h"
 #include "controller/leader_balancer.h"
+#include "controller/voter_count.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::controller {
@@ -15,7 +16,9 @@ constexpr size_t kMaximumNewSetsPerRound = 128;
 
 std::vector<ShardInfo*> list_all_shards(ClusterMap& map) {
   std::vector<ShardInfo*> shards = {&map.controller};
-  for (ShardInfo& shard : map.shards) shards.push_back(&shard);
+  for (ShardInfo& shard : map.shards) {
+    if (!shard.is_abandoned) shards.push_back(&shard);
+  }
   return shards;
 }
 
@@ -32,11 +35,33 @@ void update_node_states(ClusterMap& map, const Observation& observation,
   }
 }
 
+// A shard gets its first directory after initial_disks was cleared, unless it is one of the first
+// map. Another shard therefore takes the place of one that may never elect a leader. A forced
+// recovery could leave two groups, because the missing disks may return.
+void abandon_if_stuck(const ClusterMap& map, const Observation& observation, ShardInfo& shard) {
+  if (map.feature_version < kFeatureVersion2 || shard.accepts_directories ||
+      shard.id == kControllerShard) {
+    return;
+  }
+  for (size_t index = 0; index < shard.initial_disks.size(); ++index) {
+    const NodeId node = shard.replicas[index];
+    const NodeStatus* status = observation.nodes[node.value].status;
+    shard.is_abandoned |= status == nullptr ? map.nodes[node.value].state != NodeState::kActive
+                                            : status->disk != shard.initial_disks[index];
+  }
+  if (!shard.is_abandoned) return;
+  record_coverage("controller.abandon_shard");
+  shard.initial_disks.clear();
+}
+
 void update_shard_states(ClusterMap& map, const Observation& observation,
                          const ControllerOptions& options) {
   for (ShardInfo* shard : list_all_shards(map)) {
     const ReplicaStatus* leader = observation.find_leader(shard->id);
-    if (leader == nullptr) continue;
+    if (leader == nullptr) {
+      abandon_if_stuck(map, observation, *shard);
+      continue;
+    }
     shard->initial_disks.clear();
     if (has_settled_on_nodes(leader->group, shard->replicas)) shard->leaving_replicas.clear();
     // The lower limit for reopening keeps an estimate near the maximum from changing the map often.
@@ -55,18 +80,26 @@ size_t count_missing_sets(const ClusterMap& map, const Observation& observation,
   return std::min(target_count - set_count, kMaximumNewSetsPerRound);
 }
 
+bool has_pending_voter(const ShardInfo& shard, const Observation& observation) {
+  const ReplicaStatus* leader = observation.find_leader(shard.id);
+  return leader != nullptr && std::ranges::count(leader->group.configuration.voters,
+                                                 shard.replicas.back(), &raft::Member::node) == 0;
+}
+
 void balance_leaders(ClusterMap& map, const Observation& observation,
                      LeaderBalancer& leader_balancer) {
   const auto is_working = [&](NodeId node) {
     return observation.is_alive(node) && map.nodes[node.value].state == NodeState::kActive;
   };
+  std::vector<ShardInfo*> settled_shards;
   for (ShardInfo& shard : map.shards) {
-    if (!shard.initial_disks.empty() || !shard.leaving_replicas.empty() ||
-        !std::ranges::all_of(shard.replicas, is_working)) {
+    if (shard.is_abandoned || !shard.initial_disks.empty() || !shard.leaving_replicas.empty() ||
+        has_pending_voter(shard, observation) || !std::ranges::all_of(shard.replicas, is_working)) {
       continue;
     }
-    leader_balancer.rebalance_leader(shard);
+    settled_shards.push_back(&shard);
   }
+  leader_balancer.rebalance_leaders(settled_shards);
 }
 
 void add_shards(ClusterMap& map, const Observation& observation, Balancer& balancer,
@@ -105,13 +138,16 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
     set.byte_count = leader->byte_count;
     set.is_movable = true;
     set.sender = leader->group.self.node;
+    set.has_pending_member = has_pending_voter(*shard, observation);
   }
-  Balancer balancer(map, observation, std::move(sets), Placement::Layout::kCopysets,
-                    options.maximum_moves_per_node);
+  Balancer balancer(map, observation, std::move(sets), choose_voter_count(map),
+                    Placement::Layout::kCopysets, options.maximum_moves_per_node);
   LeaderBalancer leader_balancer(map, request_weights, observation.slow_nodes);
   balance_leaders(map, observation, leader_balancer);
   add_shards(map, observation, balancer, leader_balancer);
+  balancer.shrink_sets();
   balancer.evacuate_nodes();
+  balancer.grow_sets();
   if (map.shards.size() == shard_count) balancer.rebalance_sets(round);
 }
 
@@ -144,7 +180,7 @@ void plan_chunk_groups(ClusterMap& map, const Observation& observation,
   const size_t group_count = map.chunk_groups.size();
   // The balancer points into the vector.
   map.chunk_groups.reserve(group_count + kMaximumNewSetsPerRound);
-  Balancer balancer(map, observation, list_chunk_sets(map, observation),
+  Balancer balancer(map, observation, list_chunk_sets(map, observation), map.replica_count,
                     Placement::Layout::kScattered, options.maximum_moves_per_node);
   size_t count = count_missing_sets(map, observation, map.chunk_groups_per_node, group_count);
   for (; count > 0; --count) {

@@ -19,9 +19,10 @@ Task<Result<InodeId>> InodeAllocator::allocate_inode(ShardId shard) {
     Task<Result<InodeId>> reservation =
         is_local ? leader_.get_leadership().evaluate_step(
                        [this](storage::View& view) { return advance_counter(view); })
-                 : leader_.get_router().call_leader(shard, ReserveInodesRequest());
-    CO_ASSIGN_OR_RETURN(const InodeId first, co_await reservation);
-    get_range() = {first, InodeId(first.value + ReserveInodesRequest::kCount)};
+                 : leader_.get_router().call_leader(shard, ReserveInodesRequest(), kPrepareTimeout);
+    const Result<InodeId> first = co_await reservation;
+    if (!first) co_return is_local ? first : make_error(ErrorCode::kConflict);
+    get_range() = {*first, InodeId(first->value + ReserveInodesRequest::kCount)};
   }
   InodeRange& range = get_range();
   co_return std::exchange(range.next, range.next.get_next());

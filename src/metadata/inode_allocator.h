@@ -24,6 +24,7 @@ class InodeAllocator {
   explicit InodeAllocator(ShardLeader& leader) : leader_(leader) {}
 
   // Returns an unused number whose home is `shard`, for a transaction that this leader coordinates.
+  // Fails with kConflict if another shard does not answer.
   Task<Result<InodeId>> allocate_inode(ShardId shard);
   // Serves ReserveInodesRequest.
   Task<Result<InodeId>> reserve_range();

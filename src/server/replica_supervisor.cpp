@@ -172,6 +172,10 @@ Task<> ReplicaSupervisor::supervise_storage() {
 // The map only raises the suspicion. The proof is a committed configuration without this replica.
 Task<> ReplicaSupervisor::remove_abandoned_replica(raft::GroupStatus status) {
   const ShardInfo* shard = router_.get_map().find_shard(status.shard);
+  if (shard != nullptr && shard->is_abandoned) {
+    replicas_.get_host().remove_group(status.shard, status.last_position);
+    co_return;
+  }
   if (shard == nullptr || std::ranges::count(shard->replicas, options_.node) > 0 ||
       std::ranges::count(shard->leaving_replicas, options_.node) > 0) {
     co_return;

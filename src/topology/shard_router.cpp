@@ -105,6 +105,9 @@ Task<Status> ShardRouter::wait_for_channel(Call& call) {
   if (call.route == nullptr) CO_RETURN_IF_ERROR(co_await wait_for_shard_in_map(call));
   Route& route = *call.route;
   if (call.failure_count > 1) co_await sleep_for(choose_backoff(call.failure_count));
+  if (get_map().find_shard(call.shard)->is_abandoned) {
+    co_return make_error(ErrorCode::kStaleInode, "shard {} was abandoned", call.shard);
+  }
   discard_unhealthy_path(route);
   while ((call.remaining = call.deadline - get_loop().get_time()) > Duration::zero()) {
     if (route.path.is_known()) {

@@ -65,32 +65,12 @@ Status FaultInjector::wait_until_healthy() {
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
     RETURN_IF_ERROR(restart_dead_nodes());
     status = context_.cluster.wait_until_healthy(kRestartInterval);
-    if (!status.has_value()) {
-      if (attempt == kAttemptCount / 2) RETURN_IF_ERROR(recover_new_shards());
-      continue;
-    }
+    if (!status.has_value()) continue;
     if (!std::exchange(context_.has_unscrubbed_damage, false)) break;
     simulator_.run_for(kScrubDuration);
   }
   impacts_.clear();
   return status;
-}
-
-// A founding voter that restarted before the first election is unverified, like one that rebooted.
-// If another has lost its disk, the shard waits by design. It has no data, so recovery loses none.
-Status FaultInjector::recover_new_shards() {
-  ASSIGN_OR_RETURN(const admin::ClusterStatus status, context_.cluster.collect_status());
-  for (const ShardInfo& shard : status.map->shards) {
-    if (shard.initial_disks.empty() || !impacts_.contains(FaultImpact::kDiskLoss)) continue;
-    record_coverage("scenario.recover_new_shard");
-    ASSIGN_OR_RETURN(const auto plans, admin::plan_recovery(status, shard.replicas));
-    for (const admin::RecoveryPlan& plan : plans) {
-      if (plan.shard != shard.id) continue;
-      RETURN_IF_ERROR(
-          simulator_.run_task(admin::recover_shard(context_.cluster.get_admin_connection(), plan)));
-    }
-  }
-  return {};
 }
 
 Status FaultInjector::change_membership() {

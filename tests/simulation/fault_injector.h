@@ -33,7 +33,6 @@ class FaultInjector {
 
   void heal_host(SimulatedHost& host);
   Status restart_dead_nodes();
-  Status recover_new_shards();
 
   FaultContext context_;
   Simulator& simulator_;

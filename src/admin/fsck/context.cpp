@@ -12,10 +12,12 @@ namespace {
 constexpr Duration kProgressInterval = 1s;
 constexpr size_t kNodesPerWorker = 4;
 
-Task<> visit_next_shards(ShardId& next_shard, size_t shard_count,
+Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,
                          const std::function<Task<Status>(ShardId)>& function, Status& outcome) {
-  while (next_shard.value < shard_count && outcome.has_value()) {
-    Status status = co_await function(std::exchange(next_shard, next_shard.get_next()));
+  while (next_shard.value < shards.size() && outcome.has_value()) {
+    const ShardInfo& shard = shards[std::exchange(next_shard, next_shard.get_next()).value];
+    if (shard.is_abandoned) continue;
+    Status status = co_await function(shard.id);
     if (outcome.has_value()) outcome = std::move(status);
   }
 }
@@ -49,8 +51,10 @@ Task<Status> Context::visit_shards(size_t shard_count,
   std::vector<Task<>> workers;
   const size_t worker_count = std::max({options_.parallel_shard_count, size_t{1},
                                         connection_.get_map().nodes.size() / kNodesPerWorker});
+  const std::shared_ptr<const ClusterMap> map = connection_.share_map();
   while (workers.size() < worker_count) {
-    workers.push_back(visit_next_shards(next_shard, shard_count, function, outcome));
+    workers.push_back(visit_next_shards(next_shard, std::span(map->shards).first(shard_count),
+                                        function, outcome));
   }
   co_await wait_for_all(std::move(workers));
   co_return outcome;

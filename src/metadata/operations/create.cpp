@@ -50,8 +50,11 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
   ShardLeader& leader = planner.get_leader();
   CO_RETURN_IF_ERROR(check_available_space(leader));
 
-  const bool is_directory = request.type == FileType::kDirectory;
-  const ShardId shard = is_directory ? choose_directory_shard(leader) : leader.get_shard_id();
+  // After one wait for a shard without a leader, the directory stays on this shard.
+  const bool may_use_other_shard =
+      request.type == FileType::kDirectory && planner.get_retry_time() < kPrepareTimeout;
+  const ShardId shard =
+      may_use_other_shard ? choose_directory_shard(leader) : leader.get_shard_id();
   CO_ASSIGN_OR_RETURN(const InodeId inode,
                       co_await leader.get_inode_allocator().allocate_inode(shard));
   const WallTime now = leader.get_time();

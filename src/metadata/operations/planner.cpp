@@ -50,7 +50,7 @@ struct ProposedReply {
 
 // After a conflict, `failed_plan` has the steps that the attempt planned.
 Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestId& id, Age age,
-                                             PlanFunction plan_function,
+                                             PlanFunction plan_function, TimePoint start_time,
                                              std::optional<Plan>& failed_plan) {
   storage::StepReceipt receipt;
   CO_ASSIGN_OR_RETURN(RequestHistory history,
@@ -61,7 +61,8 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
                           &receipt));
   if (history.reply) co_return ProposedReply{std::move(*history.reply), receipt};
 
-  Planner planner(leader, id, history.adoption, age, failed_plan.has_value());
+  Planner planner(leader, id, history.adoption, age,
+                  failed_plan ? std::optional(get_loop().get_time() - start_time) : std::nullopt);
   EncodedReply reply = co_await plan_function(planner);
   // Recording this reply here would claim that the slot's next request is new to every partition.
   if (planner.get_previous_reply()) co_return ProposedReply{*planner.get_previous_reply()};
@@ -114,7 +115,7 @@ Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
                                                         const Credentials& credentials) {
   DirectoryRouter& router = leader_.get_service().get_directory_router();
   const ShardId shard = router.find_owner(name.directory, name.hash);
-  if (is_retry_ || shard == leader_.get_shard_id() ||
+  if (retry_time_ || shard == leader_.get_shard_id() ||
       should_force_path("metadata.peek_rename_source")) {
     co_return co_await read_entry(std::move(name));
   }
@@ -175,7 +176,8 @@ Task<Status> Planner::consult_previous_owners(std::vector<ShardId> shards) {
 Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockKey queue_key,
                                         PlanFunction plan_function) {
   const Age age = leader.make_age();
-  const TimePoint deadline = get_loop().get_time() + kMutationTimeout;
+  const TimePoint start_time = get_loop().get_time();
+  const TimePoint deadline = start_time + kMutationTimeout;
   // A plan that is made during a split is almost always wasted, on a lane that is saturated.
   co_await leader.get_partitions().wait_for_split(queue_key.inode);
   LockHolder queue_position(leader.get_locks(), age);
@@ -184,7 +186,7 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   std::optional<Plan> failed_plan;
   ReservationSet reservations(leader, age);
   Result<ProposedReply> proposal =
-      co_await attempt_mutation(leader, id, age, plan_function, failed_plan);
+      co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
   for (Duration delay = kFirstRetryDelay;
        has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline;
        delay = std::min(delay * 2, kMaximumRetryDelay)) {
@@ -192,7 +194,7 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
     leader.get_service().get_parent_cache().erase(InodeId(proposal.error().detail));
     co_await sleep_for(Duration(get_loop().generate_random() % delay.count()));
     if (failed_plan) co_await reservations.reserve_plan(*failed_plan);
-    proposal = co_await attempt_mutation(leader, id, age, plan_function, failed_plan);
+    proposal = co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
   }
   reservations.release_reservations();
   queue_position.release_locks();

@@ -23,15 +23,17 @@ struct ObservedEntry {
 // The state of one attempt.
 class Planner {
  public:
-  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption, Age age, bool is_retry)
+  Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption, Age age,
+          std::optional<Duration> retry_time)
       : leader_(leader),
         id_(id),
         adoption_(adoption),
         age_(age),
-        is_retry_(is_retry),
+        retry_time_(retry_time),
         plan_(leader.get_shard_id()) {}
   // For a transaction that belongs to no session, and so does not call read_own_entry.
-  Planner(ShardLeader& leader, Age age) : Planner(leader, {}, {}, age, /*is_retry=*/false) {}
+  Planner(ShardLeader& leader, Age age)
+      : Planner(leader, {}, {}, age, /*retry_time=*/std::nullopt) {}
 
   // Reads the entry by which the request was routed. If the request has already run on a previous
   // owner of the entry, this fails and get_previous_reply has the reply.
@@ -47,6 +49,8 @@ class Planner {
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
 
   [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
+  // The time that the earlier attempts of the mutation have taken.
+  [[nodiscard]] Duration get_retry_time() const { return retry_time_.value_or(Duration()); }
   [[nodiscard]] Attempt& get_attempt() { return attempt_; }
   [[nodiscard]] Plan& get_plan() { return plan_; }
   [[nodiscard]] const std::optional<EncodedReply>& get_previous_reply() const {
@@ -61,7 +65,8 @@ class Planner {
   RequestId id_;
   AdoptionNumber adoption_;
   Age age_;
-  bool is_retry_;
+  // Unset in the first attempt.
+  std::optional<Duration> retry_time_;
   Attempt attempt_{leader_};
   Plan plan_;
   std::optional<EncodedReply> previous_reply_;

@@ -17,7 +17,10 @@ Task<> ExpiryBroadcaster::run_broadcasts() {
     for (size_t step = 0; step < count; ++step) {
       const auto index = static_cast<uint32_t>(next_position++ % recipients_.size());
       Recipient& recipient = recipients_[index];
-      if (recipient.is_sending || recipient.acknowledged_version == version) continue;
+      if (recipient.is_sending || recipient.acknowledged_version == version ||
+          leader_.get_router().get_map().shards[index].is_abandoned) {
+        continue;
+      }
       if (!request) {
         request = std::make_shared<FenceSessionsRequest>(
             FenceSessionsRequest{leader_.get_shard_id(), registry_.list_expired_sessions()});

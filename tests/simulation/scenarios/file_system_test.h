@@ -79,6 +79,9 @@ class FileSystemTest : public SimulatedTest {
   static constexpr uint32_t kSplitThreshold = 16;
   static constexpr Duration kIdleTimeout = 5s;
 
+  explicit FileSystemTest(size_t node_count = 5)
+      : cluster_(simulator_, make_cluster_options(node_count)) {}
+
   // Ends every test with a check of the whole cluster.
   void TearDown() override {
     restart_dead_nodes();
@@ -112,8 +115,8 @@ class FileSystemTest : public SimulatedTest {
     return names;
   }
 
-  static ClusterOptions make_cluster_options() {
-    ClusterOptions options{.node_count = 5};
+  static ClusterOptions make_cluster_options(size_t node_count) {
+    ClusterOptions options{.node_count = node_count};
     options.node.metadata.splits = {.partition_limit = 16,
                                     .entry_threshold = kSplitThreshold,
                                     .change_threshold = 128,
@@ -122,7 +125,7 @@ class FileSystemTest : public SimulatedTest {
     return options;
   }
 
-  SimulatedCluster cluster_{simulator_, make_cluster_options()};
+  SimulatedCluster cluster_;
   TestClient client_{cluster_, {.metadata_cache_bytes = 0}};
   client::Session& session_ = client_.get_session();
 };

@@ -7,6 +7,8 @@ namespace {
 
 class TransactionTest : public FileSystemTest {
  protected:
+  using FileSystemTest::FileSystemTest;
+
   // Creates a directory whose home shard differs from that of `other`.
   InodeId create_remote_directory(InodeId other) {
     while (true) {
@@ -334,17 +336,23 @@ TEST_F(TransactionTest, OnlyOneOfRacingMovesOfOneDirectorySucceeds) {
   EXPECT_EQ(client_.find_inode(destinations.at(1 - winner), "shot"), InodeId());
 }
 
-TEST_F(TransactionTest, UnavailableShardBlocksOnlyTheMovesThatNeedIt) {
+// The shards have their five voters on different sets of nodes.
+class SevenNodeTransactionTest : public TransactionTest {
+ protected:
+  SevenNodeTransactionTest() : TransactionTest(/*node_count=*/7) {}
+};
+
+TEST_F(SevenNodeTransactionTest, UnavailableShardBlocksOnlyTheMovesThatNeedIt) {
   const std::shared_ptr<const ClusterMap> map = get_cluster_map();
-  const std::span dead_nodes = std::span(map->shards.back().replicas).first(2);
+  const std::span dead_nodes = std::span(map->shards.back().replicas).first(3);
   const auto create_on_shard = [&](InodeId parent, bool keeps_quorum) {
     while (true) {
       std::string name = std::to_string(++name_count_);
       const InodeId inode = client_.create_directory(parent, name);
       const std::vector<NodeId>& replicas = map->find_shard(get_home_shard(inode))->replicas;
-      const auto dead_count =
-          std::ranges::count(replicas, dead_nodes[0]) + std::ranges::count(replicas, dead_nodes[1]);
-      if ((dead_count < 2) == keeps_quorum) return std::pair(inode, name);
+      const auto dead_count = std::ranges::count_if(
+          dead_nodes, [&](NodeId node) { return std::ranges::count(replicas, node) > 0; });
+      if ((dead_count < 3) == keeps_quorum) return std::pair(inode, name);
     }
   };
   const InodeId source = create_on_shard(kRootInode, true).first;
@@ -392,7 +400,7 @@ TEST_F(TransactionTest, MoveCompletesWhileItsLeadersCannotReachEachOther) {
   simulator_.get_network().heal_partitions();
 }
 
-TEST_F(TransactionTest, DeposedLeaderSurvivesMoveOfInodeThatItsSuccessorCreated) {
+TEST_F(SevenNodeTransactionTest, DeposedLeaderSurvivesMoveOfInodeThatItsSuccessorCreated) {
   const std::shared_ptr<const ClusterMap> map = get_cluster_map();
   const auto get_replicas = [&](InodeId inode) {
     return map->find_shard(get_home_shard(inode))->replicas;
@@ -409,7 +417,8 @@ TEST_F(TransactionTest, DeposedLeaderSurvivesMoveOfInodeThatItsSuccessorCreated)
   SimulatedHost& deposed = cluster_.get_host(replicas[0]);
   deposed.set_clock_rate(0);
   simulator_.get_network().partition_hosts(
-      {&deposed}, {&cluster_.get_host(replicas[1]), &cluster_.get_host(replicas[2])});
+      {&deposed}, {&cluster_.get_host(replicas[1]), &cluster_.get_host(replicas[2]),
+                   &cluster_.get_host(replicas[3]), &cluster_.get_host(replicas[4])});
   simulator_.run_for(3s);
   const InodeId frame = client_.create_file(destination, "frame");
   ASSERT_TRUE(is_ok(

@@ -151,6 +151,58 @@ TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostDegradedGroups) {
   EXPECT_GE(degraded_move_count, std::min<int>(degraded_count, 4));
 }
 
+TEST_F(PlannerTest, RepairDoesNotWaitForRebalancing) {
+  create_map(4);
+  for (const ChunkGroupInfo& group : map_.chunk_groups)
+    group_sizes_[group.id] = uint64_t{100} << 30;
+  finishes_chunk_moves_ = false;
+  add_nodes(1);
+  plan_until_stable();
+  const auto count_moves_to_new_node = [&] {
+    return std::ranges::count_if(map_.chunk_groups, [](const ChunkGroupInfo& group) {
+      return !group.leaving_members.empty() && group.members.back() == NodeId(4);
+    });
+  };
+  ASSERT_EQ(count_moves_to_new_node(), options_.maximum_moves_per_node);
+  const NodeInfo& bystander = *std::ranges::find_if(map_.nodes, [&](const NodeInfo& node) {
+    return std::ranges::count(map_.chunk_groups, std::vector{node.id},
+                              &ChunkGroupInfo::leaving_members) == 0;
+  });
+  silences_[bystander.id] = options_.dead_node_timeout;
+  plan_round();
+  EXPECT_EQ(count_moves_to_new_node(), 2 * options_.maximum_moves_per_node);
+}
+
+TEST_F(PlannerTest, FiveVotersNeedTheFeatureVersionAndGiveNoRackAMajority) {
+  ClusterSpecification specification = make_specification(9, 3);
+  specification.feature_version = kFeatureVersion1;
+  for (NodeSpecification& node : specification.nodes) node.failure_domain += "/" + node.address;
+  map_ = create_initial_map(specification).value();
+  const auto expect_voters = [&](size_t voter_count) {
+    plan_until_stable();
+    for (const ShardInfo& shard : map_.shards) {
+      ASSERT_EQ(shard.replicas.size(), voter_count);
+      std::map<std::string, size_t> rack_counts;
+      for (const NodeId node : shard.replicas) {
+        ASSERT_LE(++rack_counts[map_.nodes[node.value].failure_domain], voter_count / 2);
+      }
+    }
+  };
+  expect_voters(3);
+  map_.feature_version = kFeatureVersion2;
+  expect_voters(5);
+  // The racks then have three machines, one and one.
+  for (const uint32_t node : {3, 4, 6, 7}) {
+    ASSERT_TRUE(request_state(node, NodeState::kDraining).has_value());
+  }
+  expect_voters(3);
+}
+
+TEST_F(PlannerTest, SeveralNodesOnFourMachinesHaveThreeVoters) {
+  create_map(12, 3);
+  for (const ShardInfo& shard : map_.shards) EXPECT_EQ(shard.replicas.size(), 3);
+}
+
 TEST_F(PlannerTest, KeepsTheMembersOfSetsThatCannotBeCopied) {
   create_map(8);
   const ChunkGroupInfo group = map_.chunk_groups.front();
@@ -162,7 +214,8 @@ TEST_F(PlannerTest, KeepsTheMembersOfSetsThatCannotBeCopied) {
   create_map(8);
   const ShardInfo shard = map_.shards.front();
   silences_ = {{shard.replicas[0], options_.dead_node_timeout},
-               {shard.replicas[1], options_.dead_node_timeout}};
+               {shard.replicas[1], options_.dead_node_timeout},
+               {shard.replicas[2], options_.dead_node_timeout}};
   plan_until_stable();
   EXPECT_TRUE(map_.shards.front() == shard);
 }
@@ -193,7 +246,7 @@ TEST_F(PlannerTest, GrowthAddsShardsAndEvensOutTheLoad) {
     EXPECT_EQ(map_.chunk_groups.size(), 96);
     EXPECT_EQ(std::ranges::count(map_.shards, true, &ShardInfo::accepts_directories), 96);
     const NodeCounts counts(map_);
-    EXPECT_THAT(counts.replicas, Each(AllOf(Ge(20), Le(28))));
+    EXPECT_THAT(counts.replicas, Each(AllOf(Ge(34), Le(46))));
     EXPECT_THAT(counts.chunk_groups, Each(AllOf(Ge(20), Le(28))));
     EXPECT_THAT(counts.leaders, Each(AllOf(Ge(6), Le(10))));
   }
@@ -225,13 +278,15 @@ TEST_F(PlannerTest, GrowthSpreadsBusyShardsAndTheirLeaders) {
     for (size_t index = 0; index < 24; ++index) {
       for (const NodeId node : map_.shards[index].replicas) ++busy_replica_counts[node.value];
     }
-    EXPECT_THAT(busy_replica_counts, Each(AllOf(Ge(4), Le(8))));
+    EXPECT_THAT(busy_replica_counts, Each(AllOf(Ge(7), Le(13))));
     EXPECT_LT(compute_leader_imbalance(), 1.4);
   }
 }
 
 TEST_F(PlannerTest, EachBusyNodeSendsTwoShardsAtOnce) {
   create_map(3);
+  // Additional voters would spread the shards before they are busy.
+  map_.feature_version = kFeatureVersion1;
   add_nodes(9);
   plan_until_stable();
   for (ShardId shard; shard.value < 24; shard = shard.get_next()) peak_rates_[shard] = 5000;

@@ -124,14 +124,15 @@ TEST_F(NodeTest, RefusesTheDataDirectoryOfAnotherNode) {
 }
 
 TEST_F(NodeTest, RestartsServesAndFailsOverWithoutTheController) {
-  start_cluster(make_options(7));
+  start_cluster(make_options(11));
   ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
   const ClusterMap map = *collect_status().map;
-  // The root's replicas are nodes 0 to 2 and the controller's 6, 0 and 1, so cutting 6 off and
-  // stopping 0 leaves only the former a majority.
-  ASSERT_THAT(map.controller.replicas, testing::ElementsAre(NodeId(6), NodeId(0), NodeId(1)));
+  // Only the controller's copyset loses its majority without the nodes 10, 0 and 3. Node 0 led the
+  // root.
+  ASSERT_THAT(map.controller.replicas,
+              testing::ElementsAre(NodeId(10), NodeId(0), NodeId(1), NodeId(2), NodeId(3)));
   for (const NodeInfo& node : map.nodes) cluster_->get_host(node.id).kill_process();
-  for (NodeId node(1); node < NodeId(6); node = node.get_next()) cluster_->start_node(node);
+  for (const uint32_t node : {1, 2, 4, 5, 6, 7, 8, 9}) cluster_->start_node(NodeId(node));
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
   EXPECT_GT(run_client(session_->call(GetUsageRequest{})).value().total_bytes, 0);
   EXPECT_FALSE(collect_status().shards.back().leader.has_value());
