@@ -44,7 +44,7 @@ foreach(directory
     src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
     src/metadata src/controller src/gateway src/nfs src/failover src/server src/client src/admin
     src/fuse tools/nfs_client tools/checker tools/bench tools/posix_bench src/cli tools/history
-    tests/simulation tests/fuzz tests/cluster)
+    tools/soak tests/simulation tests/fuzz tests/cluster)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -23,3 +23,14 @@ if(NOT REELFS_SANITIZERS)
   set_tests_properties(promise_check_detects_rollback PROPERTIES
     PASS_REGULAR_EXPRESSION "violation in scope 'library-.*violation in scope 'nfs-")
 endif()
+
+# The short form of the soak test.
+if(NOT REELFS_SANITIZERS)
+  add_library(read_errors MODULE soak/read_errors.cpp)
+  set_target_properties(read_errors PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+  add_test(NAME soak_matches_model
+    COMMAND ${CMAKE_SOURCE_DIR}/scripts/soak --nodes 3 --files 6000 --table-kib 2
+            ${CMAKE_CURRENT_BINARY_DIR}/soak kill_cluster fail_reads fill_all_disks)
+  set_tests_properties(soak_matches_model PROPERTIES
+    PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
+endif()

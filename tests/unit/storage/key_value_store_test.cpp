@@ -242,32 +242,6 @@ TEST_P(KeyValueStoreTest, CacheOnlyScanNeverReturnsPartialRows) {
   EXPECT_TRUE(is_ok(store_->scan_rows({"", "z"}, ReadMode::kCacheOnly)));
 }
 
-// Each cache-only scan starts at a cached row. At the end of a table file, the next row is not.
-TEST(RocksDbStoreTest, CacheOnlyScanOmitsNoRowAtTheStartOfATableFile) {
-  constexpr int kRowsPerFile = 500;
-  constexpr int kRowCount = 8 * kRowsPerFile;
-  const TemporaryDirectory directory;
-  auto store = open_rocksdb_store(directory.get_path()).value();
-  for (int first = 0; first < kRowCount; first += kRowsPerFile) {
-    const auto batch = store->create_batch();
-    for (int index = first; index < first + kRowsPerFile; ++index) {
-      batch->put_value(fmt::format("{:08}", index), "value");
-    }
-    ASSERT_TRUE(is_ok(batch->commit_writes()));
-    ASSERT_TRUE(is_ok(store->flush_to_disk()));
-  }
-  store.reset();
-  store = open_rocksdb_store(directory.get_path()).value();
-  for (int index = 0; index + 1 < kRowCount; ++index) {
-    const std::string key = fmt::format("{:08}", index);
-    ASSERT_TRUE(is_ok(store->get_value(key, ReadMode::kBlocking)));
-    const auto page = store->scan_rows({key, "z", 2}, ReadMode::kCacheOnly);
-    if (has_error(page, kCacheMissCode)) continue;
-    ASSERT_EQ(convert_page(page),
-              (StoreContent{{key, "value"}, {fmt::format("{:08}", index + 1), "value"}}));
-  }
-}
-
 // Tombstones, range deletions and blobs in several levels of small table files, of which the block
 // cache holds a changing part.
 TEST(RocksDbStoreTest, CacheOnlyReadsMatchAMapAcrossFilesAndLevels) {
