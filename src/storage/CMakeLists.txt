@@ -3,7 +3,8 @@ if(REELFS_SANITIZERS STREQUAL "thread")
   set(rocksdb_flags -fsanitize=thread)
 endif()
 set(build_rocksdb ${CMAKE_SOURCE_DIR}/scripts/build-rocksdb)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${build_rocksdb})
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS
+             ${build_rocksdb} ${CMAKE_SOURCE_DIR}/patches/rocksdb-recovery.patch)
 execute_process(COMMAND ${build_rocksdb} ${rocksdb_flags} COMMAND_ERROR_IS_FATAL ANY
                 OUTPUT_VARIABLE rocksdb_directory OUTPUT_STRIP_TRAILING_WHITESPACE)
 add_library(rocksdb STATIC IMPORTED GLOBAL)

@@ -1,5 +1,8 @@
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
+#include <sys/mount.h>
 
+#include <fstream>
 #include <map>
 #include <thread>
 
@@ -295,6 +298,27 @@ TEST(RocksDbStoreTest, CacheOnlyReadsMatchAMapAcrossFilesAndLevels) {
   }
   EXPECT_GT(hit_count, 0);
   EXPECT_GT(miss_count, 0);
+}
+
+TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterAFullDiskHasSpaceAgain) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=8M"), 0) << "the test needs root";
+  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
+  auto store = open_rocksdb_store(path / "store", size_t{16} << 20).value();
+  const std::string block(4096, 'x');
+  for (std::ofstream filler(path / "filler"); filler;) filler << block;
+  const auto batch = store->create_batch();
+  batch->put_value("key", "value");
+  ASSERT_TRUE(is_ok(batch->commit_writes()));
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    ASSERT_TRUE(has_error(store->flush_to_disk(), ErrorCode::kNoSpace));
+  }
+  std::filesystem::remove(path / "filler");
+  ASSERT_TRUE(wait_until([&] { return store->flush_to_disk().has_value(); }));
+  store.reset();
+  store = open_rocksdb_store(path / "store").value();
+  EXPECT_EQ(store->get_value("key", ReadMode::kBlocking).value(), Bytes("value"));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothStores, KeyValueStoreTest,
