@@ -81,7 +81,8 @@ std::string format_locks_text(const std::vector<LockSummary>& locks) {
       fmt::format(kRowFormat, "session", "client", "process", "type", "bytes", "path");
   for (const auto& [inode, path, lock, client_name] : locks) {
     text += fmt::format(kRowFormat, lock.session, escape_control_characters(client_name),
-                        lock.process_id, lock.type == LockType::kShared ? "shared" : "exclusive",
+                        lock.get_reported_process_id(),
+                        lock.type == LockType::kShared ? "shared" : "exclusive",
                         format_lock_range(lock), escape_control_characters(path));
   }
   return text;

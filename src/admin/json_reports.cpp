@@ -135,7 +135,7 @@ std::string format_locks_json(const std::vector<LockSummary>& locks) {
                     {"path", path},
                     {"session", lock.session.value},
                     {"client_name", client_name},
-                    {"process_id", lock.process_id},
+                    {"process_id", lock.get_reported_process_id()},
                     {"is_flock", lock.family == LockFamily::kFlock},
                     {"is_exclusive", lock.type == LockType::kExclusive},
                     {"first_byte", lock.first_byte},

@@ -160,7 +160,7 @@ struct flock convert_to_posix_lock(const FileLock& lock) {
   if (lock.last_byte < kMaximumFileSize) {
     result.l_len = static_cast<off_t>(lock.last_byte - lock.first_byte + 1);
   }
-  result.l_pid = static_cast<pid_t>(lock.process_id);
+  result.l_pid = static_cast<pid_t>(lock.get_reported_process_id());
   return result;
 }
 

@@ -38,6 +38,9 @@ Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Re
   // These are not operations of applications, and a poll waits on purpose.
   constexpr bool kManagesLeases = requires { request.holder; };
   if constexpr (kCreatesSession) request.credential = *call.identity;
+  if constexpr (requires { request.lock; }) {
+    if (request.lock.process_id == kNfsProcessId) request.lock.process_id = kUnknownProcessId;
+  }
   const ClientAccess* access = nullptr;
   if (call.identity->role == PeerRole::kClient) {
     const Result<ClientAccess>& cached = get_client_access(map, call);

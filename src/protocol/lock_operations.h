@@ -14,7 +14,13 @@ using LockOwnerId = StrongId<struct LockOwnerIdTag, uint64_t>;
 
 enum class LockType : uint8_t { kUnlock, kShared, kExclusive };
 // As on Linux, byte-range locks (POSIX and OFD) and flock locks do not conflict with each other.
+// An NFS client sends both as byte-range locks, so its locks conflict with both families.
 enum class LockFamily : uint8_t { kByteRange, kFlock };
+
+// FileLock::process_id of every lock of an NFS client.
+inline constexpr uint32_t kNfsProcessId = 0;
+// The native front end substitutes this for a process id of 0.
+inline constexpr uint32_t kUnknownProcessId = std::numeric_limits<uint32_t>::max();
 
 struct FileLock {
   SessionId session;
@@ -23,8 +29,12 @@ struct FileLock {
   LockType type = LockType::kUnlock;
   uint64_t first_byte = 0;
   uint64_t last_byte = std::numeric_limits<uint64_t>::max();
-  // Reported to F_GETLK.
-  uint32_t process_id = 0;
+  uint32_t process_id = kNfsProcessId;
+
+  // Returns the value for F_GETLK and administrators, which is 0 if the process is not known.
+  [[nodiscard]] uint32_t get_reported_process_id() const {
+    return process_id == kUnknownProcessId ? 0 : process_id;
+  }
 };
 
 // Replaces the owner's locks in the range. Returns a conflicting lock, in which case nothing

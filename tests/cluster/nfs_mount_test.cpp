@@ -86,6 +86,41 @@ TEST_F(NfsMountTest, LocksExcludeTheOtherProtocol) {
   EXPECT_TRUE(set_posix_lock(second, F_WRLCK));
 }
 
+TEST_F(NfsMountTest, FlockOfBothProtocolsProtectsACounter) {
+  ASSERT_TRUE(run_script(R"sh(
+    touch native/first native/second
+    echo 0 >native/counter
+    echo 'read -r count <"$1" && sleep 0.01 && echo $((count + 1)) >"$1"' >increment
+  )sh"));
+  auto native = std::async(std::launch::async, [this] {
+    return run_script(R"sh(
+      exec 3<native/first
+      flock 3
+      touch is-native-locked
+      until test -e is-guest-locked || test -e is-finished; do sleep 0.05; done
+      flock --shared --nonblock native/second touch is-granted-twice || true
+      flock --unlock 3
+      until test -e is-finished; do
+        flock native/counter sh increment native/counter
+        echo >>native-increments
+        sleep 0.05
+      done
+    )sh");
+  });
+  EXPECT_TRUE(wait_for_file("is-native-locked"));
+  EXPECT_TRUE(run_in_guest("/", R"sh(
+    if flock --shared --nonblock /mnt/first true; then exit 1; fi
+    flock /mnt/second sh -c 'touch is-guest-locked; flock /mnt/first true'
+    for _ in {1..20}; do flock /mnt/counter sh increment /mnt/counter; done
+  )sh"));
+  EXPECT_TRUE(run_script("touch is-finished"));
+  EXPECT_TRUE(native.get());
+  EXPECT_TRUE(run_script(R"sh(
+    test ! -e is-granted-twice
+    test "$(<native/counter)" = $((20 + $(wc -l <native-increments)))
+  )sh"));
+}
+
 TEST_F(NfsMountTest, ExportsAreReadOnlyAndSquashRootByDefault) {
   ASSERT_TRUE(run_script(R"sh(
     mkdir -p native/show/textures

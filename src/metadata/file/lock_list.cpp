@@ -9,6 +9,15 @@ bool has_same_owner(const FileLock& left, const FileLock& right) {
   return left.session == right.session && left.owner == right.owner;
 }
 
+bool can_families_conflict(const FileLock& left, const FileLock& right) {
+  const auto is_nfs_lock = [](const FileLock& lock) {
+    return lock.family == LockFamily::kByteRange && lock.process_id == kNfsProcessId;
+  };
+  // A gateway of release 0.2.0 leaves a native process id of 0, so the sessions are compared too.
+  return left.family == right.family ||
+         (left.session != right.session && (is_nfs_lock(left) || is_nfs_lock(right)));
+}
+
 bool has_overlap(const FileLock& left, const FileLock& right) {
   return left.first_byte <= right.last_byte && right.first_byte <= left.last_byte;
 }
@@ -22,7 +31,8 @@ bool is_directly_before(const FileLock& left, const FileLock& right) {
 std::optional<FileLock> find_conflicting_lock(const LockList& locks, const FileLock& lock) {
   if (lock.type == LockType::kUnlock) return std::nullopt;
   for (const FileLock& held : locks) {
-    if (held.family == lock.family && !has_same_owner(held, lock) && has_overlap(held, lock) &&
+    if (can_families_conflict(held, lock) && !has_same_owner(held, lock) &&
+        has_overlap(held, lock) &&
         (held.type == LockType::kExclusive || lock.type == LockType::kExclusive)) {
       return held;
     }

@@ -57,13 +57,23 @@ TEST(LockListTest, SplitsMergesAndConflictsMatchByteModel) {
 
 TEST(LockListTest, FamiliesAndSessionsAreIndependent) {
   LockList locks;
-  apply_lock(locks, {.session = SessionId(1), .type = LockType::kExclusive});
+  apply_lock(locks, {.session = SessionId(1), .type = LockType::kExclusive, .process_id = 7});
   EXPECT_TRUE(find_conflicting_lock(locks, {.session = SessionId(2), .type = LockType::kShared}));
   EXPECT_FALSE(find_conflicting_lock(
       locks,
       {.session = SessionId(2), .family = LockFamily::kFlock, .type = LockType::kExclusive}));
   apply_lock(locks, {.session = SessionId(1), .family = LockFamily::kFlock});
   EXPECT_EQ(locks.size(), 1);
+}
+
+TEST(LockListTest, NfsLockAndFlockOfAnotherSessionConflict) {
+  const FileLock nfs_lock{.session = SessionId(1), .type = LockType::kShared};
+  FileLock flock_lock{
+      .session = SessionId(2), .family = LockFamily::kFlock, .type = LockType::kExclusive};
+  EXPECT_TRUE(find_conflicting_lock({nfs_lock}, flock_lock));
+  EXPECT_TRUE(find_conflicting_lock({flock_lock}, nfs_lock));
+  flock_lock.type = LockType::kShared;
+  EXPECT_FALSE(find_conflicting_lock({nfs_lock}, flock_lock));
 }
 
 TEST(LockListTest, RangesAtBothLimitsDoNotMerge) {
