@@ -30,15 +30,6 @@ Task<Result<CollectReportsRequest::Response>> collect_reports(ShardLeader& leade
   return get_registry(leader).collect_reports(std::move(request));
 }
 
-Task<Result<ListHeldInodesRequest::Response>> list_held_inodes(ShardLeader& leader,
-                                                               ListHeldInodesRequest request) {
-  CO_ASSIGN_OR_RETURN(
-      auto reports,
-      co_await collect_reports(leader, {request.round, request.inode_shard, {kAllValues}}));
-  if (!reports || !reports->awaited_sessions.empty()) co_return ListHeldInodesRequest::Response();
-  co_return std::move(reports->held_inodes);
-}
-
 Task<Result<std::vector<SessionSummary>>> list_sessions(ShardLeader& leader,
                                                         ListSessionsRequest request) {
   return get_registry(leader).list_sessions(request.after);
@@ -60,7 +51,6 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&close_session, PeerRole::kAdministrator);
   service.register_handler(&begin_round);
   service.register_handler(&collect_reports);
-  service.register_handler(&list_held_inodes);
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
   service.register_handler(&retain_inode);
   service.register_handler(&fence_sessions);

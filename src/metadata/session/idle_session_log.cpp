@@ -1,7 +1,6 @@
 #include "metadata/session/idle_session_log.h"
 
 #include "metadata/shard_leader.h"
-#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::session {
 namespace {
@@ -10,6 +9,7 @@ namespace {
 constexpr size_t kMaximumIdleSessionRowCount = 16384;
 
 struct ExpiryClockRow {
+  // Only release 0.2.0 reads it.
   Term term;
   Duration time{};
 };
@@ -20,8 +20,6 @@ Key make_idle_session_key(SessionId session) { return {Table::kIdleSession, sess
 
 Task<Result<IdleSessionLog::ContactTimes>> IdleSessionLog::load_contact_times() {
   ContactTimes contact_times;
-  is_disabled_ = should_force_path("session.lead_without_idle_session_log");
-  if (is_disabled_) co_return contact_times;
   CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kIdleSession));
   if (rows.empty()) co_return contact_times;
   storage::Leadership& leadership = leader_.get_leadership();
@@ -31,20 +29,16 @@ Task<Result<IdleSessionLog::ContactTimes>> IdleSessionLog::load_contact_times() 
                             view.get_row<ExpiryClockRow>(Key(Table::kExpiryClock)).value());
                       }));
   term_start_ = clock.time;
-  // A leader of an older release acknowledges contacts without erasing their rows.
-  const bool is_current = clock.term == leadership.get_previous_leader_term();
-  if (!is_current) record_coverage("session.idle_times_discarded");
   for (const storage::Row& row : rows) {
     const SessionId session(Key::parse_integer(row.key, 0));
     logged_sessions_.insert(session);
-    if (is_current) contact_times[session] = storage::decode_row<Duration>(row.value) - term_start_;
+    contact_times[session] = storage::decode_row<Duration>(row.value) - term_start_;
   }
   co_return contact_times;
 }
 
 Task<Status> IdleSessionLog::store_contact_times(Duration now,
                                                  std::function<ContactTimes()> list_idle_sessions) {
-  if (is_disabled_) co_return Status();
   storage::Leadership& leadership = leader_.get_leadership();
   std::vector<SessionId> erased;
   const auto write_rows = [&](storage::View& view) -> Status {

@@ -40,7 +40,6 @@ class IdleSessionLog {
   Duration term_start_{};
   // From the proposal of a session's row until a later store_contact_times has erased it.
   absl::btree_set<SessionId> logged_sessions_;
-  bool is_disabled_ = false;
 };
 
 }  // namespace reelfs::metadata::session

@@ -51,16 +51,6 @@ struct CollectReportsRequest {
   IntervalSet awaited_sessions;
 };
 
-// What older releases use instead of CollectReportsRequest. Returns the held inodes of
-// `inode_shard`, sorted, or nothing until all sessions of the home shard have reported.
-struct ListHeldInodesRequest {
-  static constexpr MethodId kMethod{452};
-  using Response = std::optional<std::vector<InodeId>>;
-
-  ReportRound round;
-  ShardId inode_shard;
-};
-
 // To the shard of `inode`, after a hold on it was logged. Fails with kStaleInode if the inode has
 // been reclaimed. Otherwise it is not reclaimed by a cycle that may have missed the hold.
 struct RetainInodeRequest {

@@ -23,19 +23,6 @@ Duration get_poll_interval(const ShardLeader& leader) {
          static_cast<int64_t>(1 + (shard_count - 1) / options.shard_calls_per_tick);
 }
 
-Task<Result<CollectReportsRequest::Response>> fetch_reports(ShardRouter& router, ShardId home_shard,
-                                                            CollectReportsRequest request) {
-  if (!should_force_path("session.ask_home_shard_of_older_release")) {
-    auto reports = co_await router.call_leader(home_shard, request);
-    if (!has_error(reports, ErrorCode::kNotSupported)) co_return reports;
-  }
-  CO_ASSIGN_OR_RETURN(auto held_inodes,
-                      co_await router.call_leader(
-                          home_shard, ListHeldInodesRequest{request.round, request.inode_shard}));
-  if (!held_inodes) co_return CollectReportsRequest::Response();
-  co_return CollectedReports{.held_inodes = std::move(*held_inodes)};
-}
-
 }  // namespace
 
 Task<Status> OrphanReclaimer::run_cycles() {
@@ -140,8 +127,9 @@ Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<Ino
     if (!round) co_return;
     awaited.round = *round;
   }
-  auto response = co_await fetch_reports(
-      router, awaited.home_shard, {*awaited.round, leader_.get_shard_id(), awaited.sessions});
+  auto response = co_await router.call_leader(
+      awaited.home_shard,
+      CollectReportsRequest{*awaited.round, leader_.get_shard_id(), awaited.sessions});
   if (!response || !*response) co_return;
   CollectedReports& reports = **response;
   awaited.sessions = std::move(reports.awaited_sessions);

@@ -228,9 +228,8 @@ class OpenExecution {
     const auto retained =
         co_await call_shard(compound_.get_services().router, get_home_shard(state.inode),
                             metadata::session::RetainInodeRequest{state.inode});
-    if (metadata::has_transient_error(retained)) co_return make_error(retained.error());
-    // Any other error is from a leader of version 0.1.0, which does not know the request.
-    if (!has_error(retained, ErrorCode::kStaleInode)) co_return Status();
+    if (retained) co_return Status();
+    if (!has_error(retained, ErrorCode::kStaleInode)) co_return make_error(retained.error());
     record_coverage("nfs.open_undone");
     state.sequence = 0;
     const auto closed = co_await compound_.call_home(

@@ -109,19 +109,6 @@ CO_TEST_F(SessionLifecycleTest, KeepAliveJustBeforeLeaderChangeRestartsTimer) {
   }
 }
 
-CO_TEST_F(SessionLifecycleTest, KeepAliveAtLeaderOfOlderReleaseRestartsTimer) {
-  constexpr std::string_view kOlderRelease = "session.lead_without_idle_session_log";
-  const SessionId session = co_await create_silent_session();
-  co_await sleep_for(55s);
-  simulator_.get_hooks().set_path_probability(kOlderRelease, 1);
-  co_await restart_leader(get_home_shard(session));
-  CO_ASSERT_OK(co_await send_keep_alive(session));
-  simulator_.get_hooks().set_path_probability(kOlderRelease, 0);
-  co_await change_home_leader(session, 1, 58s);
-  CO_ASSERT_OK(co_await send_keep_alive(session));
-  EXPECT_EQ(get_coverage_count("session.idle_times_discarded"), 1);
-}
-
 CO_TEST_F(SessionLifecycleTest, NewLeaderWaitsForReturningClient) {
   const SessionId session = co_await create_silent_session();
   co_await sleep_for(69s);
@@ -259,18 +246,6 @@ CO_TEST_F(SessionLifecycleTest, InheritedCycleOfSeveralPagesOmitsHeldInodes) {
   co_await report_rounds(holder, held, 20s);
   EXPECT_EQ(co_await count_rows(Table::kOrphanPage), 0);
   EXPECT_EQ(co_await count_rows(Table::kReclamationCycle), 0);
-}
-
-CO_TEST_F(SessionLifecycleTest, HomeShardOfOlderReleaseReportsHeldInodes) {
-  simulator_.get_hooks().set_path_probability("session.ask_home_shard_of_older_release", 1);
-  const SessionId holder = co_await create_silent_session();
-  const InodeId held = co_await create_orphan();
-  const InodeId unheld = co_await create_orphan();
-  co_await sleep_for(15s);
-  EXPECT_FALSE(co_await is_reclaimed(unheld));
-  co_await report_rounds(holder, {held}, 15s);
-  EXPECT_TRUE(co_await is_reclaimed(unheld));
-  EXPECT_FALSE(co_await is_reclaimed(held));
 }
 
 CO_TEST_F(SessionLifecycleTest, WaitingTestReturnsWhenLockIsReleased) {
