@@ -9,7 +9,7 @@ Result<InodeRow> load_inode(storage::View& view, InodeId inode) {
 }
 
 void record_inode_change(InodeRow& row, WallTime now) {
-  row.change_time = std::max(now, row.change_time);
+  row.change_time = std::max(now, row.change_time + Duration(1));
   ++row.change_counter;
 }
 

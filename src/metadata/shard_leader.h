@@ -97,8 +97,8 @@ class ShardLeader {
   void count_request() { ++request_count_; }
   uint64_t take_request_count() { return std::exchange(request_count_, 0); }
 
-  // The hybrid logical clock.
-  [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_hybrid_time(); }
+  // See rpc::ClusterClock.
+  [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_clock().get_time(); }
   [[nodiscard]] Age make_age() const { return {get_time(), get_loop().generate_random()}; }
   TermScopedId issue_id() { return {shard_, leadership_->get_term(), ++last_issued_counter_}; }
 

@@ -37,6 +37,9 @@ Channel::Channel(const ChannelEnvironment& environment, std::string address, Lan
       lane_(lane),
       traffic_class_(traffic_class),
       local_server_(local_server),
+      peer_clock_(address_ == environment.own_address
+                      ? nullptr
+                      : &environment.clock.get_peer_clock(address_)),
       calls_(environment.loop) {}
 
 Channel::~Channel() {
@@ -119,7 +122,7 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
   if (connection_->get_unsent_byte_count() >= environment_.maximum_unsent_bytes) {
     return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
   }
-  header.hybrid_time = environment_.clock.get_time();
+  header.wall_time = environment_.loop.get_wall_time();
   write_frame_header(header, frame.text);
   if (pacer_) {
     pacer_->send_frame(header, std::move(frame));
@@ -147,7 +150,8 @@ void Channel::receive_frame(const Bytes& frame) {
   // The frame may have been received many ticks ago, and have waited behind others.
   silent_tick_count_ = 0;
   silence_timeout_count_ = 0;
-  environment_.clock.observe_time(header->hybrid_time);
+  if (peer_clock_ != nullptr)
+    peer_clock_->record_sample(header->wall_time, environment_.loop.get_time());
   if (pacer_) pacer_->record_received_frame(*header, frame);
   if (header->kind == FrameKind::kMessage) {
     environment_.server.handle_reply(*connection_, header->method,

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "rpc/call_table.h"
+#include "rpc/cluster_clock.h"
 #include "rpc/frame_pacer.h"
 #include "rpc/server.h"
 
@@ -18,7 +19,7 @@ enum class TrafficClass : uint8_t { kConsensus, kMetadata, kBulk };
 struct ChannelEnvironment {
   EventLoop& loop;
   Network& network;
-  HybridClock& clock;
+  ClusterClock& clock;
   Server& server;
   const std::string& own_address;
   Duration silence_timeout;
@@ -143,6 +144,8 @@ class Channel {
   LaneIndex lane_;
   TrafficClass traffic_class_;
   Server* local_server_;
+  // Null for another lane of the same node.
+  ClusterClock::PeerClock* peer_clock_;
   PeerIdentity local_identity_{.role = PeerRole::kNode};
   CallTable calls_;
   std::function<void()> close_handler_;

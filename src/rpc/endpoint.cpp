@@ -23,7 +23,7 @@ Task<Result<Bytes>> relay_request(Channel& channel, RelayRequest request) {
 Endpoint::Endpoint(Network& network, Options options)
     : options_(std::move(options)),
       clock_(get_loop()),
-      server_(std::make_shared<Server>(clock_, options_.limits,
+      server_(std::make_shared<Server>(options_.limits,
                                        options_.silence_timeout / kHeartbeatsPerSilenceTimeout)),
       channel_environment_{.loop = get_loop(),
                            .network = network,

@@ -51,9 +51,7 @@ class Endpoint {
   // it destroys the services that the handlers use.
   void cancel_handlers() { server_->get_handler_scope().cancel_tasks(); }
 
-  // Hybrid logical clock: strictly increasing, at least the wall clock, and later than the clock of
-  // every node whose frames this endpoint has received.
-  WallTime get_hybrid_time() { return clock_.get_time(); }
+  ClusterClock& get_clock() { return clock_; }
   [[nodiscard]] std::optional<LaneIndex> get_lane() const { return options_.lane; }
   [[nodiscard]] size_t get_accepted_connection_count() const {
     return server_->get_connection_count();
@@ -65,7 +63,7 @@ class Endpoint {
 
  private:
   Options options_;
-  HybridClock clock_;
+  ClusterClock clock_;
   // Shared so that the network's accept handler can detect that the endpoint is gone.
   std::shared_ptr<Server> server_;
   ChannelEnvironment channel_environment_;

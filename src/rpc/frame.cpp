@@ -28,8 +28,7 @@ void write_frame_header(const FrameHeader& header, std::string& frame) {
   bytes[kKindOffset] = static_cast<uint8_t>(header.kind);
   boost::endian::store_little_u16(bytes + kMethodOffset, header.method.value);
   boost::endian::store_little_u64(bytes + kCallOffset, header.call.value);
-  boost::endian::store_little_s64(bytes + kTimeOffset,
-                                  header.hybrid_time.time_since_epoch().count());
+  boost::endian::store_little_s64(bytes + kTimeOffset, header.wall_time.time_since_epoch().count());
 }
 
 Result<FrameHeader> read_frame_header(std::string_view frame) {
@@ -48,7 +47,7 @@ Result<FrameHeader> read_frame_header(std::string_view frame) {
       .kind = static_cast<FrameKind>(bytes[kKindOffset]),
       .method = MethodId(boost::endian::load_little_u16(bytes + kMethodOffset)),
       .call = CallId(boost::endian::load_little_u64(bytes + kCallOffset)),
-      .hybrid_time = WallTime(Duration(boost::endian::load_little_s64(bytes + kTimeOffset)))};
+      .wall_time = WallTime(Duration(boost::endian::load_little_s64(bytes + kTimeOffset)))};
 }
 
 }  // namespace reelfs::rpc

@@ -25,7 +25,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kProbe;
   MethodId method;
   CallId call;
-  WallTime hybrid_time;
+  WallTime wall_time;
 };
 
 // Returns a frame with space for the header and an empty payload.

@@ -128,7 +128,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     if (!header.has_value() || header->kind == FrameKind::kProbe) {
       send_frame({FrameKind::kProbeReply}, allocate_frame());
     } else if (header->kind != FrameKind::kProbeReply) {
-      if (identity_.role == PeerRole::kNode) server_.clock_.observe_time(header->hybrid_time);
       if (header->kind != FrameKind::kRequest) {
         dispatch_call(*header, frame);
       } else if (admit_request(header->call, frame.size())) {
@@ -185,7 +184,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   }
 
   void send_frame(FrameHeader header, SplicedString frame) {
-    header.hybrid_time = server_.clock_.get_time();
+    header.wall_time = server_.loop_.get_wall_time();
     write_frame_header(header, frame.text);
     pacer_->send_frame(header, std::move(frame));
     silence_start_time_.reset();
@@ -279,9 +278,8 @@ void IncomingCall::reject_malformed_payload() const {
        fmt::format("the request for method {} is malformed or has a newer format", header.method)});
 }
 
-Server::Server(HybridClock& clock, const ConnectionLimits& limits, Duration heartbeat_interval)
+Server::Server(const ConnectionLimits& limits, Duration heartbeat_interval)
     : loop_(get_loop()),
-      clock_(clock),
       limits_(limits),
       heartbeat_interval_(heartbeat_interval),
       scheduler_(std::make_unique<RequestScheduler>()) {}

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "rpc/handler.h"
-#include "rpc/hybrid_clock.h"
 
 namespace reelfs::rpc {
 
@@ -34,7 +33,7 @@ class Server {
  public:
   // A connection with unanswered requests sends a frame at least every `heartbeat_interval` while
   // the caller's probes cannot get through.
-  Server(HybridClock& clock, const ConnectionLimits& limits, Duration heartbeat_interval);
+  Server(const ConnectionLimits& limits, Duration heartbeat_interval);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server();
@@ -61,7 +60,6 @@ class Server {
   };
 
   EventLoop& loop_;
-  HybridClock& clock_;
   ConnectionLimits limits_;
   Duration heartbeat_interval_;
   // Indexed by MethodId.

@@ -355,18 +355,5 @@ CO_TEST_F(EndpointTest, CallsToOwnLaneUseNoConnection) {
   EXPECT_EQ(server_->endpoint.get_accepted_connection_count(), 0);
 }
 
-CO_TEST_F(EndpointTest, HybridClockFollowsNodesButNotClients) {
-  auto [process, endpoint] = start_client();
-  process.get_host().shift_wall_clock(std::chrono::days(30));
-  CO_ASSERT_OK(co_await run_on_loop(process.get_main_loop(),
-                                    get_server_channel(endpoint).call(EchoRequest{}, 1s)));
-  EXPECT_LT(server_->endpoint.get_hybrid_time(), get_loop().get_wall_time() + 1s);
-
-  simulator_.get_test_process().get_host().shift_wall_clock(std::chrono::days(3));
-  const WallTime send_time = endpoint_.get_hybrid_time();
-  CO_ASSERT_OK(co_await call_echo());
-  EXPECT_GT(server_->endpoint.get_hybrid_time(), send_time);
-}
-
 }  // namespace
 }  // namespace reelfs::rpc

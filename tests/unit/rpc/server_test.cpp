@@ -62,8 +62,7 @@ class RequestBurstTest : public SimulatedTest {
   }
 
   std::vector<uint64_t> started_numbers_;
-  HybridClock clock_{get_loop()};
-  Server server_{clock_, {}, 100ms};
+  Server server_{{}, 100ms};
 };
 
 CO_TEST_F(RequestBurstTest, BurstYieldsToTheLoopAndToOtherConnections) {
