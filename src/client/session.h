@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "client/cancelled_mutations.h"
 #include "client/client.h"
 #include "client/metadata_cache.h"
 #include "client/open_file.h"
@@ -20,7 +21,8 @@ namespace reelfs::client {
 //
 // Calls wait through any failover and never return a transient error. Any number may run at once.
 // kSessionExpired is final for the session, and leaves the outcome of that mutation unknown, as
-// does cancelling a call. A session must outlive its files, directory readers and calls.
+// does cancelling a call; see CancelledMutations. A session must outlive its files, directory
+// readers and calls.
 class Session {
  public:
   // Returns a transient error only after `timeout`.
@@ -120,6 +122,7 @@ class Session {
   // The cache checks permissions, so it needs the ids that the server would use.
   bool squashes_root_ = false;
   SlotTable slots_;
+  CancelledMutations cancelled_mutations_{client_, route_};
   ReportTracker reports_;
   MetadataCache cache_{client_, route_};
   // The held inodes. Each removes itself when its last file, open request and write is gone.
@@ -130,7 +133,11 @@ class Session {
 template <typename Request>
 Task<Result<typename Request::Response>> Session::call(Request request) {
   std::optional<SlotTable::Lease> slot;
+  std::optional<CancelledMutations::Guard> guard;
   if constexpr (Mutation<Request>) {
+    if (!cancelled_mutations_.is_empty()) {
+      co_await cancelled_mutations_.wait_for_fences(MutationTargets::collect_from(request));
+    }
     slot.emplace(slots_, co_await slots_.wait_for_slot());
     request.id = slot->get_request_id(id_);
     if constexpr (requires { request.entry; }) {
@@ -140,8 +147,12 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
     }
   }
   CO_RETURN_IF_ERROR(check_not_ended());
+  if constexpr (Mutation<Request>) {
+    guard.emplace(cancelled_mutations_, request.id, MutationTargets::collect_from(request));
+  }
   auto reply = co_await client_.call(route_, std::move(request));
   if (slot) slot->mark_answered();
+  if (guard) guard->mark_answered();
   if (has_error(reply, ErrorCode::kSessionExpired)) has_ended_ = true;
   co_return reply;
 }
