@@ -57,6 +57,13 @@ class Diagnosis {
                   "remove other programs' files from the disk, delete files, or add nodes with "
                   "'reelfs node add'");
     }
+    if (const std::chrono::duration<double> error = answer->clock_error; error != 0s) {
+      get_problem(Health::kHealthy,
+                  fmt::format("the clock of {} is {:.1f} s {} the median of the nodes",
+                              describe_node(node.id), std::chrono::abs(error).count(),
+                              error > 0s ? "ahead of" : "behind"),
+                  "check the machine's time synchronization; file times do not use this clock");
+    }
     if (node.state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
                   fmt::format("when it is empty, run 'reelfs node remove --node {}'", node.id));

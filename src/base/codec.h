@@ -117,6 +117,8 @@ class Encoder {
       write_value(static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr (std::is_same_v<T, double>) {
       write_varint(std::bit_cast<uint64_t>(value));
+    } else if constexpr (std::is_same_v<T, __int128_t>) {
+      write_wide_integer(value);
     } else if constexpr (std::is_unsigned_v<T>) {
       write_varint(value);
     } else if constexpr (std::is_integral_v<T>) {
@@ -177,6 +179,7 @@ class Encoder {
      ...);
   }
   void write_long_varint(uint64_t value);
+  void write_wide_integer(__int128_t value);
   void write_bytes(const Bytes& value) {
     if (splice_target_ == nullptr || value.size() < kMinimumSplicedSize) {
       write_string(value.get_view());
@@ -225,6 +228,8 @@ class Decoder {
       value = static_cast<T>(read_new_value<std::underlying_type_t<T>>());
     } else if constexpr (std::is_same_v<T, double>) {
       value = std::bit_cast<double>(read_varint());
+    } else if constexpr (std::is_same_v<T, __int128_t>) {
+      value = read_wide_integer();
     } else if constexpr (std::is_unsigned_v<T>) {
       value = static_cast<T>(read_varint(std::numeric_limits<T>::max()));
     } else if constexpr (std::is_integral_v<T>) {
@@ -289,6 +294,7 @@ class Decoder {
     return 0;
   }
   uint64_t read_long_varint(uint64_t maximum);
+  __int128_t read_wide_integer();
   // Every element occupies at least one byte, so a length cannot exceed the remaining input.
   size_t read_length() {
     const uint64_t length = read_varint();

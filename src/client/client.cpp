@@ -225,6 +225,11 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
     direct_routing_threshold_ = options_.direct_routing_rate * cluster_lane_count_;
     locator_.set_directory(directory, selector_);
   }
+  // All features come with one feature version, which never decreases.
+  if (!features_.has_wide_times) {
+    const auto features = co_await call(own_route_, GetClusterFeaturesRequest(), timeout);
+    if (features && features->has_wide_times) features_ = *features;
+  }
   co_return Status();
 }
 

@@ -130,6 +130,7 @@ class Client {
   WaitList* try_admit_mutation(InodeId directory);
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
+  [[nodiscard]] const ClusterFeatures& get_features() const { return features_; }
   [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
@@ -194,6 +195,7 @@ class Client {
   size_t window_request_count_ = 0;
   TimePoint window_end_time_;
   bool has_node_directory_ = false;
+  ClusterFeatures features_;
   // Until node_directory_due_ is notified.
   size_t remaining_direct_request_count_ = 0;
   WaitList node_directory_due_;
@@ -223,6 +225,9 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     return attempt_call(channel, request, final_reply);
   };
   proofs_->attach_proofs(request);
+  if constexpr (ResponseWithAttributes<typename Request::Response>) {
+    request.proofs.accepts_wide_times = features_.has_wide_times;
+  }
   if (!is_routing_direct_) count_forwarded_request();
   CallTraits traits = get_call_traits(request);
   if (!traits.is_bulk) traits.shard = locate_request(request);

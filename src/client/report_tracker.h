@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <list>
+#include <set>
 
 #include "protocol/session_operations.h"
 
@@ -16,33 +17,48 @@ class ReportTracker {
     ReportRound round;
     RoundCount count;
   };
+  struct CreateRecord {
+    // The latest when the create was first sent.
+    ReceivedRound round;
+    InodeId directory;
+  };
 
  public:
-  // Exists while a request may open an inode whose id the session does not know yet. No round
-  // that is received meanwhile is reported.
+  // Exists while a request may open an inode whose id the session does not know yet.
   class PendingCreate {
    public:
-    explicit PendingCreate(ReportTracker& tracker)
+    PendingCreate(ReportTracker& tracker, InodeId directory)
         : tracker_(tracker),
-          position_(
-              tracker.pending_creates_.insert(tracker.pending_creates_.end(), tracker.latest_)) {}
+          position_(tracker.pending_creates_.insert(tracker.pending_creates_.end(),
+                                                    CreateRecord{tracker.latest_, directory})) {}
     PendingCreate(const PendingCreate&) = delete;
     PendingCreate& operator=(const PendingCreate&) = delete;
     ~PendingCreate() { tracker_.pending_creates_.erase(position_); }
 
    private:
     ReportTracker& tracker_;
-    std::list<ReceivedRound>::iterator position_;
+    std::list<CreateRecord>::iterator position_;
   };
 
   void receive_round(ReportRound round) {
     if (round != latest_.round) latest_ = {round, latest_.count.get_next()};
   }
-  // Returns the round for a keep-alive whose held inodes are collected in the same callback.
-  ReportRound begin_report() {
-    const ReceivedRound reported = pending_creates_.empty() ? latest_ : pending_creates_.front();
-    reported_count_ = reported.count;
-    return reported.round;
+  // Returns a keep-alive with its round and held directories. Its held inodes are collected in the
+  // same callback. If it cannot hold the directories of the creates that precede the latest round,
+  // it has the round of the oldest one.
+  KeepAliveRequest begin_report(bool may_hold_directories) {
+    std::set<InodeId> directories;
+    for (const CreateRecord& create : pending_creates_) {
+      if (create.round.count < latest_.count) directories.insert(create.directory);
+    }
+    ReceivedRound reported = latest_;
+    if (directories.size() >
+        (may_hold_directories ? KeepAliveRequest::kMaximumHeldDirectoryCount : 0)) {
+      reported = pending_creates_.front().round;
+      directories.clear();
+    }
+    reported_count_ = std::max(reported_count_, reported.count);
+    return {.round = reported.round, .held_directories = {directories.begin(), directories.end()}};
   }
 
   [[nodiscard]] RoundCount get_round_count() const { return latest_.count; }
@@ -53,8 +69,8 @@ class ReportTracker {
  private:
   ReceivedRound latest_;
   RoundCount reported_count_;
-  // The latest round when each pending create was first sent, oldest first.
-  std::list<ReceivedRound> pending_creates_;
+  // Oldest first.
+  std::list<CreateRecord> pending_creates_;
 };
 
 }  // namespace reelfs::client

@@ -181,7 +181,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
                                                              CreateFileOptions options) {
   while (true) {
     options.open.round_count_before_lookup = get_round_count();
-    const ReportTracker::PendingCreate pending_create(reports_);
+    const ReportTracker::PendingCreate pending_create(reports_, entry.directory);
     CO_ASSIGN_OR_RETURN(const CreateResponse response,
                         co_await call(CreateRequest{.credentials = credentials,
                                                     .entry = entry,
@@ -222,13 +222,15 @@ Task<> Session::send_keep_alives(Duration interval) {
   // A random phase spreads the keep-alives of sessions that were created together.
   co_await sleep_for(Duration(get_loop().generate_random() % interval.count()));
   while (!has_ended_) {
+    cancelled_mutations_.start_fences();
     const Status status = co_await renew_session(kKeepAliveTimeout);
     if (status || !is_transient(status.error().code)) co_await sleep_for(interval);
   }
 }
 
 Task<Status> Session::renew_session(Duration timeout) {
-  KeepAliveRequest request{.session = id_, .round = reports_.begin_report()};
+  KeepAliveRequest request = reports_.begin_report(client_.get_features().has_held_directories);
+  request.session = id_;
   if (!is_bug_planted("client.omit_held_inodes")) {
     request.held_inodes.reserve(open_inodes_.size());
     for (const auto& [id, inode] : open_inodes_) request.held_inodes.push_back(id);

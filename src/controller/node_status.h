@@ -43,6 +43,8 @@ struct NodeStatus {
   uint64_t connection_count = 0;
   // Those that the node holds.
   std::vector<std::string> floating_addresses;
+  // See rpc::ClusterClock::get_own_clock_error. From feature version 2.
+  Duration clock_error{};
 };
 
 // True if `status` is that of a leader whose committed voters are exactly on `nodes`.

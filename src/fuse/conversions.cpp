@@ -24,21 +24,8 @@ constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 40;
 // The kernel's __FMODE_EXEC, which marks the open that execve makes.
 constexpr int kOpenForExecution = 040;
 
-timespec convert_to_timespec(WallTime time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
-  const auto remainder = (time.time_since_epoch() % 1s + 1s) % 1s;
-  return {.tv_sec = seconds.count(), .tv_nsec = remainder.count()};
-}
-
-// Times outside the years 1678 to 2262 are clamped, as other file systems clamp theirs.
-WallTime convert_to_wall_time(timespec time) {
-  constexpr int64_t kMaximumSeconds = Duration::max() / 1s - 1;
-  const int64_t seconds = std::clamp<int64_t>(time.tv_sec, -kMaximumSeconds, kMaximumSeconds);
-  return WallTime(std::chrono::seconds(seconds) + Duration(time.tv_nsec));
-}
-
 TimeUpdate convert_to_time_update(timespec time, bool uses_current_time) {
-  return uses_current_time ? TimeUpdate() : TimeUpdate{convert_to_wall_time(time)};
+  return uses_current_time ? TimeUpdate() : TimeUpdate{convert_to_file_time(time)};
 }
 
 }  // namespace

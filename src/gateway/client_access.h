@@ -80,6 +80,9 @@ Status ClientAccess::admit_request(Request& request) const {
   }
   Status status;
   if (!is_confined()) return status;
+  if constexpr (requires { request.held_directories; }) {
+    for (InodeId& directory : request.held_directories) directory = convert_inode(directory);
+  }
   if constexpr (Mutation<Request> && requires { request.entry; }) {
     // The client derives the owner from the inode number, which is not the true one here.
     if (request.entry.directory == kRootInode) request.id.prior_owner.reset();

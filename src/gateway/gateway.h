@@ -88,6 +88,8 @@ class Gateway {
     return {};
   }
 
+  // Until feature version 2, nodes store only times in the range of WallTime.
+  void clamp_unsupported_time(std::optional<FileTime>& time) const;
   // Replaces `attributes` by the current ones, if they can be read.
   Task<> refresh_attributes(Attributes& attributes);
 

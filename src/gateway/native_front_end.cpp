@@ -31,6 +31,22 @@ Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Respons
   co_return response;
 }
 
+template <typename Response>
+Task<Result<Response>> clamp_response_times(Task<Result<Response>> task) {
+  Result<Response> response = co_await task;
+  if (!response) co_return response;
+  visit_response_attributes(*response, [](Attributes& attributes) {
+    attributes.access_time = clamp_to_wall_time(attributes.access_time);
+    attributes.modification_time = clamp_to_wall_time(attributes.modification_time);
+  });
+  co_return response;
+}
+
+Task<Result<ClusterFeatures>> get_cluster_features(FeatureVersion version) {
+  co_return ClusterFeatures{.has_wide_times = version >= kFeatureVersion2,
+                            .has_held_directories = version >= kFeatureVersion2};
+}
+
 template <typename Request, typename Response = typename Request::Response>
 Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Request&& request,
                                      rpc::CallContext call) {
@@ -53,7 +69,12 @@ Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Re
   ActivityMeter& meter = gateway.get_meter();
   if constexpr (!kManagesLeases)
     meter.count_request(request, call.identity->name, *call.peer_address);
+  [[maybe_unused]] bool clamps_times = false;
+  if constexpr (ResponseWithAttributes<Response>) clamps_times = !request.proofs.accepts_wide_times;
   Task<Result<Response>> task = gateway.execute_request(std::forward<Request>(request));
+  if constexpr (ResponseWithAttributes<Response>) {
+    if (clamps_times) task = clamp_response_times(std::move(task));
+  }
   if constexpr (!kManagesLeases) task = meter.measure_call(Request::kMethod, std::move(task));
   if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
   return convert_response(*access, std::move(task));
@@ -72,6 +93,10 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
 }  // namespace
 
 void register_native_front_end(ShardRouter& router, Gateway& gateway) {
+  router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
+      PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
+        return get_cluster_features(router.get_map().feature_version);
+      });
   register_requests<
       LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
       RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,

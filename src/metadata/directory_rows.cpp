@@ -20,7 +20,10 @@ void PartitionCounters::merge_counters(const PartitionCounters& other) {
   entry_count += other.entry_count;
   subdirectory_count += other.subdirectory_count;
   change_counter += other.change_counter;
-  if (other.update_time > update_time) {
+  time_increment += other.time_increment;
+  // A partition has no time until its first change.
+  if (other.is_time_overridden || other.update_time == WallTime()) return;
+  if (std::exchange(is_time_overridden, false) || other.update_time > update_time) {
     update_time = other.update_time;
     modification_time = other.modification_time;
   }

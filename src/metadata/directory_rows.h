@@ -53,14 +53,21 @@ struct PartitionCounters {
   uint64_t entry_count = 0;
   uint64_t subdirectory_count = 0;
   uint64_t change_counter = 0;
-  WallTime modification_time;
+  FileTime modification_time;
   // When modification_time was assigned. It differs from that time after utimens.
   WallTime update_time;
+  // A nanosecond for each change since the directory split. The reported times include the sum over
+  // the partitions, so a change advances them although another partition has a later update_time.
+  Duration time_increment{};
+  // Set from a utimens of the split directory until the partition's next change. The home shard's
+  // partition has the explicit time.
+  bool is_time_overridden = false;
 
   void add_entry(const EntryTarget& target);
   // A count that is already 0 stays 0.
   void subtract_entry(const EntryTarget& target);
-  // Adds the counts of `other`, and takes the modification time that was assigned last.
+  // Adds the counts of `other`, and takes the modification time that was assigned last. A merge
+  // starts from the counters of the home shard.
   void merge_counters(const PartitionCounters& other);
 };
 

@@ -6,6 +6,7 @@
 #include "protocol/permissions.h"
 #include "protocol/types.h"
 #include "storage/view.h"
+#include "topology/feature_version.h"
 
 namespace reelfs::metadata {
 
@@ -16,8 +17,8 @@ struct InodeRow {
   Permissions permissions;
   // 1 for a directory, whose reported count, times and change counter come from its partitions.
   uint32_t link_count = 1;
-  WallTime access_time;
-  WallTime modification_time;
+  FileTime access_time;
+  FileTime modification_time;
   WallTime change_time;
   uint64_t change_counter = 1;
   uint64_t size = 0;
@@ -34,6 +35,16 @@ struct InodeRow {
   bool has_pending_erasure = false;
   bool has_extended_attributes = false;
   bool was_ever_locked = false;
+  // Set while modification_time is ahead of the clock: the clock's value when it was assigned.
+  std::optional<WallTime> lagging_clock_time;
+  // Directories only. See PartitionCounters::time_increment; this one counts changes of the row.
+  Duration time_increment{};
+};
+
+// What the times of a change depend on, besides the rows.
+struct ChangeContext {
+  WallTime now;
+  FeatureVersion feature_version = kNewestFeatureVersion;
 };
 
 inline Key make_inode_key(InodeId inode) { return {Table::kInode, inode.value}; }
@@ -41,7 +52,10 @@ inline Key make_inode_key(InodeId inode) { return {Table::kInode, inode.value}; 
 // Returns kStaleInode if the inode does not exist.
 Result<InodeRow> load_inode(storage::View& view, InodeId inode);
 // Advances change_time and change_counter.
-void record_inode_change(InodeRow& row, WallTime now);
+void record_inode_change(InodeRow& row, const ChangeContext& context);
+// Follows record_inode_change. Sets modification_time to the clock's time, or advances it if a
+// clock that was ahead has assigned it.
+void advance_modification_time(InodeRow& row, const ChangeContext& context);
 // Returns the attributes as stored in `row`, which are complete for all types but directories.
 [[nodiscard]] Attributes make_attributes(InodeId inode, const InodeRow& row);
 

@@ -99,6 +99,9 @@ class ShardLeader {
 
   // See rpc::ClusterClock.
   [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_clock().get_time(); }
+  [[nodiscard]] ChangeContext make_change_context() const {
+    return {get_time(), router_.get_map().feature_version};
+  }
   [[nodiscard]] Age make_age() const { return {get_time(), get_loop().generate_random()}; }
   TermScopedId issue_id() { return {shard_, leadership_->get_term(), ++last_issued_counter_}; }
 

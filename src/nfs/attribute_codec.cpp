@@ -39,10 +39,9 @@ ObjectType convert_file_type(FileType type) {
   }
 }
 
-Timestamp convert_time(WallTime time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
-  const Duration remainder = time.time_since_epoch() % 1s;
-  return {seconds.count(), static_cast<uint32_t>(((remainder + 1s) % 1s).count())};
+Timestamp convert_time(FileTime time) {
+  const timespec converted = convert_to_timespec(time);
+  return {converted.tv_sec, static_cast<uint32_t>(converted.tv_nsec)};
 }
 
 // Returns false, and writes nothing, if `attribute` is not a property of one inode.
@@ -157,15 +156,12 @@ Status decode_owner(XdrDecoder& decoder, std::optional<Id>& owner) {
   return {};
 }
 
-// Times outside the range of WallTime are clamped, as Linux does for a local file system.
 Status decode_time_update(XdrDecoder& decoder, std::optional<TimeUpdate>& update) {
-  constexpr int64_t kMaximumSeconds = (Duration::max() / 1s) - 1;
   update.emplace();
   const auto time = decoder.read_value<std::optional<Timestamp>>();
   if (!time) return {};
   if (Duration(time->nanoseconds) >= 1s) return make_error(NfsStatus::kInvalidArgument);
-  const std::chrono::seconds seconds(std::clamp(time->seconds, -kMaximumSeconds, kMaximumSeconds));
-  update->time = WallTime(seconds + Duration(time->nanoseconds));
+  update->time = convert_to_file_time({time->seconds, time->nanoseconds});
   return {};
 }
 

@@ -20,7 +20,7 @@ struct GetAttributesRequest {
 
 struct TimeUpdate {
   // Absent for the server's current time, which needs only write permission.
-  std::optional<WallTime> time;
+  std::optional<FileTime> time;
 };
 
 struct SetAttributesRequest {

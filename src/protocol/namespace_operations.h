@@ -52,8 +52,8 @@ struct CreateRequest {
   uint64_t device_number = 0;
   std::string symlink_target;
   // Default: the current time.
-  std::optional<WallTime> access_time;
-  std::optional<WallTime> modification_time;
+  std::optional<FileTime> access_time;
+  std::optional<FileTime> modification_time;
   RequestProofs proofs;
 };
 

@@ -42,6 +42,11 @@ void visit_request_inodes([[maybe_unused]] Request& request, [[maybe_unused]] Vi
   if constexpr (requires { request.inode; }) visit(request.inode, request.proofs.inodes[1]);
 }
 
+template <typename Response>
+concept ResponseWithAttributes =
+    std::is_same_v<Response, Attributes> || requires(Response response) { response.attributes; } ||
+    requires(Response response) { response.entries; };
+
 // Calls `visit(attributes)` for each Attributes value in `response`.
 template <typename Response, typename Visitor>
 void visit_response_attributes([[maybe_unused]] Response& response,

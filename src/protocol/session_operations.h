@@ -41,12 +41,16 @@ struct CreateSessionRequest {
 struct KeepAliveRequest {
   static constexpr MethodId kMethod{341};
   using Response = ReportRound;
+  static constexpr size_t kMaximumHeldDirectoryCount = kMaximumSlotCount;
 
   SessionId session;
   // ReportRound() asserts nothing.
   ReportRound round;
   std::vector<InodeId> held_inodes;
   RequestProofs proofs;
+  // The directories of the creates that have no reply yet. The session also holds every inode that
+  // was created in one of them.
+  std::vector<InodeId> held_directories;
 };
 
 // Ends the session and releases its locks. Succeeds if it has already ended.
@@ -71,6 +75,20 @@ struct NodeDirectory {
 struct ListNodesRequest {
   static constexpr MethodId kMethod{343};
   using Response = NodeDirectory;
+};
+
+// The fields that a client may set, because every node reads them.
+struct ClusterFeatures {
+  // RequestProofs::accepts_wide_times.
+  bool has_wide_times = false;
+  // KeepAliveRequest::held_directories.
+  bool has_held_directories = false;
+};
+
+// A node of release 0.2.0 refuses the method.
+struct GetClusterFeaturesRequest {
+  static constexpr MethodId kMethod{344};
+  using Response = ClusterFeatures;
 };
 
 }  // namespace reelfs

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file_time.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -45,10 +46,12 @@ using Proof = StrongId<struct ProofTag, uint64_t>;
 
 inline constexpr UserId kRootUser{0};
 
-// The client library fills these in. Only requests with the role kClient need them.
+// The client library fills these in. Only requests with the role kClient need the proofs.
 struct RequestProofs {
   Proof session;
   std::array<Proof, 2> inodes;
+  // Otherwise the response's times are clamped to the range of WallTime. See ClusterFeatures.
+  bool accepts_wide_times = false;
 };
 
 // The identity of a mutation. A slot has one request outstanding, which is resent with the same
@@ -95,8 +98,8 @@ struct Attributes {
   uint64_t size = 0;
   uint64_t allocated_bytes = 0;
   uint64_t device_number = 0;
-  WallTime access_time;
-  WallTime modification_time;
+  FileTime access_time;
+  FileTime modification_time;
   WallTime change_time;
   // Rises with every change of the content or the attributes.
   uint64_t change_counter = 0;

@@ -93,6 +93,9 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.chunk_groups.push_back({group, context_.chunk_store->get_group_byte_count(group)});
   }
   status.floating_addresses = context_.floating_addresses.get_value();
+  if (router_.get_map().feature_version >= kFeatureVersion2) {
+    status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
+  }
   context_.statistics.set_value(status);
   co_return status;
 }

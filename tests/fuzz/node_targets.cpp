@@ -8,16 +8,15 @@
 namespace reelfs::fuzz {
 namespace {
 
-using ClientRequest =
-    std::variant<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-                 ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
-                 SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
-                 GetExtendedAttributeRequest, ListExtendedAttributesRequest,
-                 SetExtendedAttributeRequest, GetUsageRequest, OpenRequest, ReadRequest,
-                 WriteRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
-                 CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, ListNodesRequest,
-                 AcquireLeaseRequest, PollRecallsRequest, AcquirePathLeaseRequest,
-                 RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest>;
+using ClientRequest = std::variant<
+    LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest, ReadDirectoryRequest,
+    GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
+    ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+    SetExtendedAttributeRequest, GetUsageRequest, OpenRequest, ReadRequest, WriteRequest,
+    AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest, CreateSessionRequest,
+    KeepAliveRequest, CloseSessionRequest, ListNodesRequest, AcquireLeaseRequest,
+    PollRecallsRequest, AcquirePathLeaseRequest, RemoveExpectedDirectoryRequest,
+    ReplaceExpectedDirectoryRequest, GetClusterFeaturesRequest>;
 
 struct RequestScript {
   // Otherwise an administrator sends the requests, which the access checks do not filter.

@@ -17,6 +17,11 @@ struct HomeState {
   PartitionCounters counters;
   // The other partitions, whose counters are not included.
   std::vector<ShardId> active_shards;
+
+  void merge_partition(const PartitionCounters& other) {
+    row.change_time = std::max({row.change_time, counters.update_time, other.update_time});
+    counters.merge_counters(other);
+  }
 };
 
 // Conflicts with every intent that may change the counters of a partition.
@@ -32,7 +37,7 @@ Result<HomeState> load_home_state(storage::View& view, InodeId inode) {
   if (state.row.layout_version == LayoutVersion()) return state;
   for (const LayoutEntry& entry : load_layout(view, inode)) {
     if (entry.idle_counters) {
-      state.counters.merge_counters(*entry.idle_counters);
+      state.merge_partition(*entry.idle_counters);
     } else if (entry.shard != get_home_shard(inode)) {
       state.active_shards.push_back(entry.shard);
     }
@@ -46,7 +51,10 @@ Attributes combine_attributes(InodeId inode, const HomeState& state) {
   const PartitionCounters& counters = state.counters;
   attributes.size = kDirectorySize;
   attributes.modification_time = counters.modification_time;
-  attributes.change_time = std::max(attributes.change_time, counters.update_time);
+  const bool is_time_explicit = counters.modification_time != counters.update_time;
+  if (!is_time_explicit) attributes.modification_time += counters.time_increment;
+  attributes.change_time = std::max(attributes.change_time, counters.update_time) +
+                           counters.time_increment + state.row.time_increment;
   attributes.change_counter += counters.change_counter;
   // A count of 1 tells tools such as find that it says nothing about subdirectories.
   if (state.row.layout_version == LayoutVersion()) {
@@ -132,7 +140,7 @@ Task<Result<Attributes>> DirectoryReader::merge_partitions(InodeId directory) {
     // A missing partition means that the directory was removed meanwhile, so a resend succeeds.
     if (has_error(counters, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
     CO_RETURN_IF_ERROR(counters);
-    state->counters.merge_counters(*counters);
+    state->merge_partition(*counters);
   }
   co_return combine_attributes(directory, *state);
 }

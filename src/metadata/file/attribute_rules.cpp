@@ -72,21 +72,22 @@ Status check_data_access(const Credentials& credentials, const std::optional<Ope
   return check_access(credentials, permissions, FileType::kRegular, access);
 }
 
-void record_content_change(InodeRow& row, const Credentials& writer, WallTime now) {
-  record_inode_change(row, now);
-  row.modification_time = row.change_time;
+void record_content_change(InodeRow& row, const Credentials& writer, const ChangeContext& context) {
+  record_inode_change(row, context);
+  advance_modification_time(row, context);
   if (writer.user != kRootUser) clear_privilege_bits(row.permissions, writer);
 }
 
-Status apply_attribute_changes(const SetAttributesRequest& request, WallTime now, InodeRow& row) {
+Status apply_attribute_changes(const SetAttributesRequest& request, const ChangeContext& context,
+                               InodeRow& row) {
   RETURN_IF_ERROR(check_size_change(request, row));
   RETURN_IF_ERROR(check_owner_and_mode_change(request, row));
   RETURN_IF_ERROR(check_time_change(request, row));
 
   if (request.size) {
-    record_content_change(row, request.credentials, now);
+    record_content_change(row, request.credentials, context);
   } else {
-    record_inode_change(row, now);
+    record_inode_change(row, context);
   }
   Permissions& permissions = row.permissions;
   if ((request.user || request.group) && row.type != FileType::kDirectory) {
@@ -98,9 +99,12 @@ Status apply_attribute_changes(const SetAttributesRequest& request, WallTime now
     permissions.mode = *request.mode & kModeMask;
     if (!may_keep_setgid(request.credentials, permissions.group)) permissions.mode &= ~S_ISGID;
   }
-  if (request.access_time) row.access_time = request.access_time->time.value_or(row.change_time);
-  if (request.modification_time) {
-    row.modification_time = request.modification_time->time.value_or(row.change_time);
+  if (request.access_time) row.access_time = request.access_time->time.value_or(context.now);
+  if (request.modification_time && request.modification_time->time) {
+    row.modification_time = *request.modification_time->time;
+    row.lagging_clock_time.reset();
+  } else if (request.modification_time && !request.size) {
+    advance_modification_time(row, context);
   }
   return {};
 }

@@ -12,8 +12,9 @@ namespace reelfs::metadata::file {
 Status check_data_access(const Credentials& credentials, const std::optional<OpenToken>& token,
                          const Permissions& permissions, uint8_t access);
 // Updates the times, and clears the setuid and setgid bits unless the writer is root.
-void record_content_change(InodeRow& row, const Credentials& writer, WallTime now);
+void record_content_change(InodeRow& row, const Credentials& writer, const ChangeContext& context);
 // Checks all of `request` and applies it to `row`, except for storing the new size.
-Status apply_attribute_changes(const SetAttributesRequest& request, WallTime now, InodeRow& row);
+Status apply_attribute_changes(const SetAttributesRequest& request, const ChangeContext& context,
+                               InodeRow& row);
 
 }  // namespace reelfs::metadata::file

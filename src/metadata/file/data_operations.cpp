@@ -71,7 +71,7 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
         if (!range.is_empty() || request.chunk) {
           RETURN_IF_ERROR(check_available_space(leader));
           RETURN_IF_ERROR(store_data(request, range, view, row, editor));
-          record_content_change(row, write.credentials, leader.get_time());
+          record_content_change(row, write.credentials, leader.make_change_context());
         }
         return WriteResponse{make_attributes(write.inode, row), range.begin};
       });
@@ -97,7 +97,7 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
           RETURN_IF_ERROR(check_available_space(leader, count_unallocated_bytes(row, range)));
         }
         if (!request.keeps_size) row.size = std::max(row.size, range.end);
-        record_content_change(row, request.credentials, leader.get_time());
+        record_content_change(row, request.credentials, leader.make_change_context());
         return make_attributes(request.inode, row);
       });
 }

@@ -115,7 +115,7 @@ Task<Result<rpc::Empty>> set_extended_attribute(ShardLeader& leader,
       view.put_row(make_extended_attributes_key(request.inode), attributes);
     }
     row.has_extended_attributes = !attributes.empty();
-    record_inode_change(row, leader.get_time());
+    record_inode_change(row, leader.make_change_context());
     view.put_row(make_inode_key(request.inode), row);
     return rpc::Empty();
   };

@@ -21,7 +21,7 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
   const LinkId link = assign_replacement_flag(LinkId(get_loop().generate_random()), false);
   planner.set_entry(entry, EntryTarget{request.inode, row.type, link});
   ++row.link_count;
-  row.change_time = planner.get_leader().get_time();
+  row.change_time = std::max(planner.get_leader().get_time(), row.change_time + Duration(1));
   co_return make_attributes(request.inode, row);
 }
 

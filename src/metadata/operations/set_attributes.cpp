@@ -7,14 +7,15 @@ namespace reelfs::metadata {
 namespace {
 
 // Every partition takes part: it has a copy of the permissions, and an explicit modification time
-// must be assigned later than the one that any partition has stored.
+// overrides the one that it has stored.
 Task<EncodedReply> plan_directory_attributes(Planner& planner,
                                              const SetAttributesRequest& request) {
   const InodeId directory = request.inode;
   CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot, co_await planner.read_inode(directory));
   InodeRow& row = snapshot.row;
   if (request.size) co_return make_error(ErrorCode::kIsDirectory);
-  CO_RETURN_IF_ERROR(file::apply_attribute_changes(request, planner.get_leader().get_time(), row));
+  const ChangeContext context = planner.get_leader().make_change_context();
+  CO_RETURN_IF_ERROR(file::apply_attribute_changes(request, context, row));
 
   SetDirectoryAttributes effect{directory, row.permissions};
   if (request.access_time) effect.access_time = row.access_time;
@@ -24,9 +25,15 @@ Task<EncodedReply> plan_directory_attributes(Planner& planner,
     effect.modification_time.reset();
     snapshot.partition_shards.clear();
   }
+  bool overrides_partition_times = false;
+  if (effect.modification_time && context.feature_version >= kFeatureVersion2) {
+    effect.uses_commit_time = !request.modification_time->time;
+    overrides_partition_times = !effect.uses_commit_time && row.layout_version != LayoutVersion();
+  }
   planner.get_plan().add_effect(get_home_shard(directory), effect);
   for (const ShardId shard : snapshot.partition_shards) {
-    planner.get_plan().add_effect(shard, SetPartitionPermissions{directory, row.permissions});
+    planner.get_plan().add_effect(
+        shard, SetPartitionPermissions{directory, row.permissions, overrides_partition_times});
   }
   Attributes attributes = make_attributes(directory, row);
   attributes.has_partial_times = true;

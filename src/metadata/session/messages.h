@@ -37,6 +37,8 @@ struct CollectedReports {
   std::vector<InodeId> held_inodes;
   // The sessions that have neither reported nor ended. May include ended ones.
   IntervalSet awaited_sessions;
+  // See KeepAliveRequest::held_directories. Sorted.
+  std::vector<InodeId> held_directories;
 };
 
 // Returns the reports of `round` or a later one by those of `awaited_sessions` that have sent one,

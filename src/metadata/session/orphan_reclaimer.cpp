@@ -58,7 +58,7 @@ void OrphanReclaimer::await_other_home_shards(ReclamationCycle& cycle,
 
 Task<Status> OrphanReclaimer::finish_cycle(ReclamationCycle cycle, bool is_logged) {
   while (!cycle.orphans.empty()) {
-    const bool has_changed = co_await poll_home_shards(cycle);
+    CO_ASSIGN_OR_RETURN(const bool has_changed, co_await poll_home_shards(cycle));
     if (cycle.awaited_reports.empty() || cycle.orphans.empty()) break;
     if (has_changed && is_logged) CO_RETURN_IF_ERROR(co_await cycle_log_.store_cycle(cycle));
     co_await sleep_for(get_poll_interval(leader_));
@@ -107,20 +107,25 @@ Task<Result<std::vector<InodeId>>> OrphanReclaimer::list_orphans() {
   co_return orphans;
 }
 
-Task<bool> OrphanReclaimer::poll_home_shards(ReclamationCycle& cycle) {
+Task<Result<bool>> OrphanReclaimer::poll_home_shards(ReclamationCycle& cycle) {
   const std::vector<AwaitedReports> previous_reports = cycle.awaited_reports;
+  std::set<InodeId> held_directories;
   std::vector<Task<>> polls;
   polls.reserve(cycle.awaited_reports.size());
   for (AwaitedReports& awaited : cycle.awaited_reports) {
-    polls.push_back(poll_home_shard(awaited, cycle.orphans));
+    polls.push_back(poll_home_shard(awaited, cycle.orphans, held_directories));
   }
   co_await wait_for_all(std::move(polls));
+  if (!held_directories.empty()) {
+    CO_RETURN_IF_ERROR(co_await exclude_files_created_in(held_directories, cycle.orphans));
+  }
   std::erase_if(cycle.awaited_reports,
                 [](const AwaitedReports& awaited) { return awaited.sessions.empty(); });
   co_return cycle.awaited_reports != previous_reports;
 }
 
-Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<InodeId>& orphans) {
+Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<InodeId>& orphans,
+                                        std::set<InodeId>& held_directories) {
   ShardRouter& router = leader_.get_router();
   if (!awaited.round) {
     const auto round = co_await router.call_leader(awaited.home_shard, BeginReportRoundRequest());
@@ -133,6 +138,7 @@ Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<Ino
   if (!response || !*response) co_return;
   CollectedReports& reports = **response;
   awaited.sessions = std::move(reports.awaited_sessions);
+  held_directories.insert(reports.held_directories.begin(), reports.held_directories.end());
   if (reports.held_inodes.empty() || is_bug_planted("session.reclaim_held_inode")) co_return;
   const auto is_held = [&](InodeId inode) {
     return std::ranges::binary_search(reports.held_inodes, inode);
@@ -141,6 +147,26 @@ Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<Ino
     record_coverage("session.orphan_held");
     has_held_orphans_ = true;
   }
+}
+
+Task<Status> OrphanReclaimer::exclude_files_created_in(const std::set<InodeId>& directories,
+                                                       std::vector<InodeId>& orphans) {
+  std::vector<InodeId> remaining_orphans;
+  for (size_t index = 0; index < orphans.size(); ++index) {
+    const InodeId inode = orphans[index];
+    const auto check_parent = [&](storage::View& view) -> Result<bool> {
+      const Result<InodeRow> row = load_inode(view, inode);
+      return row && directories.contains(row->parent);
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_held,
+                        co_await leader_.get_leadership().evaluate_step(check_parent));
+    if (!is_held) remaining_orphans.push_back(inode);
+    // A step on cached rows does not return to the event loop.
+    if (index % kOrphansPerCommit == 0) co_await sleep_for(Duration());
+  }
+  has_held_orphans_ |= remaining_orphans.size() < orphans.size();
+  orphans = std::move(remaining_orphans);
+  co_return Status();
 }
 
 Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {

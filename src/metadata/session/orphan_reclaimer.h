@@ -40,9 +40,12 @@ class OrphanReclaimer {
   void await_other_home_shards(ReclamationCycle& cycle, AwaitedReports reports) const;
   Task<Status> finish_cycle(ReclamationCycle cycle, bool is_logged);
   // Asks every awaited home shard once. Returns whether `cycle` has changed.
-  Task<bool> poll_home_shards(ReclamationCycle& cycle);
+  Task<Result<bool>> poll_home_shards(ReclamationCycle& cycle);
   // Removes the sessions that have reported from `awaited`, and their inodes from `orphans`.
-  Task<> poll_home_shard(AwaitedReports& awaited, std::vector<InodeId>& orphans);
+  Task<> poll_home_shard(AwaitedReports& awaited, std::vector<InodeId>& orphans,
+                         std::set<InodeId>& held_directories);
+  Task<Status> exclude_files_created_in(const std::set<InodeId>& directories,
+                                        std::vector<InodeId>& orphans);
   Task<Status> reclaim_inodes(std::span<const InodeId> inodes);
 
   ShardLeader& leader_;

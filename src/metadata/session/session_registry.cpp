@@ -172,6 +172,10 @@ Task<Result<ReportRound>> SessionRegistry::renew_session(KeepAliveRequest reques
     co_return make_error(ErrorCode::kInvalidArgument, "a session may hold at most {} inodes",
                          held_inode_limit);
   }
+  if (request.held_directories.size() > KeepAliveRequest::kMaximumHeldDirectoryCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a session may hold at most {} directories",
+                         KeepAliveRequest::kMaximumHeldDirectoryCount);
+  }
   std::ranges::sort(request.held_inodes);
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<ReportRound> {
@@ -203,6 +207,7 @@ Status SessionRegistry::store_report(LiveSession& session, KeepAliveRequest& req
   }
   session.reported_round = request.round;
   session.held_inodes = std::move(request.held_inodes);
+  session.held_directories = std::move(request.held_directories);
   return {};
 }
 
@@ -327,6 +332,7 @@ std::optional<CollectedReports> SessionRegistry::find_reports(
             std::ranges::equal_range(session.held_inodes, request.inode_shard, {},
                                      [](InodeId inode) { return get_home_shard(inode); });
         reports.held_inodes.insert(reports.held_inodes.end(), inodes.begin(), inodes.end());
+        std::ranges::copy(session.held_directories, std::back_inserter(reports.held_directories));
       } else if (is_previous_awaited) {
         awaited.back().last = id.value;
       } else if (awaited.size() < kMaximumAwaitedIntervalCount) {
@@ -345,10 +351,11 @@ Task<Result<CollectReportsRequest::Response>> SessionRegistry::collect_reports(
     CollectReportsRequest request) {
   std::optional<CollectedReports> reports = find_reports(request);
   if (!reports) co_return reports;
-  std::vector<InodeId>& held = reports->held_inodes;
-  leader_.get_nfs().get_opens().list_held_inodes(request.inode_shard, held);
-  std::ranges::sort(held);
-  held.erase(std::ranges::unique(held).begin(), held.end());
+  leader_.get_nfs().get_opens().list_held_inodes(request.inode_shard, reports->held_inodes);
+  for (std::vector<InodeId>* held : {&reports->held_inodes, &reports->held_directories}) {
+    std::ranges::sort(*held);
+    held->erase(std::ranges::unique(*held).begin(), held->end());
+  }
   // A deposed leader would not know the sessions that its successor has created.
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
   co_return reports;

@@ -75,6 +75,7 @@ class SessionRegistry {
     ReportRound reported_round;
     // Sorted.
     std::vector<InodeId> held_inodes;
+    std::vector<InodeId> held_directories;
     bool is_ending = false;
     // In this term.
     bool has_contacted_leader = false;

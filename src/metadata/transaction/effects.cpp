@@ -12,16 +12,18 @@
 namespace reelfs::metadata {
 namespace {
 
-void set_modification_time(PartitionCounters& counters, std::optional<WallTime> time,
-                           WallTime now) {
-  counters.update_time = std::max(now, counters.update_time + Duration(1));
-  counters.modification_time = time.value_or(counters.update_time);
+// The new change_counter fails a concurrent transaction that copies the counters to the home shard.
+void override_partition_time(PartitionCounters& counters) {
+  counters.is_time_overridden = true;
+  ++counters.change_counter;
 }
 
 class EffectWriter {
  public:
   EffectWriter(ShardLeader& leader, storage::View& view, WallTime now)
-      : leader_(leader), view_(view), now_(now) {}
+      : leader_(leader),
+        view_(view),
+        context_{now, leader.get_router().get_map().feature_version} {}
 
   // Any read can restart the step, so the effects change only rows until this is called.
   Status finish_effects() {
@@ -43,7 +45,7 @@ class EffectWriter {
       if (old_target) counters.subtract_entry(*old_target);
       if (effect.target) counters.add_entry(*effect.target);
       ++counters.change_counter;
-      set_modification_time(counters, std::nullopt, now_);
+      set_modification_time(directory, counters, std::nullopt);
       changed_entries_.emplace_back(&effect.entry, counters.entry_count);
     });
     if (leader_.get_shard_id() != get_home_shard(directory)) set_idle(directory, false);
@@ -90,6 +92,14 @@ class EffectWriter {
   void operator()(const SetPartitionPermissions& effect) {
     update_row<PartitionRow>(make_partition_key(effect.directory),
                              [&](PartitionRow& row) { row.permissions = effect.permissions; });
+    if (!effect.overrides_time) return;
+    update_row<PartitionCounters>(make_counters_key(effect.directory), override_partition_time);
+    if (leader_.get_shard_id() != get_home_shard(effect.directory)) return;
+    update_row<LayoutRow>(make_layout_key(effect.directory), [](LayoutRow& layout) {
+      for (LayoutEntry& entry : layout) {
+        if (entry.idle_counters) override_partition_time(*entry.idle_counters);
+      }
+    });
   }
 
   void operator()(const SetDirectoryAttributes& effect) {
@@ -99,7 +109,8 @@ class EffectWriter {
     });
     if (!effect.modification_time) return;
     update_row<PartitionCounters>(make_counters_key(effect.directory), [&](auto& counters) {
-      set_modification_time(counters, effect.modification_time, now_);
+      set_modification_time(effect.directory, counters,
+                            effect.uses_commit_time ? std::nullopt : effect.modification_time);
     });
   }
 
@@ -225,9 +236,23 @@ class EffectWriter {
   template <typename Function>
   void update_inode(InodeId inode, Function update) {
     update_row<InodeRow>(make_inode_key(inode), [&](InodeRow& row) {
-      record_inode_change(row, now_);
+      record_inode_change(row, context_);
       update(row);
     });
+  }
+
+  void set_modification_time(InodeId directory, PartitionCounters& counters,
+                             std::optional<FileTime> explicit_time) const {
+    std::optional<InodeRow> row;
+    if (leader_.get_shard_id() == get_home_shard(directory)) {
+      row = view_.get_row<InodeRow>(make_inode_key(directory));
+    }
+    if (row) counters.update_time = std::max(counters.update_time, row->change_time);
+    counters.update_time = std::max(context_.now, counters.update_time + Duration(1));
+    counters.modification_time = explicit_time.value_or(counters.update_time);
+    counters.is_time_overridden = false;
+    const bool is_split = !row || row->layout_version != LayoutVersion();
+    if (is_split && context_.feature_version >= kFeatureVersion2) ++counters.time_increment;
   }
 
   void set_idle(InodeId directory, bool is_idle) {
@@ -244,7 +269,7 @@ class EffectWriter {
 
   ShardLeader& leader_;
   storage::View& view_;
-  WallTime now_;
+  ChangeContext context_;
   Status status_;
   // With the entry count of the partition after each change.
   absl::InlinedVector<std::pair<const HashedName*, uint64_t>, 2> changed_entries_;

@@ -95,12 +95,16 @@ struct RemovePartition {
 struct SetPartitionPermissions {
   InodeId directory;
   Permissions permissions;
+  // Also sets PartitionCounters::is_time_overridden.
+  bool overrides_time = false;
 };
 struct SetDirectoryAttributes {
   InodeId directory;
   Permissions permissions;
-  std::optional<WallTime> access_time;
-  std::optional<WallTime> modification_time;
+  std::optional<FileTime> access_time;
+  std::optional<FileTime> modification_time;
+  // Ignores the value of modification_time, and advances the time as the change of an entry does.
+  bool uses_commit_time = false;
 };
 struct MarkPartitionIdle {
   InodeId directory;

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/codec.h"
 #include "fuse/daemon.h"
 #include "fuse/group_reader.h"
 
@@ -17,11 +18,25 @@ TEST(ConversionsTest, TimeBeforeEpochHasPositiveNanoseconds) {
   EXPECT_EQ(converted.st_mtim.tv_nsec, 500'000'000);
 }
 
-TEST(ConversionsTest, TimeBeyondRangeIsClamped) {
-  struct stat values = {};
-  values.st_mtim = {.tv_sec = std::numeric_limits<time_t>::max(), .tv_nsec = 999'999'999};
-  const SetAttributesRequest changes = convert_to_changes(values, FUSE_SET_ATTR_MTIME);
-  EXPECT_GT(changes.modification_time.value_or(TimeUpdate()).time, WallTime::max() - 2s);
+TEST(ConversionsTest, EveryTimeSurvivesEncoding) {
+  for (const time_t seconds : {std::numeric_limits<time_t>::min(), time_t{-1}, time_t{1} << 34,
+                               std::numeric_limits<time_t>::max()}) {
+    struct stat values = {};
+    values.st_mtim = {.tv_sec = seconds, .tv_nsec = 999'999'999};
+    const auto changes = decode_value<SetAttributesRequest>(
+        encode_value(convert_to_changes(values, FUSE_SET_ATTR_MTIME)));
+    const FileTime time = changes.value().modification_time.value().time.value();
+    const struct stat converted = convert_to_stat({.modification_time = time});
+    EXPECT_EQ(converted.st_mtim.tv_sec, seconds);
+    EXPECT_EQ(converted.st_mtim.tv_nsec, 999'999'999);
+  }
+}
+
+TEST(ConversionsTest, FileTimeHasTheEncodingOfWallTimeWithinItsRange) {
+  for (const WallTime time : {WallTime::min(), WallTime(-5s), WallTime(), WallTime::max()}) {
+    EXPECT_EQ(encode_value(FileTime(time)), encode_value(time));
+  }
+  EXPECT_FALSE(decode_value<FileTime>(std::string(18, '\xff') + '\x04'));
 }
 
 TEST(ConversionsTest, LockRangesSurviveRoundTrip) {

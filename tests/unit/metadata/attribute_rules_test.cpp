@@ -10,7 +10,7 @@ class AttributeRulesTest : public testing::Test {
   // Returns the errno, or 0.
   int apply_changes(const Credentials& credentials, SetAttributesRequest request) {
     request.credentials = credentials;
-    const Status status = apply_attribute_changes(request, now_, row_);
+    const Status status = apply_attribute_changes(request, {now_}, row_);
     return status ? 0 : convert_to_errno(status.error().code);
   }
 

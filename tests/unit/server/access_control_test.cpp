@@ -12,7 +12,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       318, 319,                                // Conditional deletions
       320, 321, 322, 323, 324,                 // Content
       330, 331,                                // Locks
-      340, 341, 342, 343,                      // Sessions
+      340, 341, 342, 343, 344,                 // Sessions
       350, 351, 352};                          // Leases
   std::set<uint16_t> administrator_methods = client_methods;
   administrator_methods.insert(
