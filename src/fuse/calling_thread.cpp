@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <functional>
 #include <optional>
 
 #include "runtime/wait_list.h"
@@ -20,6 +21,7 @@ constexpr Duration kProgressCpuTime = 1ms;
 constexpr Duration kProgressPollInterval = 200us;
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
+  if (!is_thread_visible(thread_id)) return {};
   return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
 }
 
@@ -41,7 +43,44 @@ std::optional<Duration> read_runnable_cpu_time(pid_t thread_id) {
   return std::chrono::nanoseconds(nanosecond_count);
 }
 
+uint64_t read_signal_set(pid_t thread_id, std::string_view line_prefix) {
+  return std::strtoull(read_status_field(thread_id, line_prefix).c_str(), nullptr, 16);
+}
+
+constexpr uint64_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  uint64_t signals = 0;
+  for (const int number : signal_numbers) signals |= uint64_t{1} << (number - 1);
+  return signals;
+}
+
+// A fatal signal makes SIGKILL pending in every thread, until the thread begins its exit. While it
+// then closes its files, it has no address space, and only the original signal is pending.
+bool is_thread_killed(pid_t thread_id) {
+  if ((read_signal_set(thread_id, "SigPnd:") & make_signal_set({SIGKILL})) != 0) return true;
+  uint64_t signals =
+      read_signal_set(thread_id, "ShdPnd:") &
+      ~make_signal_set({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
+  for (const std::string_view line_prefix : {"SigBlk:", "SigIgn:", "SigCgt:"}) {
+    if (signals != 0) signals &= ~read_signal_set(thread_id, line_prefix);
+  }
+  return signals != 0 && read_status_field(thread_id, "VmSize:").empty();
+}
+
+// The line has the daemon's id in each namespace, from that of /proc down to its own.
+bool is_proc_of_own_namespace() {
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("NSpid:")) return line == fmt::format("NSpid:\t{}", getpid());
+  }
+  return status.is_open();
+}
+
 }  // namespace
+
+bool is_thread_visible(pid_t thread_id) {
+  static const bool kIsProcUsable = is_proc_of_own_namespace();
+  return thread_id > 0 && kIsProcUsable;
+}
 
 Task<std::string> read_system_call(pid_t thread_id) {
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
@@ -55,25 +94,29 @@ Task<std::string> read_system_call(pid_t thread_id) {
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
 
-// The kernel makes SIGKILL pending in every thread of such a process.
-bool is_thread_killed(pid_t thread_id) {
-  const uint64_t pending_signals =
-      std::strtoull(read_status_field(thread_id, "SigPnd:").c_str(), nullptr, 16);
-  return (pending_signals & (uint64_t{1} << (SIGKILL - 1))) != 0;
+Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids) {
+  return run_blocking(pool, [thread_ids = std::move(thread_ids)]() mutable {
+    std::erase_if(thread_ids, std::not_fn(is_thread_killed));
+    return thread_ids;
+  });
 }
 
-Task<> wait_for_thread_progress(std::vector<pid_t> thread_ids) {
+Task<> wait_for_thread_progress(WorkerPool& pool, std::vector<pid_t> thread_ids) {
   absl::flat_hash_map<pid_t, Duration> start_cpu_times;
-  const auto has_progressed = [&](pid_t thread_id) {
-    const std::optional<Duration> cpu_time = read_runnable_cpu_time(thread_id);
-    if (!cpu_time) return true;
-    const Duration start_time = start_cpu_times.try_emplace(thread_id, *cpu_time).first->second;
-    return *cpu_time - start_time >= kProgressCpuTime;
-  };
-  while (true) {
-    std::erase_if(thread_ids, has_progressed);
-    if (thread_ids.empty()) co_return;
-    co_await sleep_for(kProgressPollInterval);
+  while (!thread_ids.empty()) {
+    const auto read_cpu_times = [thread_ids] {
+      absl::flat_hash_map<pid_t, std::optional<Duration>> times;
+      for (const pid_t thread_id : thread_ids) times[thread_id] = read_runnable_cpu_time(thread_id);
+      return times;
+    };
+    const auto cpu_times = co_await run_blocking(pool, read_cpu_times);
+    std::erase_if(thread_ids, [&](pid_t thread_id) {
+      const std::optional<Duration> cpu_time = cpu_times.at(thread_id);
+      if (!cpu_time) return true;
+      const Duration start_time = start_cpu_times.try_emplace(thread_id, *cpu_time).first->second;
+      return *cpu_time - start_time >= kProgressCpuTime;
+    });
+    if (!thread_ids.empty()) co_await sleep_for(kProgressPollInterval);
   }
 }
 

@@ -1,4 +1,8 @@
 // What a FUSE request does not say about its caller.
+//
+// A read of /proc/<id>/status takes a reference to the thread's address space. If the thread exits
+// meanwhile, the reader unmaps its files, and waits for this mount to write them back. The event
+// loop may therefore read that file only for a thread that waits for a reply.
 #pragma once
 
 #include <sys/types.h>
@@ -7,8 +11,13 @@
 #include <vector>
 
 #include "runtime/task.h"
+#include "runtime/worker_pool.h"
 
 namespace reelfs::fuse {
+
+// False for a thread outside the daemon's PID namespace, whose id is 0, and for every thread if
+// /proc belongs to another namespace.
+[[nodiscard]] bool is_thread_visible(pid_t thread_id);
 
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.
@@ -17,11 +26,11 @@ Task<std::string> read_system_call(pid_t thread_id);
 // True if the thread belongs to the daemon.
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
 
-// True if a signal is terminating the thread's process.
-[[nodiscard]] bool is_thread_killed(pid_t thread_id);
+// Returns the threads whose process a signal is terminating.
+Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids);
 
 // Waits until each thread has been seen blocked, or has used some CPU time. It has then left any
 // short section of the kernel in which it was preempted.
-Task<> wait_for_thread_progress(std::vector<pid_t> thread_ids);
+Task<> wait_for_thread_progress(WorkerPool& pool, std::vector<pid_t> thread_ids);
 
 }  // namespace reelfs::fuse

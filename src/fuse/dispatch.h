@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "fuse/kernel_request.h"
 #include "fuse/request.h"
 
 namespace reelfs::fuse {
@@ -25,18 +26,23 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   Request request(state, handle);
   if (state.is_stopping) co_return;
   state.lookups.record_request(state.kernel.get_request());
-  const std::optional<pid_t> caller = find_cancellable_caller(state.kernel.get_request());
-  Result<std::shared_ptr<client::Session>> session = state.sessions.find_live_session();
-  if (!*session) session = co_await state.sessions.obtain_session();
-  if (!session) {
-    fuse_reply_err(request.take_handle(), EIO);
-    co_return;
+  state.invisible_renames.record_request(state.kernel.get_request());
+  const uint32_t opcode = parse_request_header(state.kernel.get_request()).opcode;
+  const KillAction kill_action = choose_kill_action(state.kernel.get_request());
+  Status status;
+  // These use only the session of their handle.
+  if (opcode != FUSE_FLUSH && opcode != FUSE_RELEASE) {
+    if (auto session = state.sessions.find_live_session()) request.set_session(std::move(session));
+    if (!request.get_session() || !request.is_caller_visible()) {
+      status = co_await state.killed_callers.watch_operation(request, kill_action,
+                                                             request.prepare_operation());
+    }
   }
-  request.set_session(std::move(*session));
-  const Status status = co_await state.killed_callers.watch_operation(
-      caller, operation(request, std::move(arguments)...));
-  if (request.is_answered()) co_return;
-  fuse_reply_err(request.take_handle(), status ? 0 : convert_to_errno(status.error().code));
+  if (status) {
+    status = co_await state.killed_callers.watch_operation(
+        request, kill_action, operation(request, std::move(arguments)...));
+  }
+  if (!request.is_answered()) request.reply_with_status(opcode, status);
 }
 
 // Starts `operation(request, arguments...)`. libfuse's pointers are valid only during its callback,

@@ -34,7 +34,7 @@ Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size)
 Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset) {
   co_await state.kernel.invalidate_pages(id, offset);
   if (KernelNode* node = state.nodes.find_node(id)) {
-    co_await wait_for_thread_progress(node->file_size.list_live_readers());
+    co_await wait_for_thread_progress(state.inspection_pool, node->file_size.list_live_readers());
   }
 }
 

@@ -5,6 +5,8 @@
 
 #include <charconv>
 
+#include "fuse/calling_thread.h"
+
 namespace reelfs::fuse {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr size_t kStatusBufferSize = size_t{16} << 10;
 }  // namespace
 
 std::vector<GroupId> GroupReader::read_groups(pid_t thread_id) {
-  if (thread_id <= 0) return {};
+  if (!is_thread_visible(thread_id)) return {};
   StatusFile& file = status_files_[thread_id % kCachedDescriptorCount];
   std::array<char, kStatusBufferSize> buffer;
   const auto read_status = [&] {

@@ -11,10 +11,26 @@
 
 #include "base/result.h"
 #include "runtime/task_scope.h"
+#include "runtime/worker_pool.h"
 
 namespace reelfs::fuse {
 
-// Cancels the operations of threads that have received a fatal signal. It polls for that signal,
+class Request;
+
+// What happens to an operation when its caller is killed. No program sees the reply.
+enum class KillAction : uint8_t {
+  // No thread waits for the reply.
+  kNone,
+  // A change may or may not have taken effect; see client::CancelledMutations.
+  kCancel,
+  // The request is answered, and the operation continues.
+  kDetach,
+};
+
+// `request` is in the kernel's format.
+[[nodiscard]] KillAction choose_kill_action(const char* request);
+
+// Ends the requests of threads that have received a fatal signal. It polls for that signal,
 // because the kernel sends INTERRUPT only once per request, and also for a signal with a handler.
 class KilledCallerMonitor {
  public:
@@ -35,34 +51,34 @@ class KilledCallerMonitor {
    private:
     friend class KilledCallerMonitor;
 
-    WatchedOperation(KilledCallerMonitor& monitor, std::optional<pid_t> thread_id,
+    WatchedOperation(KilledCallerMonitor& monitor, Request& request, KillAction action,
                      Task<Status> task)
-        : thread_id_(thread_id.value_or(0)), task_(std::move(task)) {
-      if (thread_id) monitor.operations_.push_back(*this);
+        : request_(request), action_(action), task_(std::move(task)) {
+      if (action != KillAction::kNone) monitor.operations_.push_back(*this);
     }
 
-    pid_t thread_id_;
+    Request& request_;
+    KillAction action_;
     bool was_pending_at_last_poll_ = false;
     std::optional<Task<Status>> task_;
     std::coroutine_handle<> continuation_;
   };
 
-  KilledCallerMonitor() { scope_.spawn_task(cancel_killed_operations()); }
+  explicit KilledCallerMonitor(WorkerPool& inspection_pool) {
+    scope_.spawn_task(poll_callers(inspection_pool));
+  }
 
-  // The result must be awaited at once. Without a `thread_id`, `task` is never cancelled.
-  WatchedOperation watch_operation(std::optional<pid_t> thread_id, Task<Status> task) {
-    return {*this, thread_id, std::move(task)};
+  // The result must be awaited at once.
+  WatchedOperation watch_operation(Request& request, KillAction action, Task<Status> task) {
+    return {*this, request, action, std::move(task)};
   }
 
  private:
-  Task<> cancel_killed_operations();
+  Task<> poll_callers(WorkerPool& inspection_pool);
+  void end_requests(pid_t thread_id);
 
   boost::intrusive::list<WatchedOperation, boost::intrusive::constant_time_size<false>> operations_;
   TaskScope scope_;
 };
-
-// Returns the calling thread if the kernel's `request` may be cancelled. A change may not: it could
-// take effect after its process has exited, and after the changes of that process's successor.
-[[nodiscard]] std::optional<pid_t> find_cancellable_caller(const char* request);
 
 }  // namespace reelfs::fuse

@@ -9,6 +9,7 @@
 #include "fuse/background_requests.h"
 #include "fuse/calling_thread.h"
 #include "fuse/group_reader.h"
+#include "fuse/invisible_rename_guard.h"
 #include "fuse/kernel_connection.h"
 #include "fuse/killed_callers.h"
 #include "fuse/lookup_history.h"
@@ -61,11 +62,14 @@ class HandleTable {
 
 // Everything that the operations of one mount share. It belongs to one event loop.
 struct MountState {
+  static constexpr size_t kInspectionThreadCount = 2;
+
   MountState(MountOptions mount_options, Process& process)
       : options(std::move(mount_options)),
         client(process.get_network(), options.client),
         sessions(client),
-        kernel(*this, process) {
+        kernel(*this, process),
+        inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
     client.get_proofs().enable_eviction(
         [this](InodeId inode) { return nodes.find_file(inode).has_value(); });
   }
@@ -82,7 +86,11 @@ struct MountState {
   absl::btree_map<std::pair<KernelNodeId, HandleId>, std::shared_ptr<SessionFile>> writable_handles;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
-  KilledCallerMonitor killed_callers;
+  InvisibleRenameGuard invisible_renames;
+  // Reads /proc; see calling_thread.h.
+  WorkerPool& inspection_pool;
+  KilledCallerMonitor killed_callers{inspection_pool};
+  bool has_reported_invisible_caller = false;
   // New requests are refused.
   bool is_stopping = false;
   TaskScope requests;

@@ -26,6 +26,7 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
 // The permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   client::Session& session = *request.get_session();
+  const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   auto reply =
       session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name));
   if (!reply) {
@@ -34,8 +35,10 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   }
   Result<Attributes>& attributes = *reply;
   if (attributes) {
-    if (co_await request.get_state().lookups.record_lookup(request.get_thread_id(), name,
-                                                           *attributes)) {
+    MountState& state = request.get_state();
+    if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes) ||
+        (!request.is_caller_visible() &&
+         co_await state.invisible_renames.record_lookup(request, name, *attributes, start_time))) {
       request.reply_with_alias(name, *attributes);
       co_return Status();
     }

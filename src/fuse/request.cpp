@@ -1,6 +1,10 @@
 #include "fuse/request.h"
 
+#include <spdlog/spdlog.h>
+
 #include "fuse/conversions.h"
+#include "fuse/group_inference.h"
+#include "fuse/kernel_request.h"
 
 namespace reelfs::fuse {
 Request::~Request() {
@@ -12,6 +16,39 @@ void Request::set_session(std::shared_ptr<client::Session> session) {
   start_observation_ = {session_->get_id(), session_->get_round_count()};
 }
 
+Task<Status> Request::prepare_operation() {
+  const fuse_in_header header = parse_request_header(state_.kernel.get_request());
+  const PassedChecks checks = list_passed_checks(state_.kernel.get_request());
+  if (!session_) {
+    auto session = co_await state_.sessions.obtain_session();
+    if (!session) co_return make_error(ErrorCode::kSessionExpired);
+    set_session(std::move(*session));
+  }
+  if (is_caller_visible() || checks.nodes.empty()) co_return Status();
+  if (!std::exchange(state_.has_reported_invisible_caller, true)) {
+    spdlog::warn(
+        "a caller of {} is not visible in this daemon's /proc, so no signal ends its calls during "
+        "an "
+        "outage; to avoid that, start the daemon in the PID namespace of its callers or in an "
+        "ancestor (docker run --pid=host), with the /proc of that namespace",
+        state_.options.mount_point);
+  }
+  if (header.opcode == FUSE_OPEN) {
+    CO_RETURN_IF_ERROR(
+        co_await InvisibleRenameGuard::refuse_alias(*this, KernelNodeId(header.nodeid)));
+  }
+  CO_ASSIGN_OR_RETURN(inferred_groups_, co_await infer_groups(*this, checks));
+  co_return Status();
+}
+
+void Request::reply_with_status(uint32_t opcode, const Status& status) {
+  int error_number = status ? 0 : convert_to_errno(status.error().code);
+  // After any other error of a lookup, older kernels drop the entry and detach the mounts below it.
+  if (opcode == FUSE_LOOKUP && (has_error(status, ErrorCode::kInterrupted) || !session_))
+    error_number = ENOMEM;
+  fuse_reply_err(take_handle(), error_number);
+}
+
 Credentials Request::get_primary_credentials() const {
   const fuse_ctx& caller = *fuse_req_ctx(handle_);
   return {UserId(caller.uid), GroupId(caller.gid)};
@@ -21,7 +58,8 @@ Credentials Request::read_credentials() const {
   Credentials credentials = get_primary_credentials();
   // No check of root depends on its groups.
   if (credentials.user != kRootUser) {
-    credentials.supplementary_groups = state_.groups.read_groups(get_thread_id());
+    credentials.supplementary_groups =
+        is_caller_visible() ? state_.groups.read_groups(get_thread_id()) : inferred_groups_;
   }
   return credentials;
 }

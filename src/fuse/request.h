@@ -23,11 +23,16 @@ class Request {
   // The session that was live when the operation started.
   [[nodiscard]] const std::shared_ptr<client::Session>& get_session() const { return session_; }
   void set_session(std::shared_ptr<client::Session> session);
+  // Obtains the session if there is none, and the groups of a caller that is not visible. It must
+  // be started during the request's dispatch.
+  Task<Status> prepare_operation();
+  void reply_with_status(uint32_t opcode, const Status& status);
 
   // Omits the supplementary groups, whose reading costs more than a cached lookup.
   [[nodiscard]] Credentials get_primary_credentials() const;
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
+  [[nodiscard]] bool is_caller_visible() const { return is_thread_visible(get_thread_id()); }
   [[nodiscard]] InodeId get_inode(KernelNodeId node) const {
     return state_.nodes.get_node(node).inode;
   }
@@ -65,6 +70,7 @@ class Request {
   BackgroundRequests::Registration registration_{state_.background_requests};
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
+  std::vector<GroupId> inferred_groups_;
 };
 
 // A removed directory is empty, so an operation on one of its names gives ENOENT, as it does in a

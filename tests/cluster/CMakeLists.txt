@@ -12,6 +12,10 @@ target_link_options(client_load PRIVATE -fno-sanitize=all)
 set_target_properties(client_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_dependencies(cluster_test client_load)
 
+add_library(wrong_clock MODULE preload/wrong_clock.cpp)
+add_dependencies(cluster_test wrong_clock)
+target_compile_definitions(cluster_test PRIVATE WRONG_CLOCK_LIBRARY="$<TARGET_FILE:wrong_clock>")
+
 # Histories of real clients under faults. The second test shows that the check can fail.
 if(NOT REELFS_SANITIZERS)
   set(check_promises ${CMAKE_SOURCE_DIR}/scripts/check-promises --nodes 3)

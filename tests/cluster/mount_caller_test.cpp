@@ -1,0 +1,214 @@
+// Callers that are killed, that exit, or that are outside the daemon's PID namespace.
+#include <grp.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <atomic>
+#include <barrier>
+#include <future>
+#include <numeric>
+
+#include "cluster/guest_mount_fixture.h"
+#include "cluster/mount_semantics_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+// Needs the functions stop_servers and continue_servers. Each job has its own directory, because
+// the kernel's wait for a directory's lock cannot be interrupted.
+constexpr char kKillJobsScript[] = R"sh(
+  mkdir a/{create,rename,unlink,truncate,append,close,lock,survivor}
+  for name in rename unlink truncate append close lock; do echo old >a/$name/frame; done
+  jobs=()
+  start_job() {
+    bash -c "cd a/$1; $2; touch $PWD/$1-is-ready
+      until test -e $PWD/is-stopped; do read -rt 0.1 <> <(:); done; $3" &
+    jobs+=($!)
+    until test -e $1-is-ready; do sleep 0.05; done
+  }
+  start_job create : ': >frame'
+  start_job rename : 'exec mv frame final'
+  start_job unlink : 'exec unlink frame'
+  start_job truncate : ': >frame'
+  start_job append 'exec 3>>frame' 'echo killed >&3'
+  start_job close 'exec 3<>frame' 'echo new >&3; while :; do :; done'
+  start_job lock 'exec 3<frame; flock -s 3' 'exec flock 3'
+  killed_jobs=("${jobs[@]}")
+  start_job survivor 'trap : USR1; exec 3>>frame' 'echo once >&3'
+  stop_servers
+  trap continue_servers EXIT
+  touch is-stopped
+  sleep 1
+  kill -USR1 $!
+  kill -KILL "${killed_jobs[@]}"
+  for job in "${killed_jobs[@]}"; do timeout 30 tail --pid=$job -s 0.1 -f /dev/null; done
+  continue_servers
+  wait $!
+  test "$(<b/survivor/frame)" = once
+  for name in create rename unlink truncate append; do echo successor >a/$name/frame; done
+  flock b/lock/frame true
+  for name in create rename unlink truncate append; do test "$(<b/$name/frame)" = successor; done
+)sh";
+
+TEST_F(MountSemanticsTest, SigkillEndsChangesThatWaitForAQuorum) {
+  EXPECT_TRUE(
+      run_script(fmt::format("stop_servers() {{ kill -STOP {0} {1}; }}\n"
+                             "continue_servers() {{ kill -CONT {0} {1}; }}\n{2}",
+                             get_node(1).pid, get_node(2).pid, kKillJobsScript)));
+  EXPECT_TRUE(run_fsck());
+}
+
+TEST_F(GuestMountTest, SigkillEndsChangesThatWaitForTheNetwork) {
+  EXPECT_TRUE(run_in_guest(std::string(R"sh(
+    stop_servers() { ip route add blackhole 10.0.2.2; }
+    continue_servers() { ip route flush type blackhole; }
+    set +x
+  )sh") + kKillJobsScript));
+}
+
+// The daemon inspects each job while the log grows, and the job's exit writes its mapping back.
+TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
+  const FileDescriptor appended_log = open_file("b/log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor log = open_file("a/log", O_RDONLY);
+  const FileDescriptor state = open_file("a/state");
+  ASSERT_EQ(ftruncate(state.get_value(), 1), 0);
+  // Many groups make the status file slow to read.
+  std::vector<gid_t> groups(20'000);
+  std::iota(groups.begin(), groups.end(), 1'500'000'000);
+  const auto read_log = [&] {
+    std::array<char, 4096> buffer;
+    return read(log.get_value(), buffer.data(), buffer.size()) >= 0;
+  };
+  const auto run_job = [&](Duration compute_time) {
+    void* mapping = mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, state.get_value(), 0);
+    ++*static_cast<char*>(mapping);
+    if (setgroups(groups.size(), groups.data()) != 0 || !read_log()) _exit(EXIT_FAILURE);
+    const auto end_time = std::chrono::steady_clock::now() + compute_time;
+    while (std::chrono::steady_clock::now() < end_time) {
+    }
+    _exit(EXIT_SUCCESS);
+  };
+  std::atomic<bool> is_finished = false;
+  const auto appender = std::async(std::launch::async, [&] {
+    while (!is_finished && write(appended_log.get_value(), "line\n", 5) > 0) {
+    }
+  });
+  const auto follower = std::async(std::launch::async, [&] {
+    while (!is_finished && read_log()) usleep(200);
+  });
+  std::atomic<int> job_count = 0;
+  auto jobs = std::async(std::launch::async, [&] {
+    int status = 0;
+    for (; status == 0 && !is_finished; ++job_count) {
+      const pid_t job = fork();
+      if (job == 0) run_job(job_count % 100 * 20us);
+      waitpid(job, &status, 0);
+    }
+    return status;
+  });
+  jobs.wait_for(8s);
+  is_finished = true;
+  if (jobs.wait_for(30s) != std::future_status::ready) {
+    ADD_FAILURE() << "the mount is deadlocked after " << job_count << " jobs";
+    umount2(get_path("a").c_str(), MNT_FORCE);
+  }
+  EXPECT_EQ(jobs.get(), 0);
+}
+
+// The parameter is an option of unshare.
+class PidNamespaceTest : public ClusterFixture, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(start_cluster(1));
+    ASSERT_TRUE(run_script(fmt::format(R"sh(
+      mkdir mounts
+      chmod 755 .
+      mount -t tmpfs -o mode=755 --make-shared tmpfs mounts
+      for name in a b; do
+        mkdir mounts/$name
+        setsid unshare --pid --fork {} \
+          reelfs mount --config cluster/client.toml --foreground mounts/$name &>$name.log &
+        until mountpoint -q mounts/$name; do kill -0 $!; sleep 0.05; done
+      done
+    )sh",
+                                       GetParam())));
+  }
+  void TearDown() override {
+    EXPECT_TRUE(run_script("umount mounts/a mounts/b; umount -l mounts"));
+    ClusterFixture::TearDown();
+  }
+};
+
+TEST_P(PidNamespaceTest, SupplementaryGroupsApply) {
+  EXPECT_TRUE(run_script(R"sh(
+    cd mounts/a
+    chmod 755 .
+    mkdir -m 770 show show/shot final
+    echo plate | tee show/plate excluded >secret
+    chgrp 2001 show show/plate excluded
+    chgrp 2002 show/shot
+    chgrp 2003 final
+    chgrp 2009 secret
+    chmod 660 show/plate secret
+    chmod 604 excluded
+    setpriv --reuid 1000 --regid 1000 --groups 2001,2002,2003 bash -euxc '
+      ls -l show
+      echo more >>show/plate
+      cat show/plate
+      touch show/plate
+      setfattr -n user.take -v 2 show/plate
+      getfattr -d show/plate
+      echo frame >show/frame
+      chgrp 2002 show/frame
+      chmod 2750 show/frame
+      test "$(stat -c %a.%g show/frame)" = 2750.2002
+      ln show/frame final/link
+      mv show/shot show/frame final
+      rm -r final/*
+      if cat secret || cat excluded || chgrp 2009 show/plate; then exit 1; fi'
+    setpriv --reuid 1000 --regid 1000 --clear-groups bash -euxc '
+      cat excluded
+      if ls show || cat show/plate || touch final/frame; then exit 1; fi'
+    test "$(grep -c -- --pid=host ../../a.log)" = 1
+  )sh"));
+}
+
+TEST_P(PidNamespaceTest, OneOfTwoEqualRenamesSucceeds) {
+  constexpr int kRenameCount = 600;
+  ASSERT_TRUE(run_script("cd mounts/a; touch {0..399}; mkdir {400..599}"));
+  std::barrier start(2);
+  const auto claim_entries = [&](const std::string& mount) {
+    int success_count = 0;
+    for (int index = 0; index < kRenameCount; ++index) {
+      const std::string source = get_path(fmt::format("mounts/{}/{}", mount, index));
+      start.arrive_and_wait();
+      if (mount == "b") usleep(index % 40 * 50);
+      if (rename(source.c_str(), (source + "-claimed").c_str()) == 0) ++success_count;
+    }
+    return success_count;
+  };
+  auto other_count = std::async(std::launch::async, claim_entries, "b");
+  const int own_count = claim_entries("a");
+  EXPECT_EQ(own_count + other_count.get(), kRenameCount);
+  // Both descriptors must share one page cache.
+  EXPECT_TRUE(run_script(R"sh(
+    cd mounts
+    echo old >a/temporary
+    exec 3<>a/temporary
+    mv b/temporary b/final
+    exec 4<a/final
+    read -rn 1 _ <&4
+    echo new >&3
+    cat <&4
+  )sh",
+                         "ew\n"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Proc, PidNamespaceTest,
+                         testing::Values("", "--mount-proc --propagation unchanged"));
+
+}  // namespace
+}  // namespace reelfs::cluster_test
