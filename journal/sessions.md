@@ -75,3 +75,14 @@ One dead client delays all reclaiming until it expires, and so does a home shard
 In simulation seed 138817 (one in 50,000) a client lost its lock after 46 s away. The expiry came 70 s after a period of
 frame loss, not after the client left: every concurrent attempt of one keep-alive had evidently been lost, and an attempt
 waits for 30 s. A keep-alive is now abandoned after 4 s and sent anew (`LostKeepAlivesDoNotDelayTheNextOnes`).
+
+## A create without a reply stopped all reclamation
+
+A create may open an inode whose number its session does not know yet, so the session reported no new round until the reply came. One
+create that waited for an unavailable shard thus kept every unlinked file of the cluster.
+
+Giving up the protection after a timeout would return a descriptor of a reclaimed inode. Naming the create's shard is not possible, because
+the directory may split meanwhile. But an inode records the directory in which it was created. A session now reports the round together with
+the directories of its older creates, and a shard reads its orphans' rows only in a cycle that has such a report.
+
+A session's home shard without a quorum still stops reclamation, since its sessions may hold anything.
