@@ -8,6 +8,8 @@
 namespace reelfs::admin {
 namespace {
 
+constexpr Duration kHighDiskLatency = 100ms;
+
 class Diagnosis {
  public:
   explicit Diagnosis(const ClusterStatus& status) : status_(status), map_(*status.map) {}
@@ -44,11 +46,7 @@ class Diagnosis {
       diagnose_silent_node(node.id, Health::kHealthy);
       return;
     }
-    if (answer->is_disk_stalled) {
-      get_problem(Health::kDegraded,
-                  fmt::format("the disk of {} is stalled", describe_node(node.id)),
-                  "check the disk; to replace it, start the node on an empty data directory");
-    }
+    if (is_disk_faulty(answer->get_disk_condition())) diagnose_faulty_disk(*answer);
     if (controller::is_nearly_full(*answer)) {
       const bool is_full = controller::get_writable_bytes(*answer) == 0;
       get_problem(is_full ? Health::kDegraded : Health::kHealthy,
@@ -83,6 +81,20 @@ class Diagnosis {
         is_full ? Health::kDegraded : Health::kHealthy,
         is_full ? "the cluster is full, and refuses new data" : "the cluster is nearly full",
         std::move(remedy));
+  }
+
+  // A disk is slow only in comparison with the others, so none is if most have a high latency.
+  void examine_disk_latencies() {
+    const auto slow_count = std::ranges::count_if(status_.nodes, [](const auto& node) {
+      return node && std::max(node->disk_report.latencies.read, node->disk_report.latencies.write) >
+                         kHighDiskLatency;
+    });
+    if (2 * slow_count <=
+        std::ranges::count_if(status_.nodes, [](const auto& node) { return node.has_value(); }))
+      return;
+    get_problem(Health::kHealthy,
+                fmt::format("most disks take over {} ms per operation", kHighDiskLatency / 1ms),
+                "reduce the load on the disks, or add nodes with 'reelfs node add'");
   }
 
   void examine_divergent_replica(const server::DivergentReplica& replica) {
@@ -150,6 +162,16 @@ class Diagnosis {
         "'reelfs recover', which can lose acknowledged changes");
   }
 
+  void diagnose_faulty_disk(const controller::NodeStatus& node) {
+    const std::string& cause = node.disk_report.cause;
+    get_problem(Health::kDegraded,
+                fmt::format("the disk of {} is {}{}{}", describe_node(node.node),
+                            get_condition_name(node.get_disk_condition()),
+                            cause.empty() ? "" : ": ", cause),
+                "check the disk; to replace it, wait for 'reelfs node safe-to-stop' and start the "
+                "node on an empty data directory");
+  }
+
   Problem& diagnose_silent_node(NodeId node, Health severity) {
     const bool is_active = map_.nodes[node.value].state == NodeState::kActive;
     return get_problem(
@@ -201,6 +223,7 @@ std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   for (const auto& replica : status.divergent_replicas)
     diagnosis.examine_divergent_replica(replica);
   diagnosis.examine_feature_version();
+  diagnosis.examine_disk_latencies();
   return diagnosis.take_problems();
 }
 

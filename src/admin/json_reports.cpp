@@ -33,6 +33,7 @@ ReportJson convert_node(const NodeInfo& node, const Result<controller::NodeStatu
                {"leader_count",
                 std::ranges::count(answer->replicas, true, &controller::ReplicaStatus::is_serving)},
                {"replica_count", answer->replicas.size()},
+               {"disk_condition", get_condition_name(answer->get_disk_condition())},
                {"total_bytes", answer->disk_usage.total_bytes},
                {"available_bytes", answer->disk_usage.available_bytes},
                {"chunk_bytes", answer->disk_usage.live_bytes},

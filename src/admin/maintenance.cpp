@@ -14,9 +14,13 @@ constexpr Duration kControllerTimeout = 10s;
 constexpr Duration kNewMapPollInterval = 20ms;
 constexpr Duration kRecoveryTimeout = 10s;
 
-bool needs_node_for_majority(const std::vector<NodeId>& members,
+// Requests would wait for a copy on a faulty disk, so it does not count.
+bool needs_node_for_majority(const ClusterStatus& status, const std::vector<NodeId>& members,
                              const std::vector<NodeId>& current_members, NodeId node) {
-  const size_t remaining_count = current_members.size() - std::ranges::count(current_members, node);
+  const size_t remaining_count = std::ranges::count_if(current_members, [&](NodeId member) {
+    const Result<controller::NodeStatus>& answer = status.nodes[member.value];
+    return member != node && answer && !is_disk_faulty(answer->get_disk_condition());
+  });
   return std::ranges::count(members, node) > 0 && 2 * remaining_count <= members.size();
 }
 
@@ -73,18 +77,18 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
   if (status.map->find_node(node) == nullptr)
     return make_error(ErrorCode::kNotFound, "node {} does not exist", node);
   const auto shard_count = std::ranges::count_if(status.shards, [&](const ShardHealth& shard) {
-    return needs_node_for_majority(shard.voters, shard.current_replicas, node);
+    return needs_node_for_majority(status, shard.voters, shard.current_replicas, node);
   });
   const auto group_count =
       std::ranges::count_if(status.chunk_groups, [&](const ChunkGroupHealth& group) {
-        return needs_node_for_majority(status.map->chunk_groups[group.group.value].members,
+        return needs_node_for_majority(status, status.map->chunk_groups[group.group.value].members,
                                        group.complete_copies, node);
       });
   if (shard_count == 0 && group_count == 0) return {};
   return make_error(
       ErrorCode::kUnavailable,
       "without node {}, {} shards and {} chunk groups would lack a majority of current "
-      "copies; see 'reelfs status'",
+      "copies on working disks; see 'reelfs status'",
       node, shard_count, group_count);
 }
 

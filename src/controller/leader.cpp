@@ -50,7 +50,8 @@ Leader::Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& rou
     : leadership_(std::move(leadership)),
       router_(router),
       options_(options),
-      start_time_(get_loop().get_time()) {
+      start_time_(get_loop().get_time()),
+      disks_(get_report_lifetime(options)) {
   tasks_.spawn_task(run_planning());
 }
 
@@ -73,14 +74,18 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   record.status = std::move(status);
   record.report_time = get_loop().get_time();
   silence_detector_.record_report(node, record.report_time);
+  const bool has_disk_changed =
+      disks_.record_report(node, record.status->disk_report, record.report_time);
+  if (has_disk_changed) held_reports_.notify_all();
   if (version >= get_map().version && record.silent_nodes_version == silent_nodes_version_ &&
-      nodes_.size() <= kMaximumHeldReportCount &&
+      !has_disk_changed && nodes_.size() <= kMaximumHeldReportCount &&
       !should_force_path("controller.answer_report_at_once")) {
     co_await held_reports_.wait_for(options_.report_interval);
   }
   nodes_[node.value].silent_nodes_version = silent_nodes_version_;
   if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
-  ReportNodeResponse response{{.usage = usage_}, silent_nodes_};
+  ReportNodeResponse response{
+      {.usage = usage_}, silent_nodes_, disks_.summarize_disks(node, get_loop().get_time())};
   if (version < get_map().version) response.summary.update = get_update(version);
   co_return response;
 }

@@ -73,6 +73,7 @@ class Leader {
   ShardRouter& router_;
   ControllerOptions options_;
   TimePoint start_time_;
+  DiskTable disks_;
   // Committed versions, the newest last.
   std::deque<std::shared_ptr<const ClusterMap>> recent_maps_;
   // The updates to the newest version, by base version.

@@ -30,6 +30,7 @@ struct NodeStatus {
   MapVersion map_version;
   Duration uptime{};
   chunk::ChunkUsage disk_usage;
+  // True for every faulty disk. It is all that a node sends before kFeatureVersion2.
   bool is_disk_stalled = false;
   bool is_low_on_space = false;
   // Ordered by shard.
@@ -45,6 +46,12 @@ struct NodeStatus {
   std::vector<std::string> floating_addresses;
   // See rpc::ClusterClock::get_own_clock_error. From feature version 2.
   Duration clock_error{};
+  DiskReport disk_report;
+
+  [[nodiscard]] DiskCondition get_disk_condition() const {
+    const bool lacks_report = is_disk_stalled && disk_report.condition == DiskCondition::kHealthy;
+    return lacks_report ? DiskCondition::kStalled : disk_report.condition;
+  }
 };
 
 // True if `status` is that of a leader whose committed voters are exactly on `nodes`.

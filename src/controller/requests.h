@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/disk_table.h"
 #include "controller/map_update.h"
 #include "controller/node_status.h"
 #include "controller/request_rates.h"
@@ -24,6 +25,8 @@ struct ReportNodeResponse {
   ClusterSummary summary;
   // See SilentNodeDetector::list_silent_nodes.
   std::vector<NodeId> silent_nodes;
+  // Empty before kFeatureVersion2, because no node reports its disk until then.
+  DiskSummary disks;
 };
 
 struct NodeReport {
@@ -32,8 +35,8 @@ struct NodeReport {
 };
 
 // From a node to the controller shard. The controller answers when it has a map that is newer than
-// status.map_version or a new list of silent nodes, so that both spread without delay, or else
-// after one report interval. In a large cluster it answers at once.
+// status.map_version or a new list of silent nodes or unhealthy disks, so that they spread without
+// delay, or else after one report interval. In a large cluster it answers at once.
 struct ReportNodeRequest {
   static constexpr MethodId kMethod{119};
   using Response = ReportNodeResponse;

@@ -10,7 +10,7 @@
 #include "raft/log/shared_log.h"
 #include "raft/state_machine.h"
 #include "rpc/endpoint.h"
-#include "runtime/disk_condition.h"
+#include "runtime/disk_monitor.h"
 
 namespace reelfs::raft {
 
@@ -32,8 +32,9 @@ struct HostOptions {
   // How many disks of a group may have been rolled back at one time. With five unverified voters, 2
   // requires all of them for an election, and 1 requires four.
   size_t restored_disk_limit = 2;
-  // Of the disk that stores the log and the state machines. See LeadershipPolicy.
-  std::function<DiskCondition()> get_disk_condition = [] { return DiskCondition::kHealthy; };
+  // Of the disk that stores the log and the state machines. See LeadershipPolicy. If it is null,
+  // the disk counts as healthy.
+  const DiskMonitor* disk_monitor = nullptr;
 };
 
 // The time from the first read of each confirmed ReadIndex round to its confirmation.

@@ -18,6 +18,8 @@ constexpr int kPeerLatencyFactor = 4;
 constexpr Duration kMinimumSlowReadLatency = 100ms;
 constexpr Duration kMinimumSlowWriteLatency = 30ms;
 constexpr Duration kMinimumStallTime = 500ms;
+// The fraction of the stall time that counts for has_recent_delay.
+constexpr int kDelayDivisor = 5;
 // The number of consecutive slow windows. It exceeds the delay of the peers' latencies.
 constexpr int kSlowWindowLimit = 4;
 // A window with less total duration is not slow: one preemption of a thread can explain it.
@@ -102,8 +104,12 @@ void DiskMonitor::advance_tick() {
   std::erase_if(operation_counts_, [](const auto& entry) { return entry.second == 0; });
   const Tick oldest_tick = operation_counts_.empty() ? tick_ : operation_counts_.begin()->first;
   const Duration peer_latency = std::max(reads_.peer_latency, writes_.peer_latency);
-  is_stalled_ = static_cast<int64_t>(tick_.value - oldest_tick.value) * kTickInterval >=
-                std::max(kMinimumStallTime, kPeerLatencyFactor * peer_latency);
+  const Duration oldest_age = static_cast<int64_t>(tick_.value - oldest_tick.value) * kTickInterval;
+  const Duration stall_time = std::max(kMinimumStallTime, kPeerLatencyFactor * peer_latency);
+  is_stalled_ = oldest_age >= stall_time;
+  reduce_hold_time(delay_hold_time_, kTickInterval);
+  if (oldest_age >= stall_time / kDelayDivisor) delay_hold_time_ = kLatencyWindow;
+  has_recent_delay_ = delay_hold_time_ > 0s;
   tick_ = tick_.get_next();
   reduce_hold_time(error_hold_time_, kTickInterval);
   reduce_hold_time(stall_hold_time_, kTickInterval);

@@ -42,6 +42,9 @@ class DiskMonitor {
   void advance_tick();
 
   [[nodiscard]] DiskCondition get_condition() const { return condition_; }
+  // True if an operation has just taken a good part of the time that makes a stall. When all disks
+  // become slow together, those that are not stalled yet are no better than the first.
+  [[nodiscard]] bool has_recent_delay() const { return has_recent_delay_; }
   [[nodiscard]] DiskReport get_report() const;
 
  private:
@@ -72,10 +75,12 @@ class DiskMonitor {
   LatencyMeter reads_;
   LatencyMeter writes_;
   bool is_stalled_ = false;
+  Duration delay_hold_time_{};
   Duration stall_hold_time_{};
   Duration error_hold_time_{};
   std::string error_message_;
   bool is_full_ = false;
+  std::atomic<bool> has_recent_delay_ = false;
   std::atomic<DiskCondition> condition_ = DiskCondition::kHealthy;
 };
 

@@ -105,9 +105,6 @@ void Lane::start_metadata_services() {
     tasks_.spawn_task(router_.call_leader(
         kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));
   };
-  const auto get_disk_condition = [&monitor = context_.get_disk_monitor()] {
-    return monitor.get_condition();
-  };
   storage::ReplicaSet& replicas = replicas_.emplace(
       *context_.storage, endpoint_,
       raft::HostOptions{.node = options.node,
@@ -118,7 +115,7 @@ void Lane::start_metadata_services() {
                         .tick_interval = options.tick_interval,
                         .on_silent_peer = report_silent_peer,
                         .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit(),
-                        .get_disk_condition = get_disk_condition});
+                        .disk_monitor = &context_.get_disk_monitor()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {

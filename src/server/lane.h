@@ -34,6 +34,9 @@ class Lane {
   // Returns nullptr if the node does not serve NFS.
   [[nodiscard]] nfs::Server* get_nfs_server() { return nfs_server_ ? &*nfs_server_ : nullptr; }
   void install_map(std::shared_ptr<const ClusterMap> map);
+  void set_unhealthy_disks(UnhealthyDisks disks) {
+    map_holder_.set_unhealthy_disks(std::move(disks));
+  }
   // Returns the lane's part of the node's status: its replicas and counters.
   [[nodiscard]] controller::NodeStatus get_status() const;
   // Returns the lane's part of the node's activity.

@@ -132,7 +132,8 @@ class AssembledNode final : public Node {
     while (true) {
       auto store =
           raft::release_space_for_startup(context_.process.get_data_disk(), context_.options.log)
-              .and_then(context_.options.open_store);
+              .and_then(
+                  [this] { return context_.options.open_store(context_.get_disk_monitor()); });
       if (!has_error(store, ErrorCode::kNoSpace)) co_return store;
       if (get_loop().get_time() >= warning_time) {
         warning_time = get_loop().get_time() + kStartupWarningInterval;

@@ -73,12 +73,13 @@ Task<Result<NodeActivity>> NodeAgent::collect_activity() {
 }
 
 Task<NodeStatus> NodeAgent::collect_status() {
+  const DiskReport disk_report = context_.get_disk_monitor().get_report();
   NodeStatus status{.node = context_.options.node,
                     .disk = context_.storage->get_disk_id(),
                     .map_version = router_.get_map().version,
                     .uptime = get_loop().get_time() - start_time_,
                     .disk_usage = context_.chunk_store->get_usage(),
-                    .is_disk_stalled = is_disk_faulty(context_.get_disk_monitor().get_condition()),
+                    .is_disk_stalled = is_disk_faulty(disk_report.condition),
                     .is_low_on_space = context_.storage->is_low_on_space()};
   for (NodeStatus& part :
        co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.get_status(); })) {
@@ -96,7 +97,9 @@ Task<NodeStatus> NodeAgent::collect_status() {
   if (router_.get_map().feature_version >= kFeatureVersion2) {
     status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
   }
+  status.disk_report = disk_report;
   context_.statistics.set_value(status);
+  if (router_.get_map().feature_version < kFeatureVersion2) status.disk_report = {};
   co_return status;
 }
 
@@ -172,6 +175,7 @@ Task<Result<controller::ClusterSummary>> NodeAgent::call_controller(controller::
   auto response = co_await router_.call_leader(
       kControllerShard, controller::ReportNodeRequest{std::move(report)}, timeout);
   CO_RETURN_IF_ERROR(response);
+  co_await install_disk_summary(std::move(response->disks));
   if (response->silent_nodes != silent_nodes_) {
     silent_nodes_ = std::move(response->silent_nodes);
     co_await call_on_lanes(lanes_, [nodes = silent_nodes_](Lane& lane) {
@@ -180,6 +184,16 @@ Task<Result<controller::ClusterSummary>> NodeAgent::call_controller(controller::
     });
   }
   co_return std::move(response->summary);
+}
+
+Task<> NodeAgent::install_disk_summary(controller::DiskSummary summary) {
+  context_.get_disk_monitor().set_peer_latencies(summary.peer_latencies);
+  if (summary.unhealthy_disks == unhealthy_disks_) co_return;
+  unhealthy_disks_ = std::move(summary.unhealthy_disks);
+  co_await call_on_lanes(lanes_, [disks = unhealthy_disks_](Lane& lane) {
+    lane.set_unhealthy_disks(disks);
+    return true;
+  });
 }
 
 // The controller may be down, or may have moved to nodes that the local map does not name. Asking

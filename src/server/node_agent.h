@@ -32,6 +32,7 @@ class NodeAgent {
   Task<std::optional<ClusterMap>> send_report();
   Task<Result<controller::ClusterSummary>> call_controller(controller::NodeReport report);
   Task<std::optional<ClusterMap>> fetch_map_from_peer();
+  Task<> install_disk_summary(controller::DiskSummary summary);
   Task<> install_map(ClusterMap map);
   Task<> store_map();
   Task<> install_usage(FileSystemUsage usage);
@@ -45,6 +46,7 @@ class NodeAgent {
   // The map that the data directory should have, until it has been stored.
   std::shared_ptr<const ClusterMap> unstored_map_;
   std::vector<NodeId> silent_nodes_;
+  UnhealthyDisks unhealthy_disks_;
   bool needs_whole_map_ = false;
   TaskScope tasks_;
 };

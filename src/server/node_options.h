@@ -28,7 +28,7 @@ struct NodeOptions {
   std::vector<std::string> seed_addresses;
   // Calls storage::open_rocksdb_store, for the subdirectory kStoreDirectory of the data directory,
   // or storage::open_simulated_store.
-  std::function<Result<std::unique_ptr<storage::KeyValueStore>>()> open_store;
+  std::function<Result<std::unique_ptr<storage::KeyValueStore>>(DiskMonitor&)> open_store;
 
   // The node's memory. Pass the same value to open_rocksdb_store.
   size_t cache_bytes = storage::kDefaultCacheBytes;

@@ -13,6 +13,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/monitored_environment.h"
 #include "storage/prefetching_table_factory.h"
 #include "storage/range_deletion_collector.h"
 #include "storage/rocksdb_space_reclaimer.h"
@@ -217,7 +218,7 @@ class RocksDbBlockCache final : public ResizableCache {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> block_cache,
+  RocksDbStore(std::shared_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> block_cache,
                std::shared_ptr<FullDiskListener> listener)
       : database_(std::move(database)),
         block_cache_(std::move(block_cache)),
@@ -275,17 +276,23 @@ class RocksDbStore final : public KeyValueStore {
 }  // namespace
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
-                                                          size_t cache_bytes, size_t table_bytes) {
+                                                          size_t cache_bytes, size_t table_bytes,
+                                                          DiskMonitor* monitor) {
   const CacheSizes sizes = CacheSizes::divide_cache(cache_bytes);
   const rocksdb::BlockBasedTableOptions table = make_table_options(sizes, table_bytes);
   rocksdb::DB* database = nullptr;
   rocksdb::Options options = make_database_options(sizes, table_bytes, table);
   const auto listener = std::make_shared<FullDiskListener>();
   options.listeners.push_back(listener);
+  const std::shared_ptr environment =
+      monitor != nullptr ? create_monitored_environment(*monitor) : nullptr;
+  if (environment) options.env = environment.get();
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
-  return std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database), table.block_cache,
-                                        listener);
+  // The deleter owns the environment, which must outlive the database.
+  std::shared_ptr<rocksdb::DB> shared_database(
+      database, [environment](rocksdb::DB* pointer) { delete pointer; });
+  return std::make_unique<RocksDbStore>(std::move(shared_database), table.block_cache, listener);
 }
 
 }  // namespace reelfs::storage

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/disk_monitor.h"
 #include "storage/cache_sizes.h"
 #include "storage/key_value_store.h"
 
@@ -14,8 +15,10 @@ inline constexpr size_t kDefaultTableBytes = size_t{64} << 20;
 // `cache_bytes` is the node's whole configured memory; see CacheSizes. The write-ahead log is
 // off and closing does not flush, so a clean shutdown and a crash recover in the same way.
 // `table_bytes` is the size of a table file, which also limits memtables and scales the levels.
+// `monitor`, if set, receives the file operations and outlives the store.
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
                                                           size_t cache_bytes = kDefaultCacheBytes,
-                                                          size_t table_bytes = kDefaultTableBytes);
+                                                          size_t table_bytes = kDefaultTableBytes,
+                                                          DiskMonitor* monitor = nullptr);
 
 }  // namespace reelfs::storage

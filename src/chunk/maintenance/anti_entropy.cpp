@@ -2,12 +2,47 @@
 
 #include "chunk/maintenance/group_comparison.h"
 #include "chunk/validation.h"
+#include "runtime/task_scope.h"
 
 namespace reelfs::chunk {
 namespace {
 
+constexpr Duration kFaultyPeerComparisonTimeout = 1s;
+
+std::vector<NodeId> list_nodes_by_disk(const Peers& peers, bool is_faulty) {
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : peers.get_map().nodes) {
+    if (is_disk_faulty(peers.get_disk_condition(node.id)) == is_faulty) nodes.push_back(node.id);
+  }
+  return nodes;
+}
+
 Task<Status> reject_missing_chunks(ChunkList /*chunks*/) {
   co_return make_error(ErrorCode::kNotFound);
+}
+
+Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId> groups,
+                          std::vector<NodeId> ignored_nodes, Future<bool> completion) {
+  co_await comparison.compare_groups(std::move(groups), std::move(ignored_nodes));
+  completion.set_value(true);
+}
+
+// Returns the groups in which a missing chunk was found. A peer whose disk cannot list its chunks
+// in time counts as unreachable; otherwise its node could be neither stopped nor drained.
+Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext& context,
+                                                       std::vector<ChunkGroupId> groups,
+                                                       std::vector<NodeId> ignored_nodes) {
+  std::set<ChunkGroupId> incomplete_groups;
+  GroupComparison comparison(context, [&](ChunkList chunks) {
+    incomplete_groups.insert(chunks.front().group);
+    return reject_missing_chunks(std::move(chunks));
+  });
+  const Future<bool> completion;
+  TaskScope scope;
+  scope.spawn_task(
+      compare_and_notify(comparison, std::move(groups), std::move(ignored_nodes), completion));
+  co_await completion.wait_for(kFaultyPeerComparisonTimeout);
+  co_return incomplete_groups;
 }
 
 }  // namespace
@@ -45,9 +80,17 @@ Task<Status> AntiEntropy::restore_chunks(ChunkList chunks) {
 Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
     FindIncompleteGroupsRequest request) {
   CO_RETURN_IF_ERROR(check_list_length(request.groups.size()));
+  const auto list_ignored_nodes = [&](bool is_faulty) {
+    std::vector<NodeId> nodes = list_nodes_by_disk(context_.peers, is_faulty);
+    nodes.insert(nodes.end(), request.unreachable_nodes.begin(), request.unreachable_nodes.end());
+    return nodes;
+  };
+  std::vector<NodeId> working_nodes = list_ignored_nodes(/*is_faulty=*/false);
   GroupComparison comparison(context_, reject_missing_chunks);
   std::set<ChunkGroupId> groups =
-      co_await comparison.compare_groups(request.groups, std::move(request.unreachable_nodes));
+      co_await comparison.compare_groups(request.groups, list_ignored_nodes(/*is_faulty=*/true));
+  groups.merge(
+      co_await compare_with_faulty_peers(context_, request.groups, std::move(working_nodes)));
   if (!groups.empty()) schedule_round();
   for (const ChunkGroupId group : request.groups) {
     // With a stale map this node has compared itself with the wrong nodes.

@@ -107,11 +107,13 @@ Task<bool> CopyRepairer::repair_suspect(ChunkReference chunk) {
 
 Task<bool> CopyRepairer::verify_replacement() {
   if (!unreadable_replacement_) co_return true;
-  if (co_await context_.store.verify_chunk(*unreadable_replacement_) == CopyState::kCorrupt) {
-    context_.store.get_disk_monitor().record_error(
-        "a chunk is unreadable even after it was written again");
+  DiskMonitor& monitor = context_.store.get_disk_monitor();
+  const CopyState state = co_await context_.store.verify_chunk(*unreadable_replacement_);
+  if (state == CopyState::kCorrupt)
+    monitor.record_error("a chunk is unreadable even after it was written again");
+  // The deletion of the chunk says nothing about the disk.
+  if (state != CopyState::kIntact && monitor.get_condition() == DiskCondition::kFailing)
     co_return false;
-  }
   unreadable_replacement_.reset();
   co_return true;
 }

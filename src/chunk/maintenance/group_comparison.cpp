@@ -11,16 +11,19 @@ namespace reelfs::chunk {
 Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(std::vector<ChunkGroupId> groups,
                                                              std::vector<NodeId> ignored_nodes) {
   ignored_nodes.push_back(context_.peers.get_own_node());
-  std::map<NodeId, std::vector<ChunkGroupId>> groups_by_peer;
+  // The key puts the peers with a faulty disk last.
+  std::map<std::pair<bool, NodeId>, std::vector<ChunkGroupId>> groups_by_peer;
   for (const ChunkGroupId group : groups) {
     for (const NodeId node : list_group_holders(context_.peers.get_map(), group)) {
-      if (std::ranges::count(ignored_nodes, node) == 0) groups_by_peer[node].push_back(group);
+      if (std::ranges::count(ignored_nodes, node) > 0) continue;
+      groups_by_peer[{is_disk_faulty(context_.peers.get_disk_condition(node)), node}].push_back(
+          group);
     }
   }
   // One peer at a time, so that a chunk that several peers hold is handled once.
   std::set<ChunkGroupId> failed_groups;
-  for (auto& [peer, shared_groups] : groups_by_peer) {
-    const auto peer_failures = co_await compare_with_peer(peer, std::move(shared_groups));
+  for (auto& [key, shared_groups] : groups_by_peer) {
+    const auto peer_failures = co_await compare_with_peer(key.second, std::move(shared_groups));
     failed_groups.insert(peer_failures.begin(), peer_failures.end());
   }
   co_return failed_groups;

@@ -124,8 +124,9 @@ void read_store_options(ConfigReader& reader, ServerConfig& config) {
           .value_or(kDefaultTableKibibytes)
       << 10;
   config.node.open_store = [directory = config.process.data_directory / server::kStoreDirectory,
-                            cache_bytes = config.node.cache_bytes, table_bytes] {
-    return storage::open_rocksdb_store(directory, cache_bytes, table_bytes);
+                            cache_bytes = config.node.cache_bytes,
+                            table_bytes](DiskMonitor& monitor) {
+    return storage::open_rocksdb_store(directory, cache_bytes, table_bytes, &monitor);
   };
 }
 

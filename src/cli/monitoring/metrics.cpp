@@ -61,8 +61,19 @@ void add_disk_metrics(const controller::NodeStatus& status, MetricSamples& sampl
   const chunk::ChunkUsage& usage = status.disk_usage;
   samples.add_gauge("disk_size_bytes", "Size of the disk, less the reserve.", usage.total_bytes);
   samples.add_gauge("disk_available_bytes", "Free space, less the reserve.", usage.available_bytes);
-  samples.add_gauge("disk_stalled", "1 if the disk does not complete writes.",
-                    status.is_disk_stalled);
+  const auto& [condition, latencies, cause] = status.disk_report;
+  samples.add_gauge("disk_slow", "1 if the disk is much slower than the others.",
+                    condition == DiskCondition::kSlow);
+  samples.add_gauge("disk_stalled", "1 if an operation of the disk is overdue.",
+                    condition == DiskCondition::kStalled);
+  samples.add_gauge("disk_failing", "1 if the disk returns errors or corrupt metadata.",
+                    condition == DiskCondition::kFailing);
+  for (const auto& [operation, latency] :
+       {std::pair("read", latencies.read), std::pair("write", latencies.write)}) {
+    samples.add_gauge("disk_latency_seconds",
+                      "Duration of recent disk operations, weighted by duration.",
+                      std::chrono::duration<double>(latency).count(), {{"operation", operation}});
+  }
   samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
   samples.add_gauge("segment_bytes", "Size of the chunk segment files.", usage.segment_bytes);
   samples.add_gauge("chunk_bytes", "Size of the stored chunks.", usage.live_bytes);

@@ -14,6 +14,7 @@ namespace reelfs::metadata {
 namespace {
 
 constexpr Duration kAbortTimeout = 100ms;
+constexpr Duration kMaximumPrepareTimeout = 5s;
 constexpr Duration kResolveRetryDelay = 50ms;
 
 // Any failure of a participant is a conflict, except damage. One that names a stale pointer has
@@ -178,12 +179,15 @@ Task<Status> Coordinator::prepare_intents(const Plan& plan, Attempt& attempt, Ag
   if (early_intent && std::ranges::none_of(plan.remote_steps_, is_prepared)) {
     co_return make_error(ErrorCode::kConflict);
   }
+  // The timeout grows with each attempt, because a commit on slow disks can exceed any fixed one.
+  const Duration timeout = std::clamp(leader_.get_time() - age.start_time, plan.prepare_timeout_,
+                                      kMaximumPrepareTimeout);
   std::vector<Task<Result<IntentId>>> calls;
   calls.reserve(plan.remote_steps_.size());
   for (const ShardSteps& steps : plan.remote_steps_) {
     if (!needs_intent(steps) || is_prepared(steps)) continue;
     calls.push_back(leader_.get_router().call_leader(
-        steps.shard, PrepareRequest{{attempt.get_id(), age, steps}}, plan.prepare_timeout_));
+        steps.shard, PrepareRequest{{attempt.get_id(), age, steps}}, timeout));
   }
   Status status;
   for (const Result<IntentId>& intent : co_await wait_for_all(std::move(calls))) {

@@ -116,11 +116,14 @@ Task<> LaneHost::run_ticks() {
   for (;;) {
     co_await sleep_for(options_.tick_interval);
     ++tick_;
-    const DiskCondition disk_condition = options_.get_disk_condition();
+    const DiskMonitor* const monitor = options_.disk_monitor;
+    const DiskCondition disk_condition =
+        monitor != nullptr ? monitor->get_condition() : DiskCondition::kHealthy;
+    const bool has_recent_delay = monitor != nullptr && monitor->has_recent_delay();
     if (disk_condition == DiskCondition::kStalled) record_coverage("raft.disk_stalled");
     peers_.begin_tick();
     for (const auto& [shard, replica] : replicas_) {
-      replica->advance_tick(disk_condition);
+      replica->advance_tick(disk_condition, has_recent_delay);
       if (tick_ % kCompactionPollTicks == 0) replica->compact_log();
     }
     peers_.finish_tick();

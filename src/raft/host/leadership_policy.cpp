@@ -15,12 +15,14 @@ constexpr TickCount kAbandonedLeadershipTicks = 5;
 
 }  // namespace
 
-void LeadershipPolicy::advance_tick(DiskCondition condition) {
+void LeadershipPolicy::advance_tick(DiskCondition condition, bool has_recent_delay) {
   const bool is_stalled = condition == DiskCondition::kStalled;
   leaderless_ticks_ = core_.get_leader_member() ? 0 : leaderless_ticks_ + 1;
   stalled_ticks_ = is_stalled ? stalled_ticks_ + 1 : 0;
   abandoned_ticks_ = abandoned_term_ == core_.get_term() ? abandoned_ticks_ + 1 : 0;
-  core_.set_can_lead(condition == DiskCondition::kHealthy ||
+  const bool is_delayed_follower =
+      has_recent_delay && core_.get_leader_member() && core_.get_leader() == nullptr;
+  core_.set_can_lead((condition == DiskCondition::kHealthy && !is_delayed_follower) ||
                      (!is_stalled && leaderless_ticks_ >= kHealthyCampaignTicks));
   if (core_.get_leader() == nullptr) return;
   if (abandoned_ticks_ >= kAbandonedLeadershipTicks ||

@@ -12,8 +12,8 @@ class LeadershipPolicy {
  public:
   explicit LeadershipPolicy(Core& core) : core_(core) {}
 
-  // Called before Core::advance_tick.
-  void advance_tick(DiskCondition condition);
+  // Called before Core::advance_tick. See DiskMonitor for the arguments.
+  void advance_tick(DiskCondition condition, bool has_recent_delay);
   // See Group::abandon_leadership.
   void abandon_leadership() { abandoned_term_ = core_.get_term(); }
 

@@ -53,11 +53,12 @@ void Replica::complete_write() {
   schedule_flush();
 }
 
-void Replica::advance_tick(DiskCondition disk_condition) {
+void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) {
   const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
   leadership_policy_.advance_tick(
-      blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled);
+      blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled,
+      has_recent_delay);
   core_.advance_tick();
   if (Leader* leader = core_.get_leader()) {
     watch_followers(*leader);

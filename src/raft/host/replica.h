@@ -27,7 +27,7 @@ class Replica final : public Group {
   void receive_message(Member sender, Message message);
   Result<Future<Status>> receive_snapshot_chunk(SnapshotChunk chunk);
   void complete_write();
-  void advance_tick(DiskCondition disk_condition);
+  void advance_tick(DiskCondition disk_condition, bool has_recent_delay);
   void compact_log();
   // Queues the due messages, and returns the due log write.
   std::optional<LogWrite> flush_output();

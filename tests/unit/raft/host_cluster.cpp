@@ -23,13 +23,11 @@ HostProcess::HostProcess(Process& process, NodeId node, std::map<ShardId, GroupH
       factory(process.get_data_disk(), histories),
       endpoint(process.get_network(),
                {.lane = LaneIndex(0), .own_address = get_test_address(node)}),
-      host(Host::create_host(
-          {.node = node,
-           .resolve_address = get_test_address,
-           .own_address = get_test_address(node),
-           .get_disk_condition =
-               [&process] { return process.get_data_disk().get_monitor().get_condition(); }},
-          endpoint, *log, factory)) {
+      host(Host::create_host({.node = node,
+                              .resolve_address = get_test_address,
+                              .own_address = get_test_address(node),
+                              .disk_monitor = &process.get_data_disk().get_monitor()},
+                             endpoint, *log, factory)) {
   tasks.spawn_task(run_disk_monitor(process.get_data_disk().get_monitor()));
   const Status status = process.get_network().listen_on(get_test_address(node));
   REELFS_CHECK(status.has_value(), "{}", describe_error(status.error()));

@@ -50,6 +50,7 @@ TEST_F(DiskMonitorTest, OneOverdueOperationIsAStall) {
   const DiskMonitor::Tick start_tick = monitor_.begin_operation();
   advance_time(500ms, {1ms});
   EXPECT_EQ(monitor_.get_condition(), DiskCondition::kHealthy);
+  EXPECT_TRUE(monitor_.has_recent_delay());
   advance_time(100ms, {1ms});
   EXPECT_EQ(monitor_.get_condition(), DiskCondition::kStalled);
   monitor_.finish_operation(start_tick, DiskOperationKind::kRead, 600ms);

@@ -1,0 +1,135 @@
+// The waits of clients and the reports to administrators while disks are slow or failing.
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+// The parameter is the number of nodes.
+class FaultyDiskTest : public ClusterTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  static constexpr NodeId kFaultyNode{0};
+
+  FaultyDiskTest() {
+    ClusterOptions options = make_options(GetParam());
+    options.node.chunks.cache_bytes = 0;
+    options.node.log.retained_segment_count = 1;
+    options.node.log.segment_bytes = 8 << 10;
+    start_cluster(options);
+    start_load();
+    simulator_.run_for(5s);
+  }
+
+  SimulatedHost& get_faulty_host() { return cluster_->get_host(kFaultyNode); }
+  uint64_t get_coverage(std::string_view name) {
+    return simulator_.get_hooks().get_coverage_count(name);
+  }
+  void set_all_disk_latencies(Duration latency) {
+    for (uint32_t node = 0; node < GetParam(); ++node)
+      cluster_->get_host(NodeId(node)).set_disk_latency(latency);
+  }
+  uint64_t sum_terms() {
+    uint64_t sum = 0;
+    const admin::ClusterStatus status = collect_status();
+    for (const auto& node : status.nodes) {
+      for (const auto& replica : node.value().replicas) sum += replica.group.term.value;
+    }
+    return sum;
+  }
+
+  // Covers twice the hold time, so the condition must persist without client requests.
+  void expect_avoided_and_reported(const std::string& condition_pattern) {
+    longest_stall_ = {};
+    const size_t file_count = published_files_.size();
+    for (Duration time{}; time < 2 * DiskMonitor::kHoldTime; time += 2s) {
+      const admin::ClusterStatus status = collect_status();
+      ASSERT_THAT(
+          admin::format_status_text(status),
+          testing::ContainsRegex("the disk of node 0 .node0:7000. is " + condition_pattern));
+      ASSERT_EQ(status.health, admin::Health::kDegraded);
+      for (const admin::ShardHealth& shard : status.shards) ASSERT_NE(shard.leader, kFaultyNode);
+      for (const ChunkGroupInfo& group : status.map->chunk_groups) {
+        if (std::ranges::count(group.members, kFaultyNode) == 0) continue;
+        ASSERT_FALSE(admin::check_safe_to_stop(status, std::ranges::max(group.members)));
+      }
+      simulator_.run_for(2s);
+    }
+    EXPECT_LT(longest_stall_ / 1ms, 30);
+    EXPECT_GT(published_files_.size(), file_count + 200);
+    EXPECT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), kFaultyNode)));
+  }
+  void expect_recovery() {
+    EXPECT_TRUE(wait_for_status(
+        [](const admin::ClusterStatus& status) {
+          return status.health == admin::Health::kHealthy &&
+                 std::ranges::count(status.shards, kFaultyNode, &admin::ShardHealth::leader) > 0;
+        },
+        2 * DiskMonitor::kHoldTime));
+    expect_intact_files();
+  }
+};
+
+TEST_P(FaultyDiskTest, SlowDiskDelaysNoClient) {
+  get_faulty_host().set_disk_latency(150ms);
+  simulator_.run_for(8s);
+  expect_avoided_and_reported("slow");
+  get_faulty_host().set_disk_latency(300us);
+  expect_recovery();
+}
+
+TEST_P(FaultyDiskTest, DiskThatTakesSecondsDelaysNoClient) {
+  get_faulty_host().set_disk_latency(3s);
+  simulator_.run_for(4s);
+  expect_avoided_and_reported("(slow|stalled)");
+  get_faulty_host().set_disk_latency(300us);
+  expect_recovery();
+}
+
+TEST_P(FaultyDiskTest, UnreadableChunksAreNotRepairedRepeatedly) {
+  get_faulty_host().get_data_disk().set_read_error(ErrorCode::kIoError, "chunks/");
+  EXPECT_FALSE(cluster_->run_fsck().is_clean());
+  const uint64_t chunk_count = collect_status().nodes[kFaultyNode.value]->disk_usage.chunk_count;
+  simulator_.run_for(3s);
+  expect_avoided_and_reported("failing");
+  EXPECT_LE(get_coverage("chunk.copy_restored"), chunk_count);
+  get_faulty_host().get_data_disk().set_read_error(std::nullopt);
+  expect_recovery();
+}
+
+TEST_P(FaultyDiskTest, CorruptMetadataDoesNotStopTheRebuildOfAnotherNode) {
+  constexpr NodeId kRebuiltNode{1};
+  cluster_->get_host(kRebuiltNode).cut_power();
+  cluster_->get_host(kRebuiltNode).get_data_disk().wipe_content();
+  simulator_.run_for(3s);
+  get_faulty_host().get_data_disk().set_read_error(ErrorCode::kCorruptData, "rows");
+  cluster_->start_node(kRebuiltNode);
+  simulator_.run_for(30s);
+  ASSERT_NE(get_faulty_host().get_process(), nullptr);
+  expect_avoided_and_reported("failing: the metadata store failed");
+  get_faulty_host().cut_power();
+  get_faulty_host().get_data_disk().set_read_error(std::nullopt);
+  get_faulty_host().get_data_disk().wipe_content();
+  cluster_->start_node(kFaultyNode);
+  expect_recovery();
+}
+
+TEST_P(FaultyDiskTest, EquallySlowDisksKeepTheirLeadersAndCommitTransactions) {
+  const uint64_t term_sum = sum_terms();
+  set_all_disk_latencies(1s);
+  const Duration start_time = simulator_.get_time();
+  EXPECT_TRUE(is_ok(run_client(publish_file("/a/b/c/d/e/f/frame", kChunkedFileSize))));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1s, 60);
+  simulator_.run_for(30s);
+  EXPECT_EQ(sum_terms(), term_sum);
+  EXPECT_THAT(admin::format_status_text(collect_status()),
+              testing::HasSubstr("most disks take over"));
+  set_all_disk_latencies(300us);
+  expect_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, FaultyDiskTest, testing::Values(3, 5));
+
+}  // namespace
+}  // namespace reelfs::simulation
