@@ -150,14 +150,17 @@ class Diagnosis {
     const Health severity = is_controller ? Health::kDegraded : Health::kUnavailable;
     const std::string_view subject = is_controller ? "the controller has" : "shards have";
     if (shard.awaited_nodes.empty()) {
-      return get_problem(
-          severity, fmt::format("{} no leader yet", subject),
-          "wait for the election; if this lasts, check the network between the nodes");
+      return get_problem(severity, fmt::format("{} no leader yet", subject),
+                         "wait for the election, which takes 30 s if a node is absent after a "
+                         "power cut; if this lasts, check the network between the nodes");
+    }
+    std::string nodes = fmt::format("node {}", fmt::join(shard.awaited_nodes, " and node "));
+    if (shard.dispensable_node_count > 0) {
+      nodes = fmt::format("any {} of {}", shard.awaited_nodes.size() - shard.dispensable_node_count,
+                          nodes);
     }
     return get_problem(
-        severity,
-        fmt::format("{} no leader, waiting for node {}", subject,
-                    fmt::join(shard.awaited_nodes, " and node ")),
+        severity, fmt::format("{} no leader, waiting for {}", subject, nodes),
         "start or reconnect those nodes with their disks; if their disks are lost for ever, run "
         "'reelfs recover', which can lose acknowledged changes");
   }

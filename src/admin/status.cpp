@@ -5,6 +5,7 @@
 
 #include "admin/diagnosis.h"
 #include "controller/observation.h"
+#include "raft/quorum.h"
 #include "runtime/concurrency_limit.h"
 #include "server/requests.h"
 
@@ -43,53 +44,71 @@ bool is_voter_current(const ClusterStatus& status, const raft::GroupStatus& lead
   });
 }
 
-// True if every answering replica of `shard` has a majority of voters that answer and are verified.
-bool has_verified_majority(const ClusterStatus& status, const ShardInfo& shard) {
-  const auto is_verified = [&](const raft::Member& voter) {
-    const ReplicaStatus* replica = find_replica(status, voter.node, shard.id);
-    return replica != nullptr && replica->group.self == voter && replica->group.is_verified;
-  };
-  bool has_majority = false;
-  for (const NodeId node : shard.replicas) {
-    const ReplicaStatus* replica = find_replica(status, node, shard.id);
-    if (replica == nullptr) continue;
-    const std::vector<raft::Member>& voters = replica->group.configuration.voters;
-    has_majority = 2 * std::ranges::count_if(voters, is_verified) > std::ssize(voters);
-    if (!has_majority) break;
+// Returns the answering replica with the best log, which is the one that can win a joint election,
+// or nullptr if none has a configuration.
+const raft::GroupStatus* find_best_replica(const ClusterStatus& status, const ShardInfo& shard) {
+  const raft::GroupStatus* best = nullptr;
+  for (const auto* replicas : {&shard.replicas, &shard.leaving_replicas}) {
+    for (const NodeId node : *replicas) {
+      const ReplicaStatus* replica = find_replica(status, node, shard.id);
+      if (replica == nullptr || replica->group.configuration.voters.empty()) continue;
+      if (best == nullptr || replica->group.last_position > best->last_position)
+        best = &replica->group;
+    }
   }
-  return has_majority && shard.leaving_replicas.empty();
+  return best;
 }
 
 // A replica's list of awaited voters is as old as its last election round. Voters that do answer
 // the administrator therefore count only if nothing else explains the wait, as in a partition.
-std::vector<NodeId> list_awaited_nodes(const ClusterStatus& status, const ShardInfo& shard) {
-  std::set<NodeId> absent_nodes;
-  std::set<NodeId> silent_nodes;
-  for (const auto* replicas : {&shard.replicas, &shard.leaving_replicas}) {
-    for (const NodeId node : *replicas) {
-      if (!status.nodes[node.value]) absent_nodes.insert(node);
-      const ReplicaStatus* replica = find_replica(status, node, shard.id);
-      if (replica == nullptr) continue;
-      for (const raft::Member& voter : replica->group.awaited_voters) {
-        const ReplicaStatus* awaited = find_replica(status, voter.node, shard.id);
-        (awaited != nullptr && awaited->group.self == voter ? silent_nodes : absent_nodes)
-            .insert(voter.node);
-      }
+ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardInfo& shard) {
+  ShardHealth health{.shard = shard.id, .voters = shard.replicas};
+  const auto is_answering = [&](NodeId node) {
+    return node.value < status.nodes.size() && status.nodes[node.value].has_value();
+  };
+  const raft::GroupStatus* best = find_best_replica(status, shard);
+  std::set<NodeId> nodes;
+  if (best == nullptr) {
+    for (const auto* replicas : {&shard.replicas, &shard.leaving_replicas}) {
+      std::ranges::remove_copy_if(*replicas, std::inserter(nodes, nodes.end()), is_answering);
     }
+    health.awaited_nodes.assign(nodes.begin(), nodes.end());
+    return health;
   }
-  // The absent nodes are not needed, so a forced recovery would be the wrong remedy.
-  if (!absent_nodes.empty() && has_verified_majority(status, shard)) return {};
-  const std::set<NodeId>& nodes = absent_nodes.empty() ? silent_nodes : absent_nodes;
-  return {nodes.begin(), nodes.end()};
+  const std::vector<raft::Member>& voters = best->configuration.voters;
+  size_t present_count = 0;
+  size_t verified_count = 0;
+  for (const raft::Member& voter : voters) {
+    if (!is_answering(voter.node) || status.nodes[voter.node.value]->disk != voter.disk) {
+      nodes.insert(voter.node);
+      continue;
+    }
+    const ReplicaStatus* replica = find_replica(status, voter.node, shard.id);
+    if (replica == nullptr && std::ranges::count(best->awaited_voters, voter) > 0) {
+      nodes.insert(voter.node);
+      continue;
+    }
+    ++present_count;
+    if (replica != nullptr && replica->group.is_verified) ++verified_count;
+  }
+  const size_t joint_quorum_size =
+      raft::get_joint_quorum_size(voters.size(), status.map->get_restored_disk_limit());
+  if (nodes.empty()) {
+    for (const raft::Member& voter : best->awaited_voters) nodes.insert(voter.node);
+  } else if (verified_count >= raft::get_quorum_size(voters.size()) ||
+             present_count >= joint_quorum_size) {
+    // The absent nodes are not needed, so a forced recovery would be the wrong remedy.
+    return health;
+  } else {
+    health.dispensable_node_count = std::min(voters.size() - joint_quorum_size, nodes.size() - 1);
+  }
+  health.awaited_nodes.assign(nodes.begin(), nodes.end());
+  return health;
 }
 
 ShardHealth evaluate_shard(const ClusterStatus& status, const ShardInfo& shard,
                            const ReplicaStatus* leader) {
-  if (leader == nullptr) {
-    return {.shard = shard.id,
-            .voters = shard.replicas,
-            .awaited_nodes = list_awaited_nodes(status, shard)};
-  }
+  if (leader == nullptr) return evaluate_leaderless_shard(status, shard);
   ShardHealth health{
       .shard = shard.id, .leader = leader->group.self.node, .byte_count = leader->byte_count};
   const std::vector<raft::Member>& voters = leader->group.configuration.voters;

@@ -41,6 +41,8 @@ struct ShardHealth {
   std::vector<NodeId> voters;
   // Without a leader: the nodes whose return would end the wait.
   std::vector<NodeId> awaited_nodes;
+  // How many of `awaited_nodes` may stay absent.
+  size_t dispensable_node_count = 0;
   uint64_t byte_count = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/maintenance.h"
+#include "controller/voter_count.h"
 
 namespace reelfs::simulation {
 
@@ -21,6 +22,15 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedHos
                             : std::ranges::count(fault_names, fault.name) > 0) {
       faults_.push_back(&fault);
     }
+  }
+  update_voter_count();
+}
+
+void FaultInjector::update_voter_count() {
+  const admin::ClusterStatus status = context_.cluster.collect_status().value();
+  context_.voter_count = controller::choose_voter_count(*status.map);
+  for (const admin::ShardHealth& shard : status.shards) {
+    context_.voter_count = std::min(context_.voter_count, shard.voters.size());
   }
 }
 
@@ -70,6 +80,7 @@ Status FaultInjector::wait_until_healthy() {
     simulator_.run_for(kScrubDuration);
   }
   impacts_.clear();
+  update_voter_count();
   return status;
 }
 
@@ -79,6 +90,8 @@ Status FaultInjector::change_membership() {
   if (cluster.get_node_count() > cluster.get_replica_count() &&
       context_.get_random().generate_bool()) {
     record_coverage("fault.drain_node");
+    if (cluster.get_node_count() == context_.voter_count)
+      context_.voter_count = cluster.get_replica_count();
     return simulator_.run_task(admin::set_node_state(cluster.get_admin_connection(),
                                                      context_.choose_node(), NodeState::kDraining));
   }
@@ -90,6 +103,23 @@ Status FaultInjector::change_membership() {
   return {};
 }
 
+Duration FaultInjector::inject_double_failure() {
+  constexpr Duration kFailoverTimeout = 10s;
+  constexpr Duration kPowerCutTimeout = 60s;
+  SimulatedCluster& cluster = context_.cluster;
+  Random& random = context_.get_random();
+  const bool is_power_cut = has_spare_voters() && random.generate_bool();
+  const bool has_reboots = is_power_cut || random.generate_bool();
+  record_coverage(is_power_cut ? "fault.power_cut_with_absent_node" : "fault.two_failed_nodes");
+  const std::vector<NodeId> nodes =
+      context_.choose_nodes(is_power_cut ? cluster.get_node_count() : 2);
+  for (const NodeId node : nodes) cluster.get_host(node).cut_power();
+  for (const NodeId node : std::span(nodes).subspan(1)) {
+    if (has_reboots) cluster.start_node(node);
+  }
+  return is_power_cut ? kPowerCutTimeout : kFailoverTimeout;
+}
+
 void FaultInjector::set_absent_client(SimulatedHost* host) {
   context_.absent_client = host;
   context_.heal_partitions();
@@ -97,15 +127,18 @@ void FaultInjector::set_absent_client(SimulatedHost* host) {
 
 bool FaultInjector::is_survivable(FaultImpact impact) const {
   const bool has_disk_loss = impacts_.contains(FaultImpact::kDiskLoss);
+  // With a short timeout, the shards may shrink to three voters during a fault cycle.
+  const bool keeps_spare_voters =
+      has_spare_voters() && context_.cluster.get_node_options().controller.dead_node_timeout > 1min;
   switch (impact) {
     case FaultImpact::kNone:
       return true;
     case FaultImpact::kReboot:
-      return !has_disk_loss;
+      return !has_disk_loss || keeps_spare_voters;
     case FaultImpact::kDiskRollback:
       return !has_disk_loss && !impacts_.contains(FaultImpact::kDiskRollback);
     case FaultImpact::kDiskLoss:
-      return impacts_.empty();
+      return impacts_.empty() || (keeps_spare_voters && impacts_ == std::set{FaultImpact::kReboot});
   }
   return false;
 }

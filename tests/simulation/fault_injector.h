@@ -22,11 +22,18 @@ class FaultInjector {
   Status wait_until_healthy();
   // Adds a node, or drains one if enough remain. The next fault cycles overlap the moves.
   Status change_membership();
+  // Requires a healthy cluster with five voters. Injects the worst failure that it survives without
+  // an administrator, and returns the time within which it must serve again.
+  Duration inject_double_failure();
   // Keeps `host` cut off through all fault cycles. nullptr ends that.
   void set_absent_client(SimulatedHost* host);
   [[nodiscard]] const FaultContext& get_context() const { return context_; }
 
  private:
+  void update_voter_count();
+  [[nodiscard]] bool has_spare_voters() const {
+    return context_.voter_count > context_.cluster.get_replica_count();
+  }
   [[nodiscard]] bool is_survivable(FaultImpact impact) const;
   void inject_fault(const Fault& fault);
   Status heal_faults();

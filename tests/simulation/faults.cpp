@@ -310,7 +310,7 @@ std::vector<NodeId> FaultContext::choose_minority() const {
 }
 
 std::vector<NodeId> FaultContext::choose_majority() const {
-  return choose_nodes((cluster.get_replica_count() / 2) + 1);
+  return choose_nodes((voter_count / 2) + 1);
 }
 
 bool FaultContext::is_node_host(const SimulatedHost& host) const {

@@ -15,7 +15,8 @@ enum class FaultImpact : uint8_t {
   kReboot,
   // A minority of the copies may lack acknowledged data.
   kDiskRollback,
-  // Voters may be gone for good. Together with a reboot, that leaves shards waiting by design.
+  // Voters may be gone for good. Together with a reboot, that leaves shards waiting by design,
+  // unless they have more voters than the cluster's replica_count.
   kDiskLoss,
 };
 
@@ -52,6 +53,8 @@ struct FaultContext {
   std::vector<SimulatedHost*> client_hosts;
   // Indexed by NodeId.
   std::vector<NodeFaultState> nodes;
+  // Of every shard, unless a membership change is under way; then the lower count.
+  size_t voter_count = 0;
   // Stays cut off when partitions heal.
   SimulatedHost* absent_client = nullptr;
   bool has_filled_disks = false;

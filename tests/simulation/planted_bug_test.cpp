@@ -54,6 +54,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"metadata.truncate_range_scan", {"hot_directory"}, {"shift_wall_clock"}},
       {"nfs.new_identity_on_resend", {"hot_directory"}, {"block_client_links"}, 0, 1.0},
       {"raft.acknowledge_before_sync", {"append"}, {"cut_all_power", "slow_disk"}},
+      {"raft.await_every_voter", {"append"}, {"shift_wall_clock"}},
       {"raft.commit_without_majority", {"append"}, {"isolate_node"}},
       {"raft.skip_read_index", {"namespace"}, {"partition_with_stopped_clock"}},
       {"raft.trust_joint_votes", {"append"}, {"resume_candidate_after_rollback"}},

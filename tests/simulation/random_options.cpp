@@ -60,7 +60,8 @@ ClusterOptions generate_cluster_options(Random& random) {
   options.specification.exports = {make_loopback_export()};
   controller::ClusterSpecification& specification = options.specification;
   specification.replica_count = random.choose_value<uint16_t>({3, 3, 5});
-  options.node_count = specification.replica_count + random.choose_value({0, 0, 1, 2});
+  options.node_count =
+      std::max<size_t>(specification.replica_count, random.choose_value({3, 3, 4, 4, 5, 5, 6, 7}));
   specification.metadata_lane_count = random.generate_between(1, 2);
   specification.data_lane_count = 1;
   specification.shards_per_node = random.generate_between(1, 2);

@@ -42,6 +42,22 @@ Task<Result<InodeId>> create_export_root(client::Client& client) {
   co_return root;
 }
 
+// Creates enough directories to use most shards, each with a file that is not stored inline.
+Task<Status> write_new_directories(client::Client& client) {
+  constexpr int kDirectoryCount = 8;
+  constexpr size_t kFileSize = 70'000;
+  CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::create_session(client));
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    CO_ASSIGN_OR_RETURN(
+        const InodeId directory,
+        co_await client::create_directories(*session, {}, fmt::format("/liveness{}", index)));
+    CO_ASSIGN_OR_RETURN(const auto file, co_await session->create_file({}, {directory, "file"}));
+    CO_RETURN_IF_ERROR(co_await file->write_at(0, Bytes(std::string(kFileSize, 'x'))));
+    CO_RETURN_IF_ERROR(co_await file->close_file());
+  }
+  co_return co_await session->close_session();
+}
+
 class Scenario {
  public:
   explicit Scenario(const ScenarioOptions& options)
@@ -183,8 +199,37 @@ class Scenario {
       RETURN_IF_ERROR(injector.run_fault_cycle());
     }
     if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
+    if (random_.generate_bool(0.3)) RETURN_IF_ERROR(survive_double_failure(injector));
     if (has_absent_client_) RETURN_IF_ERROR(make_client_absent(injector));
     return {};
+  }
+
+  // The failed nodes stay down until every shard has a leader and a client has written new files.
+  Status survive_double_failure(FaultInjector& injector) {
+    RETURN_IF_ERROR(injector.wait_until_healthy());
+    if (injector.get_context().voter_count < 5) return {};
+    const Duration timeout = injector.inject_double_failure();
+    const Duration deadline = simulator_.get_time() + timeout;
+    const RunningTask task =
+        start_task(ClientId(kWorkloadClientCount), write_new_directories(clients_.back().client));
+    if (!simulator_.run_until([&] { return task.result.is_ready(); }, timeout)) {
+      return make_error(ErrorCode::kTimeout, "writes are blocked {} s after a double failure",
+                        timeout / 1s);
+    }
+    RETURN_IF_ERROR(task.result.take_ready_value());
+    while (true) {
+      const bool is_last_attempt = simulator_.get_time() >= deadline;
+      ASSIGN_OR_RETURN(const admin::ClusterStatus status, cluster_.collect_status());
+      if (std::ranges::all_of(status.shards,
+                              [](const auto& shard) { return shard.leader.has_value(); })) {
+        return injector.wait_until_healthy();
+      }
+      if (is_last_attempt) {
+        return make_error(ErrorCode::kTimeout,
+                          "shards have no leader {} s after a double failure:\n{}", timeout / 1s,
+                          admin::format_status_text(status));
+      }
+    }
   }
 
   // No other fault is active, because a node with a stopped clock cannot refuse in time.

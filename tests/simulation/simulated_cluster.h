@@ -41,6 +41,7 @@ class SimulatedCluster {
   [[nodiscard]] Simulator& get_simulator() const { return simulator_; }
   [[nodiscard]] size_t get_node_count() const { return hosts_.size(); }
   [[nodiscard]] size_t get_replica_count() const { return options_.specification.replica_count; }
+  [[nodiscard]] const server::NodeOptions& get_node_options() const { return options_.node; }
   [[nodiscard]] SimulatedHost& get_host(NodeId node) const { return *hosts_[node.value]; }
   [[nodiscard]] const std::string& get_address(NodeId node) const { return addresses_[node.value]; }
 

@@ -113,6 +113,7 @@ bool Core::has_joint_quorum(const Election& election) const {
     return false;
   }
   return std::ranges::all_of(election.list_missing_grants(), [this](Member voter) {
+    if (is_bug_planted("raft.await_every_voter")) return false;
     const auto refusal = refusal_ticks_.find(voter);
     const TickCount silent_ticks =
         leaderless_ticks_ - (refusal == refusal_ticks_.end() ? 0 : refusal->second);

@@ -123,5 +123,35 @@ TEST_F(StatusTest, RecoveryRestartsShardsFromTheLastReplica) {
   expect_intact_files();
 }
 
+class FiveVoterStatusTest : public ClusterTest {
+ protected:
+  FiveVoterStatusTest() {
+    start_cluster(make_options(5));
+    EXPECT_TRUE(is_ok(run_client(publish_file("/shot/frame", kChunkedFileSize))));
+    for (NodeId node; node.value < 5; node = node.get_next()) cluster_->get_host(node).cut_power();
+    for (NodeId node; node.value < 3; node = node.get_next()) cluster_->start_node(node);
+    simulator_.run_for(2s);
+  }
+};
+
+TEST_F(FiveVoterStatusTest, SaysThatEitherAbsentNodeEndsTheWait) {
+  simulator_.run_for(1min);
+  EXPECT_THAT(format_status_text(collect_status()),
+              HasSubstr("shards have no leader, waiting for any 1 of node 3 and node 4"));
+  cluster_->start_node(NodeId(4));
+  EXPECT_TRUE(wait_for_status(
+      [](const ClusterStatus& status) { return status.health == Health::kDegraded; }, 40s));
+}
+
+TEST_F(FiveVoterStatusTest, RefusesRecoveryWhileFourVotersWaitForTheirTimeout) {
+  cluster_->start_node(NodeId(3));
+  simulator_.run_for(2s);
+  const ClusterStatus status = collect_status();
+  EXPECT_EQ(status.health, Health::kUnavailable);
+  EXPECT_THAT(format_status_text(status), HasSubstr("takes 30 s"));
+  EXPECT_THAT(format_status_text(status), testing::Not(HasSubstr("reelfs recover")));
+  EXPECT_FALSE(plan_recovery(status, {NodeId(4)}).has_value());
+}
+
 }  // namespace
 }  // namespace reelfs::admin

@@ -48,6 +48,21 @@ TEST_F(VoterCountTest, FourRemainingNodesHaveThreeVotersUntilTheFifthReturns) {
   EXPECT_LT(longest_stall_, 2s);
 }
 
+TEST_F(VoterCountTest, ANodeThatDoesNotReturnFromAPowerCutIsReplaced) {
+  constexpr uint32_t kNodeCount = 6;
+  simulation::ClusterOptions options = make_options(kNodeCount);
+  options.node.controller.dead_node_timeout = 10s;
+  start_cluster(options);
+  start_load();
+  simulator_.run_for(2s);
+  for (NodeId node; node.value < kNodeCount; node = node.get_next())
+    cluster_->get_host(node).cut_power();
+  for (NodeId node(1); node.value < kNodeCount; node = node.get_next()) cluster_->start_node(node);
+  ASSERT_TRUE(wait_for_voter_count(5));
+  expect_intact_files();
+  EXPECT_LT(longest_stall_, 40s);
+}
+
 TEST_F(VoterCountTest, ShardsWithoutAQuorumDoNotBlockNewDirectories) {
   start_cluster(make_options(8));
   // The root's shard keeps the voters 0, 1, 2 and 3.
