@@ -96,12 +96,12 @@ Task<> MetadataCache::prepare_lookup(const LookupRequest& request, LookupDetail 
 }
 
 std::optional<Result<Attributes>> MetadataCache::find_entry_without_groups(
-    const LookupRequest& request) {
-  const auto cached = find_entry(request.entry, LookupDetail::kDirectoryIdentity);
+    const LookupRequest& request, LookupDetail detail) {
+  const auto cached = find_entry(request.entry, detail);
   if (!cached || depends_on_groups(request.credentials, cached->permissions, kAccessExecute))
     return std::nullopt;
   Result<Attributes> answer = answer_lookup(request.credentials, *cached);
-  if (!is_directory(answer)) return answer;
+  if (detail != LookupDetail::kDirectoryPermissions || !is_directory(answer)) return answer;
   const std::optional<Permissions> permissions = find_directory_permissions(answer->inode);
   if (!permissions) return std::nullopt;
   set_permissions(*answer, *permissions);

@@ -27,9 +27,10 @@ class MetadataCache {
   MetadataCache(Client& client, Route& route);
 
   Task<Result<Attributes>> lookup_entry(LookupRequest request, LookupDetail detail);
-  // Answers a lookup with kDirectoryPermissions if that needs neither the cluster nor the
+  // Answers a lookup if that needs neither the cluster nor the
   // supplementary groups, which `request` may omit.
-  std::optional<Result<Attributes>> find_entry_without_groups(const LookupRequest& request);
+  std::optional<Result<Attributes>> find_entry_without_groups(const LookupRequest& request,
+                                                              LookupDetail detail);
   Task<Result<Attributes>> get_attributes(InodeId inode);
   // True if get_attributes would send no request now.
   bool has_attributes(InodeId inode);

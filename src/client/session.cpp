@@ -57,10 +57,11 @@ Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryNam
 }
 
 std::optional<Result<Attributes>> Session::find_entry_without_groups(Credentials credentials,
-                                                                     EntryName entry) {
+                                                                     EntryName entry,
+                                                                     LookupDetail detail) {
   if (has_ended_) return std::nullopt;
   if (squashes_root_) squash_root(credentials);
-  auto reply = cache_.find_entry_without_groups({std::move(credentials), std::move(entry)});
+  auto reply = cache_.find_entry_without_groups({std::move(credentials), std::move(entry)}, detail);
   if (!reply) return std::nullopt;
   return merge_local_state(std::move(*reply));
 }

@@ -41,8 +41,9 @@ class Session {
   Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry,
                                         LookupDetail detail = LookupDetail::kCurrentAttributes);
   // See MetadataCache::find_entry_without_groups.
-  std::optional<Result<Attributes>> find_entry_without_groups(Credentials credentials,
-                                                              EntryName entry);
+  std::optional<Result<Attributes>> find_entry_without_groups(
+      Credentials credentials, EntryName entry,
+      LookupDetail detail = LookupDetail::kDirectoryIdentity);
   Task<Status> check_access(Credentials credentials, InodeId inode, uint8_t access_mask);
   // Returns one page of a listing; see DirectoryReader.
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);

@@ -17,6 +17,8 @@ constexpr size_t kMaximumNamesPerFile = 4;
 
 Task<bool> InvisibleRenameGuard::record_lookup(const Request& request, const KernelName& name,
                                                Attributes attributes, TimePoint start_time) {
+  // reply_with_directory handles this case.
+  if (attributes.type == FileType::kDirectory) co_return false;
   prune_records();
   std::vector<FoundName>& names = found_names_[attributes.inode];
   std::erase_if(names, [&](const FoundName& found) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -20,6 +21,7 @@
 namespace reelfs::fuse {
 namespace {
 
+constexpr size_t kRelocationThreadCount = 4;
 constexpr size_t kLookupThreadCount = 4;
 constexpr size_t kInvalidationThreadCount = 4;
 constexpr size_t kReplyThreadCount = 2;
@@ -44,7 +46,8 @@ ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data
 // keep a killed daemon from closing it, and wait for ever.
 void run_without_descriptors(absl::FunctionRef<void()> function) {
   std::thread([function] {
-    close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+    // CLOSE_RANGE_UNSHARE would need Linux 5.9.
+    if (unshare(CLONE_FILES) == 0) closefrom(0);
     function();
   }).join();
 }
@@ -74,6 +77,7 @@ std::optional<dev_t> find_device_number(int directory, const std::string& path) 
 
 KernelConnection::KernelConnection(MountState& state, Process& process)
     : state_(state),
+      relocation_pool_(process.create_worker_pool("relocate", kRelocationThreadCount)),
       lookup_pool_(process.create_worker_pool("size-lookup", kLookupThreadCount)),
       invalidation_pool_(process.create_worker_pool("invalidate", kInvalidationThreadCount)),
       reply_pool_(process.create_worker_pool("read-reply", kReplyThreadCount)) {}
@@ -181,6 +185,15 @@ Task<Status> KernelConnection::evict_unused_nodes(dev_t device) {
   };
   co_await start_work(lookup_pool_, remount).get_value();
   co_return *status;
+}
+
+Task<int> KernelConnection::call_own_mount(std::function<int()> function) {
+  const auto result = std::make_shared<int>();
+  const auto call_function = [function = std::move(function), result] {
+    run_without_descriptors([&] { *result = function(); });
+  };
+  co_await start_work(relocation_pool_, call_function).get_value();
+  co_return *result;
 }
 
 // `work` blocks in the kernel until the event loop has answered other requests.

@@ -2,6 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -64,6 +65,8 @@ class KernelConnection {
   // Makes the kernel forget the nodes that nothing uses, and drop their pages. `device` is the
   // mount's st_dev.
   Task<Status> evict_unused_nodes(dev_t device);
+  // Returns the result of `function`, which makes system calls on directories of this mount.
+  Task<int> call_own_mount(std::function<int()> function);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
   Task<> wait_for_workers();
@@ -83,6 +86,7 @@ class KernelConnection {
 
   MountState& state_;
   // Each pool's work can wait in the kernel for that of the next one.
+  WorkerPool& relocation_pool_;
   WorkerPool& lookup_pool_;
   WorkerPool& invalidation_pool_;
   WorkerPool& reply_pool_;

@@ -1,10 +1,8 @@
 #include "fuse/lookup_history.h"
 
 #include <linux/fuse.h>
-#include <sys/syscall.h>
 
 #include <cstring>
-#include <sstream>
 
 #include "fuse/calling_thread.h"
 
@@ -12,12 +10,6 @@ namespace reelfs::fuse {
 namespace {
 
 constexpr size_t kThreadsPerGeneration = 16384;
-
-bool is_rename_call(const std::string& description) {
-  int64_t call_number = -1;
-  std::istringstream(description) >> call_number;
-  return call_number == SYS_rename || call_number == SYS_renameat || call_number == SYS_renameat2;
-}
 
 }  // namespace
 
@@ -30,26 +22,47 @@ void RecentLookups::add_lookup(Lookup lookup) {
 ResolvedName RecentLookups::resolve_name(KernelName name) const {
   for (const Lookup* lookup : {&last, &previous}) {
     if (lookup->name != name) continue;
-    return {std::move(name), lookup->is_shared_directory ? lookup->inode : InodeId()};
+    const bool has_node = lookup->directory_reply.value_or(DirectoryReply::kWithoutNode) !=
+                          DirectoryReply::kWithoutNode;
+    return {std::move(name), has_node ? lookup->inode : InodeId()};
   }
   return {std::move(name)};
+}
+
+void LookupHistory::ThreadState::add_lookup(RecentLookups::Lookup lookup) {
+  if (names_since_getattr == 0 || lookups.last.name != lookup.name) ++names_since_getattr;
+  lookups.add_lookup(std::move(lookup));
 }
 
 Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
                                         const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
   ThreadState& thread = obtain_thread(thread_id);
-  thread.lookups.add_lookup({name, attributes.inode, is_directory});
+  thread.add_lookup({name, attributes.inode});
   const bool repeats_inode = thread.lookups.previous.inode == attributes.inode;
-  std::optional<std::string> retried_call;
-  if (is_directory && thread.retry && thread.retry->name == name.name) {
+  std::optional<SystemCall> retried_call;
+  if (is_directory && thread.retry &&
+      (thread.retry->name == name.name ||
+       (thread.names_since_getattr > 1 && thread.retry->system_call.may_delete_directory()))) {
     retried_call = thread.retry->system_call;
   }
-  if (!repeats_inode && !retried_call) co_return false;
-  const std::string call = co_await read_system_call(thread_id);
-  const bool needs_alias = call == retried_call || (repeats_inode && is_rename_call(call));
-  if (needs_alias) obtain_thread(thread_id).lookups.last.is_shared_directory = false;
-  co_return needs_alias;
+  // A directory that was found under its old name in an earlier call needs no alias.
+  const bool may_repeat_source = repeats_inode && (!is_directory || thread.names_since_getattr > 1);
+  if (!may_repeat_source && !retried_call) co_return false;
+  const SystemCall call(co_await read_system_call(thread_id));
+  co_return call == retried_call || (may_repeat_source && call.is_rename());
+}
+
+void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply) {
+  ThreadState& thread = obtain_thread(thread_id);
+  thread.lookups.last.directory_reply = reply;
+  thread.has_directory_lookup = true;
+}
+
+std::optional<RecentLookups::Lookup> LookupHistory::take_directory_lookup(pid_t thread_id) {
+  ThreadState* thread = find_thread(thread_id);
+  if (thread == nullptr || !std::exchange(thread->has_directory_lookup, false)) return std::nullopt;
+  return thread->lookups.last;
 }
 
 RecentLookups LookupHistory::take_lookups(pid_t thread_id) {
@@ -60,19 +73,43 @@ RecentLookups LookupHistory::take_lookups(pid_t thread_id) {
 }
 
 Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
-  std::string system_call = co_await read_system_call(thread_id);
-  obtain_thread(thread_id).retry = Retry{std::move(name), std::move(system_call)};
+  SystemCall call(co_await read_system_call(thread_id));
+  record_retry(thread_id, std::move(call), std::move(name));
+}
+
+void LookupHistory::record_retry(pid_t thread_id, SystemCall call, std::string name) {
+  obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
+}
+
+bool LookupHistory::is_retried_call(pid_t thread_id, const SystemCall& call) {
+  const ThreadState* thread = find_thread(thread_id);
+  return thread != nullptr && thread->retry && thread->retry->system_call == call;
 }
 
 void LookupHistory::record_request(const char* request) {
   fuse_in_header header = {};
   std::memcpy(&header, request, sizeof(header));
+  ThreadState* thread = find_thread(static_cast<pid_t>(header.pid));
   // Auditing and security modules read extended attributes during a walk.
-  if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
-      header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR) {
+  if (thread == nullptr || header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR) return;
+  const auto last_getattr_node = std::exchange(thread->last_getattr_node, std::nullopt);
+  std::optional<Retry>& retry = thread->retry;
+  if (header.opcode == FUSE_LOOKUP) {
+    if (retry) retry->has_sent_lookup = true;
     return;
   }
-  if (ThreadState* thread = find_thread(static_cast<pid_t>(header.pid))) thread->retry.reset();
+  thread->names_since_getattr = 0;
+  if (header.opcode != FUSE_GETATTR) {
+    retry.reset();
+    thread->has_directory_lookup = false;
+    return;
+  }
+  thread->last_getattr_node = KernelNodeId(header.nodeid);
+  // One walk has ended and another begins, as in a loop of calls with the same arguments.
+  if (retry && retry->has_sent_lookup && last_getattr_node &&
+      last_getattr_node != thread->last_getattr_node && retry->system_call.unlocks_after_lookup()) {
+    retry.reset();
+  }
 }
 
 LookupHistory::ThreadState* LookupHistory::find_thread(pid_t thread_id) {

@@ -15,9 +15,13 @@
 #include <string>
 
 #include "fuse/node_table.h"
+#include "fuse/system_call.h"
 #include "runtime/task.h"
 
 namespace reelfs::fuse {
+
+// What the reply to the lookup of a directory has carried; see moved_directory.h.
+enum class DirectoryReply : uint8_t { kNodeInPlace, kMovedNode, kWithoutNode };
 
 // The last lookups of two different names by one thread.
 struct RecentLookups {
@@ -25,8 +29,8 @@ struct RecentLookups {
     KernelName name;
     // InodeId() if the lookup failed.
     InodeId inode;
-    // The reply carried a directory's node that is no alias.
-    bool is_shared_directory = false;
+    // Nothing for other types, and for an alias that no move has caused.
+    std::optional<DirectoryReply> directory_reply;
   };
 
   void add_lookup(Lookup lookup);
@@ -47,13 +51,21 @@ class LookupHistory {
   // Returns true if the reply must carry an alias: a node that nothing else refers to.
   Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
   void record_failed_lookup(pid_t thread_id, const KernelName& name) {
-    obtain_thread(thread_id).lookups.add_lookup({name});
+    obtain_thread(thread_id).add_lookup({name});
   }
+  // Describes the reply to the thread's last lookup.
+  void record_reply(pid_t thread_id, DirectoryReply reply);
+  // Returns that lookup once.
+  std::optional<RecentLookups::Lookup> take_directory_lookup(pid_t thread_id);
   // Returns the lookups that preceded the thread's rename or removal, and forgets them.
   RecentLookups take_lookups(pid_t thread_id);
   // Must precede an ESTALE, after which the kernel repeats the system call once. That attempt finds
   // an alias under `name`, so it needs no condition. Its parent directory may be another one.
   Task<> begin_retry(pid_t thread_id, std::string name);
+  // Like begin_retry, for a `call` that the kernel may be repeating already. `name` may be empty.
+  void record_retry(pid_t thread_id, SystemCall call, std::string name);
+  // True if another ESTALE could reach the program.
+  [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
   // Ends the caller's retry, unless the kernel's `request` can be part of a path walk.
   void record_request(const char* request);
 
@@ -61,11 +73,19 @@ class LookupHistory {
   struct Retry {
     std::string name;
     // The kernel can end the attempt without a request, so a later call must be recognized.
-    std::string system_call;
+    SystemCall system_call;
+    bool has_sent_lookup = false;
   };
   struct ThreadState {
+    void add_lookup(RecentLookups::Lookup lookup);
+
     RecentLookups lookups;
     std::optional<Retry> retry;
+    bool has_directory_lookup = false;
+    // The node of the thread's last request, if that was a getattr.
+    std::optional<KernelNodeId> last_getattr_node;
+    // Each step of a path walk begins with a getattr, so only a rename looks up two names in a row.
+    uint32_t names_since_getattr = 0;
   };
 
   // The results are valid until the next call of obtain_thread.

@@ -106,8 +106,10 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
       start_status.and_then([&] { return read_device_number(options.mount_point); });
   if (device) {
     raise_kernel_read_ahead(*device);
-    run_on_loop(loop,
-                [&] { state->requests.spawn_task(evict_nodes_periodically(*state, *device)); });
+    run_on_loop(loop, [&] {
+      state->device = *device;
+      state->requests.spawn_task(evict_nodes_periodically(*state, *device));
+    });
   }
   if (start_status) {
     const auto watchdog = device.and_then(ConnectionWatchdog::start_watchdog);

@@ -8,6 +8,7 @@
 #include "client/directory_reader.h"
 #include "fuse/background_requests.h"
 #include "fuse/calling_thread.h"
+#include "fuse/directory_relocator.h"
 #include "fuse/group_reader.h"
 #include "fuse/invisible_rename_guard.h"
 #include "fuse/kernel_connection.h"
@@ -81,6 +82,9 @@ struct MountState {
   BackgroundRequests background_requests{kernel};
   NodeTable nodes;
   LookupHistory lookups;
+  DirectoryRelocator relocator{*this};
+  // Of the mounted file system; 0 until that is known.
+  dev_t device = 0;
   HandleTable<FileHandle> files;
   // Each stays until its release is complete, with the file of its last write-back or nullptr.
   absl::btree_map<std::pair<KernelNodeId, HandleId>, std::shared_ptr<SessionFile>> writable_handles;
@@ -91,6 +95,8 @@ struct MountState {
   WorkerPool& inspection_pool;
   KilledCallerMonitor killed_callers{inspection_pool};
   bool has_reported_invisible_caller = false;
+  // The requests that are being served.
+  size_t request_count = 0;
   // New requests are refused.
   bool is_stopping = false;
   TaskScope requests;

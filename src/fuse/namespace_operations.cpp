@@ -4,6 +4,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
+#include "fuse/moved_directory.h"
 #include "fuse/publication.h"
 #include "fuse/size_refresh.h"
 #include "protocol/conditional_operations.h"
@@ -14,36 +15,54 @@ namespace {
 
 KernelName make_name(fuse_ino_t parent, const char* name) { return {KernelNodeId(parent), name}; }
 
+bool is_relocator_request(fuse_req_t handle) {
+  return get_mount_state(handle).relocator.is_walking_thread(fuse_req_ctx(handle)->pid);
+}
+
 Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
                                     Result<Attributes> result) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, convert_stale_to_not_found(std::move(result)));
   co_await announce_file_size(request.get_state(), attributes);
-  request.reply_with_entry(name, attributes);
+  // Another client can move a new directory, and a thread find it there, before mkdir has its
+  // reply.
+  if (request.get_state().nodes.needs_move(attributes.inode, name.parent)) {
+    request.reply_with_alias(name, attributes);
+  } else {
+    request.reply_with_entry(name, attributes);
+  }
   co_return Status();
 }
 
 // The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
 // The permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
+  MountState& state = request.get_state();
   client::Session& session = *request.get_session();
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
+  const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
+  co_await finish_directory_move(request, name.parent, name.name);
   auto reply =
-      session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name));
+      session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name),
+                                        client::LookupDetail::kDirectoryPermissions);
   if (!reply) {
     reply = co_await session.lookup_entry(request.read_credentials(), request.get_entry(name),
                                           client::LookupDetail::kDirectoryPermissions);
   }
   Result<Attributes>& attributes = *reply;
-  if (attributes) {
-    MountState& state = request.get_state();
-    if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes) ||
-        (!request.is_caller_visible() &&
-         co_await state.invisible_renames.record_lookup(request, name, *attributes, start_time))) {
-      request.reply_with_alias(name, *attributes);
-      co_return Status();
-    }
-  } else {
-    request.get_state().lookups.record_failed_lookup(request.get_thread_id(), name);
+  if (known_directory &&
+      (!attributes || state.nodes.find_directory(attributes->inode) != known_directory)) {
+    record_displacement(request, *known_directory, name);
+  }
+  if (!attributes) {
+    state.lookups.record_failed_lookup(request.get_thread_id(), name);
+    if (!has_error(attributes, ErrorCode::kAccessDenied)) state.nodes.remove_name(name);
+  } else if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes) ||
+             (!request.is_caller_visible() && co_await state.invisible_renames.record_lookup(
+                                                  request, name, *attributes, start_time))) {
+    reply_with_temporary_alias(request, name, *attributes);
+    co_return Status();
+  } else if (attributes->type == FileType::kDirectory) {
+    co_return co_await reply_with_directory(request, name, *attributes);
   }
   co_return co_await reply_with_found_entry(request, name, std::move(attributes));
 }
@@ -87,16 +106,20 @@ Task<Status> delete_expected_directory(Request& request, KernelName name, Change
 
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
   const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
-  const InodeId directory = lookups.resolve_name(name).directory.value_or(InodeId());
+  const ResolvedName entry = lookups.resolve_name(name);
+  const InodeId directory = entry.directory.value_or(InodeId());
   if (directory != InodeId() && kind == RemoveKind::kDirectory) {
-    co_return co_await delete_expected_directory(
+    CO_RETURN_IF_ERROR(co_await delete_expected_directory(
         request, name,
         RemoveExpectedDirectoryRequest{.credentials = request.read_credentials(),
                                        .entry = request.get_entry(name),
-                                       .expected_directory = directory});
+                                       .expected_directory = directory}));
+  } else {
+    CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->remove_entry(
+        request.read_credentials(), request.get_entry(name), kind)));
   }
-  co_return convert_stale_to_not_found(co_await request.get_session()->remove_entry(
-      request.read_credentials(), request.get_entry(name), kind));
+  request.get_state().nodes.apply_removal(entry);
+  co_return Status();
 }
 
 Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
@@ -126,9 +149,11 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
         request.read_credentials(), request.get_entry(source), request.get_entry(destination),
         mode)));
   }
-  request.get_state().nodes.apply_rename(lookups.resolve_name(std::move(source)),
-                                         lookups.resolve_name(std::move(destination)),
+  request.get_state().nodes.apply_rename(lookups.resolve_name(source),
+                                         lookups.resolve_name(destination),
                                          mode == RenameMode::kExchange);
+  follow_alias(request, lookups.find_inode(source), destination);
+  if (mode == RenameMode::kExchange) follow_alias(request, lookups.find_inode(destination), source);
   co_return Status();
 }
 
@@ -152,6 +177,8 @@ void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
     if (const auto inode = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
       dispatch_request(handle, serve_size_lookup, make_name(parent, name), *inode);
+    } else if (is_relocator_request(handle)) {
+      dispatch_request(handle, DirectoryRelocator::serve_lookup, make_name(parent, name));
     } else {
       dispatch_request(handle, serve_lookup, make_name(parent, name));
     }
@@ -186,6 +213,11 @@ void add_namespace_operations(fuse_lowlevel_ops& operations) {
   };
   operations.rename = [](fuse_req_t handle, fuse_ino_t parent, const char* name,
                          fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+    if (is_relocator_request(handle)) {
+      dispatch_request(handle, DirectoryRelocator::serve_rename, make_name(parent, name),
+                       make_name(new_parent, new_name));
+      return;
+    }
     dispatch_request(handle, serve_rename, make_name(parent, name), make_name(new_parent, new_name),
                      flags);
   };

@@ -1,5 +1,7 @@
 #include "fuse/node_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -7,49 +9,60 @@
 namespace reelfs::fuse {
 namespace {
 
+// A lookup that attaches a dentry blocks all later lookups of that name until it is complete.
+constexpr size_t kRecentThreadCount = 16;
+
 template <typename Index, typename Key>
 void erase_if_mapped_to(Index& index, const Key& key, KernelNodeId id) {
   const auto position = index.find(key);
   if (position != index.end() && position->second == id) index.erase(position);
 }
 
-void record_attributes(KernelNode& node, const Attributes& attributes) {
-  node.inode = attributes.inode;
-  if (attributes.type != FileType::kDirectory) return;
-  if (!node.directory) node.directory = std::make_unique<KernelDirectory>();
-  node.directory->attributes = attributes;
-}
-
 }  // namespace
 
+void KernelDirectory::add_recent_thread(pid_t thread_id) {
+  std::erase(recent_threads, thread_id);
+  if (recent_threads.size() == kRecentThreadCount) recent_threads.erase(recent_threads.begin());
+  recent_threads.push_back(thread_id);
+}
+
 NodeTable::NodeTable() {
-  record_attributes(nodes_[kRootNode.value],
-                    {.inode = kRootInode, .type = FileType::kDirectory, .link_count = 1});
+  KernelNode& root = nodes_[kRootNode.value];
+  root.inode = kRootInode;
+  root.directory = std::make_unique<KernelDirectory>();
+  root.directory->attributes = {.inode = kRootInode, .type = FileType::kDirectory, .link_count = 1};
+  ids_by_inode_[kRootInode] = kRootNode;
 }
 
 KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
-  const auto [position, is_new] = ids_by_identity_.try_emplace(
-      IdentityKey(is_directory ? name.parent : KernelNodeId(), attributes.inode),
-      last_id_.get_next());
-  const KernelNodeId id = position->second;
-  if (is_new) last_id_ = id;
-  KernelNode& node = nodes_[id.value];
-  record_attributes(node, attributes);
-  ++node.lookup_count;
-  if (is_directory && (is_new || find_directory(name) != id)) attach_directory(id, name);
-  // A directory had this name. A rename of the file must not move that directory's node.
-  if (!is_directory) directories_by_name_.erase(NameKey(name.parent, name.name));
-  return id;
+  const bool is_below_alias = is_directory && is_alias(name.parent);
+  std::optional<KernelNodeId> id =
+      is_below_alias ? find_directory(name) : find_inode(attributes.inode);
+  if (id && get_node(*id).inode == attributes.inode) {
+    ++get_node(*id).lookup_count;
+  } else {
+    id = add_alias(name, attributes);
+    if (!is_below_alias) ids_by_inode_[attributes.inode] = *id;
+  }
+  if (is_directory) {
+    get_directory(*id).attributes = attributes;
+    set_location(*id, name, /*has_kernel_moved=*/false);
+  } else {
+    remove_name(name);
+  }
+  return *id;
 }
 
 KernelNodeId NodeTable::add_alias(const KernelName& name, const Attributes& attributes) {
-  directories_by_name_.erase(NameKey(name.parent, name.name));
   last_id_ = last_id_.get_next();
   KernelNode& node = nodes_[last_id_.value];
+  node.inode = attributes.inode;
   node.lookup_count = 1;
-  record_attributes(node, attributes);
-  if (node.directory) node.directory->parent_inode = get_node(name.parent).inode;
+  if (attributes.type == FileType::kDirectory) {
+    node.directory = std::make_unique<KernelDirectory>(KernelDirectory{
+        .location = name, .parent_inode = get_node(name.parent).inode, .attributes = attributes});
+  }
   return last_id_;
 }
 
@@ -58,16 +71,78 @@ void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {
   KernelNode& node = get_node(id);
   node.lookup_count -= std::min(lookup_count, node.lookup_count);
   if (node.lookup_count > 0) return;
-  remove_from_indexes(id, node);
+  remove_from_indexes(id);
   nodes_.erase(id.value);
+}
+
+void NodeTable::apply_removal(const ResolvedName& entry) {
+  if (const std::optional<KernelNodeId> id = find_resolved_node(entry)) remove_from_indexes(*id);
+  remove_name(entry.name);
 }
 
 void NodeTable::apply_rename(const ResolvedName& source, const ResolvedName& destination,
                              bool is_exchange) {
-  const std::optional<KernelNodeId> source_id = find_moved_node(source);
-  const std::optional<KernelNodeId> destination_id = find_moved_node(destination);
-  if (source_id) attach_directory(*source_id, destination.name);
-  if (destination_id && is_exchange) attach_directory(*destination_id, source.name);
+  const std::optional<KernelNodeId> source_id = find_resolved_node(source);
+  const std::optional<KernelNodeId> destination_id = find_resolved_node(destination);
+  if (!is_exchange && destination_id != source_id) apply_removal(destination);
+  remove_name(source.name);
+  remove_name(destination.name);
+  if (source_id) set_location(*source_id, destination.name, source.directory.has_value());
+  if (destination_id && is_exchange)
+    set_location(*destination_id, source.name, destination.directory.has_value());
+}
+
+bool NodeTable::needs_move(InodeId inode, KernelNodeId parent) const {
+  const std::optional<KernelNodeId> id = find_directory(inode);
+  if (!id) return false;
+  const KernelDirectory& directory = *find_directory_state(*id);
+  return directory.location.parent != parent || !directory.former_locations.empty();
+}
+
+bool NodeTable::may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const {
+  std::vector<KernelNodeId> pending_ids = {descendant};
+  absl::flat_hash_set<KernelNodeId> visited_ids = {kRootNode};
+  while (!pending_ids.empty()) {
+    const KernelNodeId id = pending_ids.back();
+    pending_ids.pop_back();
+    if (id == ancestor) return true;
+    const KernelDirectory* directory = find_directory_state(id);
+    if (directory == nullptr || !visited_ids.insert(id).second) continue;
+    pending_ids.push_back(directory->location.parent);
+    for (const KernelName& name : directory->former_locations) pending_ids.push_back(name.parent);
+  }
+  return false;
+}
+
+std::optional<KernelNodeId> NodeTable::expect_location(InodeId inode, const KernelName& name) {
+  const std::optional<KernelNodeId> id = find_directory(inode);
+  const std::optional<KernelNodeId> parent = find_directory(get_node(name.parent).inode);
+  if (!id || !parent) return std::nullopt;
+  set_location(*id, {*parent, name.name}, /*has_kernel_moved=*/false);
+  return id;
+}
+
+void NodeTable::confirm_location(KernelNodeId id, LocationVersion version) {
+  const KernelNode* node = find_node(id);
+  if (node != nullptr && node->directory->version == version)
+    remove_former_locations(id, std::nullopt);
+}
+
+std::optional<KernelPath> NodeTable::find_path(KernelNodeId id) const {
+  KernelPath path;
+  while (id != kRootNode) {
+    const KernelDirectory* directory = find_directory_state(id);
+    if (directory == nullptr || find_directory(directory->location) != id ||
+        std::ranges::count(path.nodes, id) > 0) {
+      return std::nullopt;
+    }
+    path.nodes.push_back(id);
+    path.names.push_back(directory->location.name);
+    id = directory->location.parent;
+  }
+  std::ranges::reverse(path.nodes);
+  std::ranges::reverse(path.names);
+  return path;
 }
 
 KernelNode& NodeTable::get_node(KernelNodeId id) {
@@ -81,40 +156,68 @@ KernelNode* NodeTable::find_node(KernelNodeId id) {
   return position == nodes_.end() ? nullptr : &position->second;
 }
 
+const KernelDirectory* NodeTable::find_directory_state(KernelNodeId id) const {
+  const auto position = nodes_.find(id.value);
+  return position == nodes_.end() ? nullptr : position->second.directory.get();
+}
+
 std::optional<KernelNodeId> NodeTable::find_file(InodeId inode) const {
-  const auto position = ids_by_identity_.find(IdentityKey(KernelNodeId(), inode));
-  if (position == ids_by_identity_.end()) return std::nullopt;
-  return position->second;
+  const std::optional<KernelNodeId> id = find_inode(inode);
+  return id && find_directory_state(*id) == nullptr ? id : std::nullopt;
+}
+
+std::optional<KernelNodeId> NodeTable::find_directory(InodeId inode) const {
+  const std::optional<KernelNodeId> id = find_inode(inode);
+  return id && find_directory_state(*id) != nullptr ? id : std::nullopt;
 }
 
 std::optional<KernelNodeId> NodeTable::find_directory(const KernelName& name) const {
-  const auto position = directories_by_name_.find(NameKey(name.parent, name.name));
+  const auto position = directories_by_name_.find(name);
   if (position == directories_by_name_.end()) return std::nullopt;
   return position->second;
 }
 
-std::optional<KernelNodeId> NodeTable::find_moved_node(const ResolvedName& entry) const {
-  if (!entry.directory) return find_directory(entry.name);
-  const auto position = ids_by_identity_.find(IdentityKey(entry.name.parent, *entry.directory));
-  if (position == ids_by_identity_.end()) return std::nullopt;
+std::optional<KernelNodeId> NodeTable::find_inode(InodeId inode) const {
+  const auto position = ids_by_inode_.find(inode);
+  if (position == ids_by_inode_.end()) return std::nullopt;
   return position->second;
 }
 
-void NodeTable::attach_directory(KernelNodeId id, const KernelName& name) {
-  KernelNode& node = get_node(id);
-  remove_from_indexes(id, node);
-  node.directory->location = name;
-  node.directory->parent_inode = get_node(name.parent).inode;
-  ids_by_identity_[IdentityKey(name.parent, node.inode)] = id;
-  directories_by_name_[NameKey(name.parent, name.name)] = id;
+std::optional<KernelNodeId> NodeTable::find_resolved_node(const ResolvedName& entry) const {
+  return entry.directory ? find_directory(*entry.directory) : find_directory(entry.name);
 }
 
-void NodeTable::remove_from_indexes(KernelNodeId id, const KernelNode& node) {
-  const KernelNodeId parent = node.directory ? node.directory->location.parent : KernelNodeId();
-  erase_if_mapped_to(ids_by_identity_, IdentityKey(parent, node.inode), id);
-  if (node.directory) {
-    erase_if_mapped_to(directories_by_name_, NameKey(parent, node.directory->location.name), id);
+void NodeTable::set_location(KernelNodeId id, const KernelName& name, bool has_kernel_moved) {
+  KernelDirectory& directory = get_directory(id);
+  const bool changes_parent = directory.location.parent != name.parent;
+  if (changes_parent && !has_kernel_moved) {
+    directory.former_locations.push_back(directory.location);
+  } else if (directory.location != name) {
+    erase_if_mapped_to(directories_by_name_, directory.location, id);
   }
+  if (changes_parent) {
+    remove_former_locations(id, name.parent);
+    directory.version = directory.version.get_next();
+    directory.parent_inode = get_node(name.parent).inode;
+  }
+  directory.location = name;
+  directories_by_name_[name] = id;
+}
+
+void NodeTable::remove_former_locations(KernelNodeId id, std::optional<KernelNodeId> parent) {
+  std::erase_if(get_directory(id).former_locations, [&](const KernelName& name) {
+    if (parent && name.parent != parent) return false;
+    erase_if_mapped_to(directories_by_name_, name, id);
+    return true;
+  });
+}
+
+void NodeTable::remove_from_indexes(KernelNodeId id) {
+  const KernelNode& node = get_node(id);
+  erase_if_mapped_to(ids_by_inode_, node.inode, id);
+  if (!node.directory) return;
+  erase_if_mapped_to(directories_by_name_, node.directory->location, id);
+  remove_former_locations(id, std::nullopt);
 }
 
 }  // namespace reelfs::fuse

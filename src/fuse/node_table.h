@@ -7,6 +7,7 @@
 #include <string>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "client/report_tracker.h"
 #include "fuse/kernel_file_size.h"
@@ -30,6 +31,11 @@ struct KernelName {
   std::string name;
 
   friend bool operator==(const KernelName&, const KernelName&) = default;
+  template <typename Hash>
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  friend Hash AbslHashValue(Hash hash, const KernelName& name) {
+    return Hash::combine(std::move(hash), name.parent, name.name);
+  }
 };
 
 // A name of a rename or a removal.
@@ -40,9 +46,25 @@ struct ResolvedName {
   std::optional<InodeId> directory;
 };
 
+// The components of a path below the root.
+struct KernelPath {
+  std::vector<std::string> names;
+  std::vector<KernelNodeId> nodes;
+};
+
+// Counts the changes of a directory's parent that the mount has seen.
+using LocationVersion = StrongId<struct LocationVersionTag, uint64_t>;
+
 struct KernelDirectory {
-  // Where the kernel has attached the node. Unused for the root.
+  void add_recent_thread(pid_t thread_id);
+
+  // Where the directory was last seen. Unused for the root.
   KernelName location;
+  // Names under other parents, at any of which the kernel may still have its only dentry.
+  std::vector<KernelName> former_locations;
+  LocationVersion version;
+  // The last threads that got a reply with which the kernel can move or detach the dentry.
+  std::vector<pid_t> recent_threads;
   InodeId parent_inode = kRootInode;
   // The last ones that the kernel was told.
   Attributes attributes;
@@ -60,9 +82,8 @@ struct KernelNode {
   KernelFileSize file_size;
 };
 
-// The inodes that the kernel knows. A file has one node. A directory gets another node when it is
-// found under another parent, because the kernel would otherwise move its existing dentry, which
-// fails with ELOOP or ESTALE when its view of the tree is old or a rename is in progress.
+// The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for
+// it in one call. The directories below an alias are aliases too.
 class NodeTable {
  public:
   NodeTable();
@@ -72,9 +93,24 @@ class NodeTable {
   // Counts one reply with a new node, which no later lookup returns.
   KernelNodeId add_alias(const KernelName& name, const Attributes& attributes);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
-  // Mirrors a rename that the kernel has made itself, so that the moved directories keep their
-  // nodes. An unknown directory is taken from the last lookup of its name by any thread.
+  // Records that `name` refers to no directory.
+  void remove_name(const KernelName& name) { directories_by_name_.erase(name); }
+  // These mirror a change that the kernel has made itself. An unknown directory is taken from the
+  // last lookup of its name by any thread. The kernel disables a deleted node, so no lookup returns
+  // that again.
+  void apply_removal(const ResolvedName& entry);
   void apply_rename(const ResolvedName& source, const ResolvedName& destination, bool is_exchange);
+
+  // True if the kernel may have the directory `inode` under another node than `parent`.
+  [[nodiscard]] bool needs_move(InodeId inode, KernelNodeId parent) const;
+  [[nodiscard]] bool may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
+  // Records that the directory `inode` belongs at `name`, or below the proper node of a parent that
+  // is an alias. Returns its node, or nothing if it or that parent has none.
+  std::optional<KernelNodeId> expect_location(InodeId inode, const KernelName& name);
+  // Records that the kernel has the node under the parent of `version`.
+  void confirm_location(KernelNodeId id, LocationVersion version);
+  // Returns nothing if the locations form a loop, or one of them is known to be out of date.
+  [[nodiscard]] std::optional<KernelPath> find_path(KernelNodeId id) const;
 
   // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
   [[nodiscard]] KernelNode& get_node(KernelNodeId id);
@@ -82,21 +118,24 @@ class NodeTable {
   [[nodiscard]] KernelNode* find_node(KernelNodeId id);
   // Returns the node of `inode`, which is not a directory, while the kernel knows it.
   [[nodiscard]] std::optional<KernelNodeId> find_file(InodeId inode) const;
+  [[nodiscard]] std::optional<KernelNodeId> find_directory(InodeId inode) const;
+  // Returns the node that was last seen at `name`, if it may still be there.
+  [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
+  [[nodiscard]] const KernelDirectory* find_directory_state(KernelNodeId id) const;
+  [[nodiscard]] bool is_alias(KernelNodeId id) { return find_inode(get_node(id).inode) != id; }
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:
-  // The parent is KernelNodeId() for a node that is not a directory.
-  using IdentityKey = std::pair<KernelNodeId, InodeId>;
-  using NameKey = std::pair<KernelNodeId, std::string>;
-
-  [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
-  [[nodiscard]] std::optional<KernelNodeId> find_moved_node(const ResolvedName& entry) const;
-  void attach_directory(KernelNodeId id, const KernelName& name);
-  void remove_from_indexes(KernelNodeId id, const KernelNode& node);
+  [[nodiscard]] std::optional<KernelNodeId> find_inode(InodeId inode) const;
+  [[nodiscard]] std::optional<KernelNodeId> find_resolved_node(const ResolvedName& entry) const;
+  void set_location(KernelNodeId id, const KernelName& name, bool has_kernel_moved);
+  // Without `parent` it removes all of them.
+  void remove_former_locations(KernelNodeId id, std::optional<KernelNodeId> parent);
+  void remove_from_indexes(KernelNodeId id);
 
   std::unordered_map<uint64_t, KernelNode> nodes_;
-  absl::flat_hash_map<IdentityKey, KernelNodeId> ids_by_identity_;
-  absl::flat_hash_map<NameKey, KernelNodeId> directories_by_name_;
+  absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
+  absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   KernelNodeId last_id_ = kRootNode;
 };
 

@@ -8,6 +8,7 @@
 
 namespace reelfs::fuse {
 Request::~Request() {
+  --state_.request_count;
   if (!is_answered()) fuse_reply_err(handle_, ENOTCONN);
 }
 
@@ -123,6 +124,8 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
 }
 
 void Request::send_entry(const fuse_entry_param& entry) {
+  if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
+    state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
     state_.nodes.forget_lookups(KernelNodeId(entry.ino), 1);
   }

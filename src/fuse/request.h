@@ -14,7 +14,9 @@ namespace reelfs::fuse {
 // or returns success to send an empty reply. Destroying an unanswered request fails it.
 class Request {
  public:
-  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {}
+  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {
+    ++state_.request_count;
+  }
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   ~Request();

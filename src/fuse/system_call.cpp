@@ -44,15 +44,26 @@ bool SystemCall::is_stat() const {
 
 // No number here is one that the C library of a 32-bit program uses for stat.
 bool SystemCall::needs_only_permissions() const {
-  return is_rename() || is_removal() ||
+  return is_rename() || is_removal() || creates_name() ||
          is_one_of(number_,
-                   {SYS_open,      SYS_openat,     SYS_openat2,  SYS_creat,      SYS_mkdir,
-                    SYS_mkdirat,   SYS_mknod,      SYS_mknodat,  SYS_link,       SYS_linkat,
-                    SYS_symlink,   SYS_symlinkat,  SYS_readlink, SYS_readlinkat, SYS_access,
-                    SYS_faccessat, SYS_faccessat2, SYS_chdir,    SYS_fchdir,     SYS_chmod,
-                    SYS_fchmodat,  SYS_chown,      SYS_lchown,   SYS_fchownat,   SYS_utimensat,
-                    SYS_truncate,  SYS_execve,     SYS_getxattr, SYS_lgetxattr,  SYS_setxattr,
-                    SYS_lsetxattr});
+                   {SYS_open,       SYS_openat,    SYS_openat2,   SYS_creat,      SYS_readlink,
+                    SYS_readlinkat, SYS_access,    SYS_faccessat, SYS_faccessat2, SYS_chdir,
+                    SYS_fchdir,     SYS_chmod,     SYS_fchmodat,  SYS_chown,      SYS_lchown,
+                    SYS_fchownat,   SYS_utimensat, SYS_truncate,  SYS_execve,     SYS_getxattr,
+                    SYS_lgetxattr,  SYS_setxattr,  SYS_lsetxattr});
+}
+
+bool SystemCall::creates_name() const {
+  return is_one_of(number_, {SYS_mkdir, SYS_mkdirat, SYS_mknod, SYS_mknodat, SYS_link, SYS_linkat,
+                             SYS_symlink, SYS_symlinkat});
+}
+
+bool SystemCall::is_repeatable() const {
+  return is_stat() || (needs_only_permissions() && !creates_name());
+}
+
+bool SystemCall::releases_directories() const {
+  return is_stat() || is_rename() || is_removal() || creates_name();
 }
 
 bool SystemCall::unlocks_after_lookup() const {

@@ -17,7 +17,10 @@ class SystemCall {
   [[nodiscard]] bool is_removal() const;
   // True for an rmdir, and for a rename that replaces its destination.
   [[nodiscard]] bool may_delete_directory() const;
-  [[nodiscard]] bool is_stat() const;
+  // True if the kernel repeats the call after an ESTALE from any of its lookups.
+  [[nodiscard]] bool is_repeatable() const;
+  // True if the call is known to leave no reference to a directory.
+  [[nodiscard]] bool releases_directories() const;
   // True if the call is known to use a directory's attributes only for permission checks.
   [[nodiscard]] bool needs_only_permissions() const;
   // True if the call is known to release its locks after a lookup that finds a directory.
@@ -27,6 +30,9 @@ class SystemCall {
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
  private:
+  [[nodiscard]] bool is_stat() const;
+  [[nodiscard]] bool creates_name() const;
+
   std::string description_;
   int64_t number_ = -1;
   // Of unlinkat or renameat2.

@@ -5,12 +5,15 @@ add_dependencies(cluster_test reelfs)
 target_compile_definitions(cluster_test PRIVATE
   REELFS_EXECUTABLE="$<TARGET_FILE:reelfs>" REELFS_SOURCE_DIRECTORY="${CMAKE_SOURCE_DIR}")
 
-# It also runs in Linux guests, where the sanitizers do not work.
-add_executable(client_load failover/client_load.cpp)
-target_compile_options(client_load PRIVATE -fno-sanitize=all)
-target_link_options(client_load PRIVATE -fno-sanitize=all)
-set_target_properties(client_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-add_dependencies(cluster_test client_load)
+# These also run in Linux guests, where the sanitizers do not work.
+foreach(source failover/client_load.cpp moves/move_stress.cpp)
+  cmake_path(GET source STEM program)
+  add_executable(${program} ${source})
+  target_compile_options(${program} PRIVATE -fno-sanitize=all)
+  target_link_options(${program} PRIVATE -fno-sanitize=all)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+  add_dependencies(cluster_test ${program})
+endforeach()
 
 add_library(wrong_clock MODULE preload/wrong_clock.cpp)
 add_dependencies(cluster_test wrong_clock)

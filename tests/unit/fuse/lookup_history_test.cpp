@@ -19,7 +19,10 @@ class LookupHistoryTest : public SimulatedTest {
  protected:
   Task<bool> look_up_directory(KernelName name, uint64_t inode) {
     const Attributes attributes{.inode = InodeId(inode), .type = FileType::kDirectory};
-    co_return co_await history_.record_lookup(kUninspectableThread, name, attributes);
+    const bool needs_alias =
+        co_await history_.record_lookup(kUninspectableThread, name, attributes);
+    if (!needs_alias) history_.record_reply(kUninspectableThread, DirectoryReply::kNodeInPlace);
+    co_return needs_alias;
   }
   void record_request(uint32_t opcode) {
     const fuse_in_header header{.opcode = opcode, .pid = kUninspectableThread};

@@ -26,19 +26,46 @@ TEST_F(NodeTableTest, FileHasOneNodeUntilEveryLookupIsForgotten) {
   EXPECT_EQ(nodes_.find_node(node), nullptr);
 }
 
-TEST_F(NodeTableTest, RemotelyMovedDirectoryGetsNewNodeOnlyUnderAnotherParent) {
+TEST_F(NodeTableTest, RemotelyMovedDirectoryNeedsAMoveUntilItsLastLocationIsConfirmed) {
   const KernelNodeId node = look_up_directory(first_parent_, "shot", 20);
-  EXPECT_EQ(look_up_directory(first_parent_, "renamed", 20), node);
-  const KernelNodeId moved_node = look_up_directory(second_parent_, "shot", 20);
-  EXPECT_NE(moved_node, node);
-  EXPECT_EQ(nodes_.get_node(node).inode, InodeId(20));
-  EXPECT_EQ(nodes_.get_directory(moved_node).parent_inode, InodeId(11));
+  EXPECT_EQ(look_up_directory(kRootNode, "shot", 20), node);
+  const LocationVersion old_version = nodes_.get_directory(node).version;
+  EXPECT_EQ(look_up_directory(second_parent_, "approved", 20), node);
+  EXPECT_EQ(nodes_.get_directory(node).parent_inode, InodeId(11));
+  nodes_.confirm_location(node, old_version);
+  EXPECT_TRUE(nodes_.needs_move(InodeId(20), second_parent_));
+  EXPECT_TRUE(nodes_.may_be_ancestor(first_parent_, node));
+  nodes_.confirm_location(node, nodes_.get_directory(node).version);
+  EXPECT_FALSE(nodes_.needs_move(InodeId(20), second_parent_));
+  EXPECT_FALSE(nodes_.may_be_ancestor(first_parent_, node));
+}
+
+TEST_F(NodeTableTest, LoopOrReusedNameLeavesNoPath) {
+  const KernelNodeId node = look_up_directory(first_parent_, "shot", 20);
+  EXPECT_EQ(nodes_.find_path(node).value_or(KernelPath()).nodes,
+            (std::vector{first_parent_, node}));
+  nodes_.expect_location(InodeId(10), {node, "first"});
+  EXPECT_FALSE(nodes_.find_path(node));
+  look_up_directory(kRootNode, "second", 12);
+  EXPECT_FALSE(nodes_.find_path(second_parent_));
+}
+
+TEST_F(NodeTableTest, LookupBelowAnAliasMovesNoDirectory) {
+  const KernelNodeId node = look_up_directory(first_parent_, "shot", 20);
+  const KernelNodeId alias =
+      nodes_.add_alias({kRootNode, "first"}, {InodeId(10), FileType::kDirectory});
+  const KernelNodeId child = look_up_directory(alias, "shot", 20);
+  EXPECT_NE(child, node);
+  EXPECT_EQ(look_up_directory(alias, "shot", 20), child);
+  EXPECT_FALSE(nodes_.needs_move(InodeId(20), first_parent_));
 }
 
 TEST_F(NodeTableTest, LocallyExchangedDirectoriesKeepTheirNodes) {
   const KernelNodeId left = look_up_directory(first_parent_, "left", 20);
   const KernelNodeId right = look_up_directory(second_parent_, "right", 21);
   nodes_.apply_rename({{first_parent_, "left"}}, {{second_parent_, "right"}}, true);
+  EXPECT_EQ(nodes_.get_directory(left).location.parent, second_parent_);
+  EXPECT_EQ(nodes_.get_directory(right).location.parent, first_parent_);
   EXPECT_EQ(look_up_directory(second_parent_, "right", 20), left);
   EXPECT_EQ(look_up_directory(first_parent_, "left", 21), right);
 }
@@ -49,20 +76,22 @@ TEST_F(NodeTableTest, ForgettingReplacedDirectoryKeepsItsSuccessor) {
   nodes_.apply_rename({{first_parent_, "source"}}, {{second_parent_, "target"}}, false);
   nodes_.forget_lookups(replaced, 1);
   nodes_.apply_rename({{second_parent_, "target"}}, {{kRootNode, "final"}}, false);
-  EXPECT_EQ(look_up_directory(kRootNode, "final", 20), source);
+  EXPECT_EQ(nodes_.get_directory(source).location.parent, kRootNode);
 }
 
 TEST_F(NodeTableTest, RenameOfFileDoesNotMoveDirectoryThatHadItsName) {
   const KernelNodeId node = look_up_directory(first_parent_, "name", 20);
   nodes_.add_lookup({first_parent_, "name"}, {InodeId(21), FileType::kRegular});
   nodes_.apply_rename({{first_parent_, "name"}}, {{second_parent_, "file"}}, false);
-  EXPECT_NE(look_up_directory(second_parent_, "directory", 20), node);
+  EXPECT_EQ(nodes_.get_directory(node).location.parent, first_parent_);
 }
 
 TEST_F(NodeTableTest, RenameMovesTheDirectoryThatItsOwnLookupFound) {
   const KernelNodeId moved_node = look_up_directory(first_parent_, "name", 20);
   const KernelNodeId other_node = look_up_directory(first_parent_, "name", 21);
   nodes_.apply_rename({{first_parent_, "name"}, InodeId(20)}, {{second_parent_, "name"}}, false);
+  EXPECT_FALSE(nodes_.needs_move(InodeId(20), second_parent_));
+  EXPECT_FALSE(nodes_.needs_move(InodeId(21), first_parent_));
   EXPECT_EQ(look_up_directory(second_parent_, "name", 20), moved_node);
   EXPECT_EQ(look_up_directory(first_parent_, "name", 21), other_node);
 }

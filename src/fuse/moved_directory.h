@@ -1,0 +1,33 @@
+// A lookup that finds a known directory under another parent makes the kernel move its dentry. That
+// fails with ELOOP if the kernel takes the directory for an ancestor of that parent, and with
+// ESTALE if it cannot take its locks at once. It repeats a call once after ESTALE. So:
+// 1. The first attempt gets the directory's node, or ESTALE in place of ELOOP.
+// 2. The thread's next request, for which it normally holds no lock, waits for DirectoryRelocator.
+//    A second attempt then finds the dentry in place.
+// 3. If an attempt may be the last one and needs a move, its lookup waits for the relocator.
+//    If that needs a lock that the caller holds, the reply carries an alias.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace reelfs::fuse {
+
+// Answers a lookup of `name` that has found a directory.
+Task<Status> reply_with_directory(Request& request, const KernelName& name,
+                                  const Attributes& attributes);
+
+// Must begin a lookup of `name` in the directory `node`, and with an empty `name` a getattr of it.
+Task<> finish_directory_move(Request& request, KernelNodeId node, std::string_view name);
+
+// Precedes the reply to a lookup of `name` that has not found the directory `id`, which had that
+// name when the lookup started. The kernel then detaches its dentry, even if that has moved since.
+void record_displacement(Request& request, KernelNodeId id, const KernelName& name);
+
+// Answers a lookup with an alias. A directory's proper node replaces that in the background.
+void reply_with_temporary_alias(Request& request, const KernelName& name,
+                                const Attributes& attributes);
+
+// Relocates the directory `inode` in the background, if the kernel has only an alias at `name`.
+void follow_alias(Request& request, InodeId inode, const KernelName& name);
+
+}  // namespace reelfs::fuse

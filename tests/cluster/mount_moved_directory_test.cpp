@@ -1,0 +1,79 @@
+// The kernel's view of a directory that is in use while another mount moves it.
+#include "cluster/guest_mount_fixture.h"
+#include "cluster/mount_semantics_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+// coreutils' pwd would hide a failure of getcwd.
+constexpr auto kMovedShotScript = R"sh(
+  a=$PWD/a b=$PWD/b
+  expect_directory() {
+    test "$(readlink /proc/self/cwd)" = "$1"
+    test "$(stat -c %i ..)" = "$(stat -c %i "$(dirname "$1")")"
+  }
+  mkdir -p "$a"/{wip/{shot/scratch,cache},final/cache}
+  touch "$a"/{wip,final}/cache/file
+  cd "$a"/wip/shot
+  mv "$b"/wip/shot "$b"/final/shot
+  ls "$a"/final/shot
+  expect_directory "$a"/final/shot
+  rm ../cache/*
+  test -e "$b"/wip/cache/file
+
+  # The old name is reused.
+  mv "$b"/final/shot "$b"/wip/approved; mkdir "$b"/final/shot
+  ls "$a"/final/shot "$a"/wip/approved
+  expect_directory "$a"/wip/approved
+
+  # The first lookup of the new path is part of a rename, which holds the kernel's rename lock.
+  mv "$b"/wip/approved "$b"/final/approved
+  mv -T "$a"/final/approved "$a"/wip/cache/shot
+  if test -v is_uninspectable; then ls "$a"/wip/cache/shot; fi
+  expect_directory "$a"/wip/cache/shot
+
+  # The ancestors become descendants, and are looked up before the shot's new path.
+  mv "$b"/wip/cache/shot "$b"/delivery
+  mv "$b"/wip/cache "$b"/delivery; mv "$b"/wip "$b"/delivery/cache
+  ls cache/wip
+  expect_directory "$a"/delivery
+  find .
+  cd cache/wip
+  expect_directory "$a"/delivery/cache/wip
+)sh";
+
+class MovedDirectoryTest : public MountSemanticsTest {};
+
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsTheMove) {
+  EXPECT_TRUE(run_script(std::string("set -x") + kMovedShotScript));
+}
+
+TEST_F(MovedDirectoryTest, CallerOutsideTheDaemonsPidNamespaceFollowsTheMove) {
+  EXPECT_TRUE(run_script(std::string(R"sh(
+    set -x
+    umount a
+    unshare --pid --fork reelfs mount --foreground --config cluster/client.toml a &>/dev/null &
+    until mountpoint -q a; do kill -0 $!; sleep 0.05; done
+    is_uninspectable=1
+  )sh") + kMovedShotScript));
+}
+
+TEST_F(MovedDirectoryTest, HandlesFollowBesideLocalRenames) {
+  EXPECT_TRUE(run_script("move_stress follow a b 120"));
+}
+
+TEST_F(MovedDirectoryTest, ConcurrentMovesCauseNoErrorAndConverge) {
+  EXPECT_TRUE(run_script("move_stress shuffle a b 150"));
+}
+
+TEST_F(GuestMountTest, DirectoriesFollowRemoteMoves) {
+  EXPECT_TRUE(run_in_guest(std::string(R"sh(
+    test -e /proc/self/syscall || is_uninspectable=1
+    mkdir a/{follow,shuffle}
+    test -v is_uninspectable || move_stress follow {a,b}/follow 24
+    move_stress shuffle {a,b}/shuffle 20
+  )sh") + kMovedShotScript));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
