@@ -91,3 +91,9 @@ quiet machine with ext4 and `discard`. Six alternating runs, in ms:
 
 Steps trade a few long waits for many short ones. They free about 730 MiB/s, which a fast disk can exceed, so a pass removes the rest whole after 10 s, and at
 once if space is short. A read that fails looks its chunk up again, since the file can now shrink under it. The effect on a publish was not measured.
+
+## A test that passed without the audit
+
+`SpaceReturnsWithoutTheSweepAfterPowerCutsLoseHintsAndDeletions` left no garbage with the audit turned off. The first guess was the last
+segment, which a restart checks again, but smaller segments alone changed nothing. The index had never been flushed, so recovery replayed
+every chunk as new. The test now flushes it before the truncations, and `GarbageStaysWithoutTheAudit` is its control.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "cluster/linux_guest_fixture.h"
 #include "cluster/mount_semantics_fixture.h"
 
 namespace reelfs::cluster_test {
@@ -69,9 +70,17 @@ class MountOpenFilesTest : public MountSemanticsTest {
     return unused_mapping;
   }
 
+  // Begins at the end of the file, which is written back last.
   [[nodiscard]] size_t count_stored_bytes(const std::string& path) const {
-    std::ifstream file(get_path(path));
-    return std::count(std::istreambuf_iterator<char>(file), {}, 'x');
+    const FileDescriptor file = open_file(path, O_RDONLY);
+    std::string block(size_t{1} << 20, '\0');
+    size_t byte_count = 0;
+    for (off_t end = lseek(file.get_value(), 0, SEEK_END); end > 0; end -= std::ssize(block)) {
+      const off_t size = std::min(end, std::ssize(block));
+      EXPECT_EQ(pread(file.get_value(), block.data(), size, end - size), size);
+      byte_count += std::count(block.begin(), block.begin() + size, 'x');
+    }
+    return byte_count;
   }
 
   [[nodiscard]] int rename_path(const std::string& source, const std::string& destination,
@@ -82,25 +91,32 @@ class MountOpenFilesTest : public MountSemanticsTest {
 };
 
 TEST_F(MountOpenFilesTest, RenameAndLinkCommitTheStoresToAMapping) {
-  // The second count needs more write-backs than the kernel sends at once.
-  for (const size_t store_count : {1, 1000}) {
-    ASSERT_TRUE(run_script("rm -rf a/*; mkdir a/wip"));
-    auto mapping = store_after_close("a/first", 2 * store_count);
-    ASSERT_EQ(rename_path("a/first", "a/frame"), 0);
-    EXPECT_EQ(count_stored_bytes("b/frame"), store_count);
+  ASSERT_TRUE(run_script("mkdir a/wip"));
+  auto mapping = store_after_close("a/first", 1);
+  ASSERT_EQ(rename_path("a/first", "a/frame"), 0);
+  EXPECT_EQ(count_stored_bytes("b/frame"), 1);
 
-    mapping = store_after_close("a/second", 2 * store_count);
-    ASSERT_EQ(rename_path("a/frame", "a/second", RENAME_EXCHANGE), 0);
-    EXPECT_EQ(count_stored_bytes("b/frame"), store_count);
+  mapping = store_after_close("a/second", 1);
+  ASSERT_EQ(rename_path("a/frame", "a/second", RENAME_EXCHANGE), 0);
+  EXPECT_EQ(count_stored_bytes("b/frame"), 1);
 
-    mapping = store_after_close("a/third", 2 * store_count);
-    ASSERT_EQ(link(get_path("a/third").c_str(), get_path("a/link").c_str()), 0);
-    EXPECT_EQ(count_stored_bytes("b/link"), store_count);
+  mapping = store_after_close("a/third", 1);
+  ASSERT_EQ(link(get_path("a/third").c_str(), get_path("a/link").c_str()), 0);
+  EXPECT_EQ(count_stored_bytes("b/link"), 1);
 
-    mapping = store_after_close("a/wip/frame", 2 * store_count);
-    ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
-    EXPECT_EQ(count_stored_bytes("b/final/frame"), store_count);
-  }
+  mapping = store_after_close("a/wip/frame", 1);
+  ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
+  EXPECT_EQ(count_stored_bytes("b/final/frame"), 1);
+}
+
+TEST_F(MountOpenFilesTest, RenameWaitsForMoreWriteBacksThanTheKernelSendsAtOnce) {
+  constexpr size_t kStoreCount = 4000;
+  // By default only a machine with much memory lets a mount have so many dirty pages.
+  ASSERT_TRUE(run_script(
+      "file=/sys/class/bdi/$(mountpoint -d a)/max_ratio; [[ ! -w $file ]] || echo 100 >$file"));
+  const auto mapping = store_after_close("a/temporary", 2 * kStoreCount);
+  ASSERT_EQ(rename_path("a/temporary", "a/frame"), 0);
+  EXPECT_EQ(count_stored_bytes("b/frame"), kStoreCount);
 }
 
 TEST_F(MountOpenFilesTest, RenameCommitsTheWritesOfAnOpenDescriptor) {
@@ -219,6 +235,20 @@ TEST_F(MountOpenFilesTest, EvictionDropsOnlyUnusedInodes) {
     )
     [[ $(findmnt -no OPTIONS small) == "$options" ]]
   )sh"));
+}
+
+// On Linux 6.1, munmap returns before its write-backs are answered.
+TEST_F(LinuxGuestFixture, OpenFilesOfAMountWorkOnAnOlderKernel) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "the sanitizers do not work in a Linux guest";
+#endif
+  EXPECT_TRUE(run_script(fmt::format(R"sh(
+    "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
+      modprobe fuse
+      TMPDIR=/mnt "{}" --gtest_filter="MountOpenFilesTest.RenameWaits*:MountOpenFilesTest.Eviction*"'
+  )sh",
+                                     std::filesystem::read_symlink("/proc/self/exe").native()),
+                         "[  PASSED  ] 2 tests"));
 }
 
 }  // namespace

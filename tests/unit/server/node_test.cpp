@@ -28,33 +28,61 @@ TEST_F(NodeTest, OneNodeServesAndSurvivesAPowerCut) {
   expect_intact_files();
 }
 
-TEST_F(NodeTest, SpaceReturnsWithoutTheSweepAfterPowerCutsLoseHintsAndDeletions) {
-  simulation::ClusterOptions options = make_options(3);
-  options.node.chunks.maintenance.page_chunk_count = 8;
-  options.node.chunks.maintenance.sweep_chunks_per_second = 1;
-  start_cluster(options);
-  for (const Duration delay : {0s, 18s, 30s, 45s}) {
-    // The files that stay keep the segments from becoming empty, which would flush the index.
-    for (int index = 0; index < 200; ++index) {
-      ASSERT_TRUE(is_ok(
-          run_client(publish_file(fmt::format("/{}/{}", delay / 1s, index), kChunkedFileSize))));
-    }
-    simulator_.run_for(40s);
-    for (int index = 0; index < 200; index += 4) {
-      const std::string path = fmt::format("/{}/{}", delay / 1s, index);
-      const auto file = run_client(client::resolve_path(*session_, {}, path));
-      ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = file->inode, .size = 0}))));
-      published_files_.erase(path);
-    }
-    simulator_.run_for(delay);
-    for (const uint32_t node : {0, 1, 2}) cluster_->get_host(NodeId(node)).cut_power();
-    for (const uint32_t node : {0, 1, 2}) cluster_->start_node(NodeId(node));
-    simulator_.run_for(90s);
-    for (const auto& node : collect_status().nodes) {
-      EXPECT_EQ(node->disk_usage.chunk_count, published_files_.size()) << delay / 1s;
-    }
+class ReleaseAuditTest : public ClusterTest {
+ protected:
+  void truncate_file(const std::string& path) {
+    const auto file = run_client(client::resolve_path(*session_, {}, path));
+    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = file->inode, .size = 0}))));
+    published_files_.erase(path);
   }
-  expect_intact_files();
+
+  // Truncates files and cuts the power, with four delays in between. Returns the number of
+  // unreferenced chunks on each node, 90 s after each cut.
+  std::vector<int64_t> count_garbage_after_power_cuts(Duration release_audit_period) {
+    simulation::ClusterOptions options = make_options(3);
+    options.node.chunks.maintenance.page_chunk_count = 8;
+    options.node.chunks.maintenance.sweep_chunks_per_second = 1;
+    // A restart checks the chunks of the last segment again, so most must be in sealed ones.
+    options.node.chunks.store.segment_bytes = 200'000;
+    options.node.metadata.files.release_audit_period = release_audit_period;
+    start_cluster(options);
+    std::vector<int64_t> surplus_counts;
+    for (const Duration delay : {0s, 18s, 30s, 45s}) {
+      // The files that stay keep the segments from becoming empty, which would flush the index.
+      for (int index = 0; index < 200; ++index) {
+        EXPECT_TRUE(is_ok(
+            run_client(publish_file(fmt::format("/{}/{}", delay / 1s, index), kChunkedFileSize))));
+      }
+      simulator_.run_for(40s);
+      // A deletion flushes the index. Otherwise a restart replays all chunks, and checks them
+      // again.
+      truncate_file(fmt::format("/{}/1", delay / 1s));
+      simulator_.run_for(20s);
+      for (int index = 0; index < 200; index += 4)
+        truncate_file(fmt::format("/{}/{}", delay / 1s, index));
+      simulator_.run_for(delay);
+      for (const uint32_t node : {0, 1, 2}) cluster_->get_host(NodeId(node)).cut_power();
+      for (const uint32_t node : {0, 1, 2}) cluster_->start_node(NodeId(node));
+      simulator_.run_for(90s);
+      for (const auto& node : collect_status().nodes) {
+        surplus_counts.push_back(static_cast<int64_t>(node->disk_usage.chunk_count) -
+                                 std::ssize(published_files_));
+      }
+    }
+    expect_intact_files();
+    return surplus_counts;
+  }
+};
+
+TEST_F(ReleaseAuditTest, SpaceReturnsWithoutTheSweepAfterPowerCutsLoseHintsAndDeletions) {
+  EXPECT_THAT(count_garbage_after_power_cuts(metadata::file::Options().release_audit_period),
+              testing::Each(0));
+}
+
+// Shows that nothing else frees the space in the test above.
+TEST_F(ReleaseAuditTest, GarbageStaysWithoutTheAudit) {
+  EXPECT_THAT(count_garbage_after_power_cuts(std::chrono::hours(1000)),
+              testing::Contains(testing::Gt(0)));
 }
 
 TEST_F(NodeTest, LeadershipsReturnToARestartedNode) {
