@@ -35,6 +35,8 @@ struct CreateFileOptions {
   uint16_t mode = 0644;
   bool is_exclusive = true;
   OpenOptions open = {.access_mask = kAccessRead | kAccessWrite};
+  // See CreateRequest::is_anonymous.
+  bool is_anonymous = false;
 };
 
 // Ends a blocking lock request, which then returns kInterrupted unless it has acquired the lock.

@@ -188,7 +188,8 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
                                                     .entry = entry,
                                                     .mode = options.mode,
                                                     .is_exclusive = options.is_exclusive,
-                                                    .open_access_mask = options.open.access_mask}));
+                                                    .open_access_mask = options.open.access_mask,
+                                                    .is_anonymous = options.is_anonymous}));
     const Attributes& attributes = response.attributes;
     if (response.was_created && response.token) {
       // Another file of this session may have opened the inode, and changed it, before this reply.

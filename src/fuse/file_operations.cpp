@@ -84,12 +84,20 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
 
 Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
                           fuse_file_info file_info) {
-  const client::CreateFileOptions options{.mode = static_cast<uint16_t>(mode & kModeMask),
-                                          .is_exclusive = (file_info.flags & O_EXCL) != 0,
-                                          .open = convert_to_open_options(file_info.flags)};
+  const client::CreateFileOptions options{
+      .mode = static_cast<uint16_t>(mode & kModeMask),
+      .is_exclusive = (file_info.flags & O_EXCL) != 0,
+      .open = convert_to_open_options(file_info.flags),
+      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE};
+  // This spreads the files over the partitions of the directory.
+  if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
   Credentials credentials = request.read_credentials();
   auto file = convert_stale_to_not_found(
       co_await request.get_session()->create_file(credentials, request.get_entry(name), options));
+  // A node of release 0.2.0 cannot decode the request.
+  if (options.is_anonymous && has_error(file, ErrorCode::kCorruptData)) {
+    co_return make_error(ErrorCode::kNotSupported);
+  }
   // Another client has created a symbolic link or a special file since the kernel's lookup.
   if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
     co_return make_error(ErrorCode::kStaleInode);

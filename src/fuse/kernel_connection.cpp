@@ -42,6 +42,15 @@ ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data
   return read(descriptor, buffer, size);
 }
 
+// libfuse 3.14 refuses FUSE_TMPFILE. Its messages are those of FUSE_CREATE, and have O_TMPFILE.
+void convert_tmpfile_to_create(char* request) {
+  fuse_in_header header = {};
+  std::memcpy(&header, request, sizeof(header));
+  if (header.opcode != FUSE_TMPFILE) return;
+  header.opcode = FUSE_CREATE;
+  std::memcpy(request, &header, sizeof(header));
+}
+
 // For calls that wait for this daemon's replies. A thread that shared the device's descriptor would
 // keep a killed daemon from closing it, and wait for ever.
 void run_without_descriptors(absl::FunctionRef<void()> function) {
@@ -266,6 +275,7 @@ void KernelConnection::read_requests() {
       return;
     }
     if (initialization_request_id_ == 0) record_initialization(size);
+    convert_tmpfile_to_create(buffer_.get());
     const fuse_buf request{.size = static_cast<size_t>(size), .mem = buffer_.get()};
     fuse_session_process_buf(session_, &request);
   }

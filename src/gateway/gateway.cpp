@@ -31,6 +31,9 @@ Task<Result<Attributes>> Gateway::execute_request(LookupRequest request) {
 }
 
 Task<Result<CreateResponse>> Gateway::execute_request(CreateRequest request) {
+  if (request.is_anonymous && router_.get_map().feature_version < kFeatureVersion2) {
+    co_return make_error(ErrorCode::kNotSupported, "is_anonymous requires feature version 2");
+  }
   clamp_unsupported_time(request.access_time);
   clamp_unsupported_time(request.modification_time);
   const SessionId session = request.id.session;

@@ -33,6 +33,9 @@ Status check_arguments(const CreateRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "mode {:o} has bits outside {:o}", request.mode,
                       kModeMask);
   }
+  if (request.is_anonymous && request.type != FileType::kRegular) {
+    return make_error(ErrorCode::kInvalidArgument, "is_anonymous requires a regular file");
+  }
   const std::string& target = request.symlink_target;
   const bool is_symlink = request.type == FileType::kSymlink;
   if (is_symlink && target.empty()) return make_error(ErrorCode::kNotFound);

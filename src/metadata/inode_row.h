@@ -12,6 +12,9 @@ namespace reelfs::metadata {
 
 using LayoutVersion = StrongId<struct LayoutVersionTag, uint32_t>;
 
+// See CreateRequest::is_anonymous.
+enum class AnonymousState : uint8_t { kNeverAnonymous, kAwaitsLink, kWasLinked };
+
 struct InodeRow {
   FileType type = FileType::kRegular;
   Permissions permissions;
@@ -39,6 +42,7 @@ struct InodeRow {
   std::optional<WallTime> lagging_clock_time;
   // Directories only. See PartitionCounters::time_increment; this one counts changes of the row.
   Duration time_increment{};
+  AnonymousState anonymous_state = AnonymousState::kNeverAnonymous;
 };
 
 // What the times of a change depend on, besides the rows.

@@ -55,6 +55,9 @@ struct CreateRequest {
   std::optional<FileTime> access_time;
   std::optional<FileTime> modification_time;
   RequestProofs proofs;
+  // O_TMPFILE: the regular file has no link until its first LinkRequest, and entry.name only
+  // selects a partition. Gives kNotSupported before feature version 2.
+  bool is_anonymous = false;
 };
 
 struct LinkRequest {

@@ -170,6 +170,37 @@ TEST_F(MountOpenFilesTest, DescriptorsWorkAfterTheSessionOfAStoppedDaemonHasEnde
                          "appended\nappended\nwrittenwritten"));
 }
 
+TEST_F(MountOpenFilesTest, AnonymousFileIsPublishedByALink) {
+  ASSERT_TRUE(run_script("install -d -m 2777 -g 4002 a/shot"));
+  const FileDescriptor file = open_file("a/shot", O_RDWR | O_TMPFILE);
+  if (!file.is_open() && errno == EOPNOTSUPP &&
+      run_script("dpkg --compare-versions $(uname -r) lt 6.1")) {
+    GTEST_SKIP() << "the kernel lacks FUSE_TMPFILE";
+  }
+  ASSERT_TRUE(write_file_text(file, "pixels"));
+  struct stat attributes = {};
+  ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+  EXPECT_EQ(attributes.st_nlink, 0);
+  EXPECT_TRUE(std::filesystem::is_empty(get_path("b/shot")));
+
+  const auto link_descriptor = [&](const FileDescriptor& source, const std::string& path) {
+    return get_error_number(linkat(AT_FDCWD,
+                                   fmt::format("/proc/self/fd/{}", source.get_value()).c_str(),
+                                   AT_FDCWD, get_path(path).c_str(), AT_SYMLINK_FOLLOW));
+  };
+  ASSERT_TRUE(write_file_text(file, "P"));
+  ASSERT_EQ(link_descriptor(file, "a/shot/frame"), 0);
+  EXPECT_TRUE(run_script("cat b/shot/frame; stat -c ' %i %h %g' b/shot/frame; rm b/shot/frame",
+                         fmt::format("Pixels {} 1 4002", attributes.st_ino)));
+  EXPECT_EQ(link_descriptor(file, "a/shot/again"), ENOENT);
+  const FileDescriptor exclusive_file = open_file("a/shot", O_RDWR | O_TMPFILE | O_EXCL);
+  ASSERT_TRUE(write_file_text(exclusive_file, "scratch"));
+  EXPECT_EQ(link_descriptor(exclusive_file, "a/shot/exclusive"), ENOENT);
+  EXPECT_TRUE(run_script("rmdir b/shot"));
+  EXPECT_EQ(read_file_text(exclusive_file), "scratch");
+  EXPECT_TRUE(run_fsck());
+}
+
 TEST_F(MountOpenFilesTest, AppendDescriptorCanBeMapped) {
   const FileDescriptor file = open_file("a/log", O_RDWR | O_CREAT | O_APPEND);
   ASSERT_EQ(write(file.get_value(), "one", 3), 3);
@@ -245,10 +276,10 @@ TEST_F(LinuxGuestFixture, OpenFilesOfAMountWorkOnAnOlderKernel) {
   EXPECT_TRUE(run_script(fmt::format(R"sh(
     "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
       modprobe fuse
-      TMPDIR=/mnt "{}" --gtest_filter="MountOpenFilesTest.RenameWaits*:MountOpenFilesTest.Eviction*"'
+      TMPDIR=/mnt "{}" --gtest_filter="MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*"'
   )sh",
                                      std::filesystem::read_symlink("/proc/self/exe").native()),
-                         "[  PASSED  ] 2 tests"));
+                         "[  PASSED  ] 3 tests"));
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ Permissions derive_permissions(const CreateRequest& request, const Permissions& 
 Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& request,
                                          const ObservedEntry& entry) {
   CO_RETURN_IF_ERROR(check_search_access(request.credentials, entry));
-  if (const std::optional<EntryTarget>& target = entry.state.target) {
+  if (const std::optional<EntryTarget>& target = entry.state.target;
+      target && !request.is_anonymous) {
     if (request.is_exclusive) co_return make_error(ErrorCode::kAlreadyExists);
     co_return CreateResponse{{.inode = target->inode, .type = target->type}, false};
   }
@@ -67,9 +68,13 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
                .device_number = is_device ? request.device_number : 0,
                .parent = entry.name.directory,
                .symlink_target = request.symlink_target};
+  if (request.is_anonymous) {
+    row.link_count = 0;
+    row.anonymous_state = AnonymousState::kAwaitsLink;
+  }
   const CreateResponse response{make_attributes(inode, row)};
   planner.get_plan().add_effect(shard, CreateInode{inode, std::move(row)});
-  planner.set_entry(entry, EntryTarget{inode, request.type});
+  if (!request.is_anonymous) planner.set_entry(entry, EntryTarget{inode, request.type});
   co_return response;
 }
 

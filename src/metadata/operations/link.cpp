@@ -13,7 +13,8 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
   CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot, co_await planner.read_inode(request.inode));
   InodeRow& row = snapshot.row;
   if (row.type == FileType::kDirectory) co_return make_error(ErrorCode::kNotPermitted);
-  if (row.link_count == 0) co_return make_error(ErrorCode::kNotFound);
+  if (row.link_count == 0 && row.anonymous_state != AnonymousState::kAwaitsLink)
+    co_return make_error(ErrorCode::kNotFound);
   if (row.link_count >= kMaximumLinkCount) co_return make_error(ErrorCode::kTooManyLinks);
   CO_RETURN_IF_ERROR(check_available_space(planner.get_leader()));
 

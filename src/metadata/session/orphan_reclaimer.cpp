@@ -169,6 +169,17 @@ Task<Status> OrphanReclaimer::exclude_files_created_in(const std::set<InodeId>& 
   co_return Status();
 }
 
+// Only a file that was created as anonymous can get a link while it is an orphan.
+bool OrphanReclaimer::needs_another_cycle(InodeId inode, const InodeRow& row) const {
+  if (row.anonymous_state == AnonymousState::kNeverAnonymous) return false;
+  // The link may be committed at its directory's shard, and the file already closed.
+  if (leader_.get_locks().has_intent(make_inode_claim(inode))) return true;
+  if (row.anonymous_state == AnonymousState::kAwaitsLink) return false;
+  // The cycle's reports may be older than the link, through which a session has opened the file.
+  const auto deferred = deferred_inodes_.find(inode);
+  return deferred == deferred_inodes_.end() || deferred->second != row.change_counter;
+}
+
 Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
   storage::Leadership& leadership = leader_.get_leadership();
   std::vector<file::EditOutcome> outcomes;
@@ -176,12 +187,19 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
   while (!inodes.empty()) {
     const std::span<const InodeId> batch = inodes.first(std::min(kOrphansPerStep, inodes.size()));
     inodes = inodes.subspan(batch.size());
+    std::map<InodeId, uint64_t> newly_deferred_inodes;
     const auto reclaim_batch = [&](storage::View& view) -> Result<file::EditOutcome> {
       file::EditOutcome outcome;
       for (const InodeId inode : batch) {
         if (retained_inodes_.contains(inode)) continue;
-        view.erase_row(Key(Table::kOrphan, inode.value));
         Result<InodeRow> row = load_inode(view, inode);
+        if (row && row->link_count == 0 && needs_another_cycle(inode, *row)) {
+          has_held_orphans_ = true;
+          if (row->anonymous_state == AnonymousState::kWasLinked)
+            newly_deferred_inodes[inode] = row->change_counter;
+          continue;
+        }
+        view.erase_row(Key(Table::kOrphan, inode.value));
         if (!row || row->link_count > 0) continue;
         file::reclaim_inode(view, inode, std::move(*row), leader_.get_options().files, outcome);
       }
@@ -189,6 +207,8 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
     };
     CO_ASSIGN_OR_RETURN(outcomes.emplace_back(),
                         co_await leadership.evaluate_step(reclaim_batch, &receipt));
+    for (const InodeId inode : batch) deferred_inodes_.erase(inode);
+    deferred_inodes_.merge(newly_deferred_inodes);
   }
   CO_RETURN_IF_ERROR(co_await leadership.confirm_step(receipt));
   record_coverage("session.orphan_reclaimed");

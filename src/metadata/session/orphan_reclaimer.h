@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "metadata/inode_row.h"
 #include "metadata/session/reclamation_cycle_log.h"
 #include "rpc/method.h"
 #include "runtime/task.h"
@@ -46,6 +48,7 @@ class OrphanReclaimer {
                          std::set<InodeId>& held_directories);
   Task<Status> exclude_files_created_in(const std::set<InodeId>& directories,
                                         std::vector<InodeId>& orphans);
+  [[nodiscard]] bool needs_another_cycle(InodeId inode, const InodeRow& row) const;
   Task<Status> reclaim_inodes(std::span<const InodeId> inodes);
 
   ShardLeader& leader_;
@@ -58,6 +61,8 @@ class OrphanReclaimer {
   InodeId next_orphan_;
   // The orphans that the current cycle must keep.
   std::set<InodeId> retained_inodes_;
+  // The change counters that an earlier cycle has seen in orphans with AnonymousState::kWasLinked.
+  std::map<InodeId, uint64_t> deferred_inodes_;
 };
 
 }  // namespace reelfs::metadata::session

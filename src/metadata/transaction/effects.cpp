@@ -54,6 +54,7 @@ class EffectWriter {
   void operator()(const CreateInode& effect) {
     const InodeRow& row = effect.row;
     view_.insert_row(make_inode_key(effect.inode), row);
+    if (row.link_count == 0) add_orphan(effect.inode);
     if (row.type != FileType::kDirectory) return;
     view_.insert_row(make_partition_key(effect.inode),
                      PartitionRow{.permissions = row.permissions});
@@ -70,10 +71,12 @@ class EffectWriter {
         report_damage(fmt::format("inode {} had an entry, but link_count 0", effect.inode));
         return;
       }
+      if (row.link_count == 0 && row.anonymous_state != AnonymousState::kNeverAnonymous) {
+        row.anonymous_state = AnonymousState::kWasLinked;
+        view_.erase_row(Key(Table::kOrphan, effect.inode.value));
+      }
       row.link_count += effect.increment;
-      if (row.link_count > 0) return;
-      view_.insert_row(Key(Table::kOrphan, effect.inode.value), rpc::Empty());
-      has_added_orphan_ = true;
+      if (row.link_count == 0) add_orphan(effect.inode);
     });
   }
 
@@ -199,6 +202,11 @@ class EffectWriter {
   }
 
  private:
+  void add_orphan(InodeId inode) {
+    view_.insert_row(Key(Table::kOrphan, inode.value), rpc::Empty());
+    has_added_orphan_ = true;
+  }
+
   // Returns the previous target.
   std::optional<EntryTarget> store_entry(const HashedName& entry,
                                          const std::optional<EntryTarget>& target) {
