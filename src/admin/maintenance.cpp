@@ -14,12 +14,13 @@ constexpr Duration kControllerTimeout = 10s;
 constexpr Duration kNewMapPollInterval = 20ms;
 constexpr Duration kRecoveryTimeout = 10s;
 
-// Requests would wait for a copy on a faulty disk, so it does not count.
+// Requests would wait for a copy on a disk that is faulty or out of space, so it does not count.
 bool needs_node_for_majority(const ClusterStatus& status, const std::vector<NodeId>& members,
                              const std::vector<NodeId>& current_members, NodeId node) {
   const size_t remaining_count = std::ranges::count_if(current_members, [&](NodeId member) {
     const Result<controller::NodeStatus>& answer = status.nodes[member.value];
-    return member != node && answer && !is_disk_faulty(answer->get_disk_condition());
+    return member != node && answer && !is_disk_faulty(answer->get_disk_condition()) &&
+           !answer->is_out_of_space;
   });
   return std::ranges::count(members, node) > 0 && 2 * remaining_count <= members.size();
 }

@@ -1,7 +1,6 @@
 #include "controller/balancer.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "runtime/test_hooks.h"
 
@@ -12,7 +11,6 @@ constexpr uint64_t kMinimumBaseWeight = uint64_t{256} << 20;
 constexpr size_t kSetsPerRebalancingRound = 256;
 // Loads that differ by less than the mean load divided by this are left alone.
 constexpr uint64_t kLoadToleranceDivisor = 10;
-constexpr uint64_t kNoLoadLimit = std::numeric_limits<uint64_t>::max();
 constexpr int kWeightLimitIterationCount = 4;
 constexpr double kMaximumShareOfNodeLoad = 1.0 / 3;
 
@@ -34,20 +32,23 @@ void limit_request_weights(const ClusterMap& map, std::vector<ReplicaSet>& sets)
 }  // namespace
 
 Balancer::Balancer(const ClusterMap& map, const Observation& observation,
-                   std::vector<ReplicaSet> sets, size_t member_count, Placement::Layout layout,
+                   std::vector<ReplicaSet> sets, size_t member_count, SetKind kind,
                    uint32_t maximum_moves_per_node)
     : map_(map),
       observation_(observation),
       sets_(std::move(sets)),
       member_count_(member_count),
       maximum_moves_per_node_(maximum_moves_per_node),
-      placement_(map.nodes, layout),
+      kind_(kind),
+      placement_(map.nodes, kind == SetKind::kShard ? Placement::Layout::kCopysets
+                                                    : Placement::Layout::kScattered),
+      space_(map, observation, kind),
       incoming_move_counts_(map.nodes.size()),
       outgoing_move_counts_(map.nodes.size()) {
   for (const NodeInfo& node : map.nodes) {
     const NodeStatus* status = observation.nodes[node.id.value].status;
     placement_.set_candidate(node.id, is_active(node.id) && status != nullptr &&
-                                          !status->is_low_on_space && !status->is_disk_stalled);
+                                          !space_.is_full(node.id) && !status->is_disk_stalled);
   }
   uint64_t total_bytes = 0;
   for (const ReplicaSet& set : sets_) total_bytes += set.byte_count;
@@ -57,6 +58,7 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   for (const ReplicaSet& set : sets_) {
     placement_.add_set(*set.members, compute_weight(set));
     if (set.is_movable && set.is_changing()) count_move(set);
+    for (const NodeId node : *set.leaving) space_.remove_copy(node, set.byte_count);
   }
 }
 
@@ -69,10 +71,14 @@ void Balancer::shrink_sets() {
     if (is_active(node) && set.is_changing()) continue;
     if (is_active(node) && observation_.is_alive(node)) node = find_worst_member(set);
     record_coverage("controller.shrink_set");
-    placement_.remove_weight(node, compute_weight(set));
-    std::erase(*set.members, node);
-    set.leaving->push_back(node);
+    remove_member(set, node);
   }
+}
+
+void Balancer::remove_member(ReplicaSet& set, NodeId node) {
+  placement_.remove_weight(node, compute_weight(set));
+  std::erase(*set.members, node);
+  set.leaving->push_back(node);
 }
 
 void Balancer::grow_sets() {
@@ -81,7 +87,7 @@ void Balancer::grow_sets() {
     for (ReplicaSet& set : sets_) {
       const size_t size = set.members->size();
       if (size >= member_count_ || size % 2 != parity || !can_start_optional_change(set)) continue;
-      const std::vector<NodeId> members = complete_members(*set.members);
+      const std::vector<NodeId> members = complete_members(*set.members, set.byte_count);
       if (members.size() == size || !has_move_capacity(members[size], kRebalance)) continue;
       record_coverage("controller.grow_set");
       set.members->push_back(members[size]);
@@ -114,9 +120,11 @@ void Balancer::rebalance_sets(uint64_t round) {
 }
 
 std::optional<std::vector<NodeId>> Balancer::place_new_set() {
+  // The nodes that have space would be in too few failure domains.
+  if (space_.is_cluster_full()) return std::nullopt;
   auto members = placement_.place_new_set(map_.replica_count, base_weight_);
   if (!members) return std::nullopt;
-  members = complete_members(*members);
+  members = complete_members(*members, 0);
   for (size_t size = map_.replica_count + 1; size <= members->size(); ++size) {
     placement_.add_last_member(std::span(*members).first(size), base_weight_);
   }
@@ -124,7 +132,7 @@ std::optional<std::vector<NodeId>> Balancer::place_new_set() {
 }
 
 Balancer::MoveKind Balancer::classify_move(NodeId source) const {
-  if (is_active(source)) return kRebalance;
+  if (is_active(source)) return space_.is_full(source) ? kDrain : kRebalance;
   return observation_.is_alive(source) ? kDrain : kRepair;
 }
 
@@ -142,10 +150,13 @@ NodeId Balancer::find_worst_member(const ReplicaSet& set) const {
   });
 }
 
-std::vector<NodeId> Balancer::complete_members(const std::vector<NodeId>& members) {
+std::vector<NodeId> Balancer::complete_members(const std::vector<NodeId>& members,
+                                               uint64_t byte_count) {
   std::vector<NodeId> completed = members;
   while (completed.size() < member_count_) {
-    const std::optional<NodeId> node = placement_.choose_node(completed);
+    const std::optional<NodeId> node = placement_.choose_node(
+        completed, kNoLoadLimit,
+        [&](NodeId candidate) { return space_.can_hold_with_margin(candidate, byte_count); });
     if (!node || placement_.overloads_domain(*node, completed, member_count_)) return members;
     completed.push_back(*node);
   }
@@ -172,10 +183,13 @@ void Balancer::evacuate_set(ReplicaSet& set) {
     source = set.members->back();
     if (is_active(*source) || observation_.is_alive(*source)) return;
   }
-  if (const std::optional<NodeId> destination =
-          choose_replacement(set, source.value(), kNoLoadLimit)) {
-    start_move(set, *source, *destination);
+  std::optional<NodeId> destination =
+      choose_replacement(set, source.value(), kNoLoadLimit,
+                         [&](NodeId node) { return space_.can_hold(node, set.byte_count); });
+  if (!destination && kind_ == SetKind::kShard) {
+    destination = choose_replacement(set, *source, kNoLoadLimit, [](NodeId) { return true; });
   }
+  if (destination) start_move(set, *source, *destination);
 }
 
 void Balancer::rebalance_set(ReplicaSet& set) {
@@ -184,10 +198,14 @@ void Balancer::rebalance_set(ReplicaSet& set) {
     std::erase(others, source);
     return placement_.count_domain_conflicts(node, others);
   };
+  const auto has_space = [&](NodeId node) {
+    return space_.can_hold_with_margin(node, set.byte_count);
+  };
   const NodeId source = find_worst_member(set);
   const size_t conflict_count = count_conflicts(source, source);
   if (conflict_count > 0) {
-    const std::optional<NodeId> destination = choose_replacement(set, source, kNoLoadLimit);
+    const std::optional<NodeId> destination =
+        choose_replacement(set, source, kNoLoadLimit, has_space);
     if (destination && count_conflicts(*destination, source) < conflict_count) {
       start_move(set, source, *destination);
       return;
@@ -198,24 +216,25 @@ void Balancer::rebalance_set(ReplicaSet& set) {
                           placement_.get_mean_load() / kLoadToleranceDivisor;
   if (placement_.get_load(source) <= margin) return;
   const std::optional<NodeId> destination =
-      choose_replacement(set, source, placement_.get_load(source) - margin);
+      choose_replacement(set, source, placement_.get_load(source) - margin, has_space);
   if (destination && count_conflicts(*destination, source) <= conflict_count) {
     start_move(set, source, *destination);
   }
 }
 
 std::optional<NodeId> Balancer::choose_replacement(const ReplicaSet& set, NodeId source,
-                                                   uint64_t load_limit) {
+                                                   uint64_t load_limit,
+                                                   const NodeFilter& is_allowed) {
   std::vector<NodeId> others = *set.members;
   std::erase(others, source);
   const bool was_candidate = placement_.set_candidate(source, false);
-  std::optional<NodeId> destination = placement_.choose_node(others, load_limit);
+  std::optional<NodeId> destination = placement_.choose_node(others, load_limit, is_allowed);
   const MoveKind kind = classify_move(source);
   if (destination && !has_move_capacity(*destination, kind)) {
     // A node that is as safe, and not above the mean load, is better than a wait for the best one.
-    const std::optional<NodeId> alternative =
-        placement_.choose_node(others, std::min(load_limit, placement_.get_mean_load() + 1),
-                               [&](NodeId node) { return has_move_capacity(node, kind); });
+    const std::optional<NodeId> alternative = placement_.choose_node(
+        others, std::min(load_limit, placement_.get_mean_load() + 1),
+        [&](NodeId node) { return has_move_capacity(node, kind) && is_allowed(node); });
     if (alternative && placement_.count_domain_conflicts(*alternative, others) ==
                            placement_.count_domain_conflicts(*destination, others)) {
       destination = alternative;
@@ -229,6 +248,7 @@ void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
   if (!has_move_capacity(destination, classify_move(source))) return;
   record_coverage("controller.start_move");
   placement_.move_weight(source, destination, compute_weight(set));
+  space_.remove_copy(source, set.byte_count);
   std::erase(*set.members, source);
   set.members->push_back(destination);
   std::erase(*set.leaving, destination);
@@ -243,6 +263,7 @@ void Balancer::count_move(const ReplicaSet& set) {
        std::span(incoming_move_counts_[set.members->back().value]).subspan(kind)) {
     ++count;
   }
+  space_.add_copy(set.members->back(), set.byte_count);
   if (set.sender) ++outgoing_move_counts_[set.sender->value];
 }
 

@@ -7,6 +7,7 @@
 
 #include "controller/observation.h"
 #include "controller/placement.h"
+#include "controller/space_budget.h"
 
 namespace reelfs::controller {
 
@@ -32,7 +33,7 @@ class Balancer {
  public:
   // Each set should have `member_count` members.
   Balancer(const ClusterMap& map, const Observation& observation, std::vector<ReplicaSet> sets,
-           size_t member_count, Placement::Layout layout, uint32_t maximum_moves_per_node);
+           size_t member_count, SetKind kind, uint32_t maximum_moves_per_node);
 
   // Removes a member from each set that has too many.
   void shrink_sets();
@@ -40,13 +41,22 @@ class Balancer {
   void grow_sets();
   // Moves members off the nodes that are not active, the most endangered sets first.
   void evacuate_nodes();
+  // Moves members to nodes with more space. A voter that is out of space, and that no node can
+  // replace, is removed if replica_count others work.
+  void move_sets_off_full_nodes();
   // Moves members to other failure domains or less loaded nodes. Each `round` examines a bounded
   // part of the sets.
   void rebalance_sets(uint64_t round);
   // Returns the members for an additional set.
   std::optional<std::vector<NodeId>> place_new_set();
+  // Returns the members of additional sets for the nodes that have space, but only sets with a full
+  // member. Exceeds `count_limit` only if no set would be writable otherwise.
+  std::vector<std::vector<NodeId>> place_writable_sets(size_t count_limit);
 
  private:
+  using NodeFilter = std::function<bool(NodeId)>;
+  static constexpr uint64_t kNoLoadLimit = std::numeric_limits<uint64_t>::max();
+
   // Ordered by urgency. A move waits only for those that are at least as urgent.
   enum MoveKind : uint8_t { kRepair, kDrain, kRebalance, kMoveKindCount };
   [[nodiscard]] bool is_active(NodeId node) const {
@@ -61,13 +71,16 @@ class Balancer {
   // Returns the member that shares the most failure domains, and then has the highest load.
   [[nodiscard]] NodeId find_worst_member(const ReplicaSet& set) const;
   // Appends nodes up to member_count_, or none if the candidates do not suffice.
-  std::vector<NodeId> complete_members(const std::vector<NodeId>& members);
+  std::vector<NodeId> complete_members(const std::vector<NodeId>& members, uint64_t byte_count);
   [[nodiscard]] size_t count_silent_members(const ReplicaSet& set) const;
   [[nodiscard]] uint64_t compute_weight(const ReplicaSet& set) const;
   void evacuate_set(ReplicaSet& set);
   void rebalance_set(ReplicaSet& set);
   std::optional<NodeId> choose_replacement(const ReplicaSet& set, NodeId source,
-                                           uint64_t load_limit);
+                                           uint64_t load_limit, const NodeFilter& is_allowed);
+  std::optional<NodeId> choose_node_with_more_space(const ReplicaSet& set, NodeId source);
+  [[nodiscard]] bool should_drop_voter(const ReplicaSet& set, NodeId node) const;
+  void remove_member(ReplicaSet& set, NodeId node);
   // Has no effect if `destination` has no capacity for another move.
   void start_move(ReplicaSet& set, NodeId source, NodeId destination);
   void count_move(const ReplicaSet& set);
@@ -77,7 +90,9 @@ class Balancer {
   std::vector<ReplicaSet> sets_;
   size_t member_count_;
   uint32_t maximum_moves_per_node_;
+  SetKind kind_;
   Placement placement_;
+  SpaceBudget space_;
   // The weight of an empty, idle set. It stands for the data and the requests that it will get.
   uint64_t base_weight_ = 0;
   // The mean weight of a set, without its requests.

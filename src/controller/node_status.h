@@ -47,6 +47,8 @@ struct NodeStatus {
   // See rpc::ClusterClock::get_own_clock_error. From feature version 2.
   Duration clock_error{};
   DiskReport disk_report;
+  // See raft::SpaceReserve::is_out_of_space. From feature version 2.
+  bool is_out_of_space = false;
 
   [[nodiscard]] DiskCondition get_disk_condition() const {
     const bool lacks_report = is_disk_stalled && disk_report.condition == DiskCondition::kHealthy;

@@ -31,6 +31,7 @@ class Placement {
   bool set_candidate(NodeId node, bool is_candidate) {
     return std::exchange(nodes_[node.value].is_candidate, is_candidate);
   }
+  [[nodiscard]] bool is_candidate(NodeId node) const { return nodes_[node.value].is_candidate; }
   void add_set(std::span<const NodeId> members, uint64_t weight);
   // Like add_set, for a set that has been added without the last of `members`.
   void add_last_member(std::span<const NodeId> members, uint64_t weight);

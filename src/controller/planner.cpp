@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the time of one round, and the size of one map update.
 constexpr size_t kMaximumNewSetsPerRound = 128;
+// Groups are never removed, so those that bypass full nodes are limited to this multiple.
+constexpr size_t kChunkGroupSurplusFactor = 3;
 
 std::vector<ShardInfo*> list_all_shards(ClusterMap& map) {
   std::vector<ShardInfo*> shards = {&map.controller};
@@ -140,13 +142,14 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
     set.sender = leader->group.self.node;
     set.has_pending_member = has_pending_voter(*shard, observation);
   }
-  Balancer balancer(map, observation, std::move(sets), choose_voter_count(map),
-                    Placement::Layout::kCopysets, options.maximum_moves_per_node);
+  Balancer balancer(map, observation, std::move(sets), choose_voter_count(map), SetKind::kShard,
+                    options.maximum_moves_per_node);
   LeaderBalancer leader_balancer(map, request_weights, observation.slow_nodes);
   balance_leaders(map, observation, leader_balancer);
   add_shards(map, observation, balancer, leader_balancer);
   balancer.shrink_sets();
   balancer.evacuate_nodes();
+  balancer.move_sets_off_full_nodes();
   balancer.grow_sets();
   if (map.shards.size() == shard_count) balancer.rebalance_sets(round);
 }
@@ -181,14 +184,22 @@ void plan_chunk_groups(ClusterMap& map, const Observation& observation,
   // The balancer points into the vector.
   map.chunk_groups.reserve(group_count + kMaximumNewSetsPerRound);
   Balancer balancer(map, observation, list_chunk_sets(map, observation), map.replica_count,
-                    Placement::Layout::kScattered, options.maximum_moves_per_node);
+                    SetKind::kChunkGroup, options.maximum_moves_per_node);
   size_t count = count_missing_sets(map, observation, map.chunk_groups_per_node, group_count);
   for (; count > 0; --count) {
     std::optional<std::vector<NodeId>> members = balancer.place_new_set();
     if (!members) break;
     map.chunk_groups.push_back({ChunkGroupId(map.chunk_groups.size()), std::move(*members)});
   }
+  if (map.chunk_groups.size() == group_count) {
+    const size_t count_limit = count_missing_sets(
+        map, observation, kChunkGroupSurplusFactor * map.chunk_groups_per_node, group_count);
+    for (std::vector<NodeId>& members : balancer.place_writable_sets(count_limit)) {
+      map.chunk_groups.push_back({ChunkGroupId(map.chunk_groups.size()), std::move(members)});
+    }
+  }
   balancer.evacuate_nodes();
+  balancer.move_sets_off_full_nodes();
   if (map.chunk_groups.size() == group_count) balancer.rebalance_sets(round);
 }
 

@@ -90,6 +90,9 @@ Task<Status> DataPath::write_chunk(CommitWriteRequest& commit, Bytes data) {
   CO_ASSIGN_OR_RETURN(const WriteEpoch epoch, co_await epochs_.get_epoch(get_home_shard(inode)));
   Result<chunk::ChunkReference> chunk =
       co_await chunk_client_.write_chunk(inode, epoch, std::move(data));
+  if (has_error(chunk, ErrorCode::kNoSpace) && router_.can_bypass_full_disks()) {
+    chunk.error().code = ErrorCode::kUnavailable;
+  }
   if (!chunk && is_transient(chunk.error().code)) co_return make_error(std::move(chunk.error()));
   commit.chunk = std::move(chunk);
   reach_crash_point("gateway.chunk_written");

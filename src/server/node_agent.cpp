@@ -96,6 +96,7 @@ Task<NodeStatus> NodeAgent::collect_status() {
   status.floating_addresses = context_.floating_addresses.get_value();
   if (router_.get_map().feature_version >= kFeatureVersion2) {
     status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
+    status.is_out_of_space = context_.storage->is_out_of_space();
   }
   status.disk_report = disk_report;
   context_.statistics.set_value(status);

@@ -99,6 +99,13 @@ double select_blob_file_fraction(const StoreStatistics& statistics, uint64_t byt
 
 }  // namespace
 
+rocksdb::Status resume_database(rocksdb::DB& database) {
+  // Concurrent calls of Resume can both start a recovery.
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  return database.Resume();
+}
+
 // A failed compaction has changed nothing, and RocksDB repeats it after a second. Recording the
 // error would also stop the flushes.
 void FullDiskListener::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
@@ -140,7 +147,7 @@ void RocksDbSpaceReclaimer::run_until_stopped(const std::stop_token& stop_token)
 Duration RocksDbSpaceReclaimer::run_step() {
   if (listener_->take_failure() || needs_resumption_) {
     if (const std::scoped_lock lock(handler_mutex_); full_disk_handler_) full_disk_handler_();
-    needs_resumption_ = database_.Resume().IsNoSpace();
+    needs_resumption_ = resume_database(database_).IsNoSpace();
     if (needs_resumption_) return kReclamationInterval;
   }
   std::error_code error;

@@ -13,6 +13,9 @@
 
 namespace reelfs::storage {
 
+// Ends the read-only mode that a full disk causes, if space is available again.
+rocksdb::Status resume_database(rocksdb::DB& database);
+
 // Keeps a database usable after a background write has found the disk full.
 class FullDiskListener final : public rocksdb::EventListener {
  public:

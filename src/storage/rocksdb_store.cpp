@@ -64,7 +64,7 @@ Error convert_rocksdb_status(const rocksdb::Status& status) {
 template <typename Write>
 Status write_with_resumption(rocksdb::DB& database, Write write) {
   rocksdb::Status status = write();
-  if (status.IsNoSpace() && database.Resume().ok()) status = write();
+  if (status.IsNoSpace() && resume_database(database).ok()) status = write();
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
   return {};
 }
@@ -252,13 +252,19 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override {
-    rocksdb::SizeApproximationOptions options;
-    options.include_memtables = true;
     const rocksdb::Range range(begin, end);
-    uint64_t byte_count = 0;
-    const rocksdb::Status status = database_->GetApproximateSizes(
-        options, database_->DefaultColumnFamily(), &range, 1, &byte_count);
-    return status.ok() ? byte_count : 0;
+    uint64_t range_table_bytes = 0;
+    uint64_t range_memtable_bytes = 0;
+    uint64_t memtable_row_count = 0;
+    if (!database_->GetApproximateSizes(&range, 1, &range_table_bytes).ok()) return 0;
+    database_->GetApproximateMemTableStats(range, &memtable_row_count, &range_memtable_bytes);
+    // Blob files are not ordered by key, so the range is assumed to have its share of them.
+    uint64_t table_bytes = 0;
+    uint64_t blob_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileSize, &blob_bytes);
+    return range_memtable_bytes +
+           range_table_bytes * (1 + blob_bytes / std::max<uint64_t>(table_bytes, 1));
   }
 
   ResizableCache* get_block_cache() override { return &block_cache_; }

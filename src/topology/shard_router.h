@@ -93,6 +93,10 @@ class ShardRouter {
                                                                 : std::nullopt;
   }
   void set_available_bytes(uint64_t byte_count);
+  // True if the cluster has space, so that the controller is about to route around full disks.
+  [[nodiscard]] bool can_bypass_full_disks() const {
+    return get_map().feature_version >= kFeatureVersion2 && get_available_bytes().value_or(0) > 0;
+  }
 
  private:
   // How requests reach one lane of a node.

@@ -23,7 +23,7 @@ class FullDiskTest : public LinuxGuestFixture {
       for data in cluster/node-*/data; do
         mv $data $data.old
         mkdir $data
-        mount -t tmpfs -o size=512m tmpfs $data
+        mount -t tmpfs -o size=384m tmpfs $data
         rm $data.old/raft/reserve
         cp -a --sparse=never $data.old/. $data
         rm -r $data.old
@@ -65,12 +65,47 @@ TEST_F(FullDiskTest, RemovingSmallFilesFreesAFullCluster) {
     find mount/files -type f ! -name '*0' ! -name '1-?-000??' | xargs -P 8 -n 200 rm
   )sh"));
   ASSERT_TRUE(
-      wait_for_script("df -m mount cluster/node-*/data; test $(stat -f -c %a mount) -gt 15000"));
+      wait_for_script("df -m mount cluster/node-*/data; test $(stat -f -c %a mount) -gt 10000"));
   EXPECT_TRUE(run_script(R"sh(
-    head -c 40M /dev/zero >mount/large
+    head -c 20M /dev/zero >mount/large
     head -c 5M /dev/urandom | split --bytes 50000 - mount/files/new-
     md5sum --quiet --check kept.md5
   )sh"));
+  EXPECT_TRUE(run_fsck());
+}
+
+TEST_F(FullDiskTest, DiskThatAnotherProgramFillsCausesNoError) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_on_small_disks(5));
+  const std::string address = get_node(0).nfs_address;
+  ASSERT_TRUE(run_script(fmt::format(R"sh(
+    mkdir source mount/{{1..30}}
+    head -c 200000 /dev/urandom >source/large
+    split --bytes 50000 source/large source/small-
+    # It also takes the reserve when the node releases it.
+    flock filler.lock sh -c 'while test -e filler.lock -a ! -e is-finished; do
+      cat /dev/zero || sleep 0.05
+    done >cluster/node-0/data/filler' &>/dev/null &
+    for directory in mount/*; do cp -r source $directory/native; done
+    "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --forward {0} bash -euc '
+      mount -t nfs4 -o vers=4.1,addr=10.0.2.2,port={0} 10.0.2.2:/ /mnt
+      for directory in /mnt/?; do cp -r source $directory/nfs; done
+      umount /mnt'
+  )sh",
+                                     address.substr(address.rfind(':') + 1))));
+  EXPECT_TRUE(expect_failure("reelfs status --config cluster/client.toml", 1,
+                             get_node(0).address + ") is full"));
+  ASSERT_TRUE(kill_nodes({0}));
+  ASSERT_TRUE(run_script(R"sh(
+    reelfs cluster start-node --directory cluster --node 0 &
+    for directory in mount/*; do cp -r source $directory/after-restart; done
+    touch is-finished
+    flock filler.lock rm cluster/node-0/data/filler
+    wait $!
+  )sh"));
+  EXPECT_TRUE(
+      wait_for_script("reelfs status --config cluster/client.toml | grep -E ' ([0-9]+) of \\1 have "
+                      "a leader, \\1 have 5 '"));
+  EXPECT_TRUE(run_script("for copy in mount/*/*; do diff -r source $copy; done"));
   EXPECT_TRUE(run_fsck());
 }
 

@@ -20,6 +20,8 @@ class SpaceReserve {
   // Releases a part of the reserve, so that another writer on the disk cannot take all of it.
   void release_space();
   [[nodiscard]] bool is_low_on_space() const { return is_low_.load(std::memory_order_relaxed); }
+  // True if little more than the reserve is left, so that writes may soon block.
+  [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   // How much can be written until the disk is low on space.
   [[nodiscard]] uint64_t get_surplus_bytes() const { return surplus_bytes_; }
 
@@ -29,6 +31,7 @@ class SpaceReserve {
   Disk& disk_;
   LogOptions options_;
   std::atomic<bool> is_low_ = true;
+  std::atomic<bool> is_out_of_space_ = false;
   std::atomic<uint64_t> surplus_bytes_ = 0;
   std::mutex mutex_;
   std::shared_ptr<File> file_;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "controller/capacity.h"
 #include "runtime/simulated/random.h"
 #include "unit/controller/map_fixtures.h"
 
@@ -38,6 +39,15 @@ class PlannerTest : public testing::Test {
     statuses_[replica.group.self.node.value].replicas.push_back(replica);
   }
 
+  void report_disk_usage(NodeId node) {
+    NodeStatus& status = statuses_[node.value];
+    const uint64_t disk_size = disk_sizes_.try_emplace(node, uint64_t{1} << 50).first->second;
+    uint64_t used_bytes = 0;
+    for (const ChunkGroupSize& group : status.chunk_groups) used_bytes += group.byte_count;
+    status.disk_usage = {disk_size, disk_size - std::min(disk_size, used_bytes)};
+    status.is_low_on_space = status.is_out_of_space = exhausted_nodes_.contains(node);
+  }
+
   Observation observe_cluster() {
     statuses_.assign(map_.nodes.size(), {});
     report_leader(map_.controller);
@@ -49,6 +59,7 @@ class PlannerTest : public testing::Test {
         statuses_[node.value].chunk_groups.push_back({group.id, group_sizes_[group.id]});
     }
     for (const NodeInfo& node : map_.nodes) {
+      report_disk_usage(node.id);
       const bool is_up = !silences_.contains(node.id);
       observation.add_node(is_up ? &statuses_[node.id.value] : nullptr,
                            is_up ? 0s : silences_[node.id]);
@@ -89,6 +100,8 @@ class PlannerTest : public testing::Test {
   std::map<NodeId, Duration> silences_;
   std::map<ShardId, uint64_t> shard_sizes_;
   std::map<ChunkGroupId, uint64_t> group_sizes_;
+  std::map<NodeId, uint64_t> disk_sizes_;
+  std::set<NodeId> exhausted_nodes_;
   RequestRates peak_rates_;
   bool finishes_chunk_moves_ = true;
   std::vector<NodeStatus> statuses_;
@@ -124,6 +137,70 @@ TEST_F(PlannerTest, RebuildsASilentNodeOnlyAfterTheTimeoutAndUsesItAgainWhenItRe
   plan_until_stable();
   EXPECT_THAT(NodeCounts(map_).replicas, Each(AllOf(Ge(20), Le(28))));
   EXPECT_THAT(NodeCounts(map_).leaders, Each(AllOf(Ge(6), Le(10))));
+}
+
+TEST_F(PlannerTest, MovesShardsOffAFullNodeWithinTheRackRules) {
+  create_map(12, 3);
+  exhausted_nodes_ = {NodeId(4)};
+  const ClusterMap original = map_;
+  plan_until_stable();
+  EXPECT_EQ(NodeCounts(map_).replicas[4], 0);
+  for (const ShardInfo& shard : original.shards) {
+    const std::vector<NodeId>& replicas = map_.shards[shard.id.value].replicas;
+    EXPECT_EQ(replicas.size(), shard.replicas.size());
+    EXPECT_GE(count_domains(map_, replicas), count_domains(map_, shard.replicas));
+  }
+}
+
+TEST_F(PlannerTest, DropsFullVotersOnlyWhileThreeOthersHaveSpace) {
+  create_map(5);
+  const auto expect_voter_count = [&](std::set<NodeId> exhausted_nodes, size_t count) {
+    exhausted_nodes_ = std::move(exhausted_nodes);
+    plan_until_stable();
+    for (const ShardInfo& shard : map_.shards) ASSERT_EQ(shard.replicas.size(), count);
+  };
+  expect_voter_count({NodeId(0), NodeId(1), NodeId(2)}, 5);
+  expect_voter_count({NodeId(0)}, 4);
+  expect_voter_count({NodeId(0), NodeId(1)}, 3);
+  expect_voter_count({NodeId(0), NodeId(1), NodeId(2)}, 3);
+  expect_voter_count({}, 5);
+}
+
+TEST_F(PlannerTest, MovesChunkGroupsOffASmallDiskAndNotBack) {
+  constexpr uint64_t kGroupSize = uint64_t{100} << 30;
+  create_map(8);
+  for (const ChunkGroupInfo& group : map_.chunk_groups) group_sizes_[group.id] = kGroupSize;
+  const size_t group_count = NodeCounts(map_).chunk_groups[0];
+  disk_sizes_[NodeId(0)] = group_count * kGroupSize;
+  add_nodes(1);
+  disk_sizes_[NodeId(8)] = 3 * kGroupSize;
+  plan_until_stable();
+  for (const NodeStatus& status : statuses_) EXPECT_FALSE(is_nearly_full(status));
+}
+
+TEST_F(PlannerTest, FullRackKeepsItsCopies) {
+  create_map(9, 3);
+  for (const ChunkGroupInfo& group : map_.chunk_groups) group_sizes_[group.id] = 1 << 30;
+  exhausted_nodes_ = {NodeId(0), NodeId(1), NodeId(2)};
+  add_nodes(3, map_.nodes[8].failure_domain);
+  plan_until_stable();
+  for (const ShardInfo& shard : map_.shards) EXPECT_EQ(count_domains(map_, shard.replicas), 3);
+  for (const ChunkGroupInfo& group : map_.chunk_groups)
+    EXPECT_EQ(count_domains(map_, group.members), 3);
+}
+
+TEST_F(PlannerTest, AddsAChunkGroupForTheLastNodesWithSpace) {
+  create_map(48);
+  for (const NodeInfo& node : map_.nodes) {
+    if (node.id.value % 17 != 0) exhausted_nodes_.insert(node.id);
+  }
+  const size_t group_count = map_.chunk_groups.size();
+  plan_round();
+  ASSERT_EQ(map_.chunk_groups.size(), group_count + 1);
+  EXPECT_THAT(map_.chunk_groups.back().members,
+              testing::UnorderedElementsAre(NodeId(0), NodeId(17), NodeId(34)));
+  plan_until_stable();
+  EXPECT_EQ(map_.chunk_groups.size(), group_count + 1);
 }
 
 TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostDegradedGroups) {

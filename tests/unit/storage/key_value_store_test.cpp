@@ -163,6 +163,7 @@ TEST(RocksDbStoreTest, ErasedValuesReturnTheirSpaceAlthoughOlderValuesRemain) {
     }
     ASSERT_TRUE(insertions->commit_writes() && store->flush_to_disk());
   }
+  EXPECT_GT(store->estimate_byte_count("", "z"), value.size() * kFlushCount * kRowsPerFlush / 4);
   ASSERT_TRUE(erasures->commit_writes() && store->flush_to_disk());
   EXPECT_TRUE(wait_until([&] {
     uint64_t byte_count = 0;

@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::server {
+namespace {
+
+class FullDiskTest : public ClusterTest {
+ protected:
+  static constexpr uint64_t kLargeCapacity = uint64_t{1} << 30;
+
+  // Like another program, it also takes the space that the node releases.
+  void fill_disks_for(const std::vector<uint32_t>& nodes, Duration duration) {
+    for (; duration > Duration(); duration -= 100ms) {
+      for (const uint32_t node : nodes)
+        get_disk(node).set_capacity(get_disk(node).get_used_bytes());
+      simulator_.run_for(100ms);
+    }
+  }
+  // Leaves less than the level at which a node refuses new data.
+  void leave_little_space(const std::vector<uint32_t>& nodes) {
+    for (const uint32_t node : nodes) {
+      SimulatedDisk& disk = get_disk(node);
+      ASSERT_TRUE(
+          is_ok(disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(10 << 20)));
+      disk.set_capacity(disk.get_used_bytes() / 11 * 12);
+    }
+  }
+  SimulatedDisk& get_disk(uint32_t node) {
+    return cluster_->get_host(NodeId(node)).get_data_disk();
+  }
+  uint64_t get_available_bytes() {
+    return run_client(session_->call(GetUsageRequest()))->available_bytes;
+  }
+};
+
+TEST_F(FullDiskTest, OneFullDiskOfFiveIsBypassedAndRecovers) {
+  start_cluster(make_options(5));
+  start_load(10ms);
+  simulator_.run_for(3s);
+  fill_disks_for({0}, 20s);
+  const admin::ClusterStatus status = collect_status();
+  EXPECT_EQ(status.health, admin::Health::kDegraded);
+  EXPECT_THAT(admin::format_status_text(status), testing::HasSubstr("(node0:7000) is full"));
+  EXPECT_LT(longest_stall_, 1s);
+  cluster_->get_host(NodeId(0)).cut_power();
+  fill_disks_for({0}, 1s);
+  cluster_->start_node(NodeId(0));
+  fill_disks_for({0}, 5s);
+  get_disk(0).set_capacity(kLargeCapacity);
+  EXPECT_TRUE(wait_for_status([](const admin::ClusterStatus& current) {
+    return current.health == admin::Health::kHealthy &&
+           std::ranges::all_of(current.shards, [](const auto& shard) {
+             return shard.current_replicas.size() == 5;
+           });
+  })) << admin::format_status_text(collect_status());
+  expect_intact_files();
+}
+
+TEST_F(FullDiskTest, WritesContinueWhileAnyThreeNodesHaveSpace) {
+  start_cluster(make_options(9));
+  start_load(20ms);
+  simulator_.run_for(3s);
+  leave_little_space({0, 1, 2, 3, 4, 6});
+  simulator_.run_for(20s);
+  const size_t file_count = published_files_.size();
+  simulator_.run_for(5s);
+  EXPECT_GT(published_files_.size(), file_count + 50);
+  expect_intact_files();
+}
+
+TEST_F(FullDiskTest, FullRackIsNamedAndOneNewNodeInItEndsTheErrors) {
+  simulation::ClusterOptions options = make_options(6);
+  options.rack_count = 3;
+  start_cluster(options);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/old", kChunkedFileSize))));
+  leave_little_space({0, 3});
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_available_bytes(), 0);
+  EXPECT_TRUE(has_error(run_client(publish_file("/new", 1)), ErrorCode::kNoSpace));
+  const admin::ClusterStatus status = collect_status();
+  ASSERT_EQ(status.capacity.limiting_domains.size(), 1);
+  EXPECT_THAT(status.map->nodes[0].failure_domain,
+              testing::StartsWith(status.capacity.limiting_domains[0]));
+  EXPECT_THAT(admin::format_status_text(status),
+              testing::HasSubstr("need disks: " + status.capacity.limiting_domains[0] + "\n"));
+
+  ASSERT_TRUE(is_ok(cluster_->add_node()));
+  simulator_.run_for(5s);
+  EXPECT_GT(get_available_bytes(), 0);
+  start_load(20ms);
+  simulator_.run_for(10s);
+  expect_intact_files();
+}
+
+TEST_F(FullDiskTest, AllocationBeyondTheAvailableSpaceFails) {
+  start_cluster(make_options(3));
+  get_disk(1).set_capacity(kLargeCapacity);
+  simulator_.run_for(5s);
+  const uint64_t available_bytes = get_available_bytes();
+  EXPECT_THAT(available_bytes,
+              testing::AllOf(testing::Gt(kLargeCapacity / 2), testing::Lt(kLargeCapacity)));
+  const auto allocate_file = [&](std::string name, AllocateRequest request) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto file, co_await session_->create_file({}, {kRootInode, name}));
+    const Status status = co_await file->allocate_range(request);
+    CO_RETURN_IF_ERROR(co_await file->close_file());
+    co_return status;
+  };
+  const uint64_t excessive_length = 2 * available_bytes;
+  EXPECT_TRUE(is_ok(run_client(allocate_file("fits", {.length = available_bytes / 2}))));
+  EXPECT_TRUE(has_error(run_client(allocate_file("large", {.length = excessive_length})),
+                        ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(
+      run_client(allocate_file("same-size", {.length = excessive_length, .keeps_size = true})),
+      ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(run_client(allocate_file(
+      "hole", {.length = excessive_length, .keeps_size = true, .zeroes_range = true}))));
+}
+
+TEST_F(FullDiskTest, NoOtherNodeIsSafeToStopWhileAVoterIsOutOfSpace) {
+  start_cluster(make_options(3));
+  fill_disks_for({0}, 3s);
+  EXPECT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), NodeId(0))));
+  EXPECT_FALSE(admin::check_safe_to_stop(collect_status(), NodeId(1)));
+}
+
+}  // namespace
+}  // namespace reelfs::server
