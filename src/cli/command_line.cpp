@@ -67,6 +67,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_inspection_commands(app);
   add_fsck_command(app);
   add_bench_command(app);
+  add_echo_server_command(app);
   add_node_command(app);
   add_export_command(app);
   add_recover_command(app);

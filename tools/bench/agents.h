@@ -26,6 +26,8 @@ struct PublishOptions {
   size_t frame_limit = 1;
   // Otherwise frames go to shots.
   bool uses_hot_directory = false;
+  // If set, every frame goes to this shot.
+  const Node* shot = nullptr;
   // May be null.
   ManifestWriter* manifest = nullptr;
 };
@@ -38,6 +40,14 @@ struct ShotLocation {
   bool is_moving = false;
 };
 
+enum class MovePattern : uint8_t {
+  kAnySequence,
+  // Between Node::parent and Node::alternate_parent.
+  kTwoSequences,
+  // Also into other shots, which races for loops. There must be one shot per agent.
+  kNested,
+};
+
 // Agents move their shots into each other's within groups of this size. A group is on one loop.
 inline constexpr size_t kMoveGroupSize = 3;
 
@@ -47,6 +57,8 @@ std::unique_ptr<Agent> make_create_agent(const AgentContext& context);
 std::unique_ptr<Agent> make_publish_agent(const AgentContext& context, PublishOptions options);
 // Walks search paths, reads textures and publishes a frame.
 std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options);
+// Issues one call of a render worker at the studio's peak: a stat, a create or a publish.
+std::unique_ptr<Agent> make_farm_agent(const AgentContext& context, PublishOptions options);
 // Issues one call of the studio's peak mix.
 std::unique_ptr<Agent> make_peak_agent(const AgentContext& context);
 // Opens and reads a texture of the smallest class, or of the next one. With `walks_paths`, it first
@@ -55,10 +67,9 @@ std::unique_ptr<Agent> make_read_agent(const AgentContext& context, bool walks_p
 // Locks and appends a record through a handle that stays open, checks an earlier lock, and
 // publishes a frame.
 std::unique_ptr<Agent> make_storm_agent(const AgentContext& context, PublishOptions options);
-// Moves one of the shots whose index is context.index modulo context.agent_count. With
-// `races_for_loops`, there must be one shot per agent.
+// Moves one of the shots whose index is context.index modulo context.agent_count.
 std::unique_ptr<Agent> make_move_agent(const AgentContext& context,
-                                       std::span<ShotLocation> locations, bool races_for_loops);
+                                       std::span<ShotLocation> locations, MovePattern pattern);
 // Looks the hot directory up often enough to keep the path lease of its parent.
 std::unique_ptr<Agent> make_path_holder_agent(const AgentContext& context);
 // Moves a directory into that parent and out again.

@@ -1,6 +1,7 @@
 #include "bench/benchmark.h"
 
 #include "base/codec.h"
+#include "bench/echo_chain.h"
 #include "bench/loop_runner.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
@@ -50,7 +51,8 @@ class Coordinator {
     for (size_t index = 0; index < results.size(); ++index) {
       if (index == context_.options.process_index) continue;
       result_.measurements.merge_from(results[index].measurements);
-      if (result_.client_cpu) *result_.client_cpu += results[index].client_cpu.value_or(0s);
+      for (const auto& [name, amount] : results[index].consumption)
+        result_.consumption[name] += amount;
     }
     co_return std::move(result_);
   }
@@ -78,10 +80,14 @@ class Coordinator {
     CO_ASSIGN_OR_RETURN(const auto inodes,
                         co_await exchange_values(group_, context_.dataset.list_inodes()));
     if (!is_first_process()) CO_RETURN_IF_ERROR(context_.dataset.adopt_inodes(inodes.front()));
-    // Agents may move shots, so every process must have finished its lookups first.
-    CO_ASSIGN_OR_RETURN(
-        has_succeeded, co_await agree_on_success(co_await run_phase(&LoopRunner::look_up_dataset)));
-    if (!has_succeeded) co_return Status();
+    if (environment_.adopt_dataset) {
+      environment_.adopt_dataset(context_.dataset);
+    } else {
+      // Agents may move shots, so every process must have finished its lookups first.
+      CO_ASSIGN_OR_RETURN(has_succeeded, co_await agree_on_success(
+                                             co_await run_phase(&LoopRunner::look_up_dataset)));
+      if (!has_succeeded) co_return Status();
+    }
     // This exchange is also the barrier at which the processes start together.
     CO_ASSIGN_OR_RETURN(has_succeeded,
                         co_await agree_on_success(co_await run_phase(&LoopRunner::create_agents)));
@@ -112,8 +118,11 @@ class Coordinator {
     result_.start_time =
         get_loop().get_wall_time().time_since_epoch() + (start - get_loop().get_time());
     TaskScope meters;
-    meters.spawn_task(measure_cpu(environment_.read_server_cpu, start, end, result_.server_cpu));
-    meters.spawn_task(measure_cpu(environment_.read_client_cpu, start, end, result_.client_cpu));
+    for (const auto& [name, meter] : environment_.meters) {
+      if (meter)
+        meters.spawn_task(measure_consumption(meter, start, end, result_.consumption[name]));
+    }
+    if (!environment_.echo_addresses.empty()) meters.spawn_task(measure_network(start, end));
     const bool has_finished =
         co_await run_on_all_loops([=](Slot& slot) { return slot.runner->run_loads(start, end); });
     while (!meters.is_empty()) co_await sleep_for(kStartDelay);
@@ -148,14 +157,21 @@ class Coordinator {
     return listings;
   }
 
-  static Task<> measure_cpu(const CpuMeter& read_cpu, TimePoint start, TimePoint end,
-                            std::optional<Duration>& total) {
-    if (!read_cpu) co_return;
+  Task<> measure_network(TimePoint start, TimePoint end) {
+    Recorder recorder(context_.options);
+    recorder.start_run(start, end);
+    co_await measure_echo_chains(*environment_.echo_network, environment_.echo_addresses, recorder,
+                                 end);
+    result_.measurements.merge_from(recorder.get_measurements());
+  }
+
+  static Task<> measure_consumption(const Meter& read_meter, TimePoint start, TimePoint end,
+                                    uint64_t& total) {
     co_await sleep_for(start - get_loop().get_time());
-    const Duration initial = read_cpu();
+    const uint64_t initial = read_meter();
     while (get_loop().get_time() < end) {
       co_await sleep_for(std::min<Duration>(1s, end - get_loop().get_time()));
-      total = read_cpu() - initial;
+      total = read_meter() - initial;
     }
   }
 

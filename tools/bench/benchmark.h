@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,18 +11,25 @@
 #include "bench/protocol.h"
 #include "bench/recorder.h"
 #include "runtime/event_loop.h"
+#include "runtime/record_network.h"
 
 namespace reelfs::bench {
 
-// Returns the CPU time consumed so far. It is called every second of the run.
-using CpuMeter = std::function<Duration()>;
+class Dataset;
+
+// Returns how much of a resource has been consumed so far. It is called every second of the run.
+using Meter = std::function<uint64_t()>;
 
 struct Environment {
   std::vector<EventLoop*> loops;
   ConnectorFactory make_connector;
-  // May be empty.
-  CpuMeter read_server_cpu;
-  CpuMeter read_client_cpu;
+  // By the name of the resource. Empty meters are ignored.
+  std::map<std::string, Meter> meters;
+  // If set, it gets the created dataset, and the sessions do not look up its nodes before the run.
+  std::function<void(const Dataset&)> adopt_dataset;
+  // See measure_echo_chains. The network is required if there are addresses.
+  std::vector<std::string> echo_addresses;
+  RecordNetwork* echo_network = nullptr;
   // Required if Options::process_count is above 1. Called on the loop of run_benchmark.
   std::function<std::unique_ptr<ProcessGroup>()> make_process_group;
 };
@@ -37,8 +45,8 @@ struct RunResult {
   uint64_t frame_size = 0;
   // Set for `verify`.
   std::optional<size_t> recorded_frame_count;
-  std::optional<Duration> server_cpu;
-  std::optional<Duration> client_cpu;
+  // What the meters of all processes counted during the measurement.
+  std::map<std::string, uint64_t> consumption;
 };
 
 // Sets up, runs and verifies a workload. Returns an error only for invalid options or a failure of

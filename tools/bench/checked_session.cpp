@@ -74,6 +74,13 @@ Task<bool> CheckedSession::check_lookup(const EntryName& entry, std::optional<Fi
                                          describe_file(expected)));
 }
 
+Task<bool> CheckedSession::walk_through_entry(const EntryName& entry) {
+  const TimePoint start_time = get_loop().get_time();
+  const Status status = co_await session_->walk_through_entry(entry);
+  recorder_.record_call(start_time);
+  co_return status.has_value() || report_error(describe_call("lookup", entry), status.error());
+}
+
 Task<bool> CheckedSession::check_attributes(FileInfo expected) {
   const TimePoint start_time = get_loop().get_time();
   const Result<FileInfo> actual = co_await session_->get_attributes(expected.inode);

@@ -30,6 +30,7 @@ class CheckedSession {
 
   // An absent `expected` requires that the entry does not exist.
   Task<bool> check_lookup(const EntryName& entry, std::optional<FileInfo> expected);
+  Task<bool> walk_through_entry(const EntryName& entry);
   Task<bool> check_attributes(FileInfo expected);
   Task<bool> check_content(InodeId inode, FileContent expected);
   // Requires that `entry` names a file with one of the contents in `candidates`.

@@ -22,7 +22,7 @@ InodeId get_parent_inode(const Node& node) {
 
 void assign_inode(Node& node, InodeId inode) {
   node.info.inode = inode;
-  if (node.parent != nullptr && !node.is_shot) {
+  if (node.parent != nullptr && node.alternate_parent == nullptr) {
     node.parent->listing.add_entry(node.entry.name, inode);
   }
 }
@@ -109,6 +109,7 @@ void Dataset::add_tools(size_t directory_count) {
   for (size_t index = 0; index < directory_count * kToolsPerDirectory; ++index) {
     files.push_back(add_node(directories[index % directory_count],
                              fmt::format("module{}.py", index), FileType::kRegular, kToolSize));
+    files.back()->parent->tools.push_back(files.back());
     files_and_ancestors.push_back(files.back());
     if (index >= directory_count) continue;
     for (Node* node = files.back()->parent; node != nullptr; node = node->parent) {
@@ -150,7 +151,8 @@ void Dataset::add_shots(size_t count) {
   for (size_t index = 0; index < count; ++index) {
     directories.push_back(add_node(parents[index % kSequenceCount], fmt::format("shot{}", index),
                                    FileType::kDirectory));
-    directories.back()->is_shot = true;
+    directories.back()->alternate_parent =
+        parents[(index + 1 + index / kSequenceCount % (kSequenceCount - 1)) % kSequenceCount];
   }
   sequences = NodeSet(std::move(parents));
   shots = NodeSet(std::move(directories));
@@ -178,11 +180,17 @@ Task<bool> Dataset::visit_nodes(std::span<const std::unique_ptr<CheckedSession>>
   co_return true;
 }
 
+std::vector<const Node*> Dataset::list_nodes() const {
+  std::vector<const Node*> nodes;
+  for (const auto& level : levels_) {
+    for (const auto& node : level) nodes.push_back(node.get());
+  }
+  return nodes;
+}
+
 std::vector<InodeId> Dataset::list_inodes() const {
   std::vector<InodeId> inodes;
-  for (const auto& level : levels_) {
-    for (const auto& node : level) inodes.push_back(node->info.inode);
-  }
+  for (const Node* node : list_nodes()) inodes.push_back(node->info.inode);
   return inodes;
 }
 

@@ -22,11 +22,19 @@ struct Node {
   std::string symlink_target;
   // The initial entries, other than shots.
   ListingDigest listing;
-  // A shot is a directory that is moved during the run.
-  bool is_shot = false;
+  // Set for a shot, which is a directory that is moved during the run. See
+  // Options::uses_full_paths.
+  Node* alternate_parent = nullptr;
+  // The files of a tool directory.
+  std::vector<const Node*> tools;
 
   [[nodiscard]] FileContent get_content() const { return {content_seed, info.size}; }
 };
+
+// Returns a name that no directory has, as an interpreter tries before the module itself.
+inline EntryName make_missing_entry(InodeId directory, const Node& tool) {
+  return {directory, tool.entry.name + 'c'};
+}
 
 // Nodes with Zipf popularity, the most popular first.
 class NodeSet {
@@ -69,6 +77,7 @@ class Dataset {
 
   // Returns false after a failure, which the session has recorded.
   Task<bool> create_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions);
+  [[nodiscard]] std::vector<const Node*> list_nodes() const;
   // The inodes of all nodes. Another process passes them to adopt_inodes instead of creating nodes.
   [[nodiscard]] std::vector<InodeId> list_inodes() const;
   Status adopt_inodes(std::span<const InodeId> inodes);

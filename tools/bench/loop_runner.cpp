@@ -30,14 +30,17 @@ LoopRunner::LoopRunner(const RunContext& context, size_t loop_index,
     : context_(context),
       loop_index_(loop_index),
       random_(mix_seeds(context.options.seed, loop_index)),
-      connector_(std::move(connector)),
-      schedules_(context.workload.loads.size()) {
-  for (size_t load_index = 0; load_index < schedules_.size(); ++load_index) {
+      connector_(std::move(connector)) {
+  for (size_t load_index = 0; load_index < context.workload.loads.size(); ++load_index) {
     const Load& load = context.workload.loads[load_index];
     for (size_t index = 0; index < load.session_count; ++index) {
       if (index / kMoveGroupSize % context.loop_count != loop_index) continue;
-      assignments_.push_back({load_index, index});
-      schedules_[load_index].rate += load.rate / static_cast<double>(load.session_count);
+      if (load.has_independent_sessions || assignments_.empty() ||
+          assignments_.back().load_index != load_index) {
+        schedules_.emplace_back();
+      }
+      assignments_.push_back({load_index, index, schedules_.size() - 1});
+      schedules_.back().rate += load.rate / static_cast<double>(load.session_count);
     }
   }
 }
@@ -104,7 +107,7 @@ Task<bool> LoopRunner::run_setup(Task<> task) {
 
 Task<bool> LoopRunner::create_agents() {
   for (size_t index = 0; index < assignments_.size(); ++index) {
-    const auto [load_index, agent_index] = assignments_[index];
+    const auto [load_index, agent_index, schedule_index] = assignments_[index];
     const Load& load = context_.workload.loads[load_index];
     const uint64_t agent_id = mix_seeds(load_index, agent_index);
     agents_.push_back(load.make_agent({.session = *sessions_[index],
@@ -128,7 +131,7 @@ TimePoint LoopRunner::take_due_time(Schedule& schedule) {
 }
 
 Task<> LoopRunner::run_agent(size_t index, TimePoint start, TimePoint end) {
-  Schedule& schedule = schedules_[assignments_[index].load_index];
+  Schedule& schedule = schedules_[assignments_[index].schedule_index];
   const Metric metric = context_.workload.loads[assignments_[index].load_index].metric;
   while (true) {
     const TimePoint now = get_loop().get_time();

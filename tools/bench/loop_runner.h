@@ -43,7 +43,8 @@ class LoopRunner {
   Measurements& get_measurements() { return recorder_.get_measurements(); }
 
  private:
-  // The Poisson arrivals of one load on this loop. Idle agents take the next one in turn.
+  // The Poisson arrivals of one load on this loop, or of one session. Idle agents take the next one
+  // in turn.
   struct Schedule {
     double rate = 0;
     TimePoint next_due_time;
@@ -51,6 +52,7 @@ class LoopRunner {
   struct Assignment {
     size_t load_index = 0;
     size_t agent_index = 0;
+    size_t schedule_index = 0;
   };
 
   Task<> open_remaining_sessions(size_t& next_index);
@@ -66,7 +68,6 @@ class LoopRunner {
   Random random_;
   Recorder recorder_{context_.options};
   std::unique_ptr<Connector> connector_;
-  // Indexed by load.
   std::vector<Schedule> schedules_;
   // These three have the same indexes.
   std::vector<Assignment> assignments_;

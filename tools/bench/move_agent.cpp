@@ -9,8 +9,8 @@ constexpr double kNestingShare = 0.2;
 
 class MoveAgent final : public Agent {
  public:
-  MoveAgent(const AgentContext& context, std::span<ShotLocation> locations, bool races_for_loops)
-      : context_(context), locations_(locations), races_for_loops_(races_for_loops) {
+  MoveAgent(const AgentContext& context, std::span<ShotLocation> locations, MovePattern pattern)
+      : context_(context), locations_(locations), pattern_(pattern) {
     for (size_t shot = context.index; shot < locations.size(); shot += context.agent_count) {
       own_shots_.push_back(shot);
       locations_[shot].parent = get_shot(shot).entry.directory;
@@ -54,7 +54,12 @@ class MoveAgent final : public Agent {
 
   // The destination always differs from the current parent.
   ShotLocation choose_destination(size_t shot) {
-    if (races_for_loops_ && generate_fraction(context_.random) < kNestingShare) {
+    if (pattern_ == MovePattern::kTwoSequences) {
+      const Node& node = get_shot(shot);
+      const bool is_in_first = locations_[shot].parent == node.parent->info.inode;
+      return {(is_in_first ? node.alternate_parent : node.parent)->info.inode};
+    }
+    if (pattern_ == MovePattern::kNested && generate_fraction(context_.random) < kNestingShare) {
       const size_t distance = 1 + context_.random() % (kMoveGroupSize - 1);
       const size_t other = shot - shot % kMoveGroupSize + (shot + distance) % kMoveGroupSize;
       if (other < locations_.size() && other != locations_[shot].parent_shot) {
@@ -80,7 +85,7 @@ class MoveAgent final : public Agent {
 
   AgentContext context_;
   std::span<ShotLocation> locations_;
-  bool races_for_loops_;
+  MovePattern pattern_;
   std::vector<size_t> own_shots_;
   Duration pause_{};
 };
@@ -88,8 +93,8 @@ class MoveAgent final : public Agent {
 }  // namespace
 
 std::unique_ptr<Agent> make_move_agent(const AgentContext& context,
-                                       std::span<ShotLocation> locations, bool races_for_loops) {
-  return std::make_unique<MoveAgent>(context, locations, races_for_loops);
+                                       std::span<ShotLocation> locations, MovePattern pattern) {
+  return std::make_unique<MoveAgent>(context, locations, pattern);
 }
 
 }  // namespace reelfs::bench

@@ -39,6 +39,12 @@ class NativeSession final : public ProtocolSession {
         co_await session_->lookup_entry({}, entry, client::LookupDetail::kDirectoryIdentity));
   }
 
+  Task<Status> walk_through_entry(const EntryName& entry) override {
+    CO_RETURN_IF_ERROR(
+        co_await session_->lookup_entry({}, entry, client::LookupDetail::kDirectoryIdentity));
+    co_return Status();
+  }
+
   Task<Result<FileInfo>> get_attributes(InodeId inode) override {
     co_return convert_attributes(co_await session_->get_attributes(inode));
   }

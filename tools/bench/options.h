@@ -26,6 +26,8 @@ struct Options {
   std::optional<uint64_t> texture_size;
   // `hot-read` resolves the path of a texture from the root before each read.
   bool walks_paths = false;
+  // Workers find files by their paths, so each shot moves between just two parents.
+  bool uses_full_paths = false;
   // The size of the archive of `fill` and `random-stat`. At least 1.
   uint64_t file_count = 1'000'000;
   // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.

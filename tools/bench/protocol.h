@@ -53,6 +53,11 @@ class ProtocolSession {
   virtual ~ProtocolSession() = default;
 
   virtual Task<Result<FileInfo>> look_up_entry(const EntryName& entry) = 0;
+  // Resolves a directory on the way to the next call's entry, unless that call does it itself.
+  virtual Task<Status> walk_through_entry(const EntryName& entry) {
+    CO_RETURN_IF_ERROR(co_await look_up_entry(entry));
+    co_return Status();
+  }
   virtual Task<Result<FileInfo>> get_attributes(InodeId inode) = 0;
   // Exclusively creates an empty file, a directory or a symbolic link.
   virtual Task<Result<InodeId>> create_entry(const EntryName& entry, FileType type,
@@ -68,7 +73,8 @@ class ProtocolSession {
   virtual Task<Status> list_directory(InodeId directory, EntryVisitor visitor) = 0;
   // Exclusively creates and opens a file, and removes its name.
   virtual Task<Result<std::unique_ptr<HeldFile>>> create_unlinked_file(const EntryName& /*entry*/) {
-    co_return make_error(ErrorCode::kNotSupported, "this workload needs --protocol native");
+    co_return make_error(ErrorCode::kNotSupported,
+                         "this workload needs --protocol native or mount");
   }
   virtual Task<Status> close_session() = 0;
 };

@@ -15,11 +15,6 @@ constexpr double kLookupMissEnd = 82;
 constexpr double kReadDirectoryEnd = 83;
 constexpr double kReadSymlinkEnd = 84;
 
-// Returns a name that no directory has, as an interpreter tries before the module itself.
-EntryName make_missing_entry(InodeId directory, const Node& tool) {
-  return {directory, tool.entry.name + 'c'};
-}
-
 class RenderAgent final : public Agent {
  public:
   RenderAgent(const AgentContext& context, PublishOptions options)

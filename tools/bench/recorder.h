@@ -31,6 +31,9 @@ enum class Metric : uint8_t {
   kReadDirectory,
   kReadSymlink,
   kCreate,
+  kWarmStat,
+  kColdStat,
+  kEchoChain,
 };
 inline constexpr std::array kMetricNames = {"operation",
                                             "publish",
@@ -48,7 +51,10 @@ inline constexpr std::array kMetricNames = {"operation",
                                             "lookup",
                                             "readdir",
                                             "readlink",
-                                            "create"};
+                                            "create",
+                                            "warm_stat",
+                                            "cold_stat",
+                                            "echo_chain"};
 
 struct MetricSamples {
   // Includes the operations that finished after the end of the run.

@@ -87,9 +87,9 @@ Json describe_summary(const Options& options, const RunResult& result) {
   summary["written_mib_per_second"] =
       round_figure(compute_rate(measured.written_bytes, options) / kMebibyte);
   const auto count = static_cast<double>(measured.get_metric(Metric::kOperation).count_within_run);
-  for (const auto& [name, cpu] : {std::pair{"server_cpu_us_per_operation", result.server_cpu},
-                                  std::pair{"client_cpu_us_per_operation", result.client_cpu}}) {
-    if (cpu && count > 0) summary[name] = round_figure(static_cast<double>(*cpu / 1us) / count);
+  for (const auto& [name, amount] : result.consumption) {
+    if (count > 0)
+      summary[name + "_per_operation"] = round_figure(static_cast<double>(amount) / count);
   }
   return summary;
 }

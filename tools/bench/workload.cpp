@@ -1,15 +1,22 @@
 #include "bench/workload.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 namespace reelfs::bench {
 namespace {
 
+constexpr std::array kPathWorkloadNames = {"farm",       "render",      "storm",
+                                           "hot-create", "hot-publish", "hot-read"};
 constexpr uint64_t kRenderFrameSize = 256 << 10;
 constexpr uint64_t kPeakFrameSize = 16 << 10;
 constexpr uint64_t kHotFrameSize = 1 << 10;
 constexpr size_t kToolDirectoryCount = 256;
 constexpr size_t kShotCount = 128;
+// A worker at the studio's peak rate finds unused directories for 15 minutes.
+constexpr size_t kFarmDirectoryCount = 1024;
+constexpr size_t kFarmWorkersPerShot = 5;
 // The operations per second of one session beside the main load. Publishes stand for independent
 // workers, so each event loop needs so many sessions that a due publish finds a free one.
 constexpr double kSideMoveRatePerSession = 8;
@@ -31,20 +38,34 @@ PublishOptions configure_publishing(Workload& workload, const Options& options,
 
 void add_main_load(Workload& workload, const Options& options,
                    decltype(Load::make_agent) make_agent) {
-  workload.loads.push_back(
-      {Metric::kOperation, options.session_count, options.rate, std::move(make_agent)});
+  workload.loads.push_back({Metric::kOperation, options.session_count, options.rate,
+                            std::move(make_agent), options.uses_full_paths});
 }
 
-void add_side_moves(Workload& workload, const Options& options) {
-  workload.shape.shot_count = kShotCount;
-  workload.shot_locations.resize(kShotCount);
+void add_side_moves(Workload& workload, const Options& options, size_t shot_count = kShotCount) {
+  workload.shape.shot_count = shot_count;
+  workload.shot_locations.resize(shot_count);
   if (options.move_rate <= 0) return;
+  const MovePattern pattern =
+      options.uses_full_paths ? MovePattern::kTwoSequences : MovePattern::kAnySequence;
   workload.loads.push_back(
       {Metric::kMove,
        std::min(get_side_session_count(options.move_rate, kSideMoveRatePerSession), kShotCount),
-       options.move_rate, [&workload](const AgentContext& context) {
-         return make_move_agent(context, workload.shot_locations, false);
+       options.move_rate, [&workload, pattern](const AgentContext& context) {
+         return make_move_agent(context, workload.shot_locations, pattern);
        }});
+}
+
+void define_farm(Workload& workload, const Options& options) {
+  workload.shape = {.tool_directory_count = kFarmDirectoryCount};
+  const PublishOptions publishing =
+      configure_publishing(workload, options, kPeakFrameSize, options.session_count);
+  add_main_load(workload, options, [publishing](const AgentContext& context) {
+    return make_farm_agent(context, publishing);
+  });
+  workload.loads.back().has_independent_sessions = true;
+  add_side_moves(workload, options,
+                 std::max(kShotCount, options.session_count / kFarmWorkersPerShot));
 }
 
 void define_render(Workload& workload, const Options& options) {
@@ -94,7 +115,7 @@ void define_move(Workload& workload, const Options& options) {
   workload.shape.shot_count = options.session_count;
   workload.shot_locations.resize(options.session_count);
   add_main_load(workload, options, [&workload](const AgentContext& context) {
-    return make_move_agent(context, workload.shot_locations, true);
+    return make_move_agent(context, workload.shot_locations, MovePattern::kNested);
   });
 }
 
@@ -116,6 +137,11 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
   if (options.session_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "session_count must be at least 1");
   }
+  if (options.uses_full_paths && std::ranges::count(kPathWorkloadNames, options.workload) == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "workload {} does not run on mounts; these do: {}", options.workload,
+                      fmt::join(kPathWorkloadNames, ", "));
+  }
   auto workload = std::make_unique<Workload>();
   if (options.workload == "verify") {
     RETURN_IF_ERROR(define_verify(*workload, options));
@@ -124,7 +150,9 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
   if (!options.manifest_path.empty()) {
     ASSIGN_OR_RETURN(workload->manifest, ManifestWriter::create_manifest(options.manifest_path));
   }
-  if (options.workload == "render") {
+  if (options.workload == "farm") {
+    define_farm(*workload, options);
+  } else if (options.workload == "render") {
     define_render(*workload, options);
   } else if (options.workload == "peak") {
     define_peak(*workload, options);

@@ -9,9 +9,9 @@
 
 namespace reelfs::bench {
 
-inline constexpr std::array kWorkloadNames = {"render",      "peak",  "hot-create", "hot-publish",
-                                              "hot-read",    "move",  "verify",     "fill",
-                                              "random-stat", "storm", "recall"};
+inline constexpr std::array kWorkloadNames = {"farm",        "render",      "peak",  "hot-create",
+                                              "hot-publish", "hot-read",    "move",  "verify",
+                                              "fill",        "random-stat", "storm", "recall"};
 
 // A number of sessions with the same behavior.
 struct Load {
@@ -22,6 +22,8 @@ struct Load {
   double rate = 0;
   // Called on the agent's event loop, after the dataset exists.
   std::function<std::unique_ptr<Agent>(const AgentContext&)> make_agent;
+  // Each session has its own arrivals, so no other session takes over while it waits.
+  bool has_independent_sessions = false;
 };
 
 // The definition of a run, and the state that its agents share.

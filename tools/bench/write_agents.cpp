@@ -83,10 +83,10 @@ class PublishAgent final : public Agent {
   PublishedFrame& select_next_frame() {
     const size_t index = publish_count_++ % options_.frame_limit;
     if (index < frames_.size()) return frames_[index];
-    const Node& directory = options_.uses_hot_directory
-                                ? *context_.dataset.hot_directory
-                                : context_.dataset.shots.choose_node(context_.random);
-    frames_.push_back({{.entry = {directory.info.inode,
+    const Node* directory =
+        options_.uses_hot_directory ? context_.dataset.hot_directory : options_.shot;
+    if (directory == nullptr) directory = &context_.dataset.shots.choose_node(context_.random);
+    frames_.push_back({{.entry = {directory->info.inode,
                                   fmt::format("beauty_{}.{:04}.exr", context_.index, index)},
                         .size = options_.frame_size,
                         .seed = mix_seeds(context_.content_seed, index)}});

@@ -1,8 +1,9 @@
 #include <fstream>
 #include <thread>
 
-#include "bench/cpu_meter.h"
 #include "bench/file_process_group.h"
+#include "bench/meters.h"
+#include "bench/mount_protocol.h"
 #include "bench/native_protocol.h"
 #include "bench/nfs_protocol.h"
 #include "bench/report.h"
@@ -24,7 +25,11 @@ constexpr size_t kSessionsPerBenchLoop = 16;
 struct BenchArguments {
   std::string config_path;
   bench::Options options;
-  std::string protocol = "native";
+  // Empty selects the workload's default.
+  std::string protocol;
+  std::string mount_executable;
+  std::vector<std::string> mount_arguments;
+  std::vector<std::string> echo_addresses;
   std::vector<std::string> nfs_addresses;
   double duration_seconds = 10;
   double warm_up_seconds = 0;
@@ -58,6 +63,26 @@ Result<std::vector<std::string>> list_nfs_addresses(const BenchArguments& argume
   return addresses;
 }
 
+std::vector<std::string> make_mount_command(const BenchArguments& arguments) {
+  std::vector<std::string> command = {arguments.mount_executable, "mount", "--foreground",
+                                      "--config", arguments.config_path};
+  if (command.front().empty()) command.front() = std::filesystem::read_symlink("/proc/self/exe");
+  if (!arguments.server_address.empty()) command.push_back("--server=" + arguments.server_address);
+  command.insert(command.end(), arguments.mount_arguments.begin(), arguments.mount_arguments.end());
+  return command;
+}
+
+void use_mounts(bench::MountContext& mounts, bench::Environment& environment) {
+  environment.make_connector = bench::make_mount_connector_factory(mounts);
+  environment.adopt_dataset = [&mounts](const bench::Dataset& dataset) {
+    mounts.paths.add_dataset(dataset);
+  };
+  environment.meters["mount_cpu_us"] = bench::make_cpu_meter([&mounts] {
+    const std::scoped_lock lock(mounts.daemon_mutex);
+    return mounts.daemon_ids;
+  });
+}
+
 Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t loop_count) {
   ASSIGN_OR_RETURN(ClientConfig config, load_client_config(arguments.config_path));
   ASSIGN_OR_RETURN(const auto process, create_client_process(config));
@@ -68,13 +93,22 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
     config.client.metadata_cache_bytes = 0;
   const size_t sessions_per_client =
       arguments.sessions_per_connection > 0 ? arguments.sessions_per_connection : SIZE_MAX;
+  for (const std::string& address : arguments.echo_addresses)
+    RETURN_IF_ERROR(resolve_numeric_address(address));
+  TcpRecordNetwork record_network;
+  bench::MountContext mounts{*process, make_mount_command(arguments)};
   bench::Environment environment{
       .make_connector = bench::make_native_connector_factory(process->get_network(), config.client,
                                                              sessions_per_client),
-      .read_server_cpu = bench::make_cluster_cpu_meter(
-          std::filesystem::path(arguments.config_path).replace_filename("cluster.json")),
-      .read_client_cpu = bench::make_own_cpu_meter()};
-  TcpRecordNetwork record_network;
+      .meters = {{"client_cpu_us", bench::make_cpu_meter([] { return std::vector{getpid()}; })},
+                 {"packets", bench::count_sent_packets}},
+      .echo_addresses = arguments.echo_addresses,
+      .echo_network = &record_network};
+  if (arguments.options.process_index == 0) {
+    environment.meters["server_cpu_us"] = bench::make_cluster_cpu_meter(
+        std::filesystem::path(arguments.config_path).replace_filename("cluster.json"));
+  }
+  if (arguments.protocol == "mount") use_mounts(mounts, environment);
   if (arguments.protocol == "nfs") {
     ASSIGN_OR_RETURN(std::vector<std::string> addresses, list_nfs_addresses(arguments));
     environment.make_connector =
@@ -101,6 +135,9 @@ Status write_publish_trace(const std::string& path, const bench::Measurements& m
 }
 
 Status run_bench(BenchArguments arguments) {
+  if (arguments.protocol.empty())
+    arguments.protocol = arguments.options.workload == "farm" ? "mount" : "native";
+  arguments.options.uses_full_paths = arguments.protocol == "mount";
   arguments.options.duration =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
   arguments.options.warm_up =
@@ -109,7 +146,7 @@ Status run_bench(BenchArguments arguments) {
   ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, own_loop_count));
   const size_t loop_count = own_loop_count * arguments.options.process_count;
   const size_t sessions_per_loop = (result.total_session_count + loop_count - 1) / loop_count;
-  const size_t requested = arguments.protocol == "nfs" ? 1 : arguments.sessions_per_connection;
+  const size_t requested = arguments.protocol != "native" ? 1 : arguments.sessions_per_connection;
   const bench::ClientLayout layout{
       arguments.protocol, loop_count,
       requested > 0 ? std::min(requested, sessions_per_loop) : sessions_per_loop};
@@ -134,7 +171,7 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   command
       .add_option_function<uint64_t>(
           "--frame-size", [&options](uint64_t size) { options.frame_size = size; },
-          "Size of a frame; by default 256KiB in render, 16KiB in peak, else 1KiB")
+          "Size of a frame; by default 256KiB in render, 16KiB in farm and peak, else 1KiB")
       ->transform(CLI::AsSizeValue(false));
   command
       .add_option("--frame-space", options.frame_space_limit,
@@ -149,7 +186,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->transform(CLI::AsSizeValue(false));
   command.add_flag("--walk-paths", options.walks_paths,
                    "Resolve the path from the root before each read of hot-read");
-  command.add_option("--move-rate", options.move_rate, "Moves per second beside render and peak")
+  command
+      .add_option("--move-rate", options.move_rate, "Moves per second beside farm, render and peak")
       ->check(is_rate);
   command.add_option("--publish-rate", options.publish_rate, "Publishes per second beside peak")
       ->check(CLI::Range(0.0, 1e6));
@@ -184,8 +222,22 @@ void add_bench_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e6));
   add_load_options(command, arguments->options);
   command
-      .add_option("--protocol", arguments->protocol, "nfs is NFSv4.1, one connection per session")
-      ->check(CLI::IsMember({"native", "nfs"}));
+      .add_option("--protocol", arguments->protocol,
+                  "mount and nfs give each session its own mount or NFSv4.1 client; by default "
+                  "mount for farm, else native")
+      ->check(CLI::IsMember({"native", "mount", "nfs"}));
+  command
+      .add_option("--mount-executable", arguments->mount_executable,
+                  "The reelfs program that mounts; by default this one")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--mount-argument", arguments->mount_arguments,
+                  "Passed to each mount, as in --mount-argument=--kernel-cache")
+      ->allow_extra_args(false);
+  command
+      .add_option("--echo-address", arguments->echo_addresses,
+                  "A 'reelfs echo-server' through which to time the network; repeat it for each")
+      ->type_name("IP:PORT");
   command
       .add_option("--nfs-address", arguments->nfs_addresses,
                   "An NFS server; repeat it for each. Default: the nodes of a local cluster")

@@ -11,6 +11,7 @@
 namespace reelfs::cli {
 
 void add_bench_command(CLI::App& app);
+void add_echo_server_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_format_command(CLI::App& app);

@@ -26,6 +26,8 @@ class FileDescriptor {
   }
 
   [[nodiscard]] int get_value() const { return value_; }
+  // Makes the caller responsible for closing the descriptor.
+  [[nodiscard]] int release_value() { return std::exchange(value_, -1); }
   [[nodiscard]] bool is_open() const { return value_ >= 0; }
 
  private:

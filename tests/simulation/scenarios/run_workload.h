@@ -22,10 +22,10 @@ inline bench::Measurements run_workload(
       .loops = {&loop},
       .make_connector = bench::make_native_connector_factory(
           client.process.get_network(), client.client.get_options(), sessions_per_client),
-      .read_server_cpu = [&] {
-        has_started = true;
-        return Duration();
-      }};
+      .meters = {{"start", [&] {
+                    has_started = true;
+                    return 0;
+                  }}}};
   const auto result = start_on_loop(loop, bench::run_benchmark(options, environment));
   Simulator& simulator = cluster.get_simulator();
   EXPECT_TRUE(simulator.run_until([&] { return has_started; }, 2min));

@@ -73,8 +73,8 @@ class BenchmarkTest : public SimulatedTest {
 };
 
 CO_TEST_F(BenchmarkTest, EveryWorkloadPassesOnCorrectFileSystem) {
-  for (const char* workload :
-       {"render", "peak", "hot-create", "hot-publish", "hot-read", "move", "storm", "recall"}) {
+  for (const char* workload : {"farm", "render", "peak", "hot-create", "hot-publish", "hot-read",
+                               "move", "storm", "recall"}) {
     CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload(workload));
     SCOPED_TRACE(format_text_report(options_, {}, result));
     const auto report = nlohmann::json::parse(format_json_report(options_, {}, result));

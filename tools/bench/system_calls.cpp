@@ -1,0 +1,162 @@
+#include "bench/system_calls.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <climits>
+
+namespace reelfs::bench {
+namespace {
+
+constexpr mode_t kFileMode = 0644;
+constexpr mode_t kDirectoryMode = 0755;
+constexpr int kCreateFlags = O_CREAT | O_EXCL;
+constexpr size_t kReadCallSize = size_t{128} << 10;
+constexpr size_t kEntriesPerPage = 4096;
+
+Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, kFileMode));
+  if (!file.is_open()) return make_system_error("open", path);
+  return file;
+}
+
+// Sends no request to the daemon, which a program that does not need the number would not either.
+Result<InodeId> get_open_inode(const FileDescriptor& file, const std::string& path) {
+  struct statx status{};
+  if (statx(file.get_value(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
+    return make_system_error("stat", path);
+  }
+  return InodeId(status.stx_ino);
+}
+
+Status close_descriptor(FileDescriptor file, const std::string& path) {
+  if (close(file.release_value()) != 0) return make_system_error("close", path);
+  return {};
+}
+
+}  // namespace
+
+Result<FileInfo> stat_path(const std::string& path) {
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return make_system_error("stat", path);
+  FileInfo info{InodeId(status.st_ino), FileType::kRegular, static_cast<uint64_t>(status.st_size)};
+  if (S_ISDIR(status.st_mode)) info.type = FileType::kDirectory;
+  if (S_ISLNK(status.st_mode)) info.type = FileType::kSymlink;
+  return info;
+}
+
+Result<InodeId> create_path(const std::string& path, FileType type,
+                            const std::string& symlink_target) {
+  if (type == FileType::kRegular) {
+    ASSIGN_OR_RETURN(FileDescriptor file, open_descriptor(path, O_WRONLY | kCreateFlags));
+    ASSIGN_OR_RETURN(const InodeId inode, get_open_inode(file, path));
+    RETURN_IF_ERROR(close_descriptor(std::move(file), path));
+    return inode;
+  }
+  const int outcome = type == FileType::kDirectory ? mkdir(path.c_str(), kDirectoryMode)
+                                                   : symlink(symlink_target.c_str(), path.c_str());
+  if (outcome != 0) return make_system_error("create", path);
+  ASSIGN_OR_RETURN(const FileInfo info, stat_path(path));
+  return info.inode;
+}
+
+Result<WrittenPath> write_path(const std::string& path, const ContentPattern& pattern,
+                               FileContent content) {
+  ASSIGN_OR_RETURN(FileDescriptor file, open_descriptor(path, O_WRONLY | kCreateFlags));
+  const auto creation_time = std::chrono::steady_clock::now();
+  ASSIGN_OR_RETURN(const InodeId inode, get_open_inode(file, path));
+  for (uint64_t offset = 0; offset < content.size;) {
+    const Bytes block = pattern.get_block(content, offset);
+    const ssize_t byte_count = write(file.get_value(), block.data(), block.size());
+    if (byte_count < 0) return make_system_error("write", path);
+    offset += byte_count;
+  }
+  RETURN_IF_ERROR(close_descriptor(std::move(file), path));
+  return WrittenPath{inode, std::chrono::steady_clock::now() - creation_time};
+}
+
+Result<std::string> read_link_target(const std::string& path) {
+  std::array<char, PATH_MAX> target{};
+  const ssize_t length = readlink(path.c_str(), target.data(), target.size());
+  if (length < 0) return make_system_error("read the link", path);
+  return std::string(target.data(), length);
+}
+
+Status rename_path(const std::string& source, const std::string& destination) {
+  if (rename(source.c_str(), destination.c_str()) != 0) return make_system_error("rename", source);
+  return {};
+}
+
+Result<std::string> BlockReader::read_next_block(const std::string& path) {
+  if (!file_.is_open()) {
+    ASSIGN_OR_RETURN(file_, open_descriptor(path, O_RDONLY));
+  }
+  std::string block;
+  std::array<char, kReadCallSize> buffer;
+  while (!is_finished_ && block.size() < ContentPattern::kBlockSize) {
+    const ssize_t byte_count = read(file_.get_value(), buffer.data(), buffer.size());
+    if (byte_count < 0) return make_system_error("read", path);
+    block.append(buffer.data(), byte_count);
+    is_finished_ = byte_count == 0;
+  }
+  if (is_finished_) RETURN_IF_ERROR(close_descriptor(std::move(file_), path));
+  return block;
+}
+
+Result<ListingReader::Page> ListingReader::read_next_page(const std::string& path) {
+  if (directory_ == nullptr) directory_.reset(opendir(path.c_str()));
+  if (directory_ == nullptr) return make_system_error("open", path);
+  Page page;
+  while (page.size() < kEntriesPerPage) {
+    errno = 0;
+    const dirent* entry = readdir(directory_.get());
+    if (entry == nullptr) {
+      if (errno != 0) return make_system_error("list", path);
+      directory_.reset();
+      is_finished_ = true;
+      break;
+    }
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") page.emplace_back(name, InodeId(entry->d_ino));
+  }
+  return page;
+}
+
+Status UnlinkedFile::create_and_unlink(const std::string& path) {
+  constexpr std::array kFlags = {O_RDWR | O_APPEND | kCreateFlags, O_RDWR | O_DIRECT};
+  for (size_t index = 0; index < descriptors_.size(); ++index) {
+    if (descriptors_[index].is_open()) continue;
+    ASSIGN_OR_RETURN(descriptors_[index], open_descriptor(path, kFlags[index]));
+  }
+  if (unlink(path.c_str()) != 0) return make_system_error("unlink", path);
+  return {};
+}
+
+Result<uint64_t> UnlinkedFile::append_data(const Bytes& data) {
+  const int descriptor = descriptors_.front().get_value();
+  if (write(descriptor, data.data(), data.size()) != std::ssize(data.get_view())) {
+    return make_system_error("append to", "an unlinked file");
+  }
+  return lseek(descriptor, 0, SEEK_CUR) - data.size();
+}
+
+Result<Bytes> UnlinkedFile::read_prefix(size_t length) {
+  std::string data(length, '\0');
+  const ssize_t byte_count = pread(descriptors_.back().get_value(), data.data(), length, 0);
+  if (byte_count < 0) return make_system_error("read", "an unlinked file");
+  data.resize(byte_count);
+  return Bytes(std::move(data));
+}
+
+Result<bool> UnlinkedFile::try_lock(const FileLock& lock) {
+  struct flock range{
+      .l_type = static_cast<int16_t>(lock.type == LockType::kExclusive ? F_WRLCK : F_RDLCK),
+      .l_whence = SEEK_SET,
+      .l_start = static_cast<off_t>(lock.first_byte),
+      .l_len = static_cast<off_t>(lock.last_byte - lock.first_byte + 1)};
+  if (fcntl(descriptors_[lock.owner.value % 2].get_value(), F_OFD_SETLK, &range) == 0) return true;
+  if (errno == EAGAIN) return false;
+  return make_system_error("lock", "an unlinked file");
+}
+
+}  // namespace reelfs::bench
