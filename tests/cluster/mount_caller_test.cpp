@@ -11,6 +11,7 @@
 #include <future>
 #include <numeric>
 
+#include "base/time.h"
 #include "cluster/guest_mount_fixture.h"
 #include "cluster/mount_semantics_fixture.h"
 
