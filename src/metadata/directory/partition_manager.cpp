@@ -148,6 +148,10 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   const SplitOptions& options = leader_.get_options().splits;
   const ShardId own_shard = leader_.get_shard_id();
   const ShardId home_shard = get_home_shard(directory);
+  // One busy name cannot be divided, and must not block its partition for a scan.
+  if (!hot_hashes.empty() && std::ranges::min(hot_hashes) == std::ranges::max(hot_hashes)) {
+    co_return make_error(ErrorCode::kNoSpace);
+  }
   CO_ASSIGN_OR_RETURN(const InodeSnapshot inode, co_await leader_.get_router().call_leader(
                                                      home_shard, PeekInodeRequest{directory}));
   const size_t used_count = inode.partition_shards.size();
