@@ -18,6 +18,11 @@ entries no longer splits. The ranges are equal if a Kolmogorov-Smirnov test acce
 otherwise follow their quantiles. The parts go to the nodes, and then the lanes, that lead the fewest of the directory's
 partitions. Builds A1 to B used 2,000 changes in 250 ms, and always quantiles.
 
+Up to 36108cc, a partition of 8,192 entries or more never split for load. Each change started a split by size, which found the
+directory at its 32 partitions, discarded the observed hashes and suspended counting for 500 ms. That delay now applies to size alone.
+Moving only the top 32,768 entries of a larger partition was not built: the check against the entry count has to scan all of it under
+the lock, and the share of the load that moves shrinks as that stall grows.
+
 ## `hot-create`, 8,000 sessions
 
 | Nodes, build | Load | Creates/s | p50 / p99, ms | Longest stall, ms | Cores per node |

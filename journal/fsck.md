@@ -25,3 +25,44 @@ and no other. The price: damage to an inode that changes during the recheck is m
 link and one entry. So an inode is now 2 bytes in a block of 1,024 numbers, and other counts go to a B-tree. A check of
 102 million used 308 MiB. A sum of hashes over links and entries would need no memory, but cannot name the damaged inode,
 and never balances under load; it was not built.
+
+## Repair
+
+**Problem.** A cache-only scan of RocksDB 7.8.3 could drop one level of the store. That omits rows, and can also show rows that the
+dropped level had replaced or deleted. Reading every caller of `scan_rows` gave this list:
+
+| Scan | What it can leave | Repair |
+|---|---|---|
+| Both scans of a split omit a row | An entry on the old shard | Reconnect it |
+| Only the first omits it, or the partition splits again | An inode without a name | `/lost+found` |
+| Only the second omits it | The entry on both shards | Erase the old copy |
+| A split reads a stale row | A dangling entry, a second name, a count that is too low, and then `rmdir` of a directory with entries | Remove the entry, raise the link count, count again |
+| A new leader misses an intent | A transaction without locks: any of the above, a wrong parent, a loop, stale permissions | The same. Overlapping ranges are only reported. |
+| A truncation or deletion misses blocks | Data beyond the size, or without an inode | Erase it. Old data within the size, after a missed hole punch, cannot be detected. |
+| A purge misses rows | Locks of an ended session | Purge again |
+| A new leader misses sessions, commit records, leases, orphans or NFS state | Nothing that outlasts the next leader | |
+
+**Options.**
+
+1. The command writes rows. Rejected: it would bypass locks, leases and idle counters.
+2. Shards move misplaced entries by themselves. Rejected: only a scan of all shards can tell a misplaced entry from the old copy of one
+   that has been renamed since, and it would not find lost names.
+3. The command sends an inode's entries, and the hash of its row from before the scan, to its home shard, which plans one ordinary
+   transaction. Every change of an entry changes that row, so a late, repeated or concurrent request fails. Chosen.
+
+A report could tolerate "eight rounds that each overlapped a split", but a repair that overlooks an entry sets the link count too low. Rounds
+now repeat until each directory has had one without a split, and the entries of all rounds are merged.
+
+A file without a name is not put into the directory in which it was created, because it may have been moved to a more private one.
+
+**Assertions.** The participant aborted if an effect found no row. Removing a dangling entry causes that, on every replica and after every restart.
+So only invariants of the plan abort now. Those of stored rows are logged, and fail a simulation seed.
+
+**Check on real damage.** Three nodes of 36108cc, eight directories, 65,760 files. Compacting the stopped stores into 411 equal table files
+gave no damage in eight splits: in a probe, only scans that began at a file's last row went wrong. With files of two rows in a part of each
+directory, the same splits misplaced 16,040 entries. 36108cc's own `fsck` counted 1,020 entries too few, probably through the same bug, which is why a repair waits for
+the feature version. 80 of the missing names were then created again. After the upgrade, a repair ran beside renames into those directories on a
+mount of 36108cc, and was killed after 3,042 changes. The second made 12,994 in 102 s on an overloaded machine. All 65,840 files read back, 80 of them as
+`.recovered-1`. This run lost no name; the other rows of the table are covered by `FsckRepairTest` only.
+
+The check of blocks reads the inode table a second time. Its cost on a large tree was not measured.

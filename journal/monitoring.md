@@ -28,6 +28,17 @@ Requests for the page's data block until the next refresh and share it. That bou
 lets headless Chromium run the page on virtual time, which stands still while a request is pending. The test needs no
 browser driver.
 
+**Blocking requests starved `/health`.** CivetWeb has a thread per connection; there were five, and a page held two. More threads would only
+move the limit, and a port of its own would still be blocked by idle connections. The server now runs on an event loop, with Boost.Beast's
+parser, and builds the documents on a second one. Latency of `/health` in ms, median / maximum of one run of 8 s on a loaded machine:
+
+| Pollers like those of | 36108cc | Event loop |
+|---|---|---|
+| 3 pages | 799 / 809 | 1.8 / 4.2 |
+| 20 pages | 12,749 (one request) | 1.8 / 32 |
+
+Virtual time cannot test a node that hangs, because it stands still during the pending request. That test drives Chromium in real time.
+
 ## Several disks per machine
 
 A store that spans disks would need a second placement layer, and a way to lose part of a node. One process per disk reuses

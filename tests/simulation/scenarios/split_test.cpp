@@ -175,15 +175,20 @@ TEST_F(SplitTest, PriorOwnerThatIsNoShardIsIgnored) {
   }
 }
 
+// A rename within one shard reads the source's counters after it has changed the destination.
 TEST(RestartedStepTest, CountsEachChangeOnceTowardASplit) {
   constexpr uint32_t kRenameCount = 20;
   Simulator simulator;
   ClusterOptions options{.node_count = 3};
-  // The create is one change, and each rename two.
-  options.node.metadata.splits = {.change_threshold = (2 * kRenameCount) + 2, .rate_window = 60min};
+  options.node.metadata.splits = {.change_threshold = kRenameCount + 2, .rate_window = 60min};
   SimulatedCluster cluster(simulator, options);
   ASSERT_TRUE(is_ok(cluster.wait_until_healthy()));
   TestClient client(cluster, {.metadata_cache_bytes = 0});
+  std::vector<InodeId> directories;
+  for (int index = 0; directories.size() < 2; ++index) {
+    const InodeId directory = client.create_directory(kRootInode, std::to_string(index));
+    if (get_home_shard(directory) == kRootShard) directories.push_back(directory);
+  }
   SimulatedHooks& hooks = simulator.get_hooks();
   for (const char* path :
        {"storage.evict_row_cache", "storage.block_cache_miss", "storage.early_write_back"}) {
@@ -191,10 +196,11 @@ TEST(RestartedStepTest, CountsEachChangeOnceTowardASplit) {
   }
   const auto rename_file = [&](uint32_t index) {
     ASSERT_TRUE(is_ok(client.run_task(client.get_session().rename_entry(
-        {}, {kRootInode, std::to_string(index)}, {kRootInode, std::to_string(index + 1)}))));
+        {}, {directories[index % 2], std::to_string(index)},
+        {directories[1 - (index % 2)], std::to_string(index + 1)}))));
     simulator.run_for(200ms);
   };
-  client.create_file(kRootInode, "0");
+  client.create_file(directories[0], "0");
   for (uint32_t index = 0; index < kRenameCount; ++index) rename_file(index);
   EXPECT_GT(hooks.get_coverage_count("storage.step_restarted"), kRenameCount);
   EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), 0);

@@ -41,9 +41,15 @@ class FsckTest : public ClusterTest {
     return prepare_effect(get_home_shard(subject), std::move(effect));
   }
   metadata::IntentId prepare_effect(ShardId shard, metadata::Effect effect) {
-    return call_shard(shard, metadata::PrepareRequest{
-                                 {.attempt = {{ShardId(999)}},
-                                  .steps = {.shard = shard, .effects = {std::move(effect)}}}});
+    const metadata::PrepareRequest request{
+        {.attempt = {{ShardId(999)}}, .steps = {.shard = shard, .effects = {std::move(effect)}}}};
+    // It conflicts with a client's lease, or with a transaction in the background.
+    while (true) {
+      const auto intent = simulator_.run_task(
+          node_process_.get_main_loop(), connection_->get_router().call_leader(shard, request));
+      if (!has_error(intent, ErrorCode::kConflict)) return intent.value();
+      simulator_.run_for(100ms);
+    }
   }
   void apply_effect(InodeId subject, metadata::Effect effect) {
     apply_effect(get_home_shard(subject), std::move(effect));

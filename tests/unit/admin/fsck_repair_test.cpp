@@ -26,7 +26,6 @@ class FsckRepairTest : public FsckTest {
       EXPECT_TRUE(is_ok(run_client(publish_file(fmt::format("/shot/{}", index), 100))));
     }
     shot_ = find_inode("/shot");
-    layout_ = call_shard(get_home_shard(shot_), GetDirectoryLayoutRequest{shot_});
     for (const std::string& name : list_names("/shot")) {
       if (find_name_owner(name) != get_home_shard(shot_)) moved_names_.push_back(name);
     }
@@ -44,16 +43,14 @@ class FsckRepairTest : public FsckTest {
     return names;
   }
   ShardId find_name_owner(const std::string& name) {
-    return find_owner(layout_, hash_name(shot_, name).hash);
+    return find_owner(call_shard(get_home_shard(shot_), GetDirectoryLayoutRequest{shot_}),
+                      hash_name(shot_, name).hash);
   }
-  // A prepare conflicts with a client's lease.
-  void wait_for_lease_expiry() { simulator_.run_for(3s); }
 
   // The split has erased the entry without moving it.
   metadata::EntryTarget erase_entry(const std::string& name) {
     const metadata::HashedName entry = hash_name(shot_, name);
     const auto state = call_shard(find_name_owner(name), metadata::PeekEntryRequest{entry});
-    wait_for_lease_expiry();
     apply_effect(find_name_owner(name), metadata::SetEntry{entry});
     return state.target.value_or(metadata::EntryTarget());
   }
@@ -85,7 +82,6 @@ class FsckRepairTest : public FsckTest {
   }
 
   InodeId shot_;
-  DirectoryLayout layout_;
   std::vector<std::string> moved_names_;
 };
 
@@ -119,7 +115,6 @@ TEST_F(FsckRepairTest, KeepsBothFilesIfTheNameHasBeenUsedAgain) {
 TEST_F(FsckRepairTest, DropsTheOldCopyOfAnEntryThatWasMoved) {
   for (const std::string& name : std::span(moved_names_).first(3)) {
     const InodeId inode = find_inode("/shot/" + name);
-    wait_for_lease_expiry();
     set_entry(shot_, name, {{inode}});
   }
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {shot_, moved_names_[0]}))));
@@ -158,7 +153,6 @@ TEST_F(FsckRepairTest, AvoidsALostAndFoundThatOtherUsersCanEnter) {
 TEST_F(FsckRepairTest, RecoversTheEntriesOfRemovedDirectories) {
   // One has lost its partition, and the other has kept it.
   apply_effect(outer_, metadata::RemovePartition{outer_});
-  wait_for_lease_expiry();
   set_entry(kRootInode, "outer", std::nullopt);
   for (const InodeId directory : {outer_, inner_}) {
     apply_effect(directory, metadata::AddToLinkCount{directory, -1});
@@ -188,21 +182,23 @@ TEST_F(FsckRepairTest, CorrectsAParentPointer) {
   expect_complete_repair();
 }
 
-TEST_F(FsckRepairTest, BreaksLoopsOfEntriesWithAndWithoutOneOfParentPointers) {
-  std::string name = "outer";
-  std::string path = "/outer/inner/frame";
-  InodeId parent = kRootInode;
-  for (const bool has_parent_loop : {false, true}) {
-    wait_for_lease_expiry();
-    set_entry(parent, name, std::nullopt);
-    set_entry(inner_, "outer", {{outer_, FileType::kDirectory}});
-    if (has_parent_loop) apply_effect(outer_, metadata::SetParent{outer_, inner_});
-    name = fmt::format("{}-{}-outer", has_parent_loop ? inner_ : parent, outer_);
-    const std::string old_path = std::exchange(path, "/lost+found/" + name + "/inner/frame");
-    expect_file_at(old_path, path);
-    expect_complete_repair();
-    parent = find_inode("/lost+found");
-  }
+TEST_F(FsckRepairTest, DoesNotMakeADirectoryItsOwnAncestor) {
+  set_entry(kRootInode, "outer", std::nullopt);
+  set_entry(inner_, "outer", {{outer_, FileType::kDirectory}});
+  expect_file_at("/outer/inner/frame",
+                 fmt::format("/lost+found/{}-{}-outer/inner/frame", kRootInode, outer_));
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, BreaksALoopAtItsLowestInode) {
+  set_entry(kRootInode, "outer", std::nullopt);
+  set_entry(inner_, "outer", {{outer_, FileType::kDirectory}});
+  apply_effect(outer_, metadata::SetParent{outer_, inner_});
+  expect_file_at("/outer/inner/frame",
+                 outer_ < inner_
+                     ? fmt::format("/lost+found/{}-{}-outer/inner/frame", inner_, outer_)
+                     : fmt::format("/lost+found/{}-{}-inner/frame", outer_, inner_));
+  expect_complete_repair();
 }
 
 TEST_F(FsckRepairTest, CorrectsCountsAndPermissionsAfterWhichTheDirectorySplits) {
