@@ -15,7 +15,8 @@ using LayoutVersion = StrongId<struct LayoutVersionTag, uint32_t>;
 // See CreateRequest::is_anonymous.
 enum class AnonymousState : uint8_t { kNeverAnonymous, kAwaitsLink, kWasLinked };
 
-struct InodeRow {
+// The order of the fields is the stored format.
+struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   FileType type = FileType::kRegular;
   Permissions permissions;
   // 1 for a directory, whose reported count, times and change counter come from its partitions.
