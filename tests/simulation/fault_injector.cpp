@@ -170,6 +170,10 @@ void FaultInjector::heal_host(SimulatedHost& host) {
   host.get_data_disk().set_next_sync_failing(false);
   host.get_data_disk().call_before_next_sync(nullptr);
   if (SimulatedProcess* process = host.get_process()) process->set_paused(false);
+  host.get_data_disk().set_read_error(std::nullopt);
+  // Only a restart ends the condition that corrupt metadata causes.
+  if (host.get_data_disk().get_monitor().get_condition() == DiskCondition::kFailing)
+    host.kill_process();
 }
 
 Status FaultInjector::restart_dead_nodes() {

@@ -192,6 +192,17 @@ void fill_disks(FaultContext& context) {
   }
 }
 
+void fail_reads(FaultContext& context) {
+  const NodeId node = context.choose_node();
+  SimulatedDisk& disk = context.cluster.get_host(node).get_data_disk();
+  if (context.get_random().generate_bool()) {
+    disk.set_read_error(ErrorCode::kIoError, "chunks/");
+  } else {
+    disk.set_read_error(ErrorCode::kCorruptData, "rows");
+  }
+  context.nodes[node.value].may_exit = true;
+}
+
 void fail_sync(FaultContext& context) {
   const NodeId node = context.choose_node();
   context.cluster.get_host(node).get_data_disk().set_next_sync_failing(true);
@@ -376,6 +387,7 @@ std::span<const Fault> get_faults() {
       {"resume_candidate_after_rollback", resume_candidate_after_rollback,
        FaultImpact::kDiskRollback},
       {"corrupt_chunks", corrupt_chunks, FaultImpact::kDiskLoss},
+      {"fail_reads", fail_reads, FaultImpact::kDiskLoss},
       {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},
   });

@@ -133,11 +133,16 @@ void SegmentedLog::schedule_writer() {
 
 // Returns false if a batch remains to be retried.
 bool SegmentedLog::write_submissions() {
+  DiskMonitor& monitor = process_.get_data_disk().get_monitor();
   while (!batch_completions_.empty() || collect_batch()) {
     const std::optional<SegmentNumber> old_segment = record_writer_->get_tail().segment;
     if (const Status status = append_and_mark(batch_writes_); !status) {
       if (!has_error(status, ErrorCode::kNoSpace)) exit_after_failure(status.error());
+      if (!retry_start_tick_) retry_start_tick_ = monitor.begin_operation();
       return false;
+    }
+    if (const auto start_tick = std::exchange(retry_start_tick_, std::nullopt)) {
+      monitor.finish_operation(*start_tick, DiskOperationKind::kWrite, /*duration=*/{});
     }
     for (Completion& completion : batch_completions_) {
       completion.loop->post_from_any_thread(std::move(completion.on_durable));

@@ -89,6 +89,8 @@ class SegmentedLog final : public SharedLog {
   std::optional<RecordWriter> record_writer_;
   RollbackMarker marker_;
   std::vector<LogWrite> batch_writes_;
+  // The retries of a batch on a full disk are one operation, so that the disk counts as stalled.
+  std::optional<DiskMonitor::Tick> retry_start_tick_;
   std::vector<Completion> batch_completions_;
 
   std::mutex submission_mutex_;

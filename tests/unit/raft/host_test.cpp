@@ -233,6 +233,17 @@ TEST_F(HostTest, UnhealthyDisksElectALeaderIfNoDiskIsHealthy) {
   EXPECT_TRUE(cluster_.commit_payload(kShard, "entry", 2s));
 }
 
+TEST_F(HostTest, LogThatCannotGrowCountsAsStalled) {
+  SimulatedDisk& disk = cluster_.get_machine(0).get_data_disk();
+  disk.set_capacity(0);
+  cluster_.propose_payload(0, kShard, std::string(size_t{1} << 20, 'x'));
+  EXPECT_TRUE(cluster_.run_until(
+      [&] { return disk.get_monitor().get_condition() == DiskCondition::kStalled; }, 1s));
+  disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+  run_for(5s);
+  EXPECT_EQ(disk.get_monitor().get_condition(), DiskCondition::kHealthy);
+}
+
 TEST_F(HostTest, StalledLeaderIsReplacedByUnhealthyDisksThatMakeProgress) {
   for (const size_t node : {1, 2}) set_disk_full(node, true);
   cluster_.get_machine(0).set_disk_stalled(true);
