@@ -15,6 +15,7 @@ constexpr Duration kHandOverTimeout = 2s;
 constexpr Duration kHandOverPollInterval = 20ms;
 // Beyond the report interval, for which the controller may hold a report.
 constexpr Duration kReportTimeoutMargin = 1s;
+constexpr Duration kManifestTimeout = 500ms;
 constexpr Duration kPeerMapTimeout = 1s;
 // A removed node serves as a gateway until every client has refreshed its list of nodes.
 constexpr Duration kRemovedNodeLifetime = 2min;
@@ -150,7 +151,6 @@ Task<> NodeAgent::run_reports() {
       co_await install_map(std::move(*map));
       continue;
     }
-    if (unstored_map_ != nullptr) co_await store_map();
     // The nodes of a rack become silent one after another, so the next change may follow at once.
     if (silent_nodes_ == previous_silent_nodes && get_loop().get_time() < next_report_time)
       co_await sleep_for(next_report_time - get_loop().get_time());
@@ -221,7 +221,14 @@ Task<std::optional<ClusterMap>> NodeAgent::fetch_map_from_peer() {
 Task<> NodeAgent::install_map(ClusterMap map) {
   const auto shared_map = std::make_shared<const ClusterMap>(std::move(map));
   unstored_map_ = shared_map;
-  co_await store_map();
+  if (manifest_task_.is_empty()) manifest_task_.spawn_task(store_maps());
+  // An older release must find the new feature version in the manifest before any new format.
+  if (shared_map->feature_version > router_.get_map().feature_version) {
+    const MapVersion version = shared_map->version;
+    while (attempted_map_version_ < version) co_await manifest_written_.wait();
+  } else if (!is_disk_faulty(context_.get_disk_monitor().get_condition())) {
+    co_await manifest_written_.wait_for(kManifestTimeout);
+  }
   context_.map.set_value(shared_map);
   co_await call_on_lanes(lanes_, [shared_map](Lane& lane) {
     lane.install_map(shared_map);
@@ -245,13 +252,17 @@ Task<> NodeAgent::exit_after_removal(std::string message) {
   context_.process.exit_with_error(message);
 }
 
-// A node whose disk is full still uses the new map, and tries again after each report.
-Task<> NodeAgent::store_map() {
-  const Status status = co_await run_blocking(
-      manifest_pool_,
-      [&disk = context_.process.get_data_disk(), node = context_.options.node,
-       map = unstored_map_] { return store_manifest(disk, {.node = node, .map = *map}); });
-  if (status.has_value()) unstored_map_ = nullptr;
+// A node whose disk is full or faulty uses a new map without having stored it.
+Task<> NodeAgent::store_maps() {
+  while (const std::shared_ptr<const ClusterMap> map = unstored_map_) {
+    const Status status = co_await run_blocking(
+        manifest_pool_, [&disk = context_.process.get_data_disk(), node = context_.options.node,
+                         map] { return store_manifest(disk, {.node = node, .map = *map}); });
+    if (status && unstored_map_ == map) unstored_map_ = nullptr;
+    attempted_map_version_ = map->version;
+    manifest_written_.notify_all();
+    if (!status) co_await sleep_for(context_.options.controller.report_interval);
+  }
 }
 
 }  // namespace reelfs::server

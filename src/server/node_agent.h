@@ -34,7 +34,7 @@ class NodeAgent {
   Task<std::optional<ClusterMap>> fetch_map_from_peer();
   Task<> install_disk_summary(controller::DiskSummary summary);
   Task<> install_map(ClusterMap map);
-  Task<> store_map();
+  Task<> store_maps();
   Task<> install_usage(FileSystemUsage usage);
   Task<> exit_after_removal(std::string message);
 
@@ -45,9 +45,13 @@ class NodeAgent {
   TimePoint start_time_;
   // The map that the data directory should have, until it has been stored.
   std::shared_ptr<const ClusterMap> unstored_map_;
+  // Of the last write of the manifest, whether it succeeded or not.
+  MapVersion attempted_map_version_;
+  WaitList manifest_written_;
   std::vector<NodeId> silent_nodes_;
   UnhealthyDisks unhealthy_disks_;
   bool needs_whole_map_ = false;
+  TaskScope manifest_task_;
   TaskScope tasks_;
 };
 

@@ -87,13 +87,26 @@ TEST_P(FaultyDiskTest, DiskThatTakesSecondsDelaysNoClient) {
   expect_recovery();
 }
 
+TEST_P(FaultyDiskTest, NodeWithAStalledDiskUsesNewMaps) {
+  get_faulty_host().set_disk_stalled(true);
+  simulator_.run_for(3s);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(is_ok(cluster_->add_node()));
+    const MapVersion version = cluster_->get_admin_connection().get_map().version;
+    simulator_.run_for(3s);
+    EXPECT_GE(collect_status().nodes[kFaultyNode.value].value().map_version, version);
+  }
+  get_faulty_host().set_disk_stalled(false);
+  expect_recovery();
+}
+
 TEST_P(FaultyDiskTest, UnreadableChunksAreNotRepairedRepeatedly) {
   get_faulty_host().get_data_disk().set_read_error(ErrorCode::kIoError, "chunks/");
   EXPECT_FALSE(cluster_->run_fsck().is_clean());
-  const uint64_t chunk_count = collect_status().nodes[kFaultyNode.value]->disk_usage.chunk_count;
   simulator_.run_for(3s);
+  const uint64_t repair_count = get_coverage("chunk.copy_restored");
   expect_avoided_and_reported("failing");
-  EXPECT_LE(get_coverage("chunk.copy_restored"), chunk_count);
+  EXPECT_EQ(get_coverage("chunk.copy_restored"), repair_count);
   get_faulty_host().get_data_disk().set_read_error(std::nullopt);
   expect_recovery();
 }

@@ -19,8 +19,9 @@ class HostTest : public testing::Test {
   }
   bool is_leader(size_t node) { return cluster_.get_host(node).find_group(kShard)->is_leader(); }
   Term get_term(size_t node) { return cluster_.get_status(node, kShard).term; }
-  void set_disk_full(size_t node, bool is_full) {
-    cluster_.get_machine(node).get_data_disk().get_monitor().set_full(is_full);
+  // The disk is failing for DiskMonitor::kHoldTime.
+  void record_disk_error(size_t node) {
+    cluster_.get_machine(node).get_data_disk().get_monitor().record_error("EIO");
   }
   void block_link(size_t source, size_t destination) {
     cluster_.get_network().block_link(cluster_.get_machine(source),
@@ -217,17 +218,18 @@ TEST_F(HostTest, SlowDisksOnEveryNodeCauseNoElection) {
 TEST_F(HostTest, UnhealthyLeaderResignsOnlyForAHealthySuccessor) {
   const Term term = get_term(0);
   for (const size_t node : {2, 1, 0}) {
-    set_disk_full(node, true);
+    record_disk_error(node);
     run_for(1s);
   }
   EXPECT_EQ(get_term(0), term);
   EXPECT_FALSE(cluster_.get_host(0).find_group(kShard)->has_healthy_successor());
-  set_disk_full(2, false);
+  // The disk of node 2 recovers first.
+  run_for(DiskMonitor::kHoldTime - 3s);
   EXPECT_TRUE(cluster_.run_until([&] { return is_leader(2); }, 300ms));
 }
 
 TEST_F(HostTest, UnhealthyDisksElectALeaderIfNoDiskIsHealthy) {
-  for (const size_t node : {1, 2}) set_disk_full(node, true);
+  for (const size_t node : {1, 2}) record_disk_error(node);
   run_for(1s);
   cluster_.get_machine(0).kill_process();
   EXPECT_TRUE(cluster_.commit_payload(kShard, "entry", 2s));
@@ -245,7 +247,7 @@ TEST_F(HostTest, LogThatCannotGrowCountsAsStalled) {
 }
 
 TEST_F(HostTest, StalledLeaderIsReplacedByUnhealthyDisksThatMakeProgress) {
-  for (const size_t node : {1, 2}) set_disk_full(node, true);
+  for (const size_t node : {1, 2}) record_disk_error(node);
   cluster_.get_machine(0).set_disk_stalled(true);
   cluster_.propose_payload(0, kShard, "entry");
   EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1) || is_leader(2); }, 6s));
