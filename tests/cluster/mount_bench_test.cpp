@@ -15,6 +15,7 @@ TEST_F(MountBenchTest, TwoProcessesRunTheFarmAndLeaveNoMount) {
     trap "kill $!" EXIT
     run_farm() {
       reelfs bench farm --config cluster/client.toml --sessions 6 --duration 3 --move-rate 16 \
+        --directory-count 16 \
         --echo-address 127.0.0.1:900 --group test --process-count 2 --process-index "$1" --json
     }
     run_farm 1 >/dev/null &

@@ -28,6 +28,9 @@ struct Options {
   bool walks_paths = false;
   // Workers find files by their paths, so each shot moves between just two parents.
   bool uses_full_paths = false;
+  // The asset directories of `farm`, at least 16. At the studio's peak rate, a worker finds unused
+  // ones for 15 minutes.
+  size_t directory_count = 1024;
   // The size of the archive of `fill` and `random-stat`. At least 1.
   uint64_t file_count = 1'000'000;
   // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.

@@ -14,8 +14,6 @@ constexpr uint64_t kPeakFrameSize = 16 << 10;
 constexpr uint64_t kHotFrameSize = 1 << 10;
 constexpr size_t kToolDirectoryCount = 256;
 constexpr size_t kShotCount = 128;
-// A worker at the studio's peak rate finds unused directories for 15 minutes.
-constexpr size_t kFarmDirectoryCount = 1024;
 constexpr size_t kFarmWorkersPerShot = 5;
 // The operations per second of one session beside the main load. Publishes stand for independent
 // workers, so each event loop needs so many sessions that a due publish finds a free one.
@@ -57,7 +55,7 @@ void add_side_moves(Workload& workload, const Options& options, size_t shot_coun
 }
 
 void define_farm(Workload& workload, const Options& options) {
-  workload.shape = {.tool_directory_count = kFarmDirectoryCount};
+  workload.shape = {.tool_directory_count = options.directory_count};
   const PublishOptions publishing =
       configure_publishing(workload, options, kPeakFrameSize, options.session_count);
   add_main_load(workload, options, [publishing](const AgentContext& context) {

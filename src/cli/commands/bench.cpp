@@ -177,6 +177,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       .add_option("--frame-space", options.frame_space_limit,
                   "Total size of the frames at which new frames start to replace old ones")
       ->transform(CLI::AsSizeValue(false));
+  command.add_option("--directory-count", options.directory_count, "Asset directories of farm")
+      ->check(CLI::Range(16, 100'000));
   command.add_option("--file-count", options.file_count, "Files of fill and random-stat")
       ->check(CLI::PositiveNumber);
   command
