@@ -41,7 +41,7 @@ std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
   if (request.get_state().nodes.get_node(node).directory) {
-    co_await finish_directory_move(request, node, "");
+    CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, node, ""));
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await read_directory_attributes(request, node));
     request.reply_with_attributes(attributes);

@@ -21,7 +21,7 @@
 namespace reelfs::fuse {
 
 // What the reply to the lookup of a directory has carried; see moved_directory.h.
-enum class DirectoryReply : uint8_t { kNodeInPlace, kMovedNode, kWithoutNode };
+enum class DirectoryReply : uint8_t { kNodeInPlace, kMovedNode, kRefusedNode, kWithoutNode };
 
 // The last lookups of two different names by one thread.
 struct RecentLookups {

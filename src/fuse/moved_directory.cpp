@@ -1,5 +1,7 @@
 #include "fuse/moved_directory.h"
 
+#include "fuse/directory_attributes.h"
+
 namespace reelfs::fuse {
 namespace {
 
@@ -83,19 +85,42 @@ Task<Status> reply_with_directory(Request& request, const KernelName& name,
   co_return Status();
 }
 
-Task<> finish_directory_move(Request& request, KernelNodeId node, std::string_view name) {
+Task<Status> refuse_lookup(Request& request, const KernelName& name) {
+  MountState& state = request.get_state();
+  const std::optional<KernelNodeId> id = state.nodes.find_directory(name);
+  Result<Attributes> attributes = make_error(ErrorCode::kAccessDenied);
+  if (id && request.is_caller_visible())
+    attributes = co_await read_directory_permissions(request, *id);
+  if (!attributes || state.nodes.find_directory(name) != id ||
+      state.nodes.needs_move(attributes->inode, name.parent)) {
+    state.lookups.record_failed_lookup(request.get_thread_id(), name);
+    co_return make_error(ErrorCode::kAccessDenied);
+  }
+  if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes))
+    co_return make_error(ErrorCode::kAccessDenied);
+  state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kRefusedNode);
+  request.reply_with_unlisted_entry(name, *attributes);
+  co_return Status();
+}
+
+Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::string_view name) {
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
   const std::optional<RecentLookups::Lookup> lookup =
       state.lookups.take_directory_lookup(thread_id);
-  if (!lookup || !request.is_caller_visible()) co_return;
+  if (!lookup || !request.is_caller_visible()) co_return Status();
   if (const std::optional<KernelNodeId> id = state.nodes.find_directory(lookup->inode))
     std::erase(state.nodes.get_directory(*id).recent_threads, thread_id);
+  if (lookup->directory_reply == DirectoryReply::kRefusedNode) {
+    if (request.get_inode(node) != lookup->inode) co_return Status();
+    co_return make_error(ErrorCode::kAccessDenied);
+  }
   // The reply has only invalidated the dentry of another directory.
-  if (lookup->name.parent == node && lookup->name.name == name) co_return;
+  if (lookup->name.parent == node && lookup->name.name == name) co_return Status();
   const bool was_in_place = lookup->directory_reply == DirectoryReply::kNodeInPlace;
   // Otherwise another thread may have moved the dentry before this one processed its reply.
-  if (was_in_place && !state.nodes.needs_move(lookup->inode, lookup->name.parent)) co_return;
+  if (was_in_place && !state.nodes.needs_move(lookup->inode, lookup->name.parent))
+    co_return Status();
 
   const SystemCall call(co_await read_system_call(thread_id));
   const bool has_node = lookup->directory_reply != DirectoryReply::kWithoutNode;
@@ -104,8 +129,9 @@ Task<> finish_directory_move(Request& request, KernelNodeId node, std::string_vi
   const bool was_retried = state.lookups.is_retried_call(thread_id, call);
   if (!has_entered && !was_retried)
     state.lookups.record_retry(thread_id, call, call.is_removal() ? lookup->name.name : "");
-  if (was_in_place || (was_retried && !call.unlocks_after_lookup())) co_return;
+  if (was_in_place || (was_retried && !call.unlocks_after_lookup())) co_return Status();
   co_await wait_for_relocation(request, lookup->inode, !call.unlocks_after_lookup());
+  co_return Status();
 }
 
 void record_displacement(Request& request, KernelNodeId id, const KernelName& name) {

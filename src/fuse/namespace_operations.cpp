@@ -40,7 +40,7 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   client::Session& session = *request.get_session();
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
-  co_await finish_directory_move(request, name.parent, name.name);
+  CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
   auto reply =
       session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name),
                                         client::LookupDetail::kDirectoryPermissions);
@@ -49,13 +49,15 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
                                           client::LookupDetail::kDirectoryPermissions);
   }
   Result<Attributes>& attributes = *reply;
+  if (has_error(attributes, ErrorCode::kAccessDenied))
+    co_return co_await refuse_lookup(request, name);
   if (known_directory &&
       (!attributes || state.nodes.find_directory(attributes->inode) != known_directory)) {
     record_displacement(request, *known_directory, name);
   }
   if (!attributes) {
     state.lookups.record_failed_lookup(request.get_thread_id(), name);
-    if (!has_error(attributes, ErrorCode::kAccessDenied)) state.nodes.remove_name(name);
+    state.nodes.remove_name(name);
   } else if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes) ||
              (!request.is_caller_visible() && co_await state.invisible_renames.record_lookup(
                                                   request, name, *attributes, start_time))) {

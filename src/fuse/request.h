@@ -57,7 +57,7 @@ class Request {
   void reply_with_entry(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, with a node that the kernel does not know yet.
   void reply_with_alias(const KernelName& name, const Attributes& attributes);
-  // Like reply_with_entry, for a `name` that is no link of the file.
+  // Like reply_with_entry, but the kernel may not cache it, and `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
   void reply_with_attributes(const Attributes& attributes);
   void reply_with_data(std::string_view data);
