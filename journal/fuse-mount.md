@@ -30,7 +30,8 @@ it cannot take the rename lock at once. So a directory gets a new node id under 
 kernel never sees an alias. `st_ino` does not change. The mount's own renames keep their ids.
 
 The cost: after another client moves a process's working directory to another parent, relative paths
-and open files keep working, but `getcwd` and `..` do not follow the move.
+and open files keep working, but `getcwd` and `..` do not follow the move. That was a wrong answer in the studio's own
+scenario, and [one node per directory](moved-directories.md) has replaced this design.
 
 ## Permissions
 
@@ -41,7 +42,7 @@ Without it the kernel opens a FIFO with no check at all. That failed 15 cases of
 `open/06.t`, and nothing else (8,783 of 8,798). Now the lookup of a FIFO or socket on which the
 caller lacks a right reads `/proc/<id>/syscall`, and refuses an `openat` or `connect` that the mode
 forbids. It is not a security boundary: `O_PATH` and io_uring get around it. The data of a FIFO never
-leaves the client machine.
+leaves the client machine. [The kernel's own checks](kernel-permissions.md) have since replaced this.
 
 Supplementary groups are read from `/proc` for each request that needs credentials, except for root.
 Caching them by process id would be wrong after `setgroups`. Trying without groups first would be

@@ -83,6 +83,22 @@ TEST_F(MountPermissionsTest, StatAfterAPermissionCheckHasTheCurrentTimes) {
   )sh"));
 }
 
+TEST_F(GuestMountTest, SquashedRootIsRefusedWithoutInvalidatingADirectory) {
+  ASSERT_TRUE(run_script(
+      "reelfs issue-credentials --directory cluster --name worker --output-directory worker"));
+  EXPECT_TRUE(run_in_guest(R"sh(
+    install -d -o 4001 -m 700 a/private{,/shot}
+    mkdir squashed
+    reelfs mount --config "$OLDPWD"/worker/client.toml --busy-poll 0 squashed
+    coproc setpriv --reuid 4001 sh -c 'cd squashed/private/shot && echo && read -r _'
+    read -r _ <&"${COPROC[0]}"
+    for command in stat ls touch 'test -e'; do
+      if $command squashed/private/shot; then exit 1; fi
+      test "$(readlink /proc/$COPROC_PID/cwd)" = /mnt/squashed/private/shot
+    done
+  )sh"));
+}
+
 TEST_F(GuestMountTest, OtherUsersNeitherPlantLinksNorInvalidateDirectories) {
   EXPECT_TRUE(run_in_guest(R"sh(
     run_as_other_user() { setpriv --reuid 4001 --regid 4001 --clear-groups "$@"; }

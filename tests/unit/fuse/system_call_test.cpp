@@ -1,0 +1,34 @@
+#include "fuse/system_call.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+
+#include <cstdio>
+
+namespace reelfs::fuse {
+namespace {
+
+SystemCall make_system_call(int number, int third_argument = 0, int fifth_argument = 0) {
+  return SystemCall(fmt::format("{} 0xffffffffffffff9c 0x7ffd0 {:#x} 0x0 {:#x} 0x0 0x1 0x2", number,
+                                third_argument, fifth_argument));
+}
+
+TEST(SystemCallTest, OnlyKnownCallsMayGetOldTimes) {
+  EXPECT_TRUE(make_system_call(SYS_openat).needs_only_permissions());
+  for (const int number : {SYS_newfstatat, SYS_statx, SYS_io_uring_enter})
+    EXPECT_FALSE(make_system_call(number).needs_only_permissions());
+  for (const char* description : {"", "running", "-1 0x1 0x2"})
+    EXPECT_FALSE(SystemCall(description).needs_only_permissions());
+}
+
+TEST(SystemCallTest, FlagsDecideWhetherADirectoryIsDeleted) {
+  EXPECT_TRUE(make_system_call(SYS_unlinkat, AT_REMOVEDIR).may_delete_directory());
+  EXPECT_FALSE(make_system_call(SYS_unlinkat).may_delete_directory());
+  EXPECT_TRUE(make_system_call(SYS_renameat, 0, RENAME_NOREPLACE).may_delete_directory());
+  EXPECT_FALSE(make_system_call(SYS_renameat2, 0, RENAME_NOREPLACE).may_delete_directory());
+}
+
+}  // namespace
+}  // namespace reelfs::fuse
