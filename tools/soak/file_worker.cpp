@@ -36,7 +36,6 @@ Task<Status> FileWorker::create_initial_files() {
 }
 
 Task<Status> FileWorker::run_random_operation() {
-  ++shared_.operation_count;
   const uint64_t percentile = random_.generate_below(100);
   if (files_.empty() || (percentile < 40 && files_.size() < target_file_count_))
     return create_file();
@@ -51,16 +50,18 @@ Task<Status> FileWorker::run_random_operation() {
 }
 
 Task<Status> FileWorker::empty_directory(InodeId directory) {
-  for (size_t index = 0; index < files_.size();) {
-    if (files_[index].entry.directory != directory) {
-      ++index;
-    } else if (random_.generate_bool()) {
+  const auto is_in_directory = [&](const File& file) { return file.entry.directory == directory; };
+  while (true) {
+    const size_t index = std::ranges::find_if(files_, is_in_directory) - files_.begin();
+    if (index == files_.size()) co_return Status();
+    if (random_.generate_bool()) {
       CO_RETURN_IF_ERROR(co_await run_operation("move", &FileWorker::move_file, index));
     } else {
       CO_RETURN_IF_ERROR(co_await run_operation("removal", &FileWorker::remove_file, index));
+      CO_RETURN_IF_ERROR(co_await create_file());
     }
+    CO_RETURN_IF_ERROR(co_await run_random_operation());
   }
-  co_return Status();
 }
 
 Task<Status> FileWorker::verify_all_files() {
@@ -96,19 +97,23 @@ Result<size_t> FileWorker::compare_listing(InodeId directory,
 Task<Status> FileWorker::run_operation(std::string_view name, Operation operation,
                                        size_t file_index) {
   const EntryName entry = files_[file_index].entry;
+  const TimePoint start_time = get_loop().get_time();
   const Status status = co_await (this->*operation)(file_index);
+  shared_.record_operation(start_time);
   if (!status) co_return make_error(add_context(status.error(), name, entry));
   co_return Status();
 }
 
 Task<Status> FileWorker::create_file() {
   const EntryName entry = generate_entry_name();
+  const TimePoint start_time = get_loop().get_time();
   const auto open_file = co_await session_->create_file({}, entry);
   Status status = shared_.check_outcome(open_file).map([](bool /*has_succeeded*/) {});
   if (open_file) {
     files_.push_back({entry, (*open_file)->get_inode()});
     status = co_await write_new_content(**open_file, files_.back());
   }
+  shared_.record_operation(start_time);
   if (!status) co_return make_error(add_context(status.error(), "creation", entry));
   co_return Status();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <string>
@@ -24,6 +25,11 @@ struct SharedState {
     return false;
   }
 
+  void record_operation(TimePoint start_time) {
+    ++operation_count;
+    longest_operation = std::max(longest_operation, get_loop().get_time() - start_time);
+  }
+
   // The directories that receive files.
   std::vector<InodeId> directories;
   bool permits_no_space = false;
@@ -32,6 +38,8 @@ struct SharedState {
   uint64_t listing_count = 0;
   uint64_t read_count = 0;
   uint64_t no_space_count = 0;
+  // In the current phase.
+  Duration longest_operation{};
 };
 
 // Changes files in the shared directories, one at a time, and compares every reply with its model.
@@ -45,6 +53,7 @@ class FileWorker {
   Task<Status> create_initial_files();
   Task<Status> run_random_operation();
   // Moves or removes the files in `directory`, which must not be in SharedState::directories.
+  // A random operation follows each file.
   Task<Status> empty_directory(InodeId directory);
   Task<Status> verify_all_files();
   // Returns the number of this worker's entries in `entries`, a whole listing of `directory`.

@@ -58,9 +58,10 @@ Task<Result<std::string>> Workload::finish_phase() {
   const EntryName obsolete_entry{kRootInode, directories_.at(obsolete_directory_).name};
   CO_RETURN_IF_ERROR(co_await session_->remove_entry({}, obsolete_entry, RemoveKind::kDirectory));
   directories_.erase(obsolete_directory_);
-  co_return fmt::format("operations={} listings={} reads={} new_partitions={} ENOSPC={}",
-                        shared_.operation_count, shared_.listing_count, shared_.read_count,
-                        new_partition_count_, shared_.no_space_count);
+  co_return fmt::format(
+      "operations={} listings={} reads={} new_partitions={} ENOSPC={} longest_ms={}",
+      shared_.operation_count, shared_.listing_count, shared_.read_count, new_partition_count_,
+      shared_.no_space_count, std::exchange(shared_.longest_operation, {}) / 1ms);
 }
 
 Task<Status> Workload::create_directory() {
