@@ -77,3 +77,8 @@ The reclaimer assumed that an orphan never gets a link. Two cases broke that:
   anonymous is therefore reclaimed only by the second cycle that finds it unlinked.
 
 libfuse 3.14 does not know `FUSE_TMPFILE`. The request and reply are those of `FUSE_CREATE`, so the mount replaces the opcode.
+
+## Outside checks
+
+Four fsx instances on one mount with `--cached-inodes 1` made 39,915 operations without a mismatch, while three nodes were killed 12 times in turn.
+After a real stop of 100 s, an append and a read through a mapping succeeded. Against nodes of 36108cc, `O_TMPFILE` gave EOPNOTSUPP.
