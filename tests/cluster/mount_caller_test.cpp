@@ -70,7 +70,7 @@ TEST_F(GuestMountTest, SigkillEndsChangesThatWaitForTheNetwork) {
   )sh") + kKillJobsScript));
 }
 
-// The daemon inspects each job while the log grows, and the job's exit writes its mapping back.
+// An event loop that read the status of an exiting job would wait for its own write-back.
 TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
   const FileDescriptor appended_log = open_file("b/log", O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor log = open_file("a/log", O_RDONLY);

@@ -1,0 +1,46 @@
+# What a mount knows about its callers
+
+## The wait for preempted readers
+
+Before it raised a file's size, the event loop read `/proc/PID/status` of every recent reader, to wait until none could still hold a padded
+page. That read takes a reference to the address space. If the reader exited meanwhile, the loop unmapped its files and waited for its own
+write-back. `ReaderOfAGrowingFileExitsWithADirtyMapping` deadlocked 36108cc after 44 jobs.
+
+The race that the wait covered had been found by reading `filemap_read`, never in a run. Seven threads on one core, beside a spinning one,
+followed a log to which two mounts appended. Without the wait:
+
+| Kernel | Reads that returned new data | With zeros |
+|---|---|---|
+| 6.1, User-Mode Linux | 5,809 | 0 |
+| 6.1, QEMU, two processors, `preempt=full` | 4,863 | 0 |
+| The host's newer kernel, three runs | 160,259 | 0 |
+
+The wait was removed. These runs do not exclude a rate below about 1 in 50,000: a reader must be stopped between two adjacent steps of the
+kernel for as long as the daemon takes for two notifications. Reads of the status of a thread that may be running now use a worker thread.
+
+## Killing a change
+
+The kernel waits for the reply to a request that the daemon has read, also after SIGKILL. Only reads were cancelled, because a change could take
+effect after those of the process's successor.
+
+| Option | Why not |
+|---|---|
+| Answer the kernel, and keep resending | A job on a partitioned machine is killed and runs again elsewhere. Up to 70 s later its old `unlink` removes the new frame. |
+| Cancel, as Linux's NFS client does | A copy in a paused gateway can overtake the next change from the same mount. |
+| Cancel, then fence the slot on the request's shard | Chosen. The fence is an existing request that can have no effect, so it works with nodes of 0.2.0. |
+
+A killed process closes its files during its exit. SIGKILL is then no longer pending in the thread, but the original signal still is in the
+process. Such a `close` is answered and continues, because it must release locks.
+
+## Callers in another PID namespace
+
+Their requests have the thread id 0, so their groups were ignored, and 673 of 2,000 equal renames on two mounts both succeeded.
+
+Refusing every call that depends on a group would make a show's directories unusable. But the kernel has already checked the call with the true
+groups, so the mount adds an inode's group whenever the call could not have passed without it.
+
+The second of two equal renames never reaches the daemon, so it cannot be refused. Failing its second lookup with `ESTALE` does not work:
+a revalidation and a lookup look the same, and the first needs two failures where a program tolerates one. The lookup gets an alias instead, if
+the inode was found under a vanished name in the last second. Limited to files, that left 56 to 59 extra successes in a test with 200 directories.
+
+With `unshare --pid` and the old `/proc`, a thread id names an unrelated process there. The daemon then treats every caller as not visible.
