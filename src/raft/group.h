@@ -20,9 +20,6 @@ class Group {
   // True between StateMachine::on_leadership_gained and on_leadership_lost.
   [[nodiscard]] virtual bool is_leader() const = 0;
   [[nodiscard]] virtual std::optional<NodeId> get_leader_hint() const = 0;
-  // Requires is_leader(). No leader of a term between the result and the current term has committed
-  // an entry. Term() if the log no longer has the entry before this leader's first.
-  [[nodiscard]] virtual Term get_previous_leader_term() const = 0;
   [[nodiscard]] virtual GroupStatus get_status() const = 0;
 
   // Appends an entry and returns its index. Requires is_leader() and a `payload` of at most

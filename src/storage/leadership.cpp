@@ -17,8 +17,7 @@ Leadership::Leadership(LaneContext& lane, raft::Group& group, Term term,
       group_(&group),
       applied_rows_(&applied_rows),
       shard_(group.get_shard_id()),
-      term_(term),
-      previous_leader_term_(group.get_previous_leader_term()) {
+      term_(term) {
   ++lane_->leadership_count;
 }
 

@@ -44,8 +44,6 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
 
   [[nodiscard]] ShardId get_shard_id() const { return shard_; }
   [[nodiscard]] Term get_term() const { return term_; }
-  // See raft::Group.
-  [[nodiscard]] Term get_previous_leader_term() const { return previous_leader_term_; }
   // False for ever after the replica has stepped down. Pending and later calls get kNotLeader.
   [[nodiscard]] bool is_active() const { return group_ != nullptr; }
   // True while the disk is so full that operations which add data must be refused.
@@ -102,7 +100,6 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   const AppliedRows* applied_rows_;
   ShardId shard_;
   Term term_;
-  Term previous_leader_term_;
   LogIndex commit_index_;
   std::optional<NodeId> successor_hint_;
   RowCache cache_;

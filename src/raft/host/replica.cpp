@@ -169,12 +169,6 @@ void Replica::notify_state_machine() {
   }
 }
 
-Term Replica::get_previous_leader_term() const {
-  const LogIndex index(core_.get_leader()->get_first_index().value - 1);
-  const LogState& log = core_.get_log();
-  return index < log.get_base().index ? Term() : log.get_position(index).term;
-}
-
 void Replica::end_leadership() {
   if (!leadership_term_) return;
   leadership_term_.reset();

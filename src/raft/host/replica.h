@@ -35,7 +35,6 @@ class Replica final : public Group {
   [[nodiscard]] ShardId get_shard_id() const override { return shard_; }
   [[nodiscard]] bool is_leader() const override { return leadership_term_.has_value(); }
   [[nodiscard]] std::optional<NodeId> get_leader_hint() const override;
-  [[nodiscard]] Term get_previous_leader_term() const override;
   [[nodiscard]] GroupStatus get_status() const override;
   LogIndex propose_entry(Bytes payload) override;
   [[nodiscard]] bool is_congested() const override;
