@@ -10,6 +10,7 @@
 #include <barrier>
 #include <future>
 #include <numeric>
+#include <thread>
 
 #include "base/time.h"
 #include "cluster/guest_mount_fixture.h"
@@ -93,11 +94,11 @@ TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
     _exit(EXIT_SUCCESS);
   };
   std::atomic<bool> is_finished = false;
-  const auto appender = std::async(std::launch::async, [&] {
+  const std::jthread appender([&] {
     while (!is_finished && write(appended_log.get_value(), "line\n", 5) > 0) {
     }
   });
-  const auto follower = std::async(std::launch::async, [&] {
+  const std::jthread follower([&] {
     while (!is_finished && read_log()) usleep(200);
   });
   std::atomic<int> job_count = 0;
