@@ -17,8 +17,8 @@ No test could see it. The simulation replaces RocksDB, and the data of each clus
 | conda-forge's 11.8 | Not tried in the build. It is newer, but needs a package manager that Debian 12 lacks. |
 | Debian 13's source package, 9.10 | Chosen. apt verifies it with Debian 12's keyring, and we control the flags and can patch it. |
 
-The build makes only the static library, with LZ4 and without performance counters, in 15 unity batches. It took 8.6 to 10.5
-minutes of CPU in three builds on a loaded machine. All presets but ThreadSanitizer's share it. It targets baseline amd64,
+The build makes only the static library, with LZ4 and without performance counters, in 15 unity batches. It took 8.6 to 10.9
+minutes of CPU in four builds on a loaded machine. All presets but ThreadSanitizer's share it. It targets baseline amd64,
 as Debian's did, because hypervisors can hide the CRC and carry-less instructions. Tables stay in format version 5; 9.10 would write 6.
 
 In 9.10 a cache-only `Get` reports a miss as `Incomplete`, so the second lookup of empty values through an iterator is gone.
@@ -57,3 +57,13 @@ is not available everywhere and would not affect reads from the page cache.
 | The short form, seeds 1 to 5 | All five fail in the first phase, in about 10 s: a listing omits 3 to 34 of a worker's entries. |
 | `CacheOnlyReadsMatchAMapAcrossFilesAndLevels` | Fails in 0.2 s. |
 | Eight flushed files of default size, and a scan across each boundary | Passes, so it was removed. Random scans over many files find what this directed test missed. |
+
+With the patched 9.10, on a loaded machine, two runs were stopped after about 9 minutes, without a difference from the model or a
+finding of `fsck`. Operations include the reads of each phase's comparison.
+
+| Nodes, files, table size | Faults | Operations | Listings | New partitions | `ENOSPC` replies | Read errors |
+|---|---|---|---|---|---|---|
+| 5, 10,000, 4 KiB | 24, of all kinds | 438,927 | 3,841 | 180 | 5,083 | 844 |
+| 3, 6,000, 2 KiB | 29, of the short form's kinds | 402,077 | 5,007 | 119 | 24,956 | 2,407 |
+
+The longest operation took 3.9 s, and 1.0 s while one disk was full or failing.
