@@ -44,6 +44,11 @@ an operation that took a fifth of the stall time. The same scenario then had no 
 An unhealthy follower campaigns after 1 s without a leader, unless it is stalled: it could raise its term without ever asking for votes.
 
 The scenario also found that a prepare timed out after 500 ms in every attempt. Its timeout is now the mutation's age, up to 5 s.
+With syncs of 700 ms, a publish into another directory never finished in 40 s before, and takes 2.8 s (at most 4.2) now.
+
+A stalled leader whose followers are all unhealthy first stepped down after 2 s, if they were ahead at that tick. With delays of up to 2 s
+everywhere that happened by chance, and the election took up to 9 s. It must now trail them for 3 s without progress. Elections on such
+disks are still slow, because their timeouts start at 500 ms.
 
 ## Errors
 

@@ -39,7 +39,8 @@ void DiskMonitor::LatencyMeter::finish_window(Duration minimum_slow_latency) {
   if (slow_latency < peer_latency * kPeerLatencyFactor / 2) hold_time = {};
   const FractionalSeconds total_duration(std::exchange(duration_sum, 0));
   if (total_duration <= 0s) {
-    if (idle_window_count < kIdleWindowLimit && ++idle_window_count == kIdleWindowLimit) {
+    idle_window_count = std::min(idle_window_count + 1, kIdleWindowLimit);
+    if (idle_window_count == kIdleWindowLimit) {
       latency = {};
       slow_window_count = 0;
     }

@@ -27,8 +27,7 @@ Status sync_probe_file(Disk& disk) {
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                    disk.open_file(path, OpenMode::kCreateIfMissing));
   const std::string_view content = "probe";
-  const Status status =
-      file->write_at(0, {&content, 1}).and_then([&] { return file->sync_data(); });
+  Status status = file->write_at(0, {&content, 1}).and_then([&] { return file->sync_data(); });
   RETURN_IF_ERROR(disk.remove_file(path));
   return status;
 }

@@ -23,7 +23,8 @@ class LeadershipPolicy {
 
   Core& core_;
   TickCount leaderless_ticks_ = 0;
-  TickCount stalled_ticks_ = 0;
+  LogIndex durable_index_;
+  TickCount trailing_ticks_ = 0;
   Term abandoned_term_;
   TickCount abandoned_ticks_ = 0;
 };

@@ -60,6 +60,19 @@ class FaultyDiskTest : public ClusterTest, public testing::WithParamInterface<ui
     EXPECT_GT(published_files_.size(), file_count + 200);
     EXPECT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), kFaultyNode)));
   }
+  // Returns directories on different shards. The first has the entry "shot".
+  Task<Result<std::pair<InodeId, InodeId>>> create_directory_pair() {
+    CO_RETURN_IF_ERROR(co_await publish_file("/source/shot", 1));
+    CO_ASSIGN_OR_RETURN(const InodeId source,
+                        co_await client::create_directories(*session_, {}, "/source"));
+    for (int index = 0;; ++index) {
+      CO_ASSIGN_OR_RETURN(const InodeId destination,
+                          co_await client::create_directories(
+                              *session_, {}, fmt::format("/destination-{}", index)));
+      if (get_home_shard(source) != get_home_shard(destination))
+        co_return std::pair(source, destination);
+    }
+  }
   void expect_recovery() {
     EXPECT_TRUE(wait_for_status(
         [](const admin::ClusterStatus& status) {
@@ -129,10 +142,15 @@ TEST_P(FaultyDiskTest, CorruptMetadataDoesNotStopTheRebuildOfAnotherNode) {
 }
 
 TEST_P(FaultyDiskTest, EquallySlowDisksKeepTheirLeadersAndCommitTransactions) {
+  auto [source, destination] = run_client(create_directory_pair()).value();
   const uint64_t term_sum = sum_terms();
-  set_all_disk_latencies(1s);
+  set_all_disk_latencies(2s);
   const Duration start_time = simulator_.get_time();
-  EXPECT_TRUE(is_ok(run_client(publish_file("/a/b/c/d/e/f/frame", kChunkedFileSize))));
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(
+        is_ok(run_client(session_->rename_entry({}, {source, "shot"}, {destination, "shot"}))));
+    std::swap(source, destination);
+  }
   EXPECT_LT((simulator_.get_time() - start_time) / 1s, 60);
   simulator_.run_for(30s);
   EXPECT_EQ(sum_terms(), term_sum);
