@@ -112,7 +112,7 @@ on one of them, pinned to few cores beside a spinning thread. It showed three se
 2. `filemap_read` takes its pages and then reads the size. A reader that is preempted in between keeps a page that has
    been invalidated. Every read that can reach the padding sends a getattr first, so the mount knows those threads, and
    waits until each has blocked or run for 1 ms. This race was found by reading; the second row does not separate it from
-   the third. The wait was [later removed](mount-callers.md#the-wait-for-preempted-readers).
+   the third. It later [caused a deadlock](mount-callers.md#the-wait-for-preempted-readers).
 3. `fuse_change_attributes` also calls `truncate_pagecache` with the new size, which zeroes the rest of a page that a later
    read had filled. The caller invalidates that page next, but a second reply can raise the size first. The sign was that
    up to twelve readers saw the same 100 zeros.

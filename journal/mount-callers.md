@@ -15,7 +15,7 @@ followed a log to which two mounts appended. Without the wait:
 | 6.1, QEMU, two processors, `preempt=full` | 4,863 | 0 |
 | The host's newer kernel, three runs | 160,259 | 0 |
 
-The wait was removed. These runs do not exclude a rate below about 1 in 50,000: a reader must be stopped between two adjacent steps of the
+The wait was removed in 23355a6 and then restored, because the kernel's source allows the race and a farm's cores are saturated. These runs do not exclude a rate below about 1 in 50,000: a reader must be stopped between two adjacent steps of the
 kernel for as long as the daemon takes for two notifications. Reads of the status of a thread that may be running now use a worker thread.
 
 ## Killing a change

@@ -58,6 +58,8 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   if (!has_handle) co_await session.flush_inode(inode);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(inode));
   co_await announce_file_size(request.get_state(), attributes);
+  if (has_handle)
+    request.get_state().nodes.get_node(node).file_size.add_reader(request.get_thread_id());
   request.reply_with_attributes(attributes);
   co_return Status();
 }

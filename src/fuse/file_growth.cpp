@@ -16,7 +16,7 @@ Task<> announce_file_size(MountState& state, Attributes attributes) {
 
 Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size) {
   const SizeVersion version = state.nodes.get_node(id).file_size.get_version();
-  co_await state.kernel.invalidate_pages(id, 0);
+  co_await retire_pages(state, id, 0);
   KernelNode* node = state.nodes.find_node(id);
   if (node == nullptr || node->file_size.has_shrunk_since(version)) co_return;
   co_await state.kernel.raise_file_size(id, size);
@@ -27,6 +27,14 @@ Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size)
     node->file_size.record_shrink();
   } else {
     node->file_size.raise_size(size);
+  }
+}
+
+// A read takes its pages first and the size second, and can be preempted in between.
+Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset) {
+  co_await state.kernel.invalidate_pages(id, offset);
+  if (KernelNode* node = state.nodes.find_node(id)) {
+    co_await wait_for_thread_progress(state.inspection_pool, node->file_size.list_live_readers());
   }
 }
 

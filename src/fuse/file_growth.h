@@ -13,4 +13,7 @@ Task<> announce_file_size(MountState& state, Attributes attributes);
 // Raises the kernel's size of the node `id` to `size`, unless the file shrinks meanwhile.
 Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size);
 
+// Drops the node's pages from `offset` on, and waits until no read can still copy from them.
+Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset);
+
 }  // namespace reelfs::fuse

@@ -185,7 +185,7 @@ Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint
   const uint64_t first_stale_offset = std::min(offset, kernel_offset);
   // Another handle may have cached the last page, with zeros where the file has now grown.
   if (bypasses_cache && page_cache.may_have_pages()) {
-    co_await state.kernel.invalidate_pages(node, first_stale_offset);
+    co_await retire_pages(state, node, first_stale_offset);
   }
   get_file_size(request, node).raise_size(kernel_offset + size);
   fuse_reply_write(request.take_handle(), size);

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -57,8 +59,19 @@ class KernelFileSize {
   }
   [[nodiscard]] bool has_unconfirmed_shrink() const { return !is_confirmed(last_shrink_version_); }
 
+  // The kernel asks for the attributes before each read that reaches beyond its size.
+  void add_reader(pid_t thread_id) { readers_.insert(thread_id); }
+  // Also forgets the threads that have exited.
+  std::vector<pid_t> list_live_readers() {
+    absl::erase_if(readers_, [](pid_t thread_id) { return getpgid(thread_id) < 0; });
+    return {readers_.begin(), readers_.end()};
+  }
+
   void add_readable_handle(HandleId id) { readable_handles_.insert(id); }
-  void remove_handle(HandleId id) { readable_handles_.erase(id); }
+  void remove_handle(HandleId id) {
+    readable_handles_.erase(id);
+    if (readable_handles_.empty()) readers_.clear();
+  }
   [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
 
  private:
@@ -67,6 +80,7 @@ class KernelFileSize {
   SizeVersion version_;
   SizeVersion last_shrink_version_;
   SizeVersion confirmed_version_;
+  absl::flat_hash_set<pid_t> readers_;
   absl::flat_hash_set<HandleId> readable_handles_;
 };
 
