@@ -31,6 +31,7 @@ ResolvedName RecentLookups::resolve_name(KernelName name) const {
 
 void LookupHistory::ThreadState::add_lookup(RecentLookups::Lookup lookup) {
   if (names_since_getattr == 0 || lookups.last.name != lookup.name) ++names_since_getattr;
+  lookup.is_second_name = names_since_getattr > 1;
   lookups.add_lookup(std::move(lookup));
 }
 
@@ -43,11 +44,12 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   std::optional<SystemCall> retried_call;
   if (is_directory && thread.retry &&
       (thread.retry->name == name.name ||
-       (thread.names_since_getattr > 1 && thread.retry->system_call.may_delete_directory()))) {
+       (thread.lookups.last.is_second_name && thread.retry->system_call.may_delete_directory()))) {
     retried_call = thread.retry->system_call;
   }
   // A directory that was found under its old name in an earlier call needs no alias.
-  const bool may_repeat_source = repeats_inode && (!is_directory || thread.names_since_getattr > 1);
+  const bool may_repeat_source =
+      repeats_inode && (!is_directory || thread.lookups.last.is_second_name);
   if (!may_repeat_source && !retried_call) co_return false;
   const SystemCall call(co_await read_system_call(thread_id));
   co_return call == retried_call || (may_repeat_source && call.is_rename());

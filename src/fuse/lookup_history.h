@@ -31,6 +31,8 @@ struct RecentLookups {
     InodeId inode;
     // Nothing for other types, and for an alias that no move has caused.
     std::optional<DirectoryReply> directory_reply;
+    // It directly follows a lookup of another name, as that of a rename's destination does.
+    bool is_second_name = false;
   };
 
   void add_lookup(Lookup lookup);

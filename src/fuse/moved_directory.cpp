@@ -60,6 +60,14 @@ bool has_other_name(const NodeTable& nodes, InodeId inode, const KernelName& nam
   return id && nodes.find_directory_state(*id)->location != name;
 }
 
+// True if `call` holds no lock for the request on `node` that follows its `lookup` of a directory.
+bool is_unlocked_request(const SystemCall& call, const RecentLookups::Lookup& lookup,
+                         KernelNodeId node, bool is_getattr) {
+  if (call.is_rename()) return is_getattr && !lookup.is_second_name;
+  if (call.is_removal()) return is_getattr && node != lookup.name.parent;
+  return call.unlocks_after_lookup();
+}
+
 }  // namespace
 
 Task<Status> reply_with_directory(Request& request, const KernelName& name,
@@ -129,8 +137,9 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
   const bool was_retried = state.lookups.is_retried_call(thread_id, call);
   if (!has_entered && !was_retried)
     state.lookups.record_retry(thread_id, call, call.is_removal() ? lookup->name.name : "");
-  if (was_in_place || (was_retried && !call.unlocks_after_lookup())) co_return Status();
-  co_await wait_for_relocation(request, lookup->inode, !call.unlocks_after_lookup());
+  const bool may_hold_lock = !is_unlocked_request(call, *lookup, node, name.empty());
+  if (was_in_place || (was_retried && may_hold_lock)) co_return Status();
+  co_await wait_for_relocation(request, lookup->inode, may_hold_lock);
   co_return Status();
 }
 

@@ -22,9 +22,11 @@ using std::filesystem::path;
 
 constexpr int kMaximumPollCount = 30'000;
 
+thread_local std::string failure_context;
+
 void require_condition(bool condition, const std::string& message) {
   if (condition) return;
-  std::cerr << message + "\n";
+  std::cerr << message + failure_context + "\n";
   _exit(EXIT_FAILURE);
 }
 
@@ -135,6 +137,7 @@ void follow_moves(const path& local, const path& remote, int move_count) {
       create_directory(remote / source);
       read_inode_number(AT_FDCWD, local / source);
     }
+    failure_context = " at move_index=" + std::to_string(move_index);
     look_up_directory(local / destination, shot, move_index);
     check_handle_path(shot, local / destination);
     check_handle_path(frames, local / destination / "frames");
