@@ -89,8 +89,10 @@ Result<History> decode_history(std::string_view content) {
   History history;
   size_t field_count = 0;
   reader.read_part(field_count);
-  boost::pfr::for_each_field(history, [&](auto& field) { reader.read_part(field); });
-  if (reader.is_valid && reader.input.empty() && field_count == boost::pfr::tuple_size_v<History>)
+  boost::pfr::for_each_field(history, [&](auto& field, size_t index) {
+    if (index < field_count) reader.read_part(field);
+  });
+  if (reader.is_valid && reader.input.empty() && field_count <= boost::pfr::tuple_size_v<History>)
     return history;
   return make_error(ErrorCode::kCorruptData, "the history is truncated or malformed");
 }
