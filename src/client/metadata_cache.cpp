@@ -139,6 +139,7 @@ Task<Result<Permissions>> MetadataCache::get_directory_permissions(InodeId direc
   }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await client_.call(route_, GetAttributesRequest{directory}));
+  if (attributes.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
   co_return get_permissions(attributes);
 }
 

@@ -54,6 +54,7 @@ class Session {
   // Returns the newest attributes that the session has seen of a file that it holds open.
   [[nodiscard]] std::optional<Attributes> find_open_attributes(InodeId inode) const;
   // Unlike get_attributes, this is answered from the cache while files are added and removed.
+  // Returns kStaleInode for a removed directory.
   Task<Result<Permissions>> get_directory_permissions(InodeId directory);
   // Flushes the inode's buffered writes first.
   Task<Result<Attributes>> set_attributes(SetAttributesRequest request);

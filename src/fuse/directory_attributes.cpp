@@ -27,9 +27,11 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   Result<Attributes> attributes = co_await std::move(read);
   if (attributes) known_attributes = *attributes;
   if (!has_error(attributes, ErrorCode::kStaleInode)) co_return attributes;
-  // A path below a reclaimed working directory must give ENOENT, so this check must not fail.
+  // A call in a removed directory must give ENOENT, so the kernel's check must not fail.
   known_attributes.link_count = 0;
-  co_return known_attributes;
+  attributes = known_attributes;
+  if (needs_only_permissions) attributes->mode |= S_IWUSR | S_IWGRP | S_IWOTH;
+  co_return attributes;
 }
 
 }  // namespace reelfs::fuse

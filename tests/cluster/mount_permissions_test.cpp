@@ -70,6 +70,14 @@ TEST_F(MountPermissionsTest, RemoteChangeOfTheModeAppliesAtOnce) {
   }
 }
 
+TEST_F(MountPermissionsTest, CreateInARemovedReadOnlyDirectoryFindsNoDirectory) {
+  ASSERT_TRUE(run_script("mkdir -m 555 a/removed"));
+  const FileDescriptor directory = open_file("a/removed", O_PATH);
+  ASSERT_TRUE(run_script("rmdir b/removed"));
+  EXPECT_EQ(call_as_other_user([&] { return mkdirat(directory.get_value(), "child", 0755); }),
+            ENOENT);
+}
+
 TEST_F(MountPermissionsTest, StatAfterAPermissionCheckHasTheCurrentTimes) {
   EXPECT_TRUE(run_script(R"sh(
     mkdir a/directory

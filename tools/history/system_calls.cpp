@@ -37,8 +37,13 @@ Outcome observe_descriptor(int descriptor, int flags) {
                             kUnobservedParent}};
 }
 
+std::string get_descriptor_path(int descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor);
+}
+
+// Opening "." would need search permission, which a listing does not.
 Outcome list_entries(int directory) {
-  const int descriptor = openat(directory, ".", O_RDONLY | O_DIRECTORY);
+  const int descriptor = open(get_descriptor_path(directory).c_str(), O_RDONLY | O_DIRECTORY);
   DIR* stream = descriptor < 0 ? nullptr : fdopendir(descriptor);
   Outcome outcome;
   while (stream != nullptr) {
@@ -119,7 +124,7 @@ struct NamespaceSystemCall {
   }
   [[nodiscard]] int get_handle(InodeId inode) const { return handles.at(inode)->get_value(); }
   [[nodiscard]] std::string get_handle_path(InodeId inode) const {
-    return fmt::format("/proc/self/fd/{}", get_handle(inode));
+    return get_descriptor_path(get_handle(inode));
   }
 
   const InodeHandles& handles;
