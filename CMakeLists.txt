@@ -43,7 +43,7 @@ include(cmake/modules.cmake)
 foreach(directory
     src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
     src/metadata src/controller src/gateway src/nfs src/failover src/server src/client src/admin
-    src/fuse tools/nfs_client tools/checker tools/bench tools/posix_bench src/cli tools/history
+    src/fuse src/nfs_client src/bench src/cli tools/checker tools/posix_bench tools/history
     tools/soak tests/simulation tests/fuzz tests/cluster)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -2,7 +2,7 @@
 
 ## A client of our own
 
-Thousands of kernel clients do not fit on one machine, and Debian's libnfs does not speak NFSv4.1. `tools/nfs_client` is a
+Thousands of kernel clients do not fit on one machine, and Debian's libnfs does not speak NFSv4.1. `src/nfs_client` is a
 small client on the runtime's interfaces, so it also runs in the simulation. It shares the server's XDR types, so a
 mistake in those would cancel out; it works unchanged against NFS-Ganesha, which guards against that.
 
