@@ -55,10 +55,12 @@ bool is_daemon_alive(int status_file) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // Killing the daemon by its name must leave this process running.
   prctl(PR_SET_NAME, "fuse-watchdog");
-  const auto [lower_file, higher_file] = std::minmax(abort_file, status_file);
-  close_range(0, lower_file - 1, 0);
-  close_range(lower_file + 1, higher_file - 1, 0);
-  close_range(higher_file + 1, ~0U, 0);
+  // close_range needs Linux 5.9.
+  const int last_file = std::max(abort_file, status_file);
+  for (int file = 0; file < last_file; ++file) {
+    if (file != abort_file && file != status_file) close(file);
+  }
+  closefrom(last_file + 1);
 
   while (is_daemon_alive(status_file)) std::this_thread::sleep_for(kDaemonPollInterval);
   _exit(write(abort_file, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
