@@ -15,6 +15,21 @@ function(add_reelfs_module name)
   endif()
 endfunction()
 
+# Splits a module that would be one translation unit into one per directory. Each unit instantiates
+# the shared templates again, so this suits only the build's critical path (journal/ci-time.md).
+function(split_unity_build_by_directory target)
+  if(NOT CMAKE_UNITY_BUILD_BATCH_SIZE STREQUAL "0")
+    return()
+  endif()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
+  get_target_property(sources ${target} SOURCES)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source PARENT_PATH directory)
+    cmake_path(GET directory FILENAME group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
+endfunction()
+
 # Defines a GoogleTest executable in the build directory's tests/ and registers it with CTest.
 # With CORES_PER_CASE, CTest runs each test case separately and reserves that many cores for it.
 function(add_reelfs_test name)

@@ -46,6 +46,20 @@ At 74,000 lines the sanitized build was the largest part. User CPU seconds for t
 | `-O1 -fno-inline` | 75 |
 | `-O0`, rejected because the simulation tests would run unoptimized | 45 |
 
+## The critical path on many cores
+
+As one unit, `src/metadata` took 243 s to compile, and the next module 79 s. ThinLTO also optimizes each unit in one thread.
+One run each, on a loaded machine; the links are of different commits.
+
+| `src/metadata` | One unit | One per directory (chosen) |
+|---|---|---|
+| Longest compilation, CPU seconds | 221 | 47 |
+| All of its compilations, CPU seconds | 221 | 300 |
+| Link of `reelfs`, wall seconds | 213 | 84 |
+
+The other modules stay whole. The longest takes 85 CPU seconds, and on two cores only the sum counts, which a split raises by a
+third. The split does not depend on the core count, because a name collision would then fail only on small machines.
+
 ## Two tests chose the same ports
 
 A run failed because two local clusters, created within 60 ms of each other, both found ports 8184 to 8191 free. Nothing holds a port
