@@ -41,3 +41,8 @@ if(NOT REELFS_SANITIZERS)
   set_tests_properties(soak_matches_model PROPERTIES
     PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
 endif()
+
+if(NOT REELFS_SANITIZERS)
+  add_test(NAME packages_need_no_system_library
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-packages $<TARGET_FILE:reelfs>)
+endif()

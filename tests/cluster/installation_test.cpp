@@ -8,8 +8,10 @@ using InstallationTest = ClusterFixture;
 
 TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
   ASSERT_TRUE(run_script(R"sh(
-    dpkg-deb --extract "$("$SOURCE_DIRECTORY/scripts/package" "$(command -v reelfs)" .)" root
-    dpkg-deb --field reelfs_*.deb Depends | grep libfuse3
+    "$SOURCE_DIRECTORY/scripts/package" "$(command -v reelfs)" .
+    dpkg-deb --extract reelfs_*.deb root
+    patchelf --set-interpreter $PWD/root/usr/lib/reelfs/ld-linux-x86-64.so.2 \
+      --force-rpath --set-rpath $PWD/root/usr/lib/reelfs root/usr/bin/reelfs
     zgrep '^.SS reelfs node drain' root/usr/share/man/man1/reelfs.1.gz
     grep -rPo '\]\(\K[^)#:]+(?=[)#])' --include '*.md' root/usr/share/doc | while IFS=: read -r page target; do
       ls -d "$(dirname "$page")/$target" >/dev/null
