@@ -6,6 +6,8 @@
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
+#include "raft/host/wire.h"
+#include "topology/shard_router.h"
 
 namespace reelfs::admin {
 namespace {
@@ -55,7 +57,12 @@ std::string get_operation_name(MethodId method) {
       {CreateSessionRequest::kMethod, "create_session"},
       {KeepAliveRequest::kMethod, "keep_alive"},
       {CloseSessionRequest::kMethod, "close_session"},
+      {ListNodesRequest::kMethod, "list_nodes"},
+      {rpc::kProbeMethod, "probe"},
+      {raft::MessageBatch::kMethod, "raft_batch"},
   });
+  if (method.value >= kShardMethodOffset)
+    return "shard_" + get_operation_name(MethodId(method.value - kShardMethodOffset));
   for (const auto& [known_method, name] : kNames) {
     if (known_method == method) return std::string(name);
   }

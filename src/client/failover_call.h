@@ -1,17 +1,44 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
-#include "client/client.h"
+#include <array>
+
+#include "client/node_pool.h"
+#include "client/transfer_limiter.h"
+#include "runtime/backoff.h"
 
 namespace reelfs::client {
 
+// Sends the request once. Succeeds if the reply is final, and otherwise returns the error.
+using AttemptFunction = absl::FunctionRef<Task<Status>(rpc::Channel&, bool is_resend)>;
+
+// What the calls of one client share to limit their hedges.
+struct FailoverState {
+  Duration minimum_hedge_delay{};
+  // Moving averages, indexed by CallTraits::is_bulk.
+  std::array<Duration, 2> average_latencies{};
+  // By node index and shard, for the requests that are routed directly.
+  absl::flat_hash_map<std::pair<size_t, ShardId>, TimePoint> last_reply_times;
+  // By CallTraits::executing_shard.
+  absl::flat_hash_map<ShardId, size_t> hedged_call_counts;
+  TransferLimiter transfer_limiter;
+};
+
 // The attempts to deliver one request. Another attempt starts, through another node, when one fails
 // or is slow. The first final reply wins and cancels the others.
-class Client::FailoverCall {
+class FailoverCall {
  public:
-  FailoverCall(Client& client, Route& route, CallTraits traits, AttemptFunction attempt)
-      : client_(client), route_(route), traits_(traits), attempt_(attempt) {}
+  FailoverCall(NodePool& nodes, FailoverState& shared, const Route& route, CallTraits traits,
+               size_t first_node_index, AttemptFunction attempt)
+      : nodes_(nodes),
+        shared_(shared),
+        route_(route),
+        traits_(traits),
+        first_node_index_(first_node_index),
+        attempt_(attempt) {}
   FailoverCall(const FailoverCall&) = delete;
   FailoverCall& operator=(const FailoverCall&) = delete;
   ~FailoverCall();
@@ -30,6 +57,8 @@ class Client::FailoverCall {
 
   std::optional<size_t> select_next_node();
   rpc::Channel& get_channel(size_t node_index);
+  [[nodiscard]] Duration get_minimum_hedge_delay() const;
+  [[nodiscard]] Duration get_hedge_delay() const;
   Duration choose_hedge_delay();
   bool would_hedge_wait(size_t node_index);
   std::optional<TimePoint> find_last_reply_time(size_t node_index);
@@ -39,15 +68,18 @@ class Client::FailoverCall {
   void handle_final_reply(size_t node_index, Duration latency);
   void handle_failure(Error error);
 
-  Client& client_;
-  Route& route_;
+  NodePool& nodes_;
+  FailoverState& shared_;
+  const Route& route_;
   CallTraits traits_;
+  size_t first_node_index_;
   AttemptFunction attempt_;
   // In the order of their attempts.
   NodeIndexes tried_nodes_;
   NodeIndexes pending_nodes_;
   size_t attempt_count_ = 0;
   size_t failure_count_ = 0;
+  Backoff backoff_{4ms, 256ms};
   size_t postponement_count_ = 0;
   TimePoint next_attempt_time_ = TimePoint::min();
   std::optional<Error> last_error_;

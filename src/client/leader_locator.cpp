@@ -34,6 +34,7 @@ LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry,
   }
   if (tracked.request_count++ == 0) tracked.first_request_time = now;
   if (is_mutation) ++tracked.mutation_count;
+  tracked.has_mutated |= is_mutation;
   const bool is_split_likely =
       tracked.layout.size() <= 1 && tracked.mutation_count == kMinimumFetchInterval &&
       now - tracked.first_request_time < kMinimumFetchInterval * kBusyMutationInterval;
@@ -44,6 +45,11 @@ LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry,
     tracked.fetch_interval = std::min(2 * tracked.fetch_interval, kMaximumFetchInterval);
   }
   return location;
+}
+
+bool LeaderLocator::has_mutated(InodeId directory) const {
+  const auto tracked = directories_.find(directory);
+  return tracked != directories_.end() && tracked->second.has_mutated;
 }
 
 bool LeaderLocator::record_misprediction(InodeId directory, TimePoint now) {
@@ -60,7 +66,7 @@ void LeaderLocator::store_layout(InodeId directory, DirectoryLayout layout) {
       layout.size() <= std::max<size_t>(tracked->second.layout.size(), 1)) {
     return;
   }
-  tracked->second = {std::move(layout)};
+  tracked->second = {std::move(layout), tracked->second.has_mutated};
 }
 
 size_t LeaderLocator::get_mutation_limit(InodeId directory) const {

@@ -27,6 +27,7 @@ class LeaderLocator {
   [[nodiscard]] std::optional<size_t> find_leader(ShardId shard) const;
   [[nodiscard]] size_t get_shard_count() const { return leader_indexes_.size(); }
   EntryLocation locate_entry(const EntryName& entry, bool is_mutation, TimePoint now);
+  [[nodiscard]] bool has_mutated(InodeId directory) const;
   // Called when a prediction for `directory` has proved wrong. Returns true if the caller should
   // fetch its layout.
   bool record_misprediction(InodeId directory, TimePoint now);
@@ -49,6 +50,7 @@ class LeaderLocator {
 
   struct TrackedDirectory {
     DirectoryLayout layout;
+    bool has_mutated = false;
     uint32_t request_count = 0;
     uint32_t fetch_interval = kMinimumFetchInterval;
     uint32_t mutation_count = 0;

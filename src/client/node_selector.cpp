@@ -1,7 +1,6 @@
 #include "client/node_selector.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/check.h"
 #include "base/hash.h"
@@ -50,9 +49,7 @@ size_t NodeSelector::select_first_node(Route& route) const {
 std::optional<size_t> NodeSelector::select_node(const Route& route,
                                                 std::span<const size_t> excluded_indexes) const {
   const auto get_rank = [&](size_t index) {
-    const Node& node = nodes_[index];
-    return std::tuple(!node.is_suspected, node.is_member, node.is_preferred,
-                      compute_weight(route.seed, node.address_hash));
+    return std::pair(!nodes_[index].is_suspected, rank_node(route, nodes_[index]));
   };
   std::optional<size_t> best_index;
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -60,6 +57,15 @@ std::optional<size_t> NodeSelector::select_node(const Route& route,
     if (!best_index || get_rank(index) > get_rank(*best_index)) best_index = index;
   }
   return best_index;
+}
+
+bool NodeSelector::is_home_node(const Route& route, size_t index) const {
+  const auto get_rank = [&](const Node& node) { return rank_node(route, node); };
+  return &*std::ranges::max_element(nodes_, {}, get_rank) == &nodes_[index];
+}
+
+std::tuple<bool, bool, uint64_t> NodeSelector::rank_node(const Route& route, const Node& node) {
+  return {node.is_member, node.is_preferred, compute_weight(route.seed, node.address_hash)};
 }
 
 std::optional<Duration> NodeSelector::suspect_node(size_t index, TimePoint now) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/time.h"
@@ -33,6 +34,8 @@ class NodeSelector {
   // Returns nothing if every node is in `excluded_indexes`.
   [[nodiscard]] std::optional<size_t> select_node(const Route& route,
                                                   std::span<const size_t> excluded_indexes) const;
+  // True for the first choice of `route` while no node is suspected.
+  [[nodiscard]] bool is_home_node(const Route& route, size_t index) const;
 
   // Returns how long to avoid the node before probing it, or nothing if it is already suspected.
   // The duration grows for a node that fails again soon after it was restored.
@@ -55,6 +58,7 @@ class NodeSelector {
     std::optional<TimePoint> restore_time;
   };
 
+  static std::tuple<bool, bool, uint64_t> rank_node(const Route& route, const Node& node);
   Node& find_or_add_node(const std::string& address);
 
   std::vector<Node> nodes_;

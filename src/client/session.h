@@ -143,9 +143,10 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
     slot.emplace(slots_, co_await slots_.wait_for_slot());
     request.id = slot->get_request_id(id_);
     if constexpr (requires { request.entry; }) {
-      while (WaitList* waiters = client_.try_admit_mutation(request.entry.directory))
+      while (WaitList* waiters = client_.get_router().try_admit_mutation(request.entry.directory))
         co_await waiters->wait();
-      request.id.prior_owner = client_.locate_entry(request.entry, /*is_mutation=*/true);
+      request.id.prior_owner =
+          client_.get_router().locate_entry(request.entry, /*is_mutation=*/true);
     }
   }
   CO_RETURN_IF_ERROR(check_not_ended());

@@ -60,6 +60,9 @@ class Endpoint {
   [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const {
     return server_->count_calls(begin, end);
   }
+  [[nodiscard]] std::map<MethodId, uint64_t> count_calls_by_method() const {
+    return server_->count_calls_by_method();
+  }
 
  private:
   Options options_;

@@ -19,5 +19,12 @@ namespace rpc {
 
 struct Empty {};
 
+// The method in the header of a probe.
+inline constexpr MethodId kProbeMethod{0};
+
+// The server holds such a request until an event, so its channel sends no probes on its behalf.
+template <typename Request>
+concept LongPoll = requires { Request::kMaximumWait; };
+
 }  // namespace rpc
 }  // namespace reelfs

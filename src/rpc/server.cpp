@@ -126,6 +126,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     if (header.has_value()) pacer_->record_received_frame(*header, frame);
     // The header of the reply tells a caller of another version which version this server uses.
     if (!header.has_value() || header->kind == FrameKind::kProbe) {
+      ++server_.probe_count_;
       send_frame({FrameKind::kProbeReply}, allocate_frame());
     } else if (header->kind != FrameKind::kProbeReply) {
       if (header->kind != FrameKind::kRequest) {
@@ -306,6 +307,14 @@ uint64_t Server::count_calls(MethodId begin, MethodId end) const {
     if (handlers_[index] != nullptr) count += handlers_[index]->get_call_count();
   }
   return count;
+}
+
+std::map<MethodId, uint64_t> Server::count_calls_by_method() const {
+  std::map<MethodId, uint64_t> counts{{kProbeMethod, probe_count_}};
+  for (MethodId method; method.value < handlers_.size(); method = method.get_next()) {
+    if (const uint64_t count = count_calls(method, method.get_next())) counts[method] = count;
+  }
+  return counts;
 }
 
 void Server::add_connection(std::unique_ptr<Connection> connection) {

@@ -48,6 +48,8 @@ class Server {
   void set_admission_check(AdmissionCheck check);
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const;
+  // Omits the methods without calls. Probes are counted as kProbeMethod.
+  [[nodiscard]] std::map<MethodId, uint64_t> count_calls_by_method() const;
   TaskScope& get_handler_scope() { return handler_scope_; }
 
  private:
@@ -68,6 +70,7 @@ class Server {
   AdmissionCheck admission_check_;
   std::map<std::string, ClientUsage> client_usages_;
   size_t client_connection_count_ = 0;
+  uint64_t probe_count_ = 0;
   std::unique_ptr<RequestScheduler> scheduler_;
   TaskScope handler_scope_;
 };

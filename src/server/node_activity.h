@@ -12,6 +12,8 @@ struct NodeActivity {
   gateway::Activity requests;
   chunk::MaintenanceCounters maintenance;
   uint64_t won_election_count = 0;
+  // From any peer. Empty in a response, because release 0.2.0 would refuse it.
+  std::map<MethodId, uint64_t> method_call_counts;
 };
 
 // To lane 0, from an administrator.

@@ -22,6 +22,12 @@ constexpr Duration kRemovedNodeLifetime = 2min;
 
 Task<Result<FeatureVersion>> get_supported_version() { co_return kNewestFeatureVersion; }
 
+Task<Result<NodeActivity>> omit_method_call_counts(Task<Result<NodeActivity>> collection) {
+  CO_ASSIGN_OR_RETURN(NodeActivity activity, co_await collection);
+  activity.method_call_counts.clear();
+  co_return activity;
+}
+
 }  // namespace
 NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
     : context_(context),
@@ -38,8 +44,9 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
         return get_map(request.known_version, call.identity->role);
       });
   router_.get_endpoint().register_handler<GetNodeActivityRequest>(
-      PeerRole::kAdministrator,
-      [this](GetNodeActivityRequest, rpc::CallContext) { return collect_activity(); });
+      PeerRole::kAdministrator, [this](GetNodeActivityRequest, rpc::CallContext) {
+        return omit_method_call_counts(collect_activity());
+      });
   router_.get_endpoint().register_handler<ListDivergentReplicasRequest>(
       PeerRole::kAdministrator,
       [this](ListDivergentReplicasRequest, rpc::CallContext) { return list_divergent_replicas(); });
@@ -69,6 +76,8 @@ Task<Result<NodeActivity>> NodeAgent::collect_activity() {
   for (const NodeActivity& part : parts) {
     activity.requests.merge_activity(part.requests);
     activity.won_election_count += part.won_election_count;
+    for (const auto& [method, count] : part.method_call_counts)
+      activity.method_call_counts[method] += count;
   }
   co_return activity;
 }

@@ -12,10 +12,12 @@
 
 namespace reelfs {
 
+inline constexpr uint16_t kShardMethodOffset = 1000;
+
 // Addresses `Request` to one shard. Shard leaders register their handlers for this type.
 template <typename Request>
 struct ShardRequest {
-  static constexpr MethodId kMethod{Request::kMethod.value + 1000};
+  static constexpr MethodId kMethod{Request::kMethod.value + kShardMethodOffset};
   using Response = typename Request::Response;
 
   ShardId shard;

@@ -118,6 +118,10 @@ void add_activity_metrics(const server::NodeActivity& activity, MetricSamples& s
     samples.add_counter("operation_failures_total", "Requests that the cluster could not serve.",
                         counters.failure_count, labels);
   }
+  for (const auto& [method, count] : activity.method_call_counts) {
+    samples.add_counter("method_requests_total", "Requests and messages from clients and nodes.",
+                        count, {{"method", admin::get_operation_name(method)}});
+  }
   samples.add_counter("elections_won_total", "Raft elections won, including leadership transfers.",
                       activity.won_election_count);
   const chunk::MaintenanceCounters& maintenance = activity.maintenance;

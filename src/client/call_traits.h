@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/data_operations.h"
+#include "protocol/lock_operations.h"
+
+namespace reelfs::client {
+
+// What failover needs to know about a request.
+struct CallTraits {
+  bool is_bulk = false;
+  // How long the server may delay the reply on purpose.
+  Duration server_wait{};
+  // Set if the request goes first to the leader of this shard.
+  std::optional<ShardId> shard;
+  // The shard that probably executes the request, if one is predicted.
+  std::optional<ShardId> executing_shard;
+  // The file offset of a read or write. Bulk transfers are striped over gateways by it.
+  uint64_t offset = 0;
+  size_t transfer_size = 0;
+};
+
+// Larger reads and writes go to a data lane.
+inline constexpr size_t kMaximumMetadataLaneTransfer = size_t{16} << 10;
+
+template <typename Request>
+CallTraits get_call_traits(const Request& /*request*/) {
+  return {};
+}
+inline CallTraits get_call_traits(const ReadRequest& request) {
+  return {.is_bulk = request.length > kMaximumMetadataLaneTransfer,
+          .offset = request.offset,
+          .transfer_size = request.length};
+}
+inline CallTraits get_call_traits(const WriteRequest& request) {
+  return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer,
+          .offset = request.offset.value_or(0),
+          .transfer_size = request.data.size()};
+}
+inline CallTraits get_call_traits(const TestLockRequest& request) {
+  return {.server_wait = request.wait_timeout};
+}
+
+}  // namespace reelfs::client

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "client/proof_table.h"
+
+namespace reelfs::client {
+
+struct ClientOptions {
+  // At least one node. The others are discovered.
+  std::vector<std::string> addresses;
+  // The node to use whenever it works. By default the client chooses.
+  std::string preferred_address;
+  // False to use only the addresses above.
+  bool discovers_nodes = true;
+  // A client is busy once it has sent this many requests in one second per metadata lane of the
+  // cluster, or has had as many sessions as there are lanes. See RequestRouter. Either option above
+  // disables direct routing.
+  size_t direct_routing_rate = 32;
+  // False to forward every request of a client that is not busy.
+  bool connects_to_leaders = false;
+  // Shown to administrators.
+  std::string name;
+  // A connection that is silent for this long, although it is probed, has failed.
+  Duration silence_timeout = 250ms;
+  // A request that takes this long, and much longer than usual, is also sent to another node.
+  Duration minimum_hedge_delay = 250ms;
+  // Limits on the memory of all sessions together.
+  size_t write_buffer_bytes = size_t{256} << 20;
+  size_t read_ahead_bytes = size_t{256} << 20;
+  // Names, attributes and small files that are cached under leases. 0 disables the cache.
+  size_t metadata_cache_bytes = size_t{256} << 20;
+  // Clients of one thread and one export that pass inode numbers to each other share a table.
+  std::shared_ptr<ProofTable> proofs;
+  // How long the acknowledgment of a recall waits for a cache above the session to expire.
+  Duration recall_delay{};
+};
+
+}  // namespace reelfs::client

@@ -1,0 +1,96 @@
+#include "client/node_pool.h"
+
+#include <algorithm>
+
+#include "protocol/inode_operations.h"
+#include "runtime/backoff.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+// TCP repairs a lost segment after 200 ms or more. Failing a connection for that would send its
+// whole window again, which adds to the congestion that caused the loss.
+constexpr int kBulkSilenceTimeoutFactor = 4;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 1s;
+// Of background connections. 9,500 clients then start 500 handshakes per second on each of 48
+// nodes.
+constexpr Duration kConnectInterval = 320ms;
+// How long a node is suspected if it is not probed.
+constexpr Duration kUnprobedSuspicionDuration = 10s;
+
+}  // namespace
+
+NodePool::NodePool(Network& network, const ClientOptions& options, ProofTable& proofs)
+    : options_(options),
+      proofs_(proofs),
+      endpoint_(network, {.silence_timeout = options.silence_timeout}),
+      bulk_endpoint_(network,
+                     {.silence_timeout = kBulkSilenceTimeoutFactor * options.silence_timeout}),
+      selector_(options.addresses, options.preferred_address) {}
+
+void NodePool::set_directory(const NodeDirectory& directory) {
+  if (options_.discovers_nodes && !directory.addresses.empty()) {
+    selector_.set_members(directory.addresses);
+  }
+  metadata_lane_count_ = std::max<uint16_t>(directory.metadata_lane_count, 1);
+  data_lane_count_ = directory.data_lane_count;
+}
+
+bool NodePool::are_all_seeds_untrusted(const Route& route, CallTraits traits) {
+  return !options_.addresses.empty() &&
+         std::ranges::all_of(options_.addresses, [&](const std::string& address) {
+           return get_channel(address, route, traits).is_peer_untrusted();
+         });
+}
+
+rpc::Channel& NodePool::get_channel(const std::string& address, const Route& route,
+                                    CallTraits traits) {
+  const uint64_t lane_key = traits.shard && uses_all_lanes_ ? traits.shard->value : route.seed;
+  const uint64_t lane = traits.is_bulk && data_lane_count_ > 0
+                            ? metadata_lane_count_ + route.seed % data_lane_count_
+                            : lane_key % metadata_lane_count_;
+  return (traits.is_bulk ? bulk_endpoint_ : endpoint_)
+      .get_channel(address, LaneIndex(static_cast<uint16_t>(lane)),
+                   traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
+}
+
+bool NodePool::prepare_connection(size_t node_index, const Route& route) {
+  rpc::Channel& channel = get_channel(selector_.get_address(node_index), route, {});
+  if (channel.is_established()) return true;
+  if (const TimePoint now = get_loop().get_time(); now >= next_connect_time_) {
+    next_connect_time_ = now + add_jitter(kConnectInterval);
+    channel.establish_connection();
+  }
+  return false;
+}
+
+// If every client probed every failed node, each node would get a handshake from every client in
+// its first second after a restart.
+void NodePool::suspect_node(size_t node_index, const Route& route) {
+  const TimePoint now = get_loop().get_time();
+  const std::optional<Duration> duration = selector_.suspect_node(node_index, now);
+  if (!duration) return;
+  record_coverage("client.suspected_node");
+  const bool requires_probe = uses_all_lanes_ || selector_.is_home_node(route, node_index);
+  if (requires_probe) next_connect_time_ = now + add_jitter(kUnprobedSuspicionDuration);
+  scope_.spawn_task(restore_node(
+      node_index, route, requires_probe ? *duration : kUnprobedSuspicionDuration, requires_probe));
+}
+
+Task<> NodePool::restore_node(size_t node_index, Route route, Duration delay, bool requires_probe) {
+  co_await sleep_for(add_jitter(delay));
+  while (requires_probe && selector_.is_member(node_index)) {
+    // The probe is a read that needs a quorum, so a node in a minority fails it.
+    CheckAccessRequest request{.inode = kRootInode};
+    proofs_.attach_proofs(request);
+    const auto reply = co_await get_channel(selector_.get_address(node_index), route, {})
+                           .call(std::move(request), kProbeTimeout);
+    if (reply || !is_transient(reply.error().code)) break;
+    co_await sleep_for(add_jitter(kProbeInterval));
+  }
+  selector_.restore_node(node_index, get_loop().get_time());
+}
+
+}  // namespace reelfs::client

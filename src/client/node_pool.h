@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/call_traits.h"
+#include "client/client_options.h"
+#include "client/node_selector.h"
+#include "protocol/session_operations.h"
+#include "rpc/endpoint.h"
+#include "runtime/task_scope.h"
+
+namespace reelfs::client {
+
+// A client's connections to the nodes, and the health of those nodes.
+class NodePool {
+ public:
+  NodePool(Network& network, const ClientOptions& options, ProofTable& proofs);
+
+  void set_directory(const NodeDirectory& directory);
+  [[nodiscard]] const NodeSelector& get_selector() const { return selector_; }
+
+  [[nodiscard]] bool connects_to_leaders() const { return options_.connects_to_leaders; }
+  // Until this is called, a route uses only one metadata lane of each node.
+  void use_all_lanes() { uses_all_lanes_ = true; }
+  [[nodiscard]] bool uses_all_lanes() const { return uses_all_lanes_; }
+  rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
+  // Returns true if a request to the node would not wait for a handshake. Otherwise it may connect
+  // in the background.
+  bool prepare_connection(size_t node_index, const Route& route);
+  bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
+
+  // Avoids a node at which a request of `route` has failed.
+  void suspect_node(size_t node_index, const Route& route);
+
+ private:
+  Task<> restore_node(size_t node_index, Route route, Duration delay, bool requires_probe);
+
+  const ClientOptions& options_;
+  ProofTable& proofs_;
+  rpc::Endpoint endpoint_;
+  rpc::Endpoint bulk_endpoint_;
+  NodeSelector selector_;
+  uint16_t metadata_lane_count_ = 1;
+  uint16_t data_lane_count_ = 0;
+  bool uses_all_lanes_ = false;
+  TimePoint next_connect_time_;
+  TaskScope scope_;
+};
+
+}  // namespace reelfs::client
