@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "controller/voter_count.h"
+
 namespace reelfs::admin {
 namespace {
 
@@ -20,6 +22,12 @@ class Diagnosis {
       return;
     }
     const ShardInfo& info = *map_.find_shard(shard.shard);
+    if (info.replicas.size() < voter_count_) {
+      get_problem(Health::kDegraded,
+                  fmt::format("shards have fewer than {} replicas", voter_count_),
+                  "wait; the others are added on nodes that answer and have space")
+          .shards.push_back(shard.shard);
+    }
     for (Problem* problem :
          diagnose_members(info.replicas, shard.current_replicas, !info.leaving_replicas.empty())) {
       problem->shards.push_back(shard.shard);
@@ -211,6 +219,7 @@ class Diagnosis {
 
   const ClusterStatus& status_;
   const ClusterMap& map_;
+  size_t voter_count_ = controller::choose_voter_count(map_);
   // By cause.
   std::map<std::string, Problem> problems_;
 };

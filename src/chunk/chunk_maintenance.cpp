@@ -65,7 +65,7 @@ struct ChunkMaintenance::Components {
   // The log, the key-value store and other programs change the available space too.
   Task<> measure_space_forever() const {
     while (true) {
-      co_await sleep_for(context.options.poll_period);
+      co_await sleep_for(context.options.poll_period / 4);
       static_cast<void>(co_await context.store.refresh_usage());
     }
   }

@@ -153,6 +153,12 @@ NodeId Balancer::find_worst_member(const ReplicaSet& set) const {
 std::vector<NodeId> Balancer::complete_members(const std::vector<NodeId>& members,
                                                uint64_t byte_count) {
   std::vector<NodeId> completed = members;
+  if (members.size() < map_.replica_count) {
+    const auto has_space = [&](NodeId node) { return space_.can_hold(node, byte_count); };
+    if (const auto node = placement_.choose_node(members, kNoLoadLimit, has_space))
+      completed.push_back(*node);
+    return completed;
+  }
   while (completed.size() < member_count_) {
     const std::optional<NodeId> node = placement_.choose_node(
         completed, kNoLoadLimit,

@@ -26,6 +26,8 @@ struct ReplicaSet {
   std::optional<NodeId> sender;
   // True while the last member has not joined yet.
   bool has_pending_member = false;
+  // The members that can catch up only through a snapshot.
+  std::vector<NodeId> outdated_members;
 };
 
 // Adds, removes and replaces members of one kind of replica set, one member of a set at a time.
@@ -70,7 +72,8 @@ class Balancer {
   [[nodiscard]] bool can_start_optional_change(const ReplicaSet& set) const;
   // Returns the member that shares the most failure domains, and then has the highest load.
   [[nodiscard]] NodeId find_worst_member(const ReplicaSet& set) const;
-  // Appends nodes up to member_count_, or none if the candidates do not suffice.
+  // Appends nodes up to member_count_, or none if the candidates do not suffice. Below
+  // replica_count, appends any one node that has space.
   std::vector<NodeId> complete_members(const std::vector<NodeId>& members, uint64_t byte_count);
   [[nodiscard]] size_t count_silent_members(const ReplicaSet& set) const;
   [[nodiscard]] uint64_t compute_weight(const ReplicaSet& set) const;

@@ -84,8 +84,12 @@ std::optional<NodeId> Balancer::choose_node_with_more_space(const ReplicaSet& se
 bool Balancer::should_drop_voter(const ReplicaSet& set, NodeId node) const {
   const auto working_count = std::ranges::count_if(
       *set.members, [&](NodeId member) { return placement_.is_candidate(member); });
-  return kind_ == SetKind::kShard && observation_.nodes[node.value].status->is_out_of_space &&
-         !space_.is_cluster_full() && working_count >= map_.replica_count;
+  if (kind_ != SetKind::kShard || !observation_.nodes[node.value].status->is_out_of_space)
+    return false;
+  // Such a voter acknowledges nothing, and its old rows occupy the space that its snapshot needs.
+  if (std::ranges::count(set.outdated_members, node) > 0)
+    return 2 * working_count > map_.replica_count;
+  return !space_.is_cluster_full() && working_count >= map_.replica_count;
 }
 
 }  // namespace reelfs::controller

@@ -71,11 +71,15 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
                          node, cluster, get_map().cluster_id);
   }
   NodeRecord& record = nodes_[node.value];
+  const bool has_fullness_changed = record.status && (get_writable_bytes(*record.status) == 0) !=
+                                                         (get_writable_bytes(status) == 0);
   record.status = std::move(status);
   record.report_time = get_loop().get_time();
   silence_detector_.record_report(node, record.report_time);
   const bool has_disk_changed =
-      disks_.record_report(node, record.status->disk_report, record.report_time);
+      disks_.record_report(node, record.status->disk_report, record.report_time) ||
+      has_fullness_changed;
+  if (has_fullness_changed && usage_) summarize_usage();
   if (has_disk_changed) held_reports_.notify_all();
   if (version >= get_map().version && record.silent_nodes_version == silent_nodes_version_ &&
       !has_disk_changed && nodes_.size() <= kMaximumHeldReportCount &&

@@ -141,6 +141,9 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
     set.is_movable = true;
     set.sender = leader->group.self.node;
     set.has_pending_member = has_pending_voter(*shard, observation);
+    for (const raft::FollowerStatus& follower : leader->group.followers) {
+      if (follower.needs_snapshot) set.outdated_members.push_back(follower.member.node);
+    }
   }
   Balancer balancer(map, observation, std::move(sets), choose_voter_count(map), SetKind::kShard,
                     options.maximum_moves_per_node);

@@ -9,6 +9,7 @@
 #include "metadata/directory_router.h"
 #include "metadata/inode_allocator.h"
 #include "metadata/shard_leader.h"
+#include "metadata/space_admission.h"
 #include "metadata/transaction/ancestor_validator.h"
 #include "storage/replica_set.h"
 
@@ -45,6 +46,9 @@ class MetadataService {
   [[nodiscard]] AncestorValidator& get_ancestor_validator() { return ancestor_validator_; }
   [[nodiscard]] InodeRanges& get_remote_inode_ranges() { return remote_inode_ranges_; }
 
+  // Whether this node's disk refuses file data.
+  std::function<bool()> is_own_disk_full = [] { return false; };
+
  private:
   struct LedShard {
     std::shared_ptr<ShardLeader> leader;
@@ -60,6 +64,8 @@ class MetadataService {
       CO_ASSIGN_OR_RETURN(leader, co_await wait_for_leader(request.shard));
     }
     leader->count_request();
+    if (kNeedsSpace<Request> && is_space_shortage_unconfirmed(*leader))
+      co_await confirm_space_shortage(*leader);
     co_return co_await handler(*leader, std::move(request.request));
   }
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kSeedTimeout = 1s;
 constexpr Duration kStartupRetryDelay = 100ms;
+constexpr Duration kMaximumStartupRetryDelay = 2s;
 constexpr Duration kStartupWarningInterval = 10s;
 
 Task<Result<ClusterMap>> fetch_map_from_seed(rpc::Endpoint& endpoint, const std::string& address,
@@ -97,11 +98,11 @@ class AssembledNode final : public Node {
       manifest = {.node = context_.options.node};
       CO_ASSIGN_OR_RETURN(manifest->map,
                           co_await fetch_map_from_seeds(process.get_network(), context_.options));
-      CO_RETURN_IF_ERROR(store_manifest(process.get_data_disk(), *manifest));
+      CO_RETURN_IF_ERROR(co_await retry_while_disk_is_full(
+          [&] { return store_manifest(process.get_data_disk(), *manifest); }));
       context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
     }
-    CO_ASSIGN_OR_RETURN(auto store, co_await open_store_when_space_is_available());
-    CO_RETURN_IF_ERROR(open_stores(*manifest, std::move(store)));
+    CO_RETURN_IF_ERROR(co_await retry_while_disk_is_full([&] { return open_stores(*manifest); }));
     tasks_.spawn_task(run_disk_monitor(context_.get_disk_monitor()));
     tasks_.spawn_task(probe_faulty_disk_forever(process.get_data_disk(),
                                                 process.create_worker_pool("disk-probe", 1)));
@@ -127,39 +128,47 @@ class AssembledNode final : public Node {
     co_return Status();
   }
 
-  Task<Result<std::unique_ptr<storage::KeyValueStore>>> open_store_when_space_is_available() {
+  // An exit would soon exhaust the restarts that systemd allows, and then need an operator.
+  Task<Status> retry_while_disk_is_full(std::function<Status()> step) {
     TimePoint warning_time = get_loop().get_time();
-    while (true) {
-      auto store =
+    for (Duration delay = kStartupRetryDelay;;
+         delay = std::min(2 * delay, kMaximumStartupRetryDelay)) {
+      const Status status =
           raft::release_space_for_startup(context_.process.get_data_disk(), context_.options.log)
-              .and_then(
-                  [this] { return context_.options.open_store(context_.get_disk_monitor()); });
-      if (!has_error(store, ErrorCode::kNoSpace)) co_return store;
+              .and_then(step);
+      if (!has_error(status, ErrorCode::kNoSpace)) co_return status;
       if (get_loop().get_time() >= warning_time) {
         warning_time = get_loop().get_time() + kStartupWarningInterval;
         spdlog::warn("the node starts when its data directory has free space: {}",
-                     describe_error(store.error()));
+                     describe_error(status.error()));
       }
-      co_await sleep_for(kStartupRetryDelay);
+      co_await sleep_for(delay);
     }
   }
 
-  Status open_stores(Manifest& manifest, std::unique_ptr<storage::KeyValueStore> store) {
+  // After a failure, another call opens the remaining stores.
+  Status open_stores(Manifest& manifest) {
     const NodeOptions& options = context_.options;
     storage::StorageOptions storage_options{.lane_count = manifest.map.metadata_lane_count,
                                             .cache_bytes = options.cache_bytes,
                                             .write_back_delay = options.write_back_delay,
                                             .log = options.log};
     storage_options.log.initial_disk_id = manifest.initial_disk;
-    ASSIGN_OR_RETURN(context_.storage, storage::NodeStorage::open_storage(
-                                           context_.process, std::move(store), storage_options));
-    ASSIGN_OR_RETURN(context_.chunk_store,
-                     chunk::ChunkStore::open_store(
-                         context_.process, context_.storage->get_store(), options.chunks.store,
-                         [&storage = *context_.storage] { return storage.get_log_entry_count(); }));
+    if (!context_.storage) {
+      ASSIGN_OR_RETURN(auto store, options.open_store(context_.get_disk_monitor()));
+      ASSIGN_OR_RETURN(context_.storage, storage::NodeStorage::open_storage(
+                                             context_.process, std::move(store), storage_options));
+    }
+    if (!context_.chunk_store) {
+      ASSIGN_OR_RETURN(
+          context_.chunk_store,
+          chunk::ChunkStore::open_store(
+              context_.process, context_.storage->get_store(), options.chunks.store,
+              [&storage = *context_.storage] { return storage.get_log_entry_count(); }));
+    }
     if (manifest.initial_disk == DiskId()) return {};
-    manifest.initial_disk = DiskId();
-    return store_manifest(context_.process.get_data_disk(), manifest);
+    return store_manifest(context_.process.get_data_disk(),
+                          {.node = manifest.node, .map = manifest.map});
   }
 
   Task<> start_lanes(const ClusterMap& map) {

@@ -20,6 +20,12 @@ class LaneContext {
   [[nodiscard]] KeyValueStore& get_store() const { return *storage_.store_; }
   [[nodiscard]] WorkerPool& get_reader_pool() const { return storage_.reader_pool_; }
   [[nodiscard]] bool is_low_on_space() const { return storage_.is_low_on_space(); }
+  [[nodiscard]] bool is_out_of_space() const { return storage_.is_out_of_space(); }
+  // The node's one permit to receive a snapshot while it is low on space.
+  bool try_acquire_low_space_permit() {
+    return !storage_.is_low_space_permit_taken_.exchange(true);
+  }
+  void release_low_space_permit() { storage_.is_low_space_permit_taken_ = false; }
   [[nodiscard]] Duration get_write_back_delay() const { return storage_.options_.write_back_delay; }
 
   // Runs `operation` once, after the lane's earlier writes, even if the task is cancelled.

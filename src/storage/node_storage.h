@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -53,6 +54,7 @@ class NodeStorage {
   // Calls log_ until it is destroyed.
   std::unique_ptr<KeyValueStore> store_;
   ShardStates recovered_states_;
+  std::atomic<bool> is_low_space_permit_taken_ = false;
   WorkerPool& reader_pool_;
   WorkerPool& flush_pool_;
   // One thread for each lane, which orders the lane's writes.

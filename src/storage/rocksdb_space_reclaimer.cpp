@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kReclamationInterval = 1s;
 constexpr Duration kFailedCompactionPause = 5s;
+constexpr uint64_t kResumptionMarginBytes = uint64_t{1} << 20;
 // The search for garbage pauses for this multiple of its duration.
 constexpr int kSearchPauseFactor = 4;
 // Space is scarce below this much. That is well before the chunk store or the log refuses data.
@@ -99,11 +100,19 @@ double select_blob_file_fraction(const StoreStatistics& statistics, uint64_t byt
 
 }  // namespace
 
-rocksdb::Status resume_database(rocksdb::DB& database) {
-  // Concurrent calls of Resume can both start a recovery.
-  static std::mutex mutex;
-  const std::scoped_lock lock(mutex);
-  return database.Resume();
+// Each failed Resume allocates another memtable, so it is repeated only with more space.
+rocksdb::Status FullDiskListener::resume_database(rocksdb::DB& database) {
+  const std::scoped_lock lock(resumption_mutex_);
+  std::error_code error;
+  const uint64_t available_bytes = std::filesystem::space(database.GetName(), error).available;
+  uint64_t memtable_bytes = 0;
+  database.GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+  if (available_bytes < std::min(insufficient_bytes_, memtable_bytes) + kResumptionMarginBytes) {
+    return rocksdb::Status::NoSpace();
+  }
+  const rocksdb::Status status = database.Resume();
+  insufficient_bytes_ = status.ok() ? 0 : available_bytes;
+  return status;
 }
 
 // A failed compaction has changed nothing, and RocksDB repeats it after a second. Recording the
@@ -147,7 +156,7 @@ void RocksDbSpaceReclaimer::run_until_stopped(const std::stop_token& stop_token)
 Duration RocksDbSpaceReclaimer::run_step() {
   if (listener_->take_failure() || needs_resumption_) {
     if (const std::scoped_lock lock(handler_mutex_); full_disk_handler_) full_disk_handler_();
-    needs_resumption_ = resume_database(database_).IsNoSpace();
+    needs_resumption_ = listener_->resume_database(database_).IsNoSpace();
     if (needs_resumption_) return kReclamationInterval;
   }
   std::error_code error;

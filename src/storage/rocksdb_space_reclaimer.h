@@ -13,14 +13,13 @@
 
 namespace reelfs::storage {
 
-// Ends the read-only mode that a full disk causes, if space is available again.
-rocksdb::Status resume_database(rocksdb::DB& database);
-
 // Keeps a database usable after a background write has found the disk full.
 class FullDiskListener final : public rocksdb::EventListener {
  public:
   // Returns whether a background write has found the disk full since the previous call.
   bool take_failure() { return has_failed_.exchange(false); }
+  // Ends the read-only mode that a full disk causes, if space is available again.
+  rocksdb::Status resume_database(rocksdb::DB& database);
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason reason, rocksdb::Status error,
@@ -28,6 +27,10 @@ class FullDiskListener final : public rocksdb::EventListener {
 
  private:
   std::atomic<bool> has_failed_ = false;
+  // Concurrent calls of Resume could both start a recovery.
+  std::mutex resumption_mutex_;
+  // The available space with which the last resumption failed.
+  uint64_t insufficient_bytes_ = 0;
 };
 
 // Returns the space of erased rows to the file system, on a thread of its own.

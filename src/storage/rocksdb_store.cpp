@@ -11,6 +11,7 @@
 #include <rocksdb/write_batch.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/check.h"
 #include "storage/monitored_environment.h"
@@ -35,6 +36,7 @@ constexpr uint64_t kMinimumBlobSize = 4096;
 // These two bound the space that a compaction needs before it frees any.
 constexpr uint64_t kBlobFileBytes = uint64_t{32} << 20;
 constexpr uint64_t kMaximumTablesPerCompaction = 8;
+constexpr uint64_t kFileSizeDiskDivisor = 128;
 // A cache-only scan that meets more tombstones than this is repeated on a worker.
 constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
 // A table file has at most this much in the disk's queue, where it delays the Raft log's fdatasync.
@@ -62,9 +64,9 @@ Error convert_rocksdb_status(const rocksdb::Status& status) {
 
 // A full disk puts the database in read-only mode, which Resume ends if space is available again.
 template <typename Write>
-Status write_with_resumption(rocksdb::DB& database, Write write) {
+Status write_with_resumption(rocksdb::DB& database, FullDiskListener& listener, Write write) {
   rocksdb::Status status = write();
-  if (status.IsNoSpace() && resume_database(database).ok()) status = write();
+  if (status.IsNoSpace() && listener.resume_database(database).ok()) status = write();
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
   return {};
 }
@@ -132,6 +134,18 @@ rocksdb::Options make_database_options(const CacheSizes& sizes, size_t table_byt
   return options;
 }
 
+// A small disk has a small reserve, which must hold a flush and the copy of a blob file.
+void limit_file_sizes_to_disk(rocksdb::Options& options, const std::string& directory) {
+  // After an error, the capacity is the maximum value, and opening the database fails.
+  std::error_code error;
+  std::filesystem::create_directory(directory, error);
+  const uint64_t disk_bytes = std::filesystem::space(directory, error).capacity;
+  const uint64_t byte_limit =
+      std::max<uint64_t>(disk_bytes / kFileSizeDiskDivisor, kMinimumMemtableBytes);
+  options.write_buffer_size = std::min<uint64_t>(options.write_buffer_size, byte_limit);
+  options.blob_file_size = std::min(options.blob_file_size, byte_limit);
+}
+
 rocksdb::ReadOptions make_read_options(ReadMode mode) {
   rocksdb::ReadOptions options;
   if (mode == ReadMode::kCacheOnly) {
@@ -157,7 +171,8 @@ Result<ScanPage> scan_database(rocksdb::DB& database, rocksdb::ReadOptions optio
 
 class RocksDbBatch final : public KeyValueBatch {
  public:
-  explicit RocksDbBatch(rocksdb::DB& database) : database_(database) {}
+  RocksDbBatch(rocksdb::DB& database, FullDiskListener& listener)
+      : database_(database), listener_(listener) {}
 
   void put_value(std::string_view key, std::string_view value) override {
     check_status(batch_.Put(key, value));
@@ -173,7 +188,8 @@ class RocksDbBatch final : public KeyValueBatch {
     // RocksDB would use that position also in its separate list of range deletions, and corrupt
     // both.
     options.memtable_insert_hint_per_batch = !batch_.HasDeleteRange();
-    return write_with_resumption(database_, [&] { return database_.Write(options, &batch_); });
+    return write_with_resumption(database_, listener_,
+                                 [&] { return database_.Write(options, &batch_); });
   }
 
  private:
@@ -182,6 +198,7 @@ class RocksDbBatch final : public KeyValueBatch {
   }
 
   rocksdb::DB& database_;
+  FullDiskListener& listener_;
   rocksdb::WriteBatch batch_;
 };
 
@@ -222,7 +239,8 @@ class RocksDbStore final : public KeyValueStore {
                std::shared_ptr<FullDiskListener> listener)
       : database_(std::move(database)),
         block_cache_(std::move(block_cache)),
-        space_reclaimer_(*database_, std::move(listener)) {}
+        listener_(std::move(listener)),
+        space_reclaimer_(*database_, listener_) {}
 
   Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override {
     rocksdb::PinnableSlice value;
@@ -242,13 +260,13 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<KeyValueBatch> create_batch() override {
-    return std::make_unique<RocksDbBatch>(*database_);
+    return std::make_unique<RocksDbBatch>(*database_, *listener_);
   }
 
   Status flush_to_disk() override {
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
-    return write_with_resumption(*database_, [&] { return database_->Flush(options); });
+    return write_with_resumption(*database_, *listener_, [&] { return database_->Flush(options); });
   }
 
   uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override {
@@ -276,6 +294,7 @@ class RocksDbStore final : public KeyValueStore {
  private:
   std::shared_ptr<rocksdb::DB> database_;
   RocksDbBlockCache block_cache_;
+  std::shared_ptr<FullDiskListener> listener_;
   RocksDbSpaceReclaimer space_reclaimer_;
 };
 
@@ -288,6 +307,7 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   const rocksdb::BlockBasedTableOptions table = make_table_options(sizes, table_bytes);
   rocksdb::DB* database = nullptr;
   rocksdb::Options options = make_database_options(sizes, table_bytes, table);
+  limit_file_sizes_to_disk(options, directory);
   const auto listener = std::make_shared<FullDiskListener>();
   options.listeners.push_back(listener);
   const std::shared_ptr environment =

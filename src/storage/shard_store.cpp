@@ -11,18 +11,28 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
   explicit SnapshotReceiver(ShardStore& owner) : owner_(owner) {}
   SnapshotReceiver(const SnapshotReceiver&) = delete;
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
-  ~SnapshotReceiver() override { owner_.has_abandoned_rows_ = true; }
+  ~SnapshotReceiver() override {
+    owner_.has_abandoned_rows_ = true;
+    if (has_low_space_permit_) owner_.lane_.release_low_space_permit();
+  }
 
   Task<Status> write_chunk(Bytes chunk) override {
+    if (!co_await wait_for_space()) {
+      if (has_written_rows_ && co_await owner_.erase_unused_slot())
+        co_await owner_.lane_.flush_store();
+      co_return make_error(ErrorCode::kNoSpace, "the disk has no space for the snapshot");
+    }
+    has_written_rows_ = true;
     const std::string prefix = get_slot_prefix(owner_.shard_, get_other_slot(owner_.state_.slot));
-    return owner_.lane_.try_write([prefix, chunk = std::move(chunk)](KeyValueStore& store) {
-      const auto batch = store.create_batch();
-      const bool is_valid = visit_row_writes(chunk.get_view(), [&](const RowWrite& row) {
-        batch->put_value(prefix + std::string(row.key), row.value);
-      });
-      if (is_valid) return batch->commit_writes();
-      return Status(make_error(ErrorCode::kCorruptData, "malformed snapshot chunk"));
-    });
+    co_return co_await owner_.lane_.try_write(
+        [prefix, chunk = std::move(chunk)](KeyValueStore& store) {
+          const auto batch = store.create_batch();
+          const bool is_valid = visit_row_writes(chunk.get_view(), [&](const RowWrite& row) {
+            batch->put_value(prefix + std::string(row.key), row.value);
+          });
+          if (is_valid) return batch->commit_writes();
+          return Status(make_error(ErrorCode::kCorruptData, "malformed snapshot chunk"));
+        });
   }
 
   Task<Status> commit_snapshot(raft::SnapshotMetadata metadata) override {
@@ -31,7 +41,28 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
   }
 
  private:
+  static constexpr Duration kSpaceTimeout = 30s;
+  static constexpr Duration kSpacePollInterval = 100ms;
+
+  // A snapshot frees the replica's old rows only when it is complete. With little space, only one
+  // snapshot therefore continues, and it leaves the space that compactions need.
+  Task<bool> wait_for_space() {
+    LaneContext& lane = owner_.lane_;
+    const TimePoint deadline = get_loop().get_time() + kSpaceTimeout;
+    while (lane.is_low_on_space()) {
+      has_low_space_permit_ = has_low_space_permit_ || lane.try_acquire_low_space_permit();
+      if (has_low_space_permit_ && !lane.is_out_of_space()) break;
+      record_coverage("storage.snapshot_lacks_space");
+      if ((has_written_rows_ && !has_low_space_permit_) || get_loop().get_time() >= deadline)
+        co_return false;
+      co_await sleep_for(kSpacePollInterval);
+    }
+    co_return true;
+  }
+
   ShardStore& owner_;
+  bool has_written_rows_ = false;
+  bool has_low_space_permit_ = false;
 };
 
 ShardStore::ShardStore(LaneContext& lane, ShardId shard, ShardState state)

@@ -61,16 +61,20 @@ TEST_F(FullDiskTest, RemovingSmallFilesFreesAFullCluster) {
   )sh"));
   ASSERT_TRUE(kill_nodes({0, 1, 2}));
   ASSERT_TRUE(run_script("reelfs cluster start --directory cluster"));
+  // This node stays full, and falls so far behind that it needs snapshots.
+  ASSERT_TRUE(kill_nodes({2}));
   ASSERT_TRUE(run_script(R"sh(
     find mount/files -type f ! -name '*0' ! -name '1-?-000??' | xargs -P 8 -n 200 rm
   )sh"));
   ASSERT_TRUE(
-      wait_for_script("df -m mount cluster/node-*/data; test $(stat -f -c %a mount) -gt 10000"));
+      wait_for_script("df -m mount cluster/node-*/data; test $(stat -f -c %a mount) -gt 22000"));
   EXPECT_TRUE(run_script(R"sh(
     head -c 20M /dev/zero >mount/large
-    head -c 5M /dev/urandom | split --bytes 50000 - mount/files/new-
+    head -c 50M /dev/urandom | split --bytes 50000 - mount/files/new-
     md5sum --quiet --check kept.md5
   )sh"));
+  ASSERT_TRUE(start_node(2));
+  EXPECT_TRUE(wait_until_healthy());
   EXPECT_TRUE(run_fsck());
 }
 

@@ -25,7 +25,6 @@ constexpr Duration kSlowBurstPeriod = 3s;
 constexpr size_t kWorkloadClientCount = 3;
 // Long enough for the sessions of a dead client to expire.
 constexpr Duration kProgressTimeout = 5min;
-constexpr Duration kSpaceReportDelay = 3s;
 // With a seed that is a multiple of this, the clients are limited to an export.
 constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
@@ -209,8 +208,6 @@ class Scenario {
   Status survive_double_failure(FaultInjector& injector) {
     RETURN_IF_ERROR(injector.wait_until_healthy());
     if (injector.get_context().voter_count < 5) return {};
-    // Nodes refuse writes until the reports of the freed space have reached them.
-    if (injector.get_context().has_filled_disks) simulator_.run_for(kSpaceReportDelay);
     const Duration timeout = injector.inject_double_failure();
     const Duration deadline = simulator_.get_time() + timeout;
     const RunningTask task =

@@ -77,6 +77,9 @@ std::vector<BatchWriter::Request> BatchWriter::take_batch() {
 std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Request> requests) {
   const Result<uint64_t> usage = space_.refresh_usage();
   uint64_t free_bytes = usage.value_or(0);
+  // The free bytes then include what the log has released from its own reserve.
+  const bool is_metadata_low_on_space =
+      process_.get_data_disk().get_monitor().get_condition() == DiskCondition::kFull;
   std::vector<Request> admitted_requests;
   admitted_requests.reserve(requests.size());
   for (Request& request : requests) {
@@ -84,7 +87,8 @@ std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Reques
                                                          : space_.get_reserve_bytes();
     if (!usage) {
       complete_request(std::move(request), make_error(usage.error()));
-    } else if (free_bytes < reserve + request.data.size()) {
+    } else if (free_bytes < reserve + request.data.size() ||
+               (is_metadata_low_on_space && !request.relocated_checksums)) {
       record_coverage("chunk.store_full");
       complete_request(std::move(request),
                        make_error(ErrorCode::kNoSpace, "{} bytes are free and {} are reserved",

@@ -28,8 +28,10 @@ Status SpaceReserve::update_reserve() {
   if (!was_measured) {
     ASSIGN_OR_RETURN(file_,
                      disk_.open_file(kLogDirectory + "/reserve", OpenMode::kCreateIfMissing));
-    ASSIGN_OR_RETURN(size_, file_->get_size());
   }
+  // A failed allocation can keep a part of its space, and release_space_for_startup truncates the
+  // file.
+  ASSIGN_OR_RETURN(size_, file_->get_size());
   ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
   full_size_ = compute_reserve_size(options_, usage);
   const uint64_t missing_bytes = full_size_ - std::min(size_, full_size_);
@@ -42,10 +44,8 @@ Status SpaceReserve::update_reserve() {
   set_low_on_space(usage.available_bytes < required_bytes);
   is_out_of_space_ = usage.available_bytes < threshold / kOutOfSpaceDivisor + missing_bytes;
   if (is_low_ || missing_bytes == 0) return {};
-  const Status status = file_->allocate_space(full_size_);
-  // A failed allocation can keep what it got.
-  ASSIGN_OR_RETURN(size_, file_->get_size());
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(file_->allocate_space(full_size_));
+  size_ = full_size_;
   RETURN_IF_ERROR(file_->sync_data());
   return disk_.sync_directory(kLogDirectory);
 }

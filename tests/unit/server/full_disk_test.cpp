@@ -94,6 +94,15 @@ TEST_F(FullDiskTest, FullRackIsNamedAndOneNewNodeInItEndsTheErrors) {
   expect_intact_files();
 }
 
+TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
+  start_cluster(make_options(3));
+  leave_little_space({2});
+  simulator_.run_for(5s);
+  EXPECT_TRUE(has_error(run_client(publish_file("/refused", 1)), ErrorCode::kNoSpace));
+  get_disk(2).set_capacity(kLargeCapacity);
+  EXPECT_TRUE(is_ok(run_client(publish_file("/accepted", kChunkedFileSize))));
+}
+
 TEST_F(FullDiskTest, AllocationBeyondTheAvailableSpaceFails) {
   start_cluster(make_options(3));
   get_disk(1).set_capacity(kLargeCapacity);
