@@ -30,6 +30,12 @@ class FullDiskTest : public ClusterTest {
   SimulatedDisk& get_disk(uint32_t node) {
     return cluster_->get_host(NodeId(node)).get_data_disk();
   }
+  Task<Status> allocate_file(std::string name, AllocateRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto file, co_await session_->create_file({}, {kRootInode, name}));
+    const Status status = co_await file->allocate_range(request);
+    CO_RETURN_IF_ERROR(co_await file->close_file());
+    co_return status;
+  }
   uint64_t get_available_bytes() {
     return run_client(session_->call(GetUsageRequest()))->available_bytes;
   }
@@ -110,12 +116,6 @@ TEST_F(FullDiskTest, AllocationBeyondTheAvailableSpaceFails) {
   const uint64_t available_bytes = get_available_bytes();
   EXPECT_THAT(available_bytes,
               testing::AllOf(testing::Gt(kLargeCapacity / 2), testing::Lt(kLargeCapacity)));
-  const auto allocate_file = [&](std::string name, AllocateRequest request) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const auto file, co_await session_->create_file({}, {kRootInode, name}));
-    const Status status = co_await file->allocate_range(request);
-    CO_RETURN_IF_ERROR(co_await file->close_file());
-    co_return status;
-  };
   const uint64_t excessive_length = 2 * available_bytes;
   EXPECT_TRUE(is_ok(run_client(allocate_file("fits", {.length = available_bytes / 2}))));
   EXPECT_TRUE(has_error(run_client(allocate_file("large", {.length = excessive_length})),
