@@ -59,7 +59,7 @@ Task<Status> LaneContext::run_operation(WorkerPool& pool, StoreOperation operati
 // The store refuses further writes until a restart. A restart does not repair corruption, so the
 // node then keeps running, and its log still counts toward quorums.
 void LaneContext::handle_write_failure(const Error& cause) {
-  const Error error = report_store_failure(cause);
+  const Error& error = write_failure_.emplace(report_store_failure(cause));
   if (cause.code != ErrorCode::kCorruptData) storage_.process_.exit_with_error(error.message);
 }
 
@@ -67,12 +67,15 @@ Task<> LaneContext::repeat_until_success(WorkerPool& pool, StoreOperation operat
   while (true) {
     const Status status = co_await run_operation(pool, operation);
     if (status) co_return;
-    if (!has_error(status, ErrorCode::kNoSpace)) handle_write_failure(status.error());
     record_coverage("storage.write_retried");
-    co_await run_blocking(pool, [log = storage_.log_.get()] {
-      log->release_reserved_space();
-      return true;
-    });
+    if (has_error(status, ErrorCode::kNoSpace)) {
+      co_await run_blocking(pool, [log = storage_.log_.get()] {
+        log->release_reserved_space();
+        return true;
+      });
+    } else {
+      handle_write_failure(status.error());
+    }
     co_await sleep_for(kFullDiskRetryDelay);
   }
 }

@@ -36,6 +36,8 @@ class LaneContext {
   Task<> flush_store();
   // Marks the disk as failing, so that other replicas lead. Returns a transient error.
   Error report_store_failure(const Error& cause);
+  // Set once the store has refused a write for another cause than a full disk.
+  [[nodiscard]] const std::optional<Error>& get_write_failure() const { return write_failure_; }
 
   // The size of one leadership's row cache.
   [[nodiscard]] size_t get_row_cache_limit() const { return row_cache_bytes_ / leadership_count; }
@@ -57,6 +59,7 @@ class LaneContext {
   Task<> run_flushes();
 
   NodeStorage& storage_;
+  std::optional<Error> write_failure_;
   WorkerPool& writer_pool_;
   size_t row_cache_bytes_ = 0;
   size_t write_back_bytes_ = 0;

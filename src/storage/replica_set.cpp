@@ -47,6 +47,8 @@ Task<Result<RowDigest>> ReplicaSet::get_digest(ShardId shard, LogIndex index, Du
     const std::optional<Replica::PendingDigest> digest = replica->find_digest(index);
     if (digest && digest->is_ready()) co_return co_await digest->get_value();
     if (!digest && replica->get_store().get_state().applied_index >= index) break;
+    // The digest follows a write-back, which cannot succeed.
+    if (const auto& failure = lane_.get_write_failure()) co_return make_error(*failure);
     if (get_loop().get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "the digest of shard {} at index {} is not ready",
                            shard, index);

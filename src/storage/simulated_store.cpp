@@ -137,6 +137,11 @@ class SimulatedStore final : public KeyValueStore {
       writes_.push_back({std::string(begin), std::string(end), std::nullopt});
     }
     Status commit_writes() override {
+      // RocksDB refuses all writes after a compaction has read a corrupt file.
+      if (Status status = check_simulated_checksums(*store_.file_);
+          !status && should_force_path("storage.compaction_finds_corruption")) {
+        return status;
+      }
       if (should_force_path("storage.automatic_flush")) RETURN_IF_ERROR(store_.flush_to_disk());
       store_.apply_writes(writes_);
       store_.unflushed_writes_.insert(store_.unflushed_writes_.end(), writes_.begin(),

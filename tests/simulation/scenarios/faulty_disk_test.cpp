@@ -73,6 +73,12 @@ class FaultyDiskTest : public ClusterTest, public testing::WithParamInterface<ui
         co_return std::pair(source, destination);
     }
   }
+  void replace_faulty_disk() {
+    get_faulty_host().cut_power();
+    get_faulty_host().get_data_disk().set_read_error(std::nullopt);
+    get_faulty_host().get_data_disk().wipe_content();
+    cluster_->start_node(kFaultyNode);
+  }
   void expect_recovery() {
     EXPECT_TRUE(wait_for_status(
         [](const admin::ClusterStatus& status) {
@@ -134,10 +140,20 @@ TEST_P(FaultyDiskTest, CorruptMetadataDoesNotStopTheRebuildOfAnotherNode) {
   simulator_.run_for(30s);
   ASSERT_NE(get_faulty_host().get_process(), nullptr);
   expect_avoided_and_reported("failing: the metadata store failed");
-  get_faulty_host().cut_power();
-  get_faulty_host().get_data_disk().set_read_error(std::nullopt);
-  get_faulty_host().get_data_disk().wipe_content();
-  cluster_->start_node(kFaultyNode);
+  replace_faulty_disk();
+  expect_recovery();
+}
+
+TEST_P(FaultyDiskTest, CorruptStoreThatRefusesWritesIsNotAFullDisk) {
+  simulator_.get_hooks().set_path_probability("storage.compaction_finds_corruption", 1);
+  get_faulty_host().get_data_disk().set_read_error(ErrorCode::kCorruptData, "rows");
+  simulator_.run_for(20s);
+  ASSERT_GT(get_coverage("storage.write_retried"), 0);
+  ASSERT_EQ(get_coverage("raft.log.reserve_released"), 0);
+  expect_avoided_and_reported("failing: the metadata store failed");
+  EXPECT_THAT(admin::format_fsck_text(cluster_->run_fsck()),
+              testing::HasSubstr("on node 0: the metadata store failed"));
+  replace_faulty_disk();
   expect_recovery();
 }
 
