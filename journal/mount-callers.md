@@ -44,3 +44,13 @@ a revalidation and a lookup look the same, and the first needs two failures wher
 the inode was found under a vanished name in the last second. Limited to files, that left 56 to 59 extra successes in a test with 200 directories.
 
 With `unshare --pid` and the old `/proc`, a thread id names an unrelated process there. The daemon then treats every caller as not visible.
+
+## `execve` before Linux 5.7
+
+A directory's getattr reads the caller's `/proc/ID/syscall`. Before Linux 5.7 that takes `cred_guard_mutex`, which `execve` holds during its
+path walk, so starting a program from the mount would deadlock the event loop. This is from reading; no such kernel was run, and whether
+Enterprise Linux 8 has the backport is unknown. Version 9 has the newer lock.
+
+Not inspecting callers on those kernels would give up the handling of equal renames and moved directories. A worker pool with a timeout would
+fill with blocked readers, and would take a preempted reader for a blocked one. So there each read has its own thread, and the caller counts
+as not inspectable once that thread was asleep in ten consecutive polls. `setarch --uname-2.6 reelfs mount` selects this path on any kernel.

@@ -2,12 +2,17 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <functional>
+#include <future>
 #include <optional>
+#include <thread>
 
 #include "runtime/wait_list.h"
 
@@ -19,10 +24,17 @@ constexpr int kMaximumInspectionCount = 1000;
 constexpr Duration kInspectionInterval = 1ms;
 constexpr Duration kProgressCpuTime = 1ms;
 constexpr Duration kProgressPollInterval = 200us;
+constexpr Duration kReaderPollInterval = 200us;
+// A page fault can block a reader for a few polls.
+constexpr int kBlockedReaderPollCount = 10;
+
+std::string format_thread_path(pid_t thread_id, std::string_view name) {
+  return fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+}
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
   if (!is_thread_visible(thread_id)) return {};
-  return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
+  return std::ifstream(format_thread_path(thread_id, name));
 }
 
 // Returns an empty string if the thread cannot be inspected. The file `stat` is no alternative:
@@ -75,6 +87,12 @@ bool is_proc_of_own_namespace() {
   return status.is_open();
 }
 
+// Before Linux 5.7, the file `syscall` needs a mutex that execve holds during its path walk.
+bool does_execve_block_inspection() {
+  utsname system = {};
+  return uname(&system) != 0 || strverscmp(system.release, "5.7") < 0;
+}
+
 }  // namespace
 
 bool is_thread_visible(pid_t thread_id) {
@@ -82,10 +100,37 @@ bool is_thread_visible(pid_t thread_id) {
   return thread_id > 0 && kIsProcUsable;
 }
 
+Task<std::string> read_line_unless_blocked(std::string path) {
+  const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
+  std::packaged_task read_line([path = std::move(path), reader_id] {
+    std::ifstream file(path);
+    *reader_id = gettid();
+    std::string line;
+    std::getline(file, line);
+    return line;
+  });
+  std::future<std::string> line = read_line.get_future();
+  // Blocked readers would exhaust a pool.
+  std::thread(std::move(read_line)).detach();
+  for (int blocked_poll_count = 0; blocked_poll_count < kBlockedReaderPollCount;) {
+    if (line.wait_for(kReaderPollInterval) == std::future_status::ready) co_return line.get();
+    const std::string state = read_status_field(*reader_id, "State:\t");
+    const bool is_blocked = state.starts_with('D') || state.starts_with('S');
+    blocked_poll_count = is_blocked ? blocked_poll_count + 1 : 0;
+    co_await sleep_for(kReaderPollInterval);
+  }
+  co_return std::string();
+}
+
 Task<std::string> read_system_call(pid_t thread_id) {
+  static const bool kMayBlock = does_execve_block_inspection();
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
     std::string description;
-    std::getline(open_thread_file(thread_id, "syscall"), description);
+    if (kMayBlock && is_thread_visible(thread_id)) {
+      description = co_await read_line_unless_blocked(format_thread_path(thread_id, "syscall"));
+    } else {
+      std::getline(open_thread_file(thread_id, "syscall"), description);
+    }
     if (description != "running") co_return description;
     co_await sleep_for(kInspectionInterval);
   }

@@ -19,6 +19,9 @@ namespace reelfs::fuse {
 // /proc belongs to another namespace.
 [[nodiscard]] bool is_thread_visible(pid_t thread_id);
 
+// Reads the first line of `path` on a new thread. Returns an empty string if the read blocks.
+Task<std::string> read_line_unless_blocked(std::string path);
+
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
