@@ -156,7 +156,13 @@ Status FaultInjector::heal_faults() {
   context_.heal_partitions();
   for (SimulatedHost* host : context_.client_hosts) heal_host(*host);
   for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
-    heal_host(context_.cluster.get_host(node));
+    SimulatedHost& host = context_.cluster.get_host(node);
+    heal_host(host);
+    // Only corrupt metadata needs a restart. Any other failing disk must recover without one.
+    if (context_.nodes[node.value].had_corrupt_rows &&
+        host.get_data_disk().get_monitor().get_condition() == DiskCondition::kFailing) {
+      host.kill_process();
+    }
   }
   return restart_dead_nodes();
 }
@@ -171,9 +177,6 @@ void FaultInjector::heal_host(SimulatedHost& host) {
   host.get_data_disk().call_before_next_sync(nullptr);
   if (SimulatedProcess* process = host.get_process()) process->set_paused(false);
   host.get_data_disk().set_read_error(std::nullopt);
-  // Only a restart ends the condition that corrupt metadata causes.
-  if (host.get_data_disk().get_monitor().get_condition() == DiskCondition::kFailing)
-    host.kill_process();
 }
 
 Status FaultInjector::restart_dead_nodes() {

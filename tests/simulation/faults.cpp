@@ -199,6 +199,7 @@ void fail_reads(FaultContext& context) {
     disk.set_read_error(ErrorCode::kIoError, "chunks/");
   } else {
     disk.set_read_error(ErrorCode::kCorruptData, "rows");
+    context.nodes[node.value].had_corrupt_rows = true;
   }
   context.nodes[node.value].may_exit = true;
 }

@@ -27,6 +27,7 @@ struct NodeFaultState {
   bool may_exit = false;
   // The node may refuse its data directory, which the administrator then empties.
   bool may_be_corrupt = false;
+  bool had_corrupt_rows = false;
 };
 
 struct FaultContext {

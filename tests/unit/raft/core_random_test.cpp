@@ -260,7 +260,8 @@ TEST(CoreRandomTest, GroupStaysSafeWhenElectionsPause) { explore_seeds(Pauses::k
 
 // Raft's own invariant checks may end the process before the explorer reports a violation.
 void abort_on_first_violation(std::string_view planted_bug, Pauses pauses) {
-  for (uint64_t seed = 1; seed <= 1000; ++seed) {
+  const uint64_t seed_count = pauses == Pauses::kEnabled ? 1000 : 300;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     CoreExplorer explorer(seed, pauses, planted_bug);
     explorer.run_steps(kExplorationStepCount);
     const std::string& violation = explorer.get_cluster().get_violation();

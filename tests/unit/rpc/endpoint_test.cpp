@@ -105,6 +105,20 @@ CO_TEST_F(EndpointTest, ReturnsResponsesAndHandlerErrors) {
   EXPECT_EQ(failed.error().message, "handler error");
 }
 
+CO_TEST_F(EndpointTest, ClockFollowsNodesButNotClients) {
+  constexpr Duration kClockError = kClockTolerance / 2;
+  auto [process, endpoint] = start_client();
+  process.get_host().shift_wall_clock(kClockError);
+  CO_ASSERT_OK(co_await run_on_loop(process.get_main_loop(),
+                                    get_server_channel(endpoint).call(EchoRequest{}, 1s)));
+  EXPECT_LT(server_->endpoint.get_clock().get_time(), get_loop().get_wall_time() + kClockError / 2);
+
+  server_host_.shift_wall_clock(kClockError);
+  const WallTime server_time = server_->endpoint.get_clock().get_time();
+  CO_ASSERT_OK(co_await call_echo());
+  EXPECT_GT(endpoint_.get_clock().get_time(), server_time);
+}
+
 TEST_F(EndpointTest, RefusesClientConnectionsAboveTheLimitsUntilOneCloses) {
   start_server({.maximum_client_connection_count = 3, .maximum_connection_count_per_name = 2});
   std::vector<SimulatedHost*> hosts;
