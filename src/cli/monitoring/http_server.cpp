@@ -41,13 +41,14 @@ Task<Result<http::request<http::empty_body>>> receive_request_header(const FileD
 
 Task<Status> send_http_response(const FileDescriptor& socket, HttpResponse response) {
   const auto status_code = static_cast<unsigned>(response.status);
+  const size_t body_size = response.body.size();
   const std::string output = fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: close\r\n"
       "Allow: GET\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
       "Content-Security-Policy: default-src 'none'; connect-src 'self'; img-src data:; "
       "script-src 'unsafe-inline'; style-src 'unsafe-inline'\r\n\r\n{}",
       status_code, std::string_view(http::obsolete_reason(http::int_to_status(status_code))),
-      response.content_type, response.body.size(), std::exchange(response.body, {}));
+      response.content_type, body_size, std::exchange(response.body, {}));
   SocketWaiter waiter(socket, "HTTP response", kHttpTransferTimeout);
   for (std::string_view unsent = output; !unsent.empty();) {
     CO_RETURN_IF_ERROR(co_await waiter.wait_until_writable());
