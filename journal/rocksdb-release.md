@@ -31,7 +31,7 @@ From RocksDB's `HISTORY.md`, 9.11 to 11.13. Most fixes concern features that we 
 | Fix | Relevance |
 |---|---|
 | 11.10: ordinary flushes starve error recovery (15132) | **Applies.** See below. |
-| 10.9: a compaction with range deletions stores `kTypeMaxValid` in the manifest (14122) | A store that 9.10 has compacted may not open in 7.8.3. Upgrades are not affected. |
+| 10.9: a compaction with range deletions stores `kTypeMaxValid` in the manifest (14122) | A store that 9.10 has compacted may not open in 7.8.3: of five small stores with range deletions two did not, and five without them all did. The fix was reverted (14170), so it is not backported. A node that returns to 0.2.0 may need a rebuild; upgrades are not affected. |
 | 11.9: wrong blob path in `SstFileManager` (15021) | The bug is newer than 9.10. |
 | 11.12: cache-only `MultiGet` reads the disk | We use `Get`. Remember it before batching lookups. |
 | 11.11: `SeekToFirst` after `Seek` omits keys | Each of our iterators seeks once, without `async_io`. |
