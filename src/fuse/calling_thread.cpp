@@ -14,6 +14,7 @@
 #include <optional>
 #include <thread>
 
+#include "fuse/thread_file_reader.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::fuse {
@@ -21,7 +22,7 @@ namespace {
 
 // The caller may not have gone to sleep yet, if it was preempted after it queued the request.
 constexpr int kMaximumInspectionCount = 1000;
-constexpr Duration kInspectionInterval = 1ms;
+constexpr Duration kInspectionDelayIncrement = 2us;
 constexpr Duration kProgressCpuTime = 1ms;
 constexpr Duration kProgressPollInterval = 200us;
 constexpr Duration kReaderPollInterval = 200us;
@@ -123,18 +124,25 @@ Task<std::string> read_line_unless_blocked(std::string path) {
 }
 
 Task<std::string> read_system_call(pid_t thread_id) {
+  thread_local ThreadFileReader system_call_files("syscall");
   static const bool kMayBlock = does_execve_block_inspection();
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
     std::string description;
     if (kMayBlock && is_thread_visible(thread_id)) {
       description = co_await read_line_unless_blocked(format_thread_path(thread_id, "syscall"));
     } else {
-      std::getline(open_thread_file(thread_id, "syscall"), description);
+      const std::string_view text = system_call_files.read_file(thread_id);
+      description = text.substr(0, text.find('\n'));
     }
     if (description != "running") co_return description;
-    co_await sleep_for(kInspectionInterval);
+    co_await sleep_for(inspection_count * kInspectionDelayIncrement);
   }
   co_return std::string();
+}
+
+std::string read_kernel_stack(pid_t thread_id) {
+  thread_local ThreadFileReader stack_files("stack");
+  return std::string(stack_files.read_file(thread_id));
 }
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }

@@ -26,6 +26,10 @@ Task<std::string> read_line_unless_blocked(std::string path);
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
 
+// Returns the text of /proc/<thread_id>/stack, which only root may read. It needs the same lock as
+// read_system_call, which must have succeeded during the thread's current request.
+std::string read_kernel_stack(pid_t thread_id);
+
 // True if the thread belongs to the daemon.
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
 

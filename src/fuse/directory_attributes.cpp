@@ -1,8 +1,34 @@
 #include "fuse/directory_attributes.h"
 
+#include <bit>
+
+#include "fuse/kernel_stack.h"
 #include "fuse/system_call.h"
 
 namespace reelfs::fuse {
+namespace {
+
+constexpr uint64_t kMinimumCheckCountForLease = 4;
+constexpr Duration kMaximumCheckInterval = 2s;
+
+Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode) {
+  static_cast<void>(co_await session->get_attributes(inode));
+}
+
+// Requests the lease with exponential backoff, because a changing directory loses it.
+void record_permission_check(Request& request, KernelDirectory& directory, const SystemCall& call) {
+  const TimePoint now = get_loop().get_time();
+  // A directory that has split has a link count of 1.
+  if (call.may_change_entries() || directory.attributes.link_count < 2) return;
+  if (now - std::exchange(directory.permission_check_time, now) > kMaximumCheckInterval)
+    directory.permission_check_count = 0;
+  const uint64_t check_count = ++directory.permission_check_count;
+  if (check_count < kMinimumCheckCountForLease || !std::has_single_bit(check_count)) return;
+  request.get_state().requests.spawn_task(
+      lease_attributes(request.get_session(), directory.attributes.inode));
+}
+
+}  // namespace
 
 Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNodeId node) {
   Attributes attributes = request.get_state().nodes.get_directory(node).attributes;
@@ -17,10 +43,21 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   // The request keeps the node.
   Attributes& known_attributes = request.get_state().nodes.get_directory(node).attributes;
   const InodeId inode = known_attributes.inode;
+  const pid_t thread_id = request.get_thread_id();
+  LookupHistory& lookups = request.get_state().lookups;
+  const SystemCall call = co_await lookups.obtain_system_call(thread_id);
+  request.get_state().attribute_cache.validate_ancestors(request, node, call);
+  if (const auto permissions = lookups.take_rename_permissions(thread_id, call, inode)) {
+    set_permissions(known_attributes, *permissions);
+    co_return known_attributes;
+  }
   bool needs_only_permissions = false;
   if (!session.has_cached_attributes(inode)) {
-    const SystemCall call(co_await read_system_call(request.get_thread_id()));
-    needs_only_permissions = call.needs_only_permissions();
+    needs_only_permissions =
+        call.needs_only_permissions() ||
+        (call.is_known() && KernelStack(read_kernel_stack(thread_id)).is_permission_check());
+    if (needs_only_permissions)
+      record_permission_check(request, request.get_state().nodes.get_directory(node), call);
   }
   Task<Result<Attributes>> read = needs_only_permissions ? read_directory_permissions(request, node)
                                                          : session.get_attributes(inode);

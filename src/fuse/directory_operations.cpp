@@ -9,7 +9,7 @@ namespace {
 constexpr off_t kOffsetAfterSelf = 1;
 constexpr off_t kOffsetAfterParent = 2;
 
-// The reply to one readdir request. readdirplus is not used: the kernel caches no attributes, so it
+// The reply to one readdir request. readdirplus is not used: the kernel caches no names, so it
 // would repeat each lookup anyway.
 class ListingReply {
  public:
@@ -44,6 +44,11 @@ DirectoryEntry make_dot_entry(const char* name, InodeId inode, off_t next_offset
           .cookie = DirectoryCookie(next_offset)};
 }
 
+void release_directory(MountState& state, KernelNodeId node, HandleId id) {
+  state.directories.take_handle(id);
+  state.attribute_cache.remove_handle(node);
+}
+
 // No entries are fetched yet: programs open a directory, change it, and then list that descriptor.
 Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file_info file) {
   MountState& state = request.get_state();
@@ -56,7 +61,8 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const HandleId id =
       state.directories.add_handle({session, {*session, std::move(credentials), inode}});
   file.fh = id.value;
-  if (fuse_reply_open(request.take_handle(), &file) != 0) state.directories.take_handle(id);
+  state.attribute_cache.add_handle(node);
+  if (fuse_reply_open(request.take_handle(), &file) != 0) release_directory(state, node, id);
   co_return Status();
 }
 
@@ -97,9 +103,9 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
     dispatch_request(handle, serve_read_directory, KernelNodeId(node), HandleId(file->fh), capacity,
                      offset);
   };
-  operations.releasedir = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
+  operations.releasedir = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
     Request request(get_mount_state(handle), handle);
-    request.get_state().directories.take_handle(HandleId(file->fh));
+    release_directory(request.get_state(), KernelNodeId(node), HandleId(file->fh));
     fuse_reply_err(request.take_handle(), 0);
   };
 }

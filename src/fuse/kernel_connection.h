@@ -52,6 +52,11 @@ class KernelConnection {
   // Returns `data`, which is part of the request being dispatched, without a copy.
   [[nodiscard]] Bytes share_request_data(std::string_view data) const { return {buffer_, data}; }
 
+  // Makes the kernel drop the node's attributes, and ignore those in the replies to earlier
+  // requests. It does not block. Returns false if the kernel does not have the node.
+  bool invalidate_attributes(KernelNodeId node) {
+    return fuse_lowlevel_notify_inval_inode(session_, node.value, /*off=*/-1, 0) == 0;
+  }
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores

@@ -40,6 +40,10 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   const bool is_directory = attributes.type == FileType::kDirectory;
   ThreadState& thread = obtain_thread(thread_id);
   thread.add_lookup({name, attributes.inode});
+  if (is_directory && thread.system_call && thread.system_call->is_rename()) {
+    thread.rename_call = *thread.system_call;
+    thread.lookups.last.permissions = get_permissions(attributes);
+  }
   const bool repeats_inode = thread.lookups.previous.inode == attributes.inode;
   std::optional<SystemCall> retried_call;
   if (is_directory && thread.retry &&
@@ -88,6 +92,36 @@ bool LookupHistory::is_retried_call(pid_t thread_id, const SystemCall& call) {
   return thread != nullptr && thread->retry && thread->retry->system_call == call;
 }
 
+bool LookupHistory::has_retry(pid_t thread_id) {
+  const ThreadState* thread = find_thread(thread_id);
+  return thread != nullptr && thread->retry;
+}
+
+InodeId LookupHistory::find_rename_source(pid_t thread_id, const KernelName& destination) {
+  const ThreadState& thread = obtain_thread(thread_id);
+  const RecentLookups::Lookup& last = thread.lookups.last;
+  return thread.names_since_getattr > 0 && last.name != destination ? last.inode : InodeId();
+}
+
+std::optional<Permissions> LookupHistory::take_rename_permissions(pid_t thread_id,
+                                                                  const SystemCall& call,
+                                                                  InodeId inode) {
+  ThreadState& thread = obtain_thread(thread_id);
+  if (!call.is_rename() || call != thread.rename_call || !thread.lookups.last.is_second_name)
+    return std::nullopt;
+  for (RecentLookups::Lookup* lookup : {&thread.lookups.last, &thread.lookups.previous}) {
+    if (lookup->inode == inode) return std::exchange(lookup->permissions, std::nullopt);
+  }
+  return std::nullopt;
+}
+
+Task<SystemCall> LookupHistory::obtain_system_call(pid_t thread_id) {
+  if (const std::optional<SystemCall>& call = obtain_thread(thread_id).system_call) co_return *call;
+  SystemCall call(co_await read_system_call(thread_id));
+  obtain_thread(thread_id).system_call = call;
+  co_return call;
+}
+
 void LookupHistory::record_request(const char* request) {
   fuse_in_header header = {};
   std::memcpy(&header, request, sizeof(header));
@@ -101,6 +135,7 @@ void LookupHistory::record_request(const char* request) {
     return;
   }
   thread->names_since_getattr = 0;
+  thread->system_call.reset();
   if (header.opcode != FUSE_GETATTR) {
     retry.reset();
     thread->has_directory_lookup = false;

@@ -16,6 +16,7 @@
 
 #include "fuse/node_table.h"
 #include "fuse/system_call.h"
+#include "protocol/permissions.h"
 #include "runtime/task.h"
 
 namespace reelfs::fuse {
@@ -33,6 +34,8 @@ struct RecentLookups {
     std::optional<DirectoryReply> directory_reply;
     // It directly follows a lookup of another name, as that of a rename's destination does.
     bool is_second_name = false;
+    // Of a directory, until take_rename_permissions.
+    std::optional<Permissions> permissions;
   };
 
   void add_lookup(Lookup lookup);
@@ -68,6 +71,16 @@ class LookupHistory {
   void record_retry(pid_t thread_id, SystemCall call, std::string name);
   // True if another ESTALE could reach the program.
   [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
+  [[nodiscard]] bool has_retry(pid_t thread_id);
+  // Returns what the thread has found by a lookup of another name than `destination`, if no getattr
+  // has followed that. Otherwise it returns InodeId().
+  [[nodiscard]] InodeId find_rename_source(pid_t thread_id, const KernelName& destination);
+  // If `call` is a rename that has found the directory `inode` under one of its two names, returns
+  // the permissions of that lookup, once. Later ones could be from after the directory has left.
+  std::optional<Permissions> take_rename_permissions(pid_t thread_id, const SystemCall& call,
+                                                     InodeId inode);
+  // Inspects the thread once for a getattr and the lookups that follow it.
+  Task<SystemCall> obtain_system_call(pid_t thread_id);
   // Ends the caller's retry, unless the kernel's `request` can be part of a path walk.
   void record_request(const char* request);
 
@@ -83,6 +96,9 @@ class LookupHistory {
 
     RecentLookups lookups;
     std::optional<Retry> retry;
+    std::optional<SystemCall> system_call;
+    // The last rename that has found a directory.
+    SystemCall rename_call;
     bool has_directory_lookup = false;
     // The node of the thread's last request, if that was a getattr.
     std::optional<KernelNodeId> last_getattr_node;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "client/directory_reader.h"
+#include "fuse/attribute_cache.h"
 #include "fuse/background_requests.h"
 #include "fuse/calling_thread.h"
 #include "fuse/directory_relocator.h"
@@ -82,6 +83,7 @@ struct MountState {
   BackgroundRequests background_requests{kernel};
   NodeTable nodes;
   LookupHistory lookups;
+  AttributeCache attribute_cache{*this};
   DirectoryRelocator relocator{*this};
   // Of the mounted file system; 0 until that is known.
   dev_t device = 0;

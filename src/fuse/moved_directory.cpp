@@ -97,7 +97,7 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name) {
   MountState& state = request.get_state();
   const std::optional<KernelNodeId> id = state.nodes.find_directory(name);
   Result<Attributes> attributes = make_error(ErrorCode::kAccessDenied);
-  if (id && request.is_caller_visible())
+  if (id && request.is_caller_visible() && request.get_primary_credentials().user == kRootUser)
     attributes = co_await read_directory_permissions(request, *id);
   if (!attributes || state.nodes.find_directory(name) != id ||
       state.nodes.needs_move(attributes->inode, name.parent)) {
@@ -107,6 +107,8 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name) {
   if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes))
     co_return make_error(ErrorCode::kAccessDenied);
   state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kRefusedNode);
+  // The kernel must not cache the node, because its getattr is refused.
+  request.set_validation({.may_keep_reference = true});
   request.reply_with_unlisted_entry(name, *attributes);
   co_return Status();
 }

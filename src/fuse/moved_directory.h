@@ -17,9 +17,9 @@ Task<Status> reply_with_directory(Request& request, const KernelName& name,
                                   const Attributes& attributes);
 
 // The kernel drops a dentry whose lookup is refused, as a squashed root's can be. That breaks
-// getcwd in it and detaches the mounts below. So this confirms the directory that the kernel has at
-// `name`, if any, and finish_directory_lookup refuses the permission check or the stat that
-// follows.
+// getcwd in it and detaches the mounts below. So for root this confirms the directory that the
+// kernel has at `name`, if any, and finish_directory_lookup refuses the permission check or the
+// stat that follows.
 Task<Status> refuse_lookup(Request& request, const KernelName& name);
 
 // Must begin a lookup of `name` in the directory `node`, and with an empty `name` a getattr of it.

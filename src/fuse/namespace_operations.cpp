@@ -6,6 +6,7 @@
 #include "fuse/file_growth.h"
 #include "fuse/moved_directory.h"
 #include "fuse/publication.h"
+#include "fuse/redundant_lookup.h"
 #include "fuse/size_refresh.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/permissions.h"
@@ -33,7 +34,7 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
   co_return Status();
 }
 
-// The kernel asks again before it shows a directory's attributes, so those of a lookup may be old.
+// A directory's attributes may be old, unless the reply has an attribute timeout.
 // The permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   MountState& state = request.get_state();
@@ -41,9 +42,12 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
+  const ValidationCount start_count = state.attribute_cache.get_validation_count();
   auto reply =
       session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name),
                                         client::LookupDetail::kDirectoryPermissions);
+  if (!reply && co_await is_lookup_redundant(request, name))
+    reply = make_error(ErrorCode::kNotFound);
   if (!reply) {
     reply = co_await session.lookup_entry(request.read_credentials(), request.get_entry(name),
                                           client::LookupDetail::kDirectoryPermissions);
@@ -51,6 +55,7 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   Result<Attributes>& attributes = *reply;
   if (has_error(attributes, ErrorCode::kAccessDenied))
     co_return co_await refuse_lookup(request, name);
+  if (attributes) co_await state.attribute_cache.validate_lookup(request, *attributes, start_count);
   if (known_directory &&
       (!attributes || state.nodes.find_directory(attributes->inode) != known_directory)) {
     record_displacement(request, *known_directory, name);

@@ -99,19 +99,24 @@ bool NodeTable::needs_move(InodeId inode, KernelNodeId parent) const {
   return directory.location.parent != parent || !directory.former_locations.empty();
 }
 
-bool NodeTable::may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const {
-  std::vector<KernelNodeId> pending_ids = {descendant};
-  absl::flat_hash_set<KernelNodeId> visited_ids = {kRootNode};
-  while (!pending_ids.empty()) {
-    const KernelNodeId id = pending_ids.back();
-    pending_ids.pop_back();
-    if (id == ancestor) return true;
-    const KernelDirectory* directory = find_directory_state(id);
-    if (directory == nullptr || !visited_ids.insert(id).second) continue;
-    pending_ids.push_back(directory->location.parent);
-    for (const KernelName& name : directory->former_locations) pending_ids.push_back(name.parent);
+std::vector<KernelNodeId> NodeTable::list_possible_ancestors(KernelNodeId id) const {
+  std::vector<KernelNodeId> ids = {id};
+  absl::flat_hash_set<KernelNodeId> listed_ids = {id};
+  const auto add_parent = [&](const KernelName& name) {
+    if (listed_ids.insert(name.parent).second) ids.push_back(name.parent);
+  };
+  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends to `ids`.
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const KernelDirectory* directory = find_directory_state(ids[index]);
+    if (directory == nullptr || ids[index] == kRootNode) continue;
+    add_parent(directory->location);
+    std::ranges::for_each(directory->former_locations, add_parent);
   }
-  return false;
+  return ids;
+}
+
+bool NodeTable::may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const {
+  return std::ranges::count(list_possible_ancestors(descendant), ancestor) > 0;
 }
 
 std::optional<KernelNodeId> NodeTable::expect_location(InodeId inode, const KernelName& name) {

@@ -68,13 +68,33 @@ struct KernelDirectory {
   InodeId parent_inode = kRootInode;
   // The last ones that the kernel was told.
   Attributes attributes;
+  // The current series of getattrs for permission checks; see directory_attributes.h.
+  uint64_t permission_check_count = 0;
+  TimePoint permission_check_time;
+};
+
+// Counts the lookups that AttributeCache has validated.
+using ValidationCount = StrongId<struct ValidationCountTag, uint64_t>;
+
+// A reply with an attribute timeout.
+struct CachedReply {
+  size_t attribute_hash = 0;
+  ValidationCount validation;
+  pid_t thread_id = 0;
 };
 
 struct KernelNode {
+  [[nodiscard]] bool is_in_use() const { return handle_count > 0 || may_have_hidden_reference; }
+
   InodeId inode;
   uint64_t lookup_count = 0;
   // The thread whose next request is the permission check that follows its create, or 0.
   pid_t creating_thread = 0;
+  uint32_t handle_count = 0;
+  // It may be a working directory, a mount point or the target of an O_PATH descriptor.
+  bool may_have_hidden_reference = false;
+  // The last one since the node's last invalidation.
+  std::optional<CachedReply> cached_reply;
   // Null for other types.
   std::unique_ptr<KernelDirectory> directory;
   std::optional<LinkObservation> link_observation;
@@ -103,6 +123,8 @@ class NodeTable {
 
   // True if the kernel may have the directory `inode` under another node than `parent`.
   [[nodiscard]] bool needs_move(InodeId inode, KernelNodeId parent) const;
+  // Includes `id`, and may include forgotten nodes.
+  [[nodiscard]] std::vector<KernelNodeId> list_possible_ancestors(KernelNodeId id) const;
   [[nodiscard]] bool may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
   // Records that the directory `inode` belongs at `name`, or below the proper node of a parent that
   // is an alias. Returns its node, or nothing if it or that parent has none.
@@ -116,6 +138,7 @@ class NodeTable {
   [[nodiscard]] KernelNode& get_node(KernelNodeId id);
   [[nodiscard]] KernelDirectory& get_directory(KernelNodeId id) { return *get_node(id).directory; }
   [[nodiscard]] KernelNode* find_node(KernelNodeId id);
+  [[nodiscard]] std::optional<KernelNodeId> find_inode(InodeId inode) const;
   // Returns the node of `inode`, which is not a directory, while the kernel knows it.
   [[nodiscard]] std::optional<KernelNodeId> find_file(InodeId inode) const;
   [[nodiscard]] std::optional<KernelNodeId> find_directory(InodeId inode) const;
@@ -126,7 +149,6 @@ class NodeTable {
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:
-  [[nodiscard]] std::optional<KernelNodeId> find_inode(InodeId inode) const;
   [[nodiscard]] std::optional<KernelNodeId> find_resolved_node(const ResolvedName& entry) const;
   void set_location(KernelNodeId id, const KernelName& name, bool has_kernel_moved);
   // Without `parent` it removes all of them.

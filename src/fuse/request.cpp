@@ -88,18 +88,12 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
-  const Attributes* stable = find_stable_attributes(attributes.inode);
-  const bool is_stable = get_cache_seconds() > 0 &&
-                         session_->get_cache().is_entry_stable(get_entry(name), attributes.inode);
+  const KernelNodeId id = state_.nodes.add_lookup(name, attributes);
   const fuse_entry_param entry{
-      .ino = state_.nodes.add_lookup(name, attributes).value,
-      .attr = convert_to_stat(stable != nullptr ? *stable : attributes),
-      .attr_timeout = stable != nullptr ? get_cache_seconds() : 0,
-      .entry_timeout = is_stable && (attributes.type == FileType::kDirectory ||
-                                     attributes.type == FileType::kRegular)
-                           ? get_cache_seconds()
-                           : 0};
-  KernelNode& node = state_.nodes.get_node(KernelNodeId(entry.ino));
+      .ino = id.value,
+      .attr = convert_to_stat(attributes),
+      .attr_timeout = state_.attribute_cache.record_entry_reply(*this, id, attributes)};
+  KernelNode& node = state_.nodes.get_node(id);
   if (node.lookup_count == 1) node.file_size.raise_size(attributes.size);
   auto& observation = node.link_observation;
   if (!observation || observation->session != start_observation_.session ||
@@ -124,6 +118,8 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
 }
 
 void Request::send_entry(const fuse_entry_param& entry) {
+  if (validation_.may_keep_reference)
+    state_.attribute_cache.mark_referenced(KernelNodeId(entry.ino));
   if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
     state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
@@ -132,18 +128,12 @@ void Request::send_entry(const fuse_entry_param& entry) {
 }
 
 void Request::reply_with_attributes(const Attributes& attributes) {
-  const Attributes* stable = find_stable_attributes(attributes.inode);
-  const struct stat converted = convert_to_stat(stable != nullptr ? *stable : attributes);
-  fuse_reply_attr(take_handle(), &converted, stable != nullptr ? get_cache_seconds() : 0);
+  const struct stat converted = convert_to_stat(attributes);
+  fuse_reply_attr(take_handle(), &converted, /*attr_timeout=*/0);
 }
 
-// The other half of the delay allows for a thread that is slow to process the reply.
-double Request::get_cache_seconds() const {
-  return std::chrono::duration<double>(state_.options.client.recall_delay).count() / 2;
-}
-
-const Attributes* Request::find_stable_attributes(InodeId inode) const {
-  if (get_cache_seconds() == 0 || session_->is_inode_open(inode)) return nullptr;
+const Attributes* Request::find_leased_attributes(InodeId inode) const {
+  if (session_->is_inode_open(inode)) return nullptr;
   return session_->get_cache().find_stable_attributes(inode);
 }
 

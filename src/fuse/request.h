@@ -45,6 +45,11 @@ class Request {
   // has lost nothing, and fails otherwise.
   Task<Result<std::shared_ptr<SessionFile>>> obtain_file(HandleId id);
 
+  // Returns the current attributes if the session has cached them.
+  [[nodiscard]] const Attributes* find_leased_attributes(InodeId inode) const;
+  [[nodiscard]] const LookupValidation& get_validation() const { return validation_; }
+  void set_validation(const LookupValidation& validation) { validation_ = validation; }
+
   // Counts a lookup of an entry whose existence this request has observed. The caller must pass it
   // to the kernel or forget it.
   [[nodiscard]] fuse_entry_param register_entry(const KernelName& name,
@@ -64,8 +69,6 @@ class Request {
 
  private:
   void send_entry(const fuse_entry_param& entry);
-  [[nodiscard]] double get_cache_seconds() const;
-  [[nodiscard]] const Attributes* find_stable_attributes(InodeId inode) const;
 
   MountState& state_;
   fuse_req_t handle_;
@@ -73,6 +76,7 @@ class Request {
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
   std::vector<GroupId> inferred_groups_;
+  LookupValidation validation_;
 };
 
 // A removed directory is empty, so an operation on one of its names gives ENOENT, as it does in a

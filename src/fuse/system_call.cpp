@@ -5,7 +5,8 @@
 
 #include <algorithm>
 #include <array>
-#include <sstream>
+#include <cstdio>
+#include <cstdlib>
 
 namespace reelfs::fuse {
 namespace {
@@ -17,11 +18,16 @@ bool is_one_of(int64_t number, std::initializer_list<int64_t> numbers) {
 }  // namespace
 
 SystemCall::SystemCall(std::string description) : description_(std::move(description)) {
-  std::istringstream fields(description_);
+  char* position = description_.data();
+  const int64_t number = std::strtoll(position, &position, 10);
   std::array<uint64_t, 5> arguments = {};
-  fields >> number_ >> std::hex;
-  for (uint64_t& argument : arguments) fields >> argument;
-  if (!fields) number_ = -1;
+  for (uint64_t& argument : arguments) {
+    if (*position != ' ') return;
+    argument = std::strtoull(position, &position, 16);
+  }
+  number_ = number;
+  if (number_ == SYS_open) open_flags_ = arguments[1];
+  if (number_ == SYS_openat) open_flags_ = arguments[2];
   if (number_ == SYS_unlinkat) flags_ = arguments[2];
   if (number_ == SYS_renameat2) flags_ = arguments[4];
 }
@@ -50,12 +56,30 @@ bool SystemCall::needs_only_permissions() const {
                     SYS_readlinkat, SYS_access,    SYS_faccessat, SYS_faccessat2, SYS_chdir,
                     SYS_fchdir,     SYS_chmod,     SYS_fchmodat,  SYS_chown,      SYS_lchown,
                     SYS_fchownat,   SYS_utimensat, SYS_truncate,  SYS_execve,     SYS_getxattr,
-                    SYS_lgetxattr,  SYS_setxattr,  SYS_lsetxattr});
+                    SYS_lgetxattr,  SYS_setxattr,  SYS_lsetxattr, SYS_listxattr,  SYS_llistxattr,
+                    SYS_statfs});
 }
 
 bool SystemCall::creates_name() const {
   return is_one_of(number_, {SYS_mkdir, SYS_mkdirat, SYS_mknod, SYS_mknodat, SYS_link, SYS_linkat,
                              SYS_symlink, SYS_symlinkat});
+}
+
+bool SystemCall::is_exchange() const { return is_rename() && (flags_ & RENAME_EXCHANGE) != 0; }
+
+bool SystemCall::creates_exclusively() const {
+  return (open_flags_ & (O_CREAT | O_EXCL | O_PATH | O_DIRECTORY)) == (O_CREAT | O_EXCL);
+}
+
+bool SystemCall::may_change_entries() const {
+  return is_rename() || is_removal() || creates_name() || number_ == SYS_creat ||
+         (open_flags_ & O_CREAT) != 0;
+}
+
+// SYS_mknod is the fchdir of a 32-bit program.
+bool SystemCall::may_keep_hidden_reference() const {
+  return !(is_stat() || needs_only_permissions()) || (open_flags_ & O_PATH) != 0 ||
+         is_one_of(number_, {SYS_chdir, SYS_fchdir, SYS_openat2, SYS_mknod});
 }
 
 bool SystemCall::is_repeatable() const {

@@ -5,15 +5,22 @@
 
 namespace reelfs::fuse {
 
-// The system call in which a thread waits for the mount. Every predicate is false for a thread that
-// cannot be inspected.
+// The system call in which a thread waits for the mount. Every predicate but
+// may_keep_hidden_reference is false for a thread that cannot be inspected.
 class SystemCall {
  public:
   SystemCall() = default;
   // `description` is the result of read_system_call.
   explicit SystemCall(std::string description);
 
+  [[nodiscard]] bool is_known() const { return !description_.empty(); }
   [[nodiscard]] bool is_rename() const;
+  [[nodiscard]] bool is_exchange() const;
+  // True for an open with O_CREAT and O_EXCL.
+  [[nodiscard]] bool creates_exclusively() const;
+  [[nodiscard]] bool may_change_entries() const;
+  // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
+  [[nodiscard]] bool may_keep_hidden_reference() const;
   [[nodiscard]] bool is_removal() const;
   // True for an rmdir, and for a rename that replaces its destination.
   [[nodiscard]] bool may_delete_directory() const;
@@ -37,6 +44,7 @@ class SystemCall {
   int64_t number_ = -1;
   // Of unlinkat or renameat2.
   uint64_t flags_ = 0;
+  uint64_t open_flags_ = 0;
 };
 
 }  // namespace reelfs::fuse

@@ -14,10 +14,6 @@ struct MountArguments {
   std::string config_path;
   std::string server_address;
   std::string source;
-  // Lets the kernel cache leased names and attributes for 50 ms, which saves most requests of a
-  // stat. It is off because a thread that stalls for 50 ms in the kernel can leave a stale entry,
-  // and each recall takes 100 ms. Use it for a mount that only reads. See journal/mount-speed.md.
-  bool uses_kernel_cache = false;
   // Longer than a commit in a local network, so that its reply and the caller's next request need
   // no wake-up.
   uint32_t busy_poll_microseconds = 2000;
@@ -48,7 +44,6 @@ Status mount_file_system(MountArguments arguments) {
   if (config.client.name.empty()) {
     arguments.options.client.name = make_default_client_name(arguments.options.mount_point);
   }
-  if (arguments.uses_kernel_cache) arguments.options.client.recall_delay = 100ms;
   if (!arguments.source.empty()) {
     arguments.options.kernel_flags.push_back("fsname=" + escape_mount_option(arguments.source));
   }
@@ -79,8 +74,7 @@ void add_mount_command(CLI::App& app) {
                   "The most microseconds to poll for the next request or reply while a core is "
                   "idle; 0 saves power")
       ->capture_default_str();
-  command.add_flag("--kernel-cache", arguments->uses_kernel_cache,
-                   "Let the kernel cache leased names and attributes; not strictly linearizable");
+  command.add_flag("--kernel-cache")->description("Has no effect; accepted for old fstab entries");
   command
       .add_option("--cached-inodes", arguments->options.cached_inode_limit,
                   "How many unused inodes the kernel may cache before the mount evicts them")

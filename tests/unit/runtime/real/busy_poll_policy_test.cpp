@@ -25,8 +25,22 @@ class BusyPollPolicyTest : public testing::Test {
 
 TEST_F(BusyPollPolicyTest, PollsOnlyForCloseEvents) {
   EXPECT_FALSE(run_cycles(100, 50us, 50ms));
-  EXPECT_TRUE(run_cycles(3, 50us, 200us));
+  EXPECT_TRUE(run_cycles(20, 50us, 200us));
   EXPECT_FALSE(run_cycles(2, 50us, 50ms));
+}
+
+TEST_F(BusyPollPolicyTest, NeverPollsForShortBursts) {
+  run_cycles(1, 50us, 50ms);
+  for (int burst = 0; burst < 100; ++burst) {
+    EXPECT_FALSE(run_cycles(11, 10us, 20us));
+    EXPECT_FALSE(run_cycles(1, 10us, 1500us));
+  }
+}
+
+TEST_F(BusyPollPolicyTest, ResumesAfterOneSlowEvent) {
+  run_cycles(100, 50us, 200us);
+  run_cycles(1, 50us, 2ms);
+  EXPECT_TRUE(run_cycles(3, 50us, 200us));
 }
 
 TEST_F(BusyPollPolicyTest, AMostlyBusyThreadPollsForLess) {

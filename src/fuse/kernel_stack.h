@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/strings/match.h>
+
+#include <string>
+#include <utility>
+
+namespace reelfs::fuse {
+
+// The kernel functions in which a thread waits for the mount. They show why the kernel has sent a
+// request. Each predicate needs the name of an inode operation, which no compiler can inline. It is
+// false for a kernel with other names, and for a daemon that may not read stacks.
+class KernelStack {
+ public:
+  // `frames` is the result of read_kernel_stack.
+  explicit KernelStack(std::string frames) : frames_(std::move(frames)) {}
+
+  [[nodiscard]] bool is_permission_check() const {
+    return absl::StrContains(frames_, " fuse_permission+");
+  }
+  // True for the lookup of the last component of an open, if that has no dentry.
+  [[nodiscard]] bool is_atomic_open() const {
+    return absl::StrContains(frames_, " fuse_atomic_open+");
+  }
+  // True for a lookup of a name without a dentry that is no step of a path walk.
+  [[nodiscard]] bool is_lookup_outside_walk() const {
+    return absl::StrContains(frames_, " fuse_lookup+") &&
+           !absl::StrContains(frames_, " link_path_walk");
+  }
+
+ private:
+  std::string frames_;
+};
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,36 @@
+#include "fuse/redundant_lookup.h"
+
+#include "fuse/kernel_stack.h"
+#include "protocol/permissions.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// If the kernel refuses the create, only the lookup can give EEXIST.
+Task<bool> may_create_entry(Request& request, KernelNodeId directory) {
+  if (std::ranges::count(request.get_state().options.kernel_flags, "ro") > 0) co_return false;
+  const Result<Permissions> permissions =
+      co_await request.get_session()->get_directory_permissions(request.get_inode(directory));
+  if (!permissions) co_return false;
+  co_return check_access(request.read_credentials(), *permissions, FileType::kDirectory,
+                         kAccessWrite)
+      .has_value();
+}
+
+}  // namespace
+
+Task<bool> is_lookup_redundant(Request& request, const KernelName& name) {
+  const pid_t thread_id = request.get_thread_id();
+  MountState& state = request.get_state();
+  const SystemCall call(co_await read_system_call(thread_id));
+  if (call.creates_exclusively()) {
+    if (!KernelStack(read_kernel_stack(thread_id)).is_atomic_open()) co_return false;
+    co_return co_await may_create_entry(request, name.parent);
+  }
+  // The kernel must know which directory a directory replaces; see lookup_history.h.
+  co_return call.is_rename() && !call.is_exchange() &&
+      state.nodes.find_file(state.lookups.find_rename_source(thread_id, name)) &&
+      KernelStack(read_kernel_stack(thread_id)).is_lookup_outside_walk();
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,180 @@
+// The requests that a call costs, and the correctness of the calls for which the mount saves some.
+#include <absl/functional/function_ref.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
+
+#include "cluster/guest_mount_fixture.h"
+#include "cluster/mount_semantics_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountRequestCountTest : public MountSemanticsTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MountSemanticsTest::SetUp());
+    ASSERT_TRUE(run_script(fmt::format(R"sh(
+      mkdir -p b/1/2/3/4/5/6/7/8; touch b/1/2/3/4/5/6/7/8/file
+      umount a
+      reelfs mount --foreground --config cluster/client.toml --server {} a &>/dev/null &
+      until mountpoint -q a; do kill -0 $!; sleep 0.05; done
+      ln -s /proc/$! daemon
+    )sh",
+                                       get_node(0).address)));
+  }
+
+  // The daemon makes one write per FUSE reply or notification.
+  [[nodiscard]] uint64_t read_reply_count() const {
+    std::ifstream counters(get_path("daemon/io"));
+    uint64_t count = 0;
+    for (std::string name; name != "syscw:" && counters >> name >> count;) {
+    }
+    return count;
+  }
+
+  [[nodiscard]] uint64_t count_replies(absl::FunctionRef<void()> call) const {
+    const uint64_t start_count = read_reply_count();
+    call();
+    return read_reply_count() - start_count;
+  }
+
+  // Repeats a stat until the kernel sends no getattr except for the root.
+  [[nodiscard]] bool wait_until_cached(const std::string& path) const {
+    const uint64_t component_count = std::ranges::count(path, '/');
+    for (int attempt = 0; attempt < 3000; ++attempt) {
+      if (count_replies([&] { read_mode(AT_FDCWD, get_path(path)); }) == component_count + 1)
+        return true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    return false;
+  }
+
+  static mode_t read_mode(int directory, const std::string& path) {
+    struct stat attributes = {};
+    EXPECT_EQ(fstatat(directory, path.c_str(), &attributes, AT_EMPTY_PATH), 0);
+    return attributes.st_mode & ALLPERMS;
+  }
+
+  // Succeeds if 40 runs of `command` cost `expected_count` requests each, rounded down for those of
+  // the leases. `command` can use $directory and $run.
+  [[nodiscard]] Outcome expect_server_requests(int expected_count,
+                                               const std::string& command) const {
+    return run_script(fmt::format(R"sh(
+      count_requests() {{
+        sleep 1.1  # The metrics are cached.
+        curl -s {{{},{},{}}}/metrics |
+          awk '/^reelfs_operation_duration_seconds_count/ {{ sum += $2 }} END {{ print sum }}'
+      }}
+      directory=a/1/2/3/4/5/6/7/8
+      for run in $(seq 40); do stat $directory/file >/dev/null; sleep 0.02; done
+      start_count=$(count_requests)
+      for run in $(seq 40); do {}; done
+      echo "requests per run: $((($(count_requests) - start_count) / 40))."
+    )sh",
+                                  get_node(0).http_address, get_node(1).http_address,
+                                  get_node(2).http_address, command),
+                      fmt::format("requests per run: {}.", expected_count));
+  }
+};
+
+TEST_F(MountRequestCountTest, StatSendsOneFuseRequestPerComponentAndOneForTheRoot) {
+  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
+}
+
+TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
+  EXPECT_TRUE(
+      expect_server_requests(1, "dd if=/dev/null conv=excl status=none of=$directory/empty$run"));
+  for (const auto& [flags, request_count] : {std::pair("O_EXCL", 4), std::pair("O_TRUNC", 5)}) {
+    EXPECT_TRUE(expect_server_requests(request_count, fmt::format(R"sh(perl -MFcntl -e '
+      $name = shift;
+      sysopen(F, "$name.tmp", O_WRONLY | O_CREAT | {0}) && syswrite(F, "x" x 16384) && close(F) &&
+        rename("$name.tmp", $name) or die $!' $directory/{0}$run)sh",
+                                                                  flags)));
+  }
+}
+
+// Without a request, the answer could come from the kernel's cache while the daemon is paused.
+TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
+  const auto expect_request = [&](const std::string& path, int descriptor) {
+    for (int round = 0; round < 10; ++round) {
+      EXPECT_GE(count_replies([&] {
+                  read_mode(descriptor, "");
+                  read_mode(descriptor, "");
+                }),
+                1)
+          << path;
+      read_mode(AT_FDCWD, get_path(path));
+    }
+  };
+  ASSERT_TRUE(run_script("mkdir b/{directory0,directory1,chdir,fchdir}; touch b/file{0,1}"));
+  for (const int flags : {O_RDONLY, O_PATH}) {
+    for (const char* type : {"directory", "file"}) {
+      const std::string path = fmt::format("a/{}{:d}", type, flags == O_PATH);
+      ASSERT_TRUE(wait_until_cached(path));
+      expect_request(path, open_file(path, flags).get_value());
+    }
+  }
+  ASSERT_TRUE(wait_until_cached("a/chdir") && wait_until_cached("a/fchdir"));
+  std::jthread([&] {
+    ASSERT_EQ(unshare(CLONE_FS), 0);
+    ASSERT_EQ(chdir(get_path("a/chdir").c_str()), 0);
+    expect_request("a/chdir", AT_FDCWD);
+    ASSERT_EQ(fchdir(open_file("a/fchdir", O_RDONLY).get_value()), 0);
+    expect_request("a/fchdir", AT_FDCWD);
+    ASSERT_EQ(chdir("/"), 0);
+  }).join();
+}
+
+TEST_F(MountRequestCountTest, RemoteChangeIsVisibleBesideThreadsThatFillTheKernelsCache) {
+  constexpr int kRoundCount = 30;
+  ASSERT_TRUE(run_script(fmt::format(
+      "mkdir -p b/1/round{{1..{0}}}/child; touch b/1/round{{1..{0}}}/child/file", kRoundCount)));
+  for (int round = 1; round <= kRoundCount; ++round) {
+    const std::string parent = fmt::format("/1/round{}", round);
+    const std::string file = parent + "/child/file";
+    ASSERT_TRUE(wait_until_cached("a" + file));
+    const FileDescriptor child = open_file("a" + parent + "/child", O_RDONLY);
+    const std::jthread reader([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) read_mode(AT_FDCWD, get_path("a" + file));
+    });
+    ASSERT_EQ(chmod(get_path("b" + parent).c_str(), 0700), 0);
+    EXPECT_EQ(round % 2 == 0 ? read_mode(child.get_value(), "..")
+                             : read_mode(AT_FDCWD, get_path("a" + parent)),
+              0700);
+    for (mode_t mode = 0600; mode < 0610; ++mode) {
+      ASSERT_EQ(chmod(get_path("b" + file).c_str(), mode), 0);
+      EXPECT_EQ(read_mode(AT_FDCWD, get_path("a" + file)), mode);
+    }
+  }
+}
+
+// Mount `a` has no dentry for the names that `b` creates.
+constexpr auto kUnknownNameScript = R"sh(
+  call() { perl -MFcntl -e "$1"' and print "ok" or print $!'; }
+  mkdir -m 755 b/out b/out/directory
+  for name in existing unwritable replaced source{1,2}; do echo $name >b/out/$name; done
+  test "$(call 'sysopen(F, "a/out/existing", O_CREAT | O_EXCL)')" = "File exists"
+  test "$(cd a; call '$> = 9; sysopen(F, "out/unwritable", O_CREAT | O_EXCL)')" = "File exists"
+  test "$(call 'rename("a/out/source1", "a/out/directory")')" = "Is a directory"
+  test "$(call 'rename("a/out/source1", "a/out/replaced")')" = ok
+  test "$(cat b/out/replaced)" = source1
+
+  # The last component also occurs within the path.
+  mkdir b/out/{x,y}; ln -s out/./x b/link
+  test "$(call 'sysopen(F, "a/link/x", O_CREAT | O_EXCL)')" = ok
+  test "$(call 'stat("a/out/source2") && rename("a/out/source2", "a/out/y/y")')" = ok
+  test -f b/out/x/x -a -f b/out/y/y
+)sh";
+
+TEST_F(MountRequestCountTest, ChangesOfNamesWithoutADentryHaveTheUsualResults) {
+  EXPECT_TRUE(run_script(std::string("set -x") + kUnknownNameScript));
+}
+
+TEST_F(GuestMountTest, ChangesOfNamesWithoutADentryHaveTheUsualResults) {
+  EXPECT_TRUE(run_in_guest(kUnknownNameScript));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
