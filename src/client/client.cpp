@@ -28,7 +28,13 @@ Client::Client(Network& network, ClientOptions options)
       own_route_{.seed = get_loop().generate_random()},
       metadata_budget_(options_.metadata_cache_bytes),
       write_budget_(options_.write_buffer_bytes),
-      read_caches_(options_.read_ahead_bytes) {}
+      read_caches_(options_.read_ahead_bytes) {
+  nodes_.get_metadata_endpoint().register_message_handler<RecallBatch>(
+      PeerRole::kNode, [this](const RecallBatch& batch, rpc::CallContext) {
+        const auto listener = recall_listeners_.find(batch.epoch);
+        if (listener != recall_listeners_.end()) listener->second(batch);
+      });
+}
 
 Task<Status> Client::discover_nodes(std::optional<Duration> timeout) {
   if (has_node_directory_) co_return Status();

@@ -11,6 +11,7 @@
 #include "client/node_pool.h"
 #include "client/read_cache.h"
 #include "client/request_router.h"
+#include "protocol/lease_operations.h"
 #include "runtime/task_scope.h"
 #include "runtime/test_hooks.h"
 
@@ -32,9 +33,15 @@ class Client {
   template <typename Request>
   Task<Result<typename Request::Response>> call_node(const std::string& address, Request request,
                                                      Duration timeout) {
+    return call_node(address, own_route_, std::move(request), timeout);
+  }
+  // Uses the lane of `route`.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node(const std::string& address, const Route& route,
+                                                     Request request, Duration timeout) {
     const CallTraits traits = get_call_traits(request);
     proofs_->attach_proofs(request);
-    return nodes_.get_channel(address, own_route_, traits).call(std::move(request), timeout);
+    return nodes_.get_channel(address, route, traits).call(std::move(request), timeout);
   }
 
   // Learns the nodes and lanes of the cluster, unless they are known, and keeps them current.
@@ -55,6 +62,8 @@ class Client {
   [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
 
   [[nodiscard]] MemoryBudget& get_metadata_budget() { return metadata_budget_; }
+  // Each gets the recalls that a gateway sends for its epoch.
+  [[nodiscard]] auto& get_recall_listeners() { return recall_listeners_; }
 
  private:
   // Bounds an attempt through a node that answers probes but not the request.
@@ -79,6 +88,7 @@ class Client {
   Route own_route_;
   bool has_node_directory_ = false;
   ClusterFeatures features_;
+  absl::flat_hash_map<LeaseEpoch, std::function<void(const RecallBatch&)>> recall_listeners_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
   ReadCachePool read_caches_;

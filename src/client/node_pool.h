@@ -21,6 +21,7 @@ class NodePool {
   // Until this is called, a route uses only one metadata lane of each node.
   void use_all_lanes() { uses_all_lanes_ = true; }
   [[nodiscard]] bool uses_all_lanes() const { return uses_all_lanes_; }
+  rpc::Endpoint& get_metadata_endpoint() { return endpoint_; }
   rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
   // Returns true if a request to the node would not wait for a handshake. Otherwise it may connect
   // in the background.

@@ -103,7 +103,7 @@ class Session {
   [[nodiscard]] const std::string& get_current_address() {
     return client_.get_current_address(route_);
   }
-  [[nodiscard]] const MetadataCache& get_cache() const { return cache_; }
+  [[nodiscard]] MetadataCache& get_cache() { return cache_; }
   [[nodiscard]] Client& get_client() const { return client_; }
 
  private:

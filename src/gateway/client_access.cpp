@@ -67,8 +67,8 @@ void ClientAccess::convert_response(CreateSessionResponse& response) const {
   response.squashes_root = squashes_root_;
 }
 
-void ClientAccess::convert_response(std::vector<LeaseRecall>& recalls) const {
-  for (LeaseRecall& recall : recalls) recall.directory = convert_inode(recall.directory);
+void ClientAccess::convert_response(RecallBatch& recalls) const {
+  for (LeaseKey& key : recalls.keys) key.directory = convert_inode(key.directory);
 }
 
 InodeId ClientAccess::convert_inode(InodeId inode) const {

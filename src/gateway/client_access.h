@@ -24,7 +24,7 @@ class ClientAccess {
   template <typename Response>
   void convert_response(Response& response) const;
   void convert_response(CreateSessionResponse& response) const;
-  void convert_response(std::vector<LeaseRecall>& recalls) const;
+  void convert_response(RecallBatch& recalls) const;
 
   [[nodiscard]] bool is_confined() const { return root_ != kRootInode; }
 
@@ -73,8 +73,10 @@ Status ClientAccess::admit_request(Request& request) const {
     if (squashes_root_) squash_root(request.credentials);
   }
   if constexpr (requires { request.holder; }) {
-    request.holder = LeaseHolderId(make_private_id(request.holder.value));
+    // An export that gets another root also gets other holders, whose caches start empty.
+    request.holder.id = LeaseHolderId(make_private_id(request.holder.id.value ^ root_.value));
   }
+  if constexpr (requires { request.read_request; }) return admit_request(request.read_request);
   if constexpr (requires { request.creation_id; }) {
     if (request.creation_id != 0) request.creation_id = make_private_id(request.creation_id);
   }
@@ -115,9 +117,6 @@ template <typename Request>
 Status ClientAccess::check_limits([[maybe_unused]] const Request& request) {
   if constexpr (requires { request.held_inodes; }) {
     return check_count("held inodes", request.held_inodes.size(), kMaximumHeldInodeCount);
-  } else if constexpr (requires { request.acknowledged_recalls; }) {
-    return check_count("acknowledged recalls", request.acknowledged_recalls.size(),
-                       Request::kMaximumRecallCount);
   } else {
     return {};
   }

@@ -11,9 +11,9 @@ Gateway::Gateway(ShardRouter& router, metadata::DirectoryRouter& directory_route
                  chunk::ChunkClient& chunk_client, const metadata::Options& options)
     : router_(router),
       directory_router_(directory_router),
-      reader_(router, directory_router),
-      data_path_(router, chunk_client, options.files),
-      lease_broker_(router, options) {}
+      lease_broker_(router, options),
+      reader_(router, directory_router, lease_broker_),
+      data_path_(router, chunk_client, options.files) {}
 
 template <typename Request>
 Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request request) {

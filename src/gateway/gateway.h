@@ -42,13 +42,19 @@ class Gateway {
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
-  template <LeaseScope kScope>
-  Task<Result<std::optional<LeaseGrant>>> execute_request(
-      AcquireScopedLeaseRequest<kScope> request) {
-    return lease_broker_.acquire_lease(request.holder, {request.directory, kScope});
+  template <typename Request>
+  Task<Result<LeasedResponse<typename Request::Response>>> execute_request(
+      LeasedRequest<Request> request) {
+    CO_RETURN_IF_ERROR(check_common_fields(request.read_request));
+    co_return co_await reader_.read_with_lease(std::move(request));
   }
-  Task<Result<std::vector<LeaseRecall>>> execute_request(PollRecallsRequest request) {
-    return lease_broker_.poll_recalls(std::move(request));
+  Task<Result<rpc::Empty>> execute_request(AcknowledgeRecallsRequest request) {
+    lease_broker_.acknowledge_recalls(request);
+    co_return rpc::Empty();
+  }
+  Task<Result<RecallBatch>> renew_lease(RenewLeaseRequest request,
+                                        LeaseBroker::RecallSender send_recalls) {
+    return lease_broker_.renew_lease(request, std::move(send_recalls));
   }
 
   // The other requests go unchanged to the shard of their inode, or else of their session.
@@ -95,9 +101,9 @@ class Gateway {
 
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
+  LeaseBroker lease_broker_;
   NamespaceReader reader_;
   DataPath data_path_;
-  LeaseBroker lease_broker_;
   ActivityMeter meter_;
 };
 

@@ -2,166 +2,247 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "runtime/test_hooks.h"
-#include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
 namespace {
 
-constexpr Duration kBrokerCleanupInterval = 5s;
-// A lease that takes this long to obtain is of little use to its holder.
-constexpr Duration kGrantTimeout = kLeaseDuration / 4;
+// Renewals share a confirmation. A client would probe a connection that is silent for twice this.
+constexpr Duration kConfirmationInterval = 20ms;
+constexpr size_t kRegistryCandidateCount = 16;
+constexpr size_t kMaximumValueBytes = size_t{32} << 20;
+// A client that is idle for longer, or has more unacknowledged recalls, loses its cache.
+constexpr Duration kHolderRetention = 60min;
+constexpr size_t kMaximumRecallsOfIdleHolder = 1024;
+constexpr size_t kMaximumRecallsOfHolder = 65536;
+
+uint32_t hash_lease_key(const LeaseKey& key) { return compute_crc32c(encode_value(key)); }
 
 }  // namespace
 
 LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
     : router_(router),
       holder_limit_(options.lease_holder_limit),
-      lease_limit_(options.lease_limit),
-      address_{router.get_own_node(), router.get_endpoint().get_lane().value(),
-               get_loop().generate_random()},
-      grants_([this](LeaseKey key) { return fetch_grant(key); }),
-      recalls_([this](LeaseKey key) { return recall_from_holders(key); }) {
-  register_recall_handler<LeaseScope::kContent>();
-  register_recall_handler<LeaseScope::kPath>();
-  tasks_.spawn_task(remove_expired_state());
-}
-
-template <LeaseScope kScope>
-void LeaseBroker::register_recall_handler() {
-  using Request = metadata::RecallLeaseRequest<kScope>;
-  router_.get_endpoint().register_handler<Request>(
-      PeerRole::kNode, [this](Request request, rpc::CallContext) {
-        return recall_lease({request.directory, kScope}, request.incarnation);
+      grant_limit_(options.lease_limit),
+      id_{router.get_own_node(), router.get_endpoint().get_lane().value()} {
+  router_.get_endpoint().register_handler<metadata::RecallKeyRequest>(
+      PeerRole::kNode, [this](metadata::RecallKeyRequest request, rpc::CallContext) {
+        return serve_recall(std::move(request));
       });
+  tasks_.spawn_task(run_confirmations());
 }
 
-Task<Result<std::optional<LeaseGrant>>> LeaseBroker::acquire_lease(LeaseHolderId holder,
-                                                                   LeaseKey key) {
-  CO_RETURN_IF_ERROR(check_holder_limit(holder));
-  if (lease_count_ >= lease_limit_) {
-    co_return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} leases",
-                         lease_limit_);
+Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
+                                                   RecallSender send_recalls) {
+  if (router_.get_map().feature_version < kFeatureVersion2)
+    co_return make_error(ErrorCode::kUnavailable, "leases require feature version 2");
+  const TimePoint arrival_time = get_loop().get_time();
+  acknowledge_recalls({request.holder, request.acknowledged_count});
+  if (!has_holder(request.holder) || !is_bug_planted("lease.renewal_skips_confirmation")) {
+    if (!next_confirmation_) next_confirmation_.emplace();
+    renewal_arrivals_.notify_all();
+    CO_RETURN_IF_ERROR(co_await next_confirmation_->get_value());
   }
-  // The client is noted first, because a recall can overtake the shard's reply.
-  const TimePoint expiry = get_loop().get_time() + kLeaseExpiryWait;
-  find_or_add_holder(holder)->expiry = expiry;
-  if (expiries_[key].insert_or_assign(holder, expiry).second) ++lease_count_;
-  co_return co_await grants_.read_value(key);
-}
-
-Task<Result<std::optional<metadata::PartitionLease>>> LeaseBroker::lease_partition(LeaseKey key,
-                                                                                   ShardId shard) {
-  return visit_lease_scope(key.scope, [&]<LeaseScope kScope> {
-    return router_.call_leader(
-        shard, metadata::LeasePartitionRequest<kScope>{key.directory, address_}, kGrantTimeout);
-  });
-}
-
-Task<Result<std::optional<LeaseGrant>>> LeaseBroker::fetch_grant(LeaseKey key) {
-  CO_ASSIGN_OR_RETURN(const std::optional<metadata::PartitionLease> home,
-                      co_await lease_partition(key, get_home_shard(key.directory)));
-  if (!home) co_return std::nullopt;
-  LeaseGrant grant{{home->epoch}, home->permissions};
-  std::vector<Task<Result<std::optional<metadata::PartitionLease>>>> calls;
-  calls.reserve(home->other_shards.size());
-  for (const ShardId shard : home->other_shards) calls.push_back(lease_partition(key, shard));
-  for (const auto& lease : co_await wait_for_all(std::move(calls))) {
-    if (!lease.has_value() || !*lease) co_return std::nullopt;
-    grant.epochs.push_back((*lease)->epoch);
-  }
-  co_return grant;
-}
-
-Task<Result<std::vector<LeaseRecall>>> LeaseBroker::poll_recalls(PollRecallsRequest request) {
-  CO_RETURN_IF_ERROR(check_holder_limit(request.holder));
-  const std::shared_ptr<Holder> holder = find_or_add_holder(request.holder);
-  holder->has_left |= request.is_final;
-  std::ranges::sort(request.acknowledged_recalls);
-  std::erase_if(holder->recalls, [&](const PendingRecall& pending) {
-    if (!request.is_final &&
-        !std::ranges::binary_search(request.acknowledged_recalls, pending.recall.id)) {
-      return false;
+  if (!holders_.contains(request.holder.id)) {
+    if (holders_.size() >= holder_limit_) remove_holders(Duration());
+    if (holders_.size() >= holder_limit_) {
+      co_return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} lease holders",
+                           holder_limit_);
     }
-    if (--pending.progress->remaining_count == 0) pending.progress->completion.notify_all();
-    return true;
-  });
-  if (holder->recalls.empty() && !holder->has_left) {
-    co_await holder->polls.wait_for(PollRecallsRequest::kMaximumWait);
+    holders_.emplace(request.holder.id, std::make_shared<Holder>());
   }
-  std::vector<LeaseRecall> recalls;
-  recalls.resize(std::min(holder->recalls.size(), PollRecallsRequest::kMaximumRecallCount));
-  for (size_t index = 0; index < recalls.size(); ++index)
-    recalls[index] = holder->recalls[index].recall;
-  co_return recalls;
+  Holder& holder = *holders_.at(request.holder.id);
+  holder.expiry = std::max(holder.expiry, arrival_time + kLeaseExpiryWait);
+  holder.send_recalls = std::move(send_recalls);
+  if (is_bug_planted("lease.renewal_omits_recalls"))
+    co_return RecallBatch{holder.recalls.epoch, holder.recalls.first_index};
+  co_return holder.recalls;
 }
 
-Task<Result<rpc::Empty>> LeaseBroker::recall_lease(LeaseKey key, uint64_t incarnation) {
-  if (incarnation != address_.incarnation) {
-    co_return make_error(ErrorCode::kUnavailable, "the gateway has restarted since the grant");
-  }
-  co_return co_await recalls_.read_value(key);
+void LeaseBroker::acknowledge_recalls(const AcknowledgeRecallsRequest& request) {
+  Holder* holder = find_holder(request.holder);
+  if (holder == nullptr) return;
+  auto& [epoch, first_index, keys] = holder->recalls;
+  const uint64_t count = request.is_final
+                             ? holder->get_recall_count()
+                             : std::min(request.acknowledged_count, holder->get_recall_count());
+  if (count < first_index) return;
+  keys.erase(keys.begin(), keys.begin() + static_cast<ptrdiff_t>(count - first_index));
+  holder->acknowledged_count = first_index = count;
+  holder->acknowledgments.notify_all();
+  if (request.is_final) holders_.erase(request.holder.id);
 }
 
-Task<rpc::Empty> LeaseBroker::recall_from_holders(LeaseKey key) {
-  const auto node = expiries_.extract(key);
-  if (!node) co_return rpc::Empty();
-  lease_count_ -= node.mapped().size();
-  const TimePoint now = get_loop().get_time();
-  const LeaseRecall recall{RecallId(get_loop().generate_random()), key.directory};
-  const auto progress = std::make_shared<RecallProgress>();
-  TimePoint last_expiry = now;
-  for (const auto& [id, expiry] : node.mapped()) {
-    if (expiry <= now) continue;
-    const std::shared_ptr<Holder> holder = find_or_add_holder(id);
-    if (holder->has_left) continue;
-    holder->recalls.push_back({recall, progress, expiry});
-    holder->polls.notify_all();
-    ++progress->remaining_count;
-    last_expiry = std::max(last_expiry, expiry);
+bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
+                               std::span<const ShardId> shards) {
+  if (start.broker != id_) return false;
+  const auto was_recalled = [&](uint32_t hash) {
+    return last_recall_counts_[hash % kRecallBucketCount] > start.recall_count;
+  };
+  if (was_recalled(hash_lease_key(key)) ||
+      std::ranges::any_of(shards, was_recalled, &ShardId::value)) {
+    record_coverage("lease.shard_grant_overtaken");
+    if (!is_bug_planted("lease.gateway_keeps_overtaken_grant")) return false;
   }
-  if (progress->remaining_count > 0 && !is_bug_planted("lease.gateway_skips_wait") &&
-      !co_await progress->completion.wait_for(last_expiry - now)) {
-    record_coverage("lease.holder_expiry_awaited");
+  evict_keys();
+  auto& known_shards = keys_[key].shards;
+  for (const ShardId shard : shards) {
+    if (std::ranges::count(known_shards, shard) == 0) known_shards.push_back(shard);
   }
+  return true;
+}
+
+std::optional<LeaseGrant> LeaseBroker::grant_keys(LeaseHolder holder,
+                                                  std::span<const LeaseKey> keys,
+                                                  LeaseGrant grant) {
+  const Holder* state = find_holder(holder);
+  if (state == nullptr) return std::nullopt;
+  for (const LeaseKey& key : keys) {
+    if (keys_.at(key).holders.insert(holder.id).second) ++grant_count_;
+  }
+  grant.recall_count = state->get_recall_count();
+  evict_keys();
+  return grant;
+}
+
+LeaseBroker::Holder* LeaseBroker::find_holder(LeaseHolder holder) const {
+  const auto state = holders_.find(holder.id);
+  if (state == holders_.end() || state->second->recalls.epoch != holder.epoch) return nullptr;
+  return state->second.get();
+}
+
+Task<> LeaseBroker::run_confirmations() {
+  bool has_registry = false;
+  while (true) {
+    if (!next_confirmation_) co_await renewal_arrivals_.wait();
+    const auto confirmation = std::exchange(next_confirmation_, std::nullopt).value();
+    const TimePoint start_time = get_loop().get_time();
+    metadata::BrokerId id = id_;
+    if (!has_registry) id.registry_shard = choose_registry_shard();
+    const Result<metadata::BrokerIncarnation> incarnation =
+        co_await router_.call_leader(id.registry_shard, metadata::ConfirmBrokerRequest{id});
+    has_registry = incarnation.has_value();
+    if (incarnation && *incarnation != id_.incarnation) {
+      // Recalls for the old incarnation now fail, so the shards wait for the end of its leases.
+      id.incarnation = *incarnation;
+      id_ = id;
+      holders_.clear();
+      keys_.clear();
+      grant_count_ = 0;
+      values_ = {};
+    }
+    confirmation.set_value(incarnation);
+    if (start_time >= next_holder_removal_time_) {
+      next_holder_removal_time_ = start_time + kHolderRetention / 4;
+      remove_holders(kHolderRetention);
+    }
+    co_await sleep_for(
+        std::max(start_time + kConfirmationInterval - get_loop().get_time(), Duration()));
+  }
+}
+
+// The registry is needed when this node has failed, so it should not share that failure.
+ShardId LeaseBroker::choose_registry_shard() const {
+  const ClusterMap& map = router_.get_map();
+  const auto get_outer_domain = [&](NodeId node) {
+    const NodeInfo* info = map.find_node(node);
+    const std::string_view domain = info != nullptr ? std::string_view(info->failure_domain) : "";
+    return domain.substr(0, domain.find('/'));
+  };
+  const auto shares_failures = [&, domain = get_outer_domain(id_.node)](NodeId node) {
+    return node == id_.node || (!domain.empty() && get_outer_domain(node) == domain);
+  };
+  std::array<const ShardInfo*, kRegistryCandidateCount> candidates{};
+  for (auto& shard : candidates)
+    shard = &map.shards[get_loop().generate_random() % map.shards.size()];
+  const auto get_cost = [&](const ShardInfo* shard) {
+    return std::tuple(shard->is_abandoned || !shard->initial_disks.empty(),
+                      !router_.is_shard_reachable(shard->id),
+                      !shard->replicas.empty() && shares_failures(shard->replicas.front()),
+                      std::ranges::count_if(shard->replicas, shares_failures));
+  };
+  return std::ranges::min(candidates, {}, get_cost)->id;
+}
+
+Task<Result<rpc::Empty>> LeaseBroker::serve_recall(metadata::RecallKeyRequest request) {
+  if (request.incarnation != id_.incarnation) {
+    co_return make_error(ErrorCode::kUnavailable, "broker incarnation {} has ended",
+                         request.incarnation);
+  }
+  const uint32_t hash = request.key ? hash_lease_key(*request.key) : request.shard.value;
+  last_recall_counts_[hash % kRecallBucketCount] = ++recall_count_;
+  std::vector<LeaseKey> keys;
+  if (request.key) {
+    keys.push_back(*request.key);
+  } else if (!is_bug_planted("lease.keys_outlast_leader")) {
+    for (const auto& [key, state] : keys_) {
+      if (std::ranges::count(state.shards, request.shard) > 0) keys.push_back(key);
+    }
+  }
+  for (LeaseKey& key : keys) revoke_key(std::move(key));
+  // Includes those of evictions, of other partitions and of earlier leaders.
+  auto [revocation, end] = request.key ? revocations_.equal_range(*request.key)
+                                       : std::pair(revocations_.begin(), revocations_.end());
+  std::vector<Future<rpc::Empty>> completions;
+  for (; revocation != end; ++revocation) completions.push_back(revocation->second);
+  for (const Future<rpc::Empty>& completion : completions) co_await completion.get_value();
   co_return rpc::Empty();
 }
 
-Status LeaseBroker::check_holder_limit(LeaseHolderId id) const {
-  if (holders_.size() < holder_limit_ || holders_.contains(id)) return {};
-  return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} lease holders",
-                    holder_limit_);
+void LeaseBroker::revoke_key(LeaseKey key) {
+  const auto node = keys_.extract(key);
+  if (!node) return;
+  values_.erase_key(key);
+  grant_count_ -= node.mapped().holders.size();
+  std::vector<ExpectedAcknowledgment> expected;
+  for (const LeaseHolderId id : node.mapped().holders) {
+    const auto iterator = holders_.find(id);
+    if (iterator == holders_.end()) continue;
+    Holder& holder = *iterator->second;
+    holder.send_recalls({holder.recalls.epoch, holder.get_recall_count(), {key}});
+    holder.recalls.keys.push_back(key);
+    const bool is_idle = holder.expiry <= get_loop().get_time();
+    if (!is_idle) expected.push_back({iterator->second, holder.get_recall_count(), holder.expiry});
+    if (holder.recalls.keys.size() >
+            (is_idle ? kMaximumRecallsOfIdleHolder : kMaximumRecallsOfHolder) ||
+        should_force_path("lease.overflow_recalls")) {
+      holder.recalls = {LeaseEpoch(get_loop().generate_random()), holder.get_recall_count()};
+    }
+  }
+  if (!expected.empty() && !is_bug_planted("lease.gateway_skips_wait"))
+    tasks_.spawn_task(wait_for_acknowledgments(std::move(key), std::move(expected)));
 }
 
-std::shared_ptr<LeaseBroker::Holder> LeaseBroker::find_or_add_holder(LeaseHolderId id) {
-  std::shared_ptr<Holder>& holder = holders_[id];
-  if (!holder) {
-    holder = std::make_shared<Holder>();
-    cleanup_.notify_all();
+Task<> LeaseBroker::wait_for_acknowledgments(LeaseKey key,
+                                             std::vector<ExpectedAcknowledgment> expected) {
+  const auto revocation = revocations_.emplace(std::move(key), Future<rpc::Empty>());
+  for (const auto& [holder, recall_count, expiry] : expected) {
+    while (holder->acknowledged_count < recall_count && get_loop().get_time() < expiry) {
+      if (!co_await holder->acknowledgments.wait_for(expiry - get_loop().get_time()))
+        record_coverage("lease.holder_expiry_awaited");
+    }
   }
-  return holder;
+  revocation->second.set_value({});
+  revocations_.erase(revocation);
 }
 
-Task<> LeaseBroker::remove_expired_state() {
-  while (true) {
-    if (holders_.empty() && expiries_.empty()) co_await cleanup_.wait();
-    co_await sleep_for(kBrokerCleanupInterval);
-    const TimePoint now = get_loop().get_time();
-    absl::erase_if(holders_, [now](const auto& holder) {
-      return holder.second->expiry < now && holder.second.use_count() == 1;
-    });
-    for (const auto& [id, holder] : holders_) {
-      // A holder that renews its leases and never acknowledges would otherwise collect recalls.
-      std::erase_if(holder->recalls, [now](const PendingRecall& pending) {
-        return pending.expiry + kBrokerCleanupInterval < now;
-      });
-    }
-    for (auto& [key, expiries] : expiries_) {
-      lease_count_ -=
-          absl::erase_if(expiries, [now](const auto& expiry) { return expiry.second < now; });
-    }
-    absl::erase_if(expiries_, [](const auto& directory) { return directory.second.empty(); });
+// Hits in clients do not reach the broker, so it evicts keys in turn, whatever their use.
+void LeaseBroker::evict_keys() {
+  while (std::max(grant_count_, keys_.size()) > grant_limit_ ||
+         values_.get_byte_count() > kMaximumValueBytes) {
+    const auto next = keys_.upper_bound(last_evicted_key_);
+    last_evicted_key_ = (next != keys_.end() ? next : keys_.begin())->first;
+    record_coverage("lease.evicted_by_broker");
+    revoke_key(last_evicted_key_);
   }
+}
+
+void LeaseBroker::remove_holders(Duration minimum_idle_time) {
+  const TimePoint now = get_loop().get_time();
+  absl::erase_if(holders_, [&](const auto& holder) {
+    return holder.second->expiry + minimum_idle_time < now;
+  });
 }
 
 }  // namespace reelfs::gateway

@@ -1,75 +1,112 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include <array>
+#include <functional>
+#include <map>
 #include <memory>
-#include <vector>
+#include <span>
 
 #include "metadata/lease/messages.h"
 #include "metadata/options.h"
-#include "runtime/read_coalescer.h"
+#include "protocol/leased_values.h"
+#include "runtime/future.h"
 #include "topology/shard_router.h"
 
 namespace reelfs::gateway {
 
-// Holds leases for the clients of one lane. A shard sees one holder per lane, however many clients
-// there are: concurrent acquisitions share a request, and recalls fan out here.
+// Holds keys, and the values that they cover, for the clients of one lane. A shard sees one holder
+// per lane however many clients there are, and recalls fan out here. Renewals involve only the
+// shard on which the broker is registered.
 class LeaseBroker {
  public:
+  using RecallSender = std::function<void(RecallBatch)>;
+
+  // The state at the start of a read that requests keys.
+  struct ReadStart {
+    metadata::BrokerId broker;
+    uint64_t recall_count = 0;
+  };
+
   // Registers its handler for recalls with the router's endpoint.
   LeaseBroker(ShardRouter& router, const metadata::Options& options);
 
-  // At a limit, both fail with kUnavailable, and the client reads without its cache.
-  Task<Result<std::optional<LeaseGrant>>> acquire_lease(LeaseHolderId holder, LeaseKey key);
-  Task<Result<std::vector<LeaseRecall>>> poll_recalls(PollRecallsRequest request);
+  // Fails with kUnavailable at the limit of holders; the client then reads without its cache.
+  Task<Result<RecallBatch>> renew_lease(RenewLeaseRequest request, RecallSender send_recalls);
+  void acknowledge_recalls(const AcknowledgeRecallsRequest& request);
+
+  [[nodiscard]] bool has_holder(LeaseHolder holder) const { return find_holder(holder) != nullptr; }
+  [[nodiscard]] ReadStart begin_read() const { return {id_, recall_count_}; }
+  // Records that `shards` have granted `key`. Returns false if a recall may have overtaken the
+  // grant.
+  bool accept_grant(const ReadStart& start, const LeaseKey& key, std::span<const ShardId> shards);
+  // Values may be stored under the keys that were just accepted. They are current only for a
+  // holder whose lease is valid.
+  [[nodiscard]] LeasedValues& get_values() { return values_; }
+  // Passes accepted `keys` on. Returns nothing if `holder` is unknown.
+  std::optional<LeaseGrant> grant_keys(LeaseHolder holder, std::span<const LeaseKey> keys,
+                                       LeaseGrant grant = {});
 
  private:
-  // Counts the clients that have not acknowledged one recall.
-  struct RecallProgress {
-    size_t remaining_count = 0;
-    WaitList completion;
-  };
-
-  struct PendingRecall {
-    LeaseRecall recall;
-    std::shared_ptr<RecallProgress> progress;
-    // When the recalled lease ends by itself.
-    TimePoint expiry;
-  };
-
   struct Holder {
-    std::vector<PendingRecall> recalls;
-    // When the last lease that the client may have ends.
+    [[nodiscard]] uint64_t get_recall_count() const {
+      return recalls.first_index + recalls.keys.size();
+    }
+
+    // The unacknowledged ones.
+    RecallBatch recalls{LeaseEpoch(get_loop().generate_random())};
+    uint64_t acknowledged_count = 0;
     TimePoint expiry;
-    bool has_left = false;
-    WaitList polls;
+    RecallSender send_recalls;
+    WaitList acknowledgments;
   };
 
-  template <LeaseScope kScope>
-  void register_recall_handler();
-  Task<Result<std::optional<metadata::PartitionLease>>> lease_partition(LeaseKey key,
-                                                                        ShardId shard);
-  Task<Result<std::optional<LeaseGrant>>> fetch_grant(LeaseKey key);
-  Task<Result<rpc::Empty>> recall_lease(LeaseKey key, uint64_t incarnation);
-  Task<rpc::Empty> recall_from_holders(LeaseKey key);
-  [[nodiscard]] Status check_holder_limit(LeaseHolderId id) const;
-  std::shared_ptr<Holder> find_or_add_holder(LeaseHolderId id);
-  Task<> remove_expired_state();
+  struct HeldKey {
+    absl::InlinedVector<ShardId, 2> shards;
+    absl::btree_set<LeaseHolderId> holders;
+  };
+
+  struct ExpectedAcknowledgment {
+    std::shared_ptr<Holder> holder;
+    uint64_t recall_count = 0;
+    // A later renewal delivers the recall, so it does not postpone this.
+    TimePoint expiry;
+  };
+
+  static constexpr size_t kRecallBucketCount = 1024;
+
+  [[nodiscard]] Holder* find_holder(LeaseHolder holder) const;
+  Task<> run_confirmations();
+  [[nodiscard]] ShardId choose_registry_shard() const;
+  Task<Result<rpc::Empty>> serve_recall(metadata::RecallKeyRequest request);
+  void revoke_key(LeaseKey key);
+  Task<> wait_for_acknowledgments(LeaseKey key, std::vector<ExpectedAcknowledgment> expected);
+  void evict_keys();
+  void remove_holders(Duration minimum_idle_time);
 
   ShardRouter& router_;
   size_t holder_limit_;
-  size_t lease_limit_;
-  // The number of entries in the inner maps of expiries_.
-  size_t lease_count_ = 0;
-  metadata::LeaseBrokerAddress address_;
+  size_t grant_limit_;
+  metadata::BrokerId id_;
+  // Set while renewals wait for a confirmation that has not started.
+  std::optional<Future<Result<metadata::BrokerIncarnation>>> next_confirmation_;
+  WaitList renewal_arrivals_;
   absl::flat_hash_map<LeaseHolderId, std::shared_ptr<Holder>> holders_;
-  // The end of each client's lease on a directory, whether or not the shards have granted it yet.
-  absl::flat_hash_map<LeaseKey, absl::btree_map<LeaseHolderId, TimePoint>> expiries_;
-  ReadCoalescer<LeaseKey, Result<std::optional<LeaseGrant>>> grants_;
-  // The partitions of a directory recall separately. Each waits for the recalls that precede it.
-  ReadCoalescer<LeaseKey, rpc::Empty> recalls_;
-  WaitList cleanup_;
+  TimePoint next_holder_removal_time_;
+  absl::btree_map<LeaseKey, HeldKey> keys_;
+  // The sum of the sizes of HeldKey::holders.
+  size_t grant_count_ = 0;
+  LeaseKey last_evicted_key_;
+  LeasedValues values_;
+  // The keys that clients may still use after their revocation.
+  std::multimap<LeaseKey, Future<rpc::Empty>> revocations_;
+  // The recalls from shards, and that count at the last recall by a hash of the key or the shard.
+  uint64_t recall_count_ = 0;
+  std::array<uint64_t, kRecallBucketCount> last_recall_counts_{};
   TaskScope tasks_;
 };
 

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "metadata/damage.h"
-#include "protocol/inode_operations.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -15,37 +14,146 @@ constexpr int kLookupAttemptCount = 8;
 // A listing does not wait long for the attributes of an unavailable shard; they are optional.
 constexpr Duration kListingAttributesTimeout = 1s;
 
+auto get_version(const CachedLookup& lookup) {
+  const Attributes attributes = lookup.attributes.value_or(Attributes());
+  return std::tuple(lookup.directory_permissions, attributes.inode, attributes.change_counter);
+}
+
 }  // namespace
 
-NamespaceReader::NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router)
+NamespaceReader::NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router,
+                                 LeaseBroker& broker)
     : router_(router),
       directory_router_(directory_router),
+      broker_(broker),
       attributes_([this](InodeId inode) {
         return router_.call_leader(get_home_shard(inode), GetAttributesRequest{inode});
       }),
       partial_attributes_([this](InodeId inode) { return fetch_partial_attributes(inode); }),
+      leased_attributes_([this](InodeKey key) { return fetch_leased_attributes(key); }),
       entries_([this](NameKey key) { return fetch_entry(std::move(key)); }) {}
 
 Task<Result<Attributes>> NamespaceReader::look_up_entry(LookupRequest request) {
-  CO_ASSIGN_OR_RETURN(
-      const metadata::EntryDetails details,
-      co_await entries_.read_value({request.entry.directory, std::move(request.entry.name)}));
-  CO_RETURN_IF_ERROR(check_access(request.credentials, details.directory_permissions,
+  CO_ASSIGN_OR_RETURN(const metadata::EntryDetails details,
+                      co_await entries_.read_value(
+                          {request.entry.directory, std::move(request.entry.name), false, {}}));
+  co_return CachedLookup{details.directory_permissions, details.attributes}.make_reply(
+      request.credentials);
+}
+
+Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
+    LeasedRequest<LookupRequest> request) {
+  const EntryName& name = request.read_request.entry;
+  const LeaseScope scope = request.options.directory_scope;
+  const auto find_lookup = [&] {
+    return broker_.has_holder(request.holder) ? broker_.get_values().find_lookup(name, scope)
+                                              : std::nullopt;
+  };
+  std::optional<CachedLookup> lookup = find_lookup();
+  bool is_held = true;
+  LeasedResponse<Attributes> response;
+  if (lookup) {
+    record_coverage("lease.lookup_from_broker");
+  } else {
+    const NameKey key{name.directory, name.name, broker_.has_holder(request.holder),
+                      request.options};
+    CO_ASSIGN_OR_RETURN(const metadata::EntryDetails details, co_await entries_.read_value(key));
+    response.is_refused = details.entry_grant == metadata::GrantOutcome::kRefused;
+    lookup = {details.directory_permissions, details.attributes};
+    const std::optional<CachedLookup> held = find_lookup();
+    is_held = held && get_version(*held) == get_version(*lookup);
+  }
+  CO_RETURN_IF_ERROR(check_access(request.read_request.credentials, lookup->directory_permissions,
                                   FileType::kDirectory, kAccessExecute));
-  if (!details.attributes) co_return make_error(ErrorCode::kNotFound);
-  co_return *details.attributes;
+  const std::optional<Attributes>& found = response.read_response = lookup->attributes;
+  if (!is_held) co_return response;
+  std::vector keys{make_entry_lease_key(name, found ? found->type : std::optional<FileType>())};
+  if (found) keys.push_back(make_inode_lease_key(*found, scope));
+  response.grant = broker_.grant_keys(request.holder, keys,
+                                      {.directory_permissions = lookup->directory_permissions});
+  co_return response;
+}
+
+Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
+    LeasedRequest<GetAttributesRequest> request) {
+  const InodeId inode = request.read_request.inode;
+  const LeaseScope scope = request.options.directory_scope;
+  LeasedResponse<Attributes> response;
+  if (broker_.has_holder(request.holder) &&
+      broker_.get_values().find_inode(inode, scope) == nullptr) {
+    CO_ASSIGN_OR_RETURN(response.read_response,
+                        co_await leased_attributes_.read_value({inode, scope}));
+  }
+  if (broker_.has_holder(request.holder)) {
+    if (const CachedInode* cached = broker_.get_values().find_inode(inode, scope)) {
+      response.read_response = cached->attributes;
+      response.grant = broker_.grant_keys(
+          request.holder, std::array{make_inode_lease_key(cached->attributes, scope)});
+      co_return response;
+    }
+    response.is_refused = true;
+  }
+  if (!response.read_response ||
+      (response.read_response->has_partial_times && scope == LeaseScope::kContent)) {
+    CO_ASSIGN_OR_RETURN(response.read_response, co_await read_attributes(inode));
+  }
+  co_return response;
+}
+
+Task<Result<metadata::EntryDetails>> NamespaceReader::read_partition_entry(
+    const metadata::HashedName& name, std::optional<LeaseOptions> options) {
+  const LeaseBroker::ReadStart start = broker_.begin_read();
+  metadata::ReadEntryRequest request{name};
+  if (options) request.key_request = {start.broker, *options};
+  ShardId shard;
+  CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
+                      co_await directory_router_.call_partition(name.directory, name.hash,
+                                                                std::move(request), &shard));
+  if (!options || details.entry_grant != metadata::GrantOutcome::kGranted) co_return details;
+  const metadata::EntryTarget target = details.target.value_or(metadata::EntryTarget());
+  const LeaseKey key = make_entry_lease_key({name.directory, name.name}, target.type);
+  if (broker_.accept_grant(start, key, {&shard, 1}))
+    broker_.get_values().store_entry(key, details.directory_permissions, name.name, target.inode);
+  if (details.attributes && details.attributes_grant == metadata::GrantOutcome::kGranted)
+    store_attributes(start, *details.attributes, options->directory_scope);
+  co_return details;
+}
+
+Task<Result<Attributes>> NamespaceReader::fetch_leased_attributes(InodeKey key) {
+  const auto [inode, scope] = key;
+  const LeaseBroker::ReadStart start = broker_.begin_read();
+  CO_ASSIGN_OR_RETURN(
+      const metadata::LeasedAttributes leased,
+      co_await router_.call_leader(get_home_shard(inode),
+                                   metadata::LeaseInodeRequest{inode, {start.broker, {scope}}}));
+  if (leased.grant == metadata::GrantOutcome::kGranted)
+    store_attributes(start, leased.attributes, scope);
+  co_return leased.attributes;
+}
+
+void NamespaceReader::store_attributes(const LeaseBroker::ReadStart& start,
+                                       const Attributes& attributes, LeaseScope directory_scope) {
+  if (broker_.accept_grant(start, make_inode_lease_key(attributes, directory_scope),
+                           std::array{get_home_shard(attributes.inode)})) {
+    broker_.get_values().store_inode(attributes, directory_scope);
+  }
 }
 
 Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
+  auto& [directory, entry_name, requests_keys, lease_options] = key;
+  const auto options = requests_keys ? std::optional(lease_options) : std::nullopt;
   const metadata::HashedName name =
-      directory_router_.hash_entry({key.first, std::move(key.second)});
+      directory_router_.hash_entry({directory, std::move(entry_name)});
   InodeId unlinked_inode;
   for (int attempt = 0; attempt < kLookupAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
-                        co_await directory_router_.call_partition(
-                            name.directory, name.hash, metadata::ReadEntryRequest{name}));
+                        co_await read_partition_entry(name, options));
     if (!details.target || details.attributes) co_return details;
-    const Result<Attributes> attributes = co_await read_partial_attributes(details.target->inode);
+    Task<Result<Attributes>> read =
+        options && details.entry_grant == metadata::GrantOutcome::kGranted
+            ? leased_attributes_.read_value({details.target->inode, options->directory_scope})
+            : read_partial_attributes(details.target->inode);
+    const Result<Attributes> attributes = co_await read;
     if (metadata::has_transient_error(attributes)) co_return make_error(attributes.error());
     if (attributes.has_value() && attributes->link_count > 0) {
       details.attributes = *attributes;
@@ -71,22 +179,45 @@ Task<Result<Attributes>> NamespaceReader::fetch_partial_attributes(InodeId inode
 }
 
 Task<Result<ReadDirectoryResponse>> NamespaceReader::read_directory(ReadDirectoryRequest request) {
-  request.entry_limit =
-      std::clamp(request.entry_limit, 1U, ReadDirectoryRequest::kMaximumEntryCount);
-  ReadDirectoryResponse response;
+  CO_ASSIGN_OR_RETURN(auto response, co_await read_with_lease(LeasedRequest<ReadDirectoryRequest>{
+                                         .read_request = std::move(request)}));
+  co_return std::move(response.read_response).value();
+}
+
+Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_lease(
+    LeasedRequest<ReadDirectoryRequest> request) {
+  const LeaseBroker::ReadStart read_start = broker_.begin_read();
+  metadata::ListPartitionRequest partition_request{std::move(request.read_request)};
+  if (broker_.has_holder(request.holder)) partition_request.broker = read_start.broker;
+  ReadDirectoryRequest& listing = partition_request.listing;
+  listing.entry_limit =
+      std::clamp(listing.entry_limit, 1U, ReadDirectoryRequest::kMaximumEntryCount);
+  LeasedResponse<ReadDirectoryResponse> response;
+  ReadDirectoryResponse& result = response.read_response.emplace();
   bool may_read_attributes = false;
+  LeaseGrant grant;
+  std::vector<ShardId> granting_shards;
   while (true) {
-    const NameHash start = get_hash_after(request.cookie);
-    response.is_last_page = start == kNameHashEnd;
-    if (response.is_last_page || !response.entries.empty()) break;
+    const NameHash start = get_hash_after(listing.cookie);
+    result.is_last_page = start == kNameHashEnd;
+    if (result.is_last_page || !result.entries.empty()) break;
     CO_ASSIGN_OR_RETURN(metadata::PartitionPage page,
-                        co_await directory_router_.call_partition(
-                            request.directory, start, metadata::ListPartitionRequest{request}));
-    response.entries = std::move(page.entries);
-    request.cookie = page.next_cookie;
+                        co_await directory_router_.call_partition(listing.directory, start,
+                                                                  partition_request, &grant.shard));
+    result.entries = std::move(page.entries);
+    listing.cookie = page.next_cookie;
     may_read_attributes = page.may_read_attributes;
+    response.is_refused |= partition_request.broker && !page.granted_permissions;
+    if (!page.granted_permissions) continue;
+    grant.directory_permissions = *page.granted_permissions;
+    granting_shards.push_back(grant.shard);
   }
-  if (may_read_attributes) co_await add_remote_attributes(response.entries);
+  if (may_read_attributes) co_await add_remote_attributes(result.entries);
+  const LeaseKey key{listing.directory, LeaseScope::kContent};
+  if (!granting_shards.empty() && !response.is_refused &&
+      broker_.accept_grant(read_start, key, granting_shards)) {
+    response.grant = broker_.grant_keys(request.holder, {&key, 1}, grant);
+  }
   co_return response;
 }
 

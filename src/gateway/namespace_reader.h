@@ -1,10 +1,13 @@
 #pragma once
 
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
+#include "gateway/lease_broker.h"
 #include "metadata/directory_router.h"
+#include "protocol/inode_operations.h"
 #include "runtime/read_coalescer.h"
 
 namespace reelfs::gateway {
@@ -13,7 +16,8 @@ namespace reelfs::gateway {
 // request, so the load of a hot directory's shard depends on the number of lanes, not of clients.
 class NamespaceReader {
  public:
-  NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router);
+  NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router,
+                  LeaseBroker& broker);
 
   Task<Result<Attributes>> look_up_entry(LookupRequest request);
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
@@ -23,19 +27,36 @@ class NamespaceReader {
     return partial_attributes_.read_value(inode);
   }
 
+  // For an unknown holder, these are plain reads. Listings are not cached here.
+  Task<Result<LeasedResponse<Attributes>>> read_with_lease(LeasedRequest<LookupRequest> request);
+  Task<Result<LeasedResponse<Attributes>>> read_with_lease(
+      LeasedRequest<GetAttributesRequest> request);
+  Task<Result<LeasedResponse<ReadDirectoryResponse>>> read_with_lease(
+      LeasedRequest<ReadDirectoryRequest> request);
+
  private:
-  using NameKey = std::pair<InodeId, std::string>;
+  // If the flag is set, the read requests keys, and stores the values that they cover in the
+  // broker.
+  using NameKey = std::tuple<InodeId, std::string, bool, LeaseOptions>;
+  using InodeKey = std::pair<InodeId, LeaseScope>;
 
   // Returns the entry, with attributes if it exists.
   Task<Result<metadata::EntryDetails>> fetch_entry(NameKey key);
+  Task<Result<metadata::EntryDetails>> read_partition_entry(const metadata::HashedName& name,
+                                                            std::optional<LeaseOptions> options);
   Task<Result<Attributes>> fetch_partial_attributes(InodeId inode);
+  Task<Result<Attributes>> fetch_leased_attributes(InodeKey key);
+  void store_attributes(const LeaseBroker::ReadStart& start, const Attributes& attributes,
+                        LeaseScope directory_scope);
   Task<> add_remote_attributes(std::vector<DirectoryEntry>& entries);
   Task<> add_attributes_from_shard(ShardId shard, std::vector<DirectoryEntry*> entries);
 
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
+  LeaseBroker& broker_;
   ReadCoalescer<InodeId, Result<Attributes>> attributes_;
   ReadCoalescer<InodeId, Result<Attributes>> partial_attributes_;
+  ReadCoalescer<InodeKey, Result<Attributes>> leased_attributes_;
   ReadCoalescer<NameKey, Result<metadata::EntryDetails>> entries_;
 };
 

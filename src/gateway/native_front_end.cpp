@@ -44,15 +44,45 @@ Task<Result<Response>> clamp_response_times(Task<Result<Response>> task) {
 
 Task<Result<ClusterFeatures>> get_cluster_features(FeatureVersion version) {
   co_return ClusterFeatures{.has_wide_times = version >= kFeatureVersion2,
-                            .has_held_directories = version >= kFeatureVersion2};
+                            .has_held_directories = version >= kFeatureVersion2,
+                            .has_leases = version >= kFeatureVersion2};
+}
+
+// Returns the part of a request that is measured.
+template <typename Request>
+const auto& get_operation(const Request& request) {
+  if constexpr (requires { request.read_request; }) {
+    return request.read_request;
+  } else {
+    return request;
+  }
+}
+
+template <typename Request>
+auto start_request(Gateway& gateway, Request request, const ClientAccess* /*access*/,
+                   rpc::CallContext /*call*/) {
+  return gateway.execute_request(std::move(request));
+}
+
+auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAccess* access,
+                   rpc::CallContext call) {
+  auto send_recalls = [access = access != nullptr ? std::optional(*access) : std::nullopt,
+                       path = call.reply_path != nullptr ? *call.reply_path
+                                                         : rpc::ReplyPath()](RecallBatch recalls) {
+    if (access) access->convert_response(recalls);
+    // The next renewal returns the recalls of a lost message.
+    static_cast<void>(path.try_send_message(recalls));
+  };
+  return gateway.renew_lease(request, std::move(send_recalls));
 }
 
 template <typename Request, typename Response = typename Request::Response>
 Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Request&& request,
                                      rpc::CallContext call) {
+  using Operation = std::remove_cvref_t<decltype(get_operation(request))>;
   constexpr bool kCreatesSession = std::is_same_v<Request, CreateSessionRequest>;
-  // These are not operations of applications, and a poll waits on purpose.
-  constexpr bool kManagesLeases = requires { request.holder; };
+  // These are not operations of applications.
+  constexpr bool kManagesLeases = requires(Operation operation) { operation.holder; };
   if constexpr (kCreatesSession) request.credential = *call.identity;
   if constexpr (requires { request.lock; }) {
     if (request.lock.process_id == kNfsProcessId) request.lock.process_id = kUnknownProcessId;
@@ -68,14 +98,15 @@ Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Re
   }
   ActivityMeter& meter = gateway.get_meter();
   if constexpr (!kManagesLeases)
-    meter.count_request(request, call.identity->name, *call.peer_address);
+    meter.count_request(get_operation(request), call.identity->name, *call.peer_address);
   [[maybe_unused]] bool clamps_times = false;
   if constexpr (ResponseWithAttributes<Response>) clamps_times = !request.proofs.accepts_wide_times;
-  Task<Result<Response>> task = gateway.execute_request(std::forward<Request>(request));
+  Task<Result<Response>> task =
+      start_request(gateway, std::forward<Request>(request), access, call);
   if constexpr (ResponseWithAttributes<Response>) {
     if (clamps_times) task = clamp_response_times(std::move(task));
   }
-  if constexpr (!kManagesLeases) task = meter.measure_call(Request::kMethod, std::move(task));
+  if constexpr (!kManagesLeases) task = meter.measure_call(Operation::kMethod, std::move(task));
   if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
   return convert_response(*access, std::move(task));
 }
@@ -97,14 +128,16 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
         return get_cluster_features(router.get_map().feature_version);
       });
-  register_requests<
-      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-      RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,
-      GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
-      ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
-      SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, AllocateRequest,
-      SeekRequest, SetLockRequest, TestLockRequest, CreateSessionRequest, KeepAliveRequest,
-      CloseSessionRequest, AcquireLeaseRequest, AcquirePathLeaseRequest, PollRecallsRequest>(
+  register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+                    RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest,
+                    ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
+                    SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
+                    GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+                    SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
+                    AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
+                    CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, RenewLeaseRequest,
+                    AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>,
+                    LeasedRequest<GetAttributesRequest>, LeasedRequest<ReadDirectoryRequest>>(
       router, gateway);
 }
 

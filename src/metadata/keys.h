@@ -11,19 +11,21 @@ namespace reelfs::metadata {
 
 // The values are stored. The comments give the key's integers and the row type.
 enum class Table : uint8_t {
-  kInodeCounter = 1,       // none: uint64_t
-  kInode = 2,              // inode: InodeRow
-  kBucket = 3,             // directory, name hash: BucketRow
-  kPartition = 4,          // directory: PartitionRow
-  kPartitionCounters = 5,  // directory: PartitionCounters
-  kLayout = 6,             // directory: LayoutRow
-  kRequestRecord = 7,      // session, slot: RequestRecord
-  kIntent = 8,             // token: IntentRow
-  kCommitRecord = 9,       // term, counter: CommitRecord
-  kAdoptionCounter = 10,   // none: AdoptionNumber
-  kActivePartition = 11,   // directory: rpc::Empty
-  kOrphan = 12,            // inode: rpc::Empty
-  kLeasedDirectory = 13,   // directory, and 1 for LeaseScope::kPath: rpc::Empty
+  kInodeCounter = 1,         // none: uint64_t
+  kInode = 2,                // inode: InodeRow
+  kBucket = 3,               // directory, name hash: BucketRow
+  kPartition = 4,            // directory: PartitionRow
+  kPartitionCounters = 5,    // directory: PartitionCounters
+  kLayout = 6,               // directory: LayoutRow
+  kRequestRecord = 7,        // session, slot: RequestRecord
+  kIntent = 8,               // token: IntentRow
+  kCommitRecord = 9,         // term, counter: CommitRecord
+  kAdoptionCounter = 10,     // none: AdoptionNumber
+  kActivePartition = 11,     // directory: rpc::Empty
+  kOrphan = 12,              // inode: rpc::Empty
+  kLeasedDirectory = 13,     // directory, and 1 for LeaseScope::kPath: MarkRow
+  kLeaseBroker = 14,         // incarnation: BrokerId
+  kBrokerRegistration = 15,  // node, lane: RegistrationRow
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.
   kInlineData = 32,          // inode: the bytes, not encoded
   kBlock = 33,               // inode, block index: ExtentList

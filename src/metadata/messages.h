@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/lease/messages.h"
 #include "metadata/request_records.h"
 #include "metadata/transaction/steps.h"
 #include "protocol/namespace_operations.h"
@@ -52,6 +53,8 @@ struct EntryDetails {
   std::optional<EntryTarget> target;
   // Set if the inode is on the same shard and has no intent.
   std::optional<Attributes> attributes;
+  GrantOutcome entry_grant = GrantOutcome::kNotRequested;
+  GrantOutcome attributes_grant = GrantOutcome::kNotRequested;
 };
 
 struct ReadEntryRequest {
@@ -59,6 +62,7 @@ struct ReadEntryRequest {
   using Response = EntryDetails;
 
   HashedName entry;
+  std::optional<KeyRequest> key_request;
 };
 
 // Reads inodes of one shard without asking the other partitions of directories.
@@ -74,6 +78,8 @@ struct PartitionPage {
   std::vector<DirectoryEntry> entries;
   DirectoryCookie next_cookie;
   bool may_read_attributes = false;
+  // Set if the directory's content key is granted.
+  std::optional<Permissions> granted_permissions;
 };
 
 struct ListPartitionRequest {
@@ -81,6 +87,8 @@ struct ListPartitionRequest {
   using Response = PartitionPage;
 
   ReadDirectoryRequest listing;
+  // Requests the directory's content key.
+  std::optional<BrokerId> broker;
 };
 
 // Asks a previous owner of a partition whether it ran the request.

@@ -44,10 +44,15 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler(find_reply);
 }
 
-template <LeaseScope kScope>
-Task<Result<std::optional<PartitionLease>>> grant_partition_lease(
-    ShardLeader& leader, LeasePartitionRequest<kScope> request) {
-  return leader.get_leases().grant_lease({request.directory, kScope}, request.broker);
+void register_lease_handlers(MetadataService& service) {
+  service.register_handler<ConfirmBrokerRequest>(
+      [](ShardLeader& leader, ConfirmBrokerRequest request) {
+        return leader.get_brokers().confirm_broker(request.broker);
+      });
+  service.register_handler<FenceBrokerRequest>([](ShardLeader& leader, FenceBrokerRequest request) {
+    return leader.get_brokers().fence_broker(request);
+  });
+  service.register_handler(lease_inode);
 }
 
 void register_namespace_handlers(MetadataService& service) {
@@ -55,8 +60,6 @@ void register_namespace_handlers(MetadataService& service) {
       [](ShardLeader& leader, GetAttributesRequest request) {
         return leader.get_directory_reader().read_complete_attributes(request.inode);
       });
-  service.register_handler(grant_partition_lease<LeaseScope::kContent>);
-  service.register_handler(grant_partition_lease<LeaseScope::kPath>);
   service.register_handler(read_counters);
   service.register_handler(read_entry);
   service.register_handler(read_inodes);
@@ -82,6 +85,7 @@ MetadataService::MetadataService(storage::ReplicaSet& replicas, ShardRouter& rou
       options_(options) {
   register_transaction_handlers(*this);
   register_namespace_handlers(*this);
+  register_lease_handlers(*this);
   file::register_handlers(*this);
   session::register_handlers(*this);
   nfs::register_handlers(*this);

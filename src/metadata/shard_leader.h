@@ -4,6 +4,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "metadata/lease/broker_registry.h"
 #include "metadata/lease/lease_table.h"
 #include "metadata/options.h"
 #include "metadata/request_records.h"
@@ -113,6 +114,7 @@ class ShardLeader {
   [[nodiscard]] LockTable& get_locks() { return locks_; }
   [[nodiscard]] ReservationTable& get_reservations() { return reservations_; }
   [[nodiscard]] LeaseTable& get_leases() { return leases_; }
+  [[nodiscard]] BrokerRegistry& get_brokers() { return brokers_; }
   [[nodiscard]] Coordinator& get_coordinator() const { return *coordinator_; }
   [[nodiscard]] Participant& get_participant() const { return *participant_; }
   [[nodiscard]] InodeAllocator& get_inode_allocator() const { return *inode_allocator_; }
@@ -134,6 +136,7 @@ class ShardLeader {
   LockTable locks_;
   ReservationTable reservations_{*this};
   LeaseTable leases_{*this};
+  BrokerRegistry brokers_{*this};
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<Participant> participant_;
   std::unique_ptr<InodeAllocator> inode_allocator_;

@@ -1,106 +1,147 @@
-// Leases let a client cache what it reads and stay linearizable.
+// Leases let a client cache what it reads and stay linearizable. See journal/leases.md.
 //
-// Nothing that a lease covers changes until every holder has acknowledged a recall or its lease has
-// expired. A client may cache the reply to any read that it sends after it has received a grant.
+// A read grants the keys that cover its result, and a key stays granted until it is recalled. The
+// holder may use all of its keys during its one lease, which it renews at one gateway. Nothing that
+// a key covers changes until each holder has acknowledged the recall or its lease has expired.
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
+#include "protocol/namespace_operations.h"
 #include "protocol/permissions.h"
-#include "rpc/method.h"
 
 namespace reelfs {
 
-// A holder counts this time on its own monotonic clock, from before it sends its request.
+// A holder counts this time on its own monotonic clock, from before it sends its renewal.
 inline constexpr Duration kLeaseDuration = 1s;
 // How long grantors wait for a silent holder. The margin allows for clock rates that differ by 10%.
 inline constexpr Duration kLeaseExpiryWait = kLeaseDuration * 11 / 10;
 
-// What a lease on a directory covers.
+// What a key of a directory covers.
 enum class LeaseScope : uint8_t {
   // Its names, misses, permissions and attributes, and the attributes and content of the files that
-  // were created in it (Attributes::parent) on the granting shards.
+  // were created in it (Attributes::parent).
   kContent,
-  // Its permissions, and the names of the subdirectories that exist.
+  // Its permissions, and the subdirectory entry LeaseKey::name unless that is empty.
   kPath,
 };
-
-// Returns `function.operator()<scope>()`, which selects the message types of that scope.
-template <typename Function>
-auto visit_lease_scope(LeaseScope scope, Function function) {
-  return scope == LeaseScope::kContent ? function.template operator()<LeaseScope::kContent>()
-                                       : function.template operator()<LeaseScope::kPath>();
-}
 
 struct LeaseKey {
   InodeId directory;
   LeaseScope scope = LeaseScope::kContent;
+  std::string name;
 
   friend auto operator<=>(const LeaseKey&, const LeaseKey&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash,
                             const LeaseKey& key) {  // NOLINT(readability-identifier-naming)
-    return Hash::combine(std::move(hash), key.directory, key.scope);
+    return Hash::combine(std::move(hash), key.directory, key.scope, key.name);
   }
 };
 
-// Returns the directory whose content lease covers an inode. `parent` is Attributes::parent.
-constexpr InodeId get_lease_directory(InodeId inode, FileType type, InodeId parent) {
-  return type == FileType::kDirectory ? inode : parent;
+// `type` is that of the entry's target, or absent for a miss.
+inline LeaseKey make_entry_lease_key(const EntryName& entry, std::optional<FileType> type) {
+  if (type == FileType::kDirectory) return {entry.directory, LeaseScope::kPath, entry.name};
+  return {entry.directory, LeaseScope::kContent};
 }
 
-// Random identities.
+inline LeaseKey make_inode_lease_key(const Attributes& attributes, LeaseScope directory_scope) {
+  if (attributes.type == FileType::kDirectory) return {attributes.inode, directory_scope};
+  return {attributes.parent, LeaseScope::kContent};
+}
+
+// Random, and chosen by the client.
 using LeaseHolderId = StrongId<struct LeaseHolderIdTag, uint64_t>;
-using RecallId = StrongId<struct RecallIdTag, uint64_t>;
+// Random, and chosen by the gateway. A holder that receives another epoch has lost all of its keys.
+using LeaseEpoch = StrongId<struct LeaseEpochTag, uint64_t>;
 
-// Names a period without changes on one shard. It is never reused.
-struct LeaseEpoch {
-  ShardId shard;
-  Term term;
-  uint64_t counter = 0;
+struct LeaseHolder {
+  LeaseHolderId id;
+  LeaseEpoch epoch;
+};
 
-  friend bool operator==(const LeaseEpoch&, const LeaseEpoch&) = default;
+// Consecutive recalls of one holder. The gateway also sends each as a one-way message, on the
+// connection of the holder's last renewal.
+struct RecallBatch {
+  static constexpr MethodId kMethod{355};
+
+  LeaseEpoch epoch;
+  // The number of earlier recalls.
+  uint64_t first_index = 0;
+  std::vector<LeaseKey> keys;
+};
+
+// Returns all unacknowledged recalls, which the holder applies before it extends its lease.
+// Methods 350 to 352 were the leases of release 0.2.0.
+struct RenewLeaseRequest {
+  static constexpr MethodId kMethod{353};
+  using Response = RecallBatch;
+
+  LeaseHolder holder;
+  uint64_t acknowledged_count = 0;
+};
+
+struct AcknowledgeRecallsRequest {
+  static constexpr MethodId kMethod{354};
+  using Response = rpc::Empty;
+
+  LeaseHolder holder;
+  uint64_t acknowledged_count = 0;
+  // Gives up the lease and all keys.
+  bool is_final = false;
+};
+
+struct LeaseOptions {
+  // Which key of a directory covers the attributes that the read returns for it.
+  LeaseScope directory_scope = LeaseScope::kContent;
+  // Otherwise a miss is granted only if its key has other holders: most misses precede a create.
+  bool leases_miss = false;
+
+  friend bool operator==(const LeaseOptions&, const LeaseOptions&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash,
+                            const LeaseOptions& options) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), options.directory_scope, options.leases_miss);
+  }
 };
 
 struct LeaseGrant {
-  // One per partition. If they equal those of an earlier grant, nothing has changed since then.
-  std::vector<LeaseEpoch> epochs;
-  // Absent if the directory has been removed.
-  std::optional<Permissions> permissions;
+  // The holder discards the grant if it has applied more recalls than this.
+  uint64_t recall_count = 0;
+  // Of the directory of a lookup or a listing.
+  Permissions directory_permissions;
+  // A listing's grant covers the attributes of the directory's files on this shard only.
+  ShardId shard;
 };
 
-// The response is empty if the directory has changed recently. The holder must poll the same lane
-// for kLeaseDuration, and discard a grant if a recall of the directory arrives before it.
-// A recall names no scope, so a client uses one holder id per scope.
-template <LeaseScope kScope>
-struct AcquireScopedLeaseRequest {
-  static constexpr MethodId kMethod{kScope == LeaseScope::kContent ? 350 : 352};
-  using Response = std::optional<LeaseGrant>;
-
-  LeaseHolderId holder;
-  InodeId directory;
-  RequestProofs proofs;
-};
-using AcquireLeaseRequest = AcquireScopedLeaseRequest<LeaseScope::kContent>;
-using AcquirePathLeaseRequest = AcquireScopedLeaseRequest<LeaseScope::kPath>;
-
-struct LeaseRecall {
-  RecallId id;
-  InodeId directory;
+template <typename Response>
+struct LeasedResponse {
+  // Absent in place of kNotFound.
+  std::optional<Response> read_response;
+  std::optional<LeaseGrant> grant;
+  // Set if a shard has refused a key, because what it covers is changing.
+  bool is_refused = false;
 };
 
-// Acknowledges recalls, and returns the holder's other recalls as soon as there are any.
-struct PollRecallsRequest {
-  static constexpr MethodId kMethod{351};
-  static constexpr Duration kMaximumWait = 2s;
-  static constexpr size_t kMaximumRecallCount = 65536;
-  using Response = std::vector<LeaseRecall>;
+// A LookupRequest, GetAttributesRequest or ReadDirectoryRequest that requests the keys of its
+// result. The gateway may answer from its own cache, so the holder's lease must not have expired
+// before the start of the call.
+template <typename Request>
+struct LeasedRequest {
+  static constexpr MethodId kMethod{Request::kMethod.value + 60};
+  using Response = LeasedResponse<typename Request::Response>;
 
-  LeaseHolderId holder;
-  std::vector<RecallId> acknowledged_recalls;
-  // Gives up all leases for ever, and returns at once.
-  bool is_final = false;
+  LeaseHolder holder;
+  Request read_request;
+  LeaseOptions options;
+
+  [[nodiscard]] size_t estimate_response_size() const
+    requires std::is_same_v<Request, ReadDirectoryRequest>
+  {
+    return read_request.estimate_response_size();
+  }
 };
 
 }  // namespace reelfs

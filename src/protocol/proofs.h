@@ -34,6 +34,8 @@ std::optional<SessionId> find_request_session(const Request& request) {
 // Calls `visit(inode, proof)` for each inode on which `request` acts.
 template <typename Request, typename Visitor>
 void visit_request_inodes([[maybe_unused]] Request& request, [[maybe_unused]] Visitor visit) {
+  if constexpr (requires { request.read_request; })
+    visit_request_inodes(request.read_request, visit);
   if constexpr (requires { request.entry; })
     visit(request.entry.directory, request.proofs.inodes[0]);
   if constexpr (requires { request.directory; }) visit(request.directory, request.proofs.inodes[0]);
@@ -53,6 +55,8 @@ void visit_response_attributes([[maybe_unused]] Response& response,
                                [[maybe_unused]] Visitor visit) {
   if constexpr (std::is_same_v<std::remove_const_t<Response>, Attributes>) {
     visit(response);
+  } else if constexpr (requires { response.read_response; }) {
+    if (response.read_response) visit_response_attributes(*response.read_response, visit);
   } else if constexpr (requires { response.attributes; }) {
     visit(response.attributes);
   } else if constexpr (requires { response.entries; }) {

@@ -83,6 +83,8 @@ struct ClusterFeatures {
   bool has_wide_times = false;
   // KeepAliveRequest::held_directories.
   bool has_held_directories = false;
+  // The requests of protocol/lease_operations.h.
+  bool has_leases = false;
 };
 
 // A node of release 0.2.0 refuses the method.

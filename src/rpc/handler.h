@@ -20,7 +20,7 @@ struct CallContext {
   const std::string* peer_address = nullptr;
   // Where a handler caches what it derives from the two fields above. Null in a local call.
   std::any* connection_state = nullptr;
-  // Set for a one-way message whose sender accepts replies.
+  // Set for a remote request, and for a one-way message whose sender accepts replies.
   const ReplyPath* reply_path = nullptr;
 };
 

@@ -8,7 +8,7 @@ namespace reelfs::rpc {
 
 class ServerConnection;
 
-// Sends one-way messages back on the connection on which a message arrived. They carry TCP's ACKs
+// Sends one-way messages back on the connection on which a frame arrived. They carry TCP's ACKs
 // for that connection, which would otherwise be packets of their own.
 class ReplyPath {
  public:

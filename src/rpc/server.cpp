@@ -51,7 +51,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   [[nodiscard]] CallContext get_context(const FrameHeader& header) {
     const bool accepts_replies =
-        header.kind == FrameKind::kMessage && header.call == kAcceptsReplies;
+        header.kind == FrameKind::kRequest || header.call == kAcceptsReplies;
     return {&identity_, &peer_address_, &handler_state_, accepts_replies ? &reply_path_ : nullptr};
   }
 

@@ -14,9 +14,10 @@ using ClientRequest = std::variant<
     ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
     SetExtendedAttributeRequest, GetUsageRequest, OpenRequest, ReadRequest, WriteRequest,
     AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest, CreateSessionRequest,
-    KeepAliveRequest, CloseSessionRequest, ListNodesRequest, AcquireLeaseRequest,
-    PollRecallsRequest, AcquirePathLeaseRequest, RemoveExpectedDirectoryRequest,
-    ReplaceExpectedDirectoryRequest, GetClusterFeaturesRequest>;
+    KeepAliveRequest, CloseSessionRequest, ListNodesRequest, RenewLeaseRequest,
+    AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, RemoveExpectedDirectoryRequest,
+    ReplaceExpectedDirectoryRequest, GetClusterFeaturesRequest, LeasedRequest<GetAttributesRequest>,
+    LeasedRequest<ReadDirectoryRequest>>;
 
 struct RequestScript {
   // Otherwise an administrator sends the requests, which the access checks do not filter.
@@ -112,8 +113,9 @@ class FuzzedNode {
          SetLockRequest{make_id(2), file_, lock}, TestLockRequest{file_, lock},
          CheckAccessRequest{{}, file_, kAccessWrite},
          RemoveRequest{make_id(3), {}, {kRootInode, "file"}}},
-        {AcquireLeaseRequest{LeaseHolderId(1), kRootInode}, CreateRequest{make_id(1), {}, name},
-         PollRecallsRequest{LeaseHolderId(1), {RecallId(1)}},
+        {RenewLeaseRequest{{LeaseHolderId(1)}},
+         LeasedRequest<LookupRequest>{{LeaseHolderId(1)}, {{}, name}},
+         CreateRequest{make_id(1), {}, name}, AcknowledgeRecallsRequest{{LeaseHolderId(1)}, 1},
          KeepAliveRequest{session_, {}, {file_}}, CreateSessionRequest{"name", 1},
          CloseSessionRequest{session_}, GetUsageRequest(), ListNodesRequest()}};
   }

@@ -76,6 +76,7 @@ ClusterOptions generate_cluster_options(Random& random) {
   options.node.controller.busy_node_request_rate = random.choose_value<uint64_t>({1, 2000});
   options.node.controller.overloaded_node_request_rate =
       options.node.controller.busy_node_request_rate - 1;
+  options.node.metadata.lease_limit = random.choose_value<size_t>({4, 1 << 20, 1 << 20});
   return options;
 }
 

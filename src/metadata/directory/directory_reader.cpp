@@ -99,6 +99,16 @@ Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(ShardLeader& le
       });
 }
 
+Task<Result<LeasedAttributes>> lease_inode(ShardLeader& leader, LeaseInodeRequest request) {
+  return leader.read_inode(
+      request.inode, [&leader, request](storage::View& view) -> Result<LeasedAttributes> {
+        const std::optional<Attributes> attributes = load_attributes(leader, view, request.inode);
+        if (!attributes) return make_error(ErrorCode::kStaleInode);
+        return LeasedAttributes{
+            *attributes, leader.get_leases().grant_inode(view, *attributes, request.key_request)};
+      });
+}
+
 Task<Result<PartitionCounters>> read_counters(ShardLeader& leader, ReadCountersRequest request) {
   CO_RETURN_IF_ERROR(
       co_await leader.get_locks().wait_for_intents({make_counters_claim(request.directory)}));

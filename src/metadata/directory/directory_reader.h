@@ -14,6 +14,7 @@ std::optional<Attributes> load_attributes(ShardLeader& leader, storage::View& vi
 
 Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(ShardLeader& leader,
                                                                  ReadInodesRequest request);
+Task<Result<LeasedAttributes>> lease_inode(ShardLeader& leader, LeaseInodeRequest request);
 Task<Result<PartitionCounters>> read_counters(ShardLeader& leader, ReadCountersRequest request);
 
 // Serves GetAttributesRequest. Concurrent reads of a split directory share one fan-out.

@@ -50,6 +50,18 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
   return page;
 }
 
+void grant_entry(LeaseTable& leases, storage::View& view, const HashedName& name,
+                 const KeyRequest& request, EntryDetails& details) {
+  if (!details.target) {
+    details.entry_grant = leases.grant_miss(view, name.directory, request);
+    return;
+  }
+  const LeaseKey key = make_entry_lease_key({name.directory, name.name}, details.target->type);
+  details.entry_grant = leases.grant_key(view, key, request.broker);
+  if (details.attributes && details.entry_grant == GrantOutcome::kGranted)
+    details.attributes_grant = leases.grant_inode(view, *details.attributes, request);
+}
+
 }  // namespace
 
 LockClaims make_entry_read_claims(const HashedName& entry) {
@@ -67,6 +79,8 @@ Task<Result<EntryDetails>> read_entry(ShardLeader& leader, ReadEntryRequest requ
         EntryDetails details{state.directory_permissions, state.target};
         if (state.target)
           details.attributes = load_local_attributes(leader, view, state.target->inode);
+        if (request.key_request)
+          grant_entry(leader.get_leases(), view, request.entry, *request.key_request, details);
         return details;
       });
 }
@@ -75,7 +89,16 @@ Task<Result<PartitionPage>> list_partition(ShardLeader& leader, ListPartitionReq
   CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(
       {{{LockScope::kPartition, request.listing.directory}, LockMode::kExclusive}}));
   co_return co_await leader.get_leadership().execute_step(
-      [&](storage::View& view) { return load_page(leader, view, request.listing); });
+      [&](storage::View& view) -> Result<PartitionPage> {
+        ASSIGN_OR_RETURN(PartitionPage page, load_page(leader, view, request.listing));
+        const LeaseKey key{request.listing.directory, LeaseScope::kContent};
+        if (request.broker &&
+            leader.get_leases().grant_key(view, key, *request.broker) == GrantOutcome::kGranted) {
+          page.granted_permissions =
+              view.get_row<PartitionRow>(make_partition_key(key.directory)).value().permissions;
+        }
+        return page;
+      });
 }
 
 }  // namespace reelfs::metadata

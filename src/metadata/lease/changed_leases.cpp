@@ -13,28 +13,39 @@ bool excludes_subdirectory(const ShardSteps& steps, const HashedName& entry) {
          (!check->expected.target || check->expected.target->type != FileType::kDirectory);
 }
 
+LeaseKey make_content_key(InodeId inode, const InodeRow& row) {
+  return make_inode_lease_key({.inode = inode, .type = row.type, .parent = row.parent},
+                              LeaseScope::kContent);
+}
+
 struct ChangedLeaseCollector {
   void operator()(const SetEntry& effect) const {
     keys.push_back({effect.entry.directory, LeaseScope::kContent});
     if (!excludes_subdirectory(steps, effect.entry) && !is_bug_planted("lease.move_keeps_path")) {
-      keys.push_back({effect.entry.directory, LeaseScope::kPath});
+      keys.push_back({effect.entry.directory, LeaseScope::kPath, effect.entry.name});
     }
   }
   void operator()(const AddToLinkCount& effect) const {
     if (const Result<InodeRow> row = load_inode(view, effect.inode)) {
-      keys.push_back(
-          {get_lease_directory(effect.inode, row->type, row->parent), LeaseScope::kContent});
+      keys.push_back(make_content_key(effect.inode, *row));
     }
   }
   void operator()(const SetLinkCount& effect) const { (*this)(AddToLinkCount{effect.inode}); }
   void operator()(const SetParent& effect) const {
     keys.push_back({effect.directory, LeaseScope::kContent});
   }
+  // Nobody has the key of a new directory, but it is about to be filled.
+  void operator()(const CreateInode& effect) const {
+    if (effect.row.type == FileType::kDirectory)
+      keys.push_back({effect.inode, LeaseScope::kContent});
+  }
+  // The home shard grants the times of a split directory while all other partitions are idle.
+  void operator()(const SetIdleCounters& effect) const {
+    if (!effect.counters) keys.push_back({effect.directory, LeaseScope::kContent});
+  }
   // These change nothing that a client can have read.
-  void operator()(const CreateInode& /*effect*/) const {}
   void operator()(const EraseMisplacedEntry& /*effect*/) const {}
   void operator()(const MarkPartitionIdle& /*effect*/) const {}
-  void operator()(const SetIdleCounters& /*effect*/) const {}
   void operator()(const auto& effect) const {
     keys.push_back({effect.directory, LeaseScope::kContent});
     keys.push_back({effect.directory, LeaseScope::kPath});
@@ -58,7 +69,7 @@ LeaseKeyList list_changed_leases(storage::View& view, const ShardSteps& steps) {
 LeaseKeyList list_changed_leases(storage::View& view, InodeId inode) {
   const Result<InodeRow> row = load_inode(view, inode);
   if (!row.has_value()) return {};
-  LeaseKeyList keys = {{get_lease_directory(inode, row->type, row->parent), LeaseScope::kContent}};
+  LeaseKeyList keys = {make_content_key(inode, *row)};
   if (row->type == FileType::kDirectory) keys.push_back({inode, LeaseScope::kPath});
   return keys;
 }

@@ -3,112 +3,164 @@
 #include <algorithm>
 
 #include "metadata/shard_leader.h"
+#include "runtime/future.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::metadata {
 namespace {
 
-// A directory is leased only after one to two such windows without a change.
+// A key is granted only after one to two such windows without a change.
 constexpr Duration kStabilityWindow = 300ms;
 constexpr Duration kFirstPenalty = 500ms;
 constexpr Duration kMaximumPenalty = 8s;
-// A lease that has lasted this long was worth its recall, so the penalty starts again.
-constexpr Duration kPenaltyResetAge = kLeaseDuration;
-// A leased directory keeps its epoch, and so its clients' cached entries, for this long unused.
-constexpr Duration kLeaseRetention = 60s;
-constexpr size_t kMaximumLeasedDirectoryCount = 16384;
+// A key that is not recalled for this long after its penalty starts again from kFirstPenalty.
+constexpr Duration kPenaltyRetention = 1s;
+constexpr size_t kMaximumGrantedKeyCount = 16384;
+// A broker may itself wait for kLeaseExpiryWait.
+constexpr Duration kRecallTimeout = kLeaseExpiryWait + 400ms;
+// Fencing empties the caches of all clients of a broker, so a recall is retried for this long.
+constexpr Duration kFencingDelay = 400ms;
+constexpr Duration kRecallRetryDelay = 50ms;
 
-// Release 0.1.0 reads a path lease's row as that of a content lease, which covers more.
-Key make_lease_row_key(LeaseKey key) {
+struct MarkRow {
+  // False in a mark of release 0.2.0, whose leases end by themselves.
+  bool has_broker_rows = false;
+};
+
+LeaseKey make_mark(const LeaseKey& key) { return {key.directory, key.scope}; }
+
+Key make_mark_row_key(const LeaseKey& key) {
   if (key.scope == LeaseScope::kContent) return {Table::kLeasedDirectory, key.directory.value};
   return {Table::kLeasedDirectory, key.directory.value, static_cast<uint64_t>(key.scope)};
 }
 
-LeaseKey parse_lease_row_key(std::string_view row_key) {
-  const LeaseKey content_key{InodeId(Key::parse_integer(row_key, 0)), LeaseScope::kContent};
-  if (row_key == std::string_view(make_lease_row_key(content_key))) return content_key;
-  return {content_key.directory, LeaseScope::kPath};
+LeaseKey parse_mark_row_key(std::string_view row_key) {
+  LeaseKey mark{InodeId(Key::parse_integer(row_key, 0)), LeaseScope::kContent};
+  if (row_key != std::string_view(make_mark_row_key(mark))) mark.scope = LeaseScope::kPath;
+  return mark;
+}
+
+Task<> send_recall(ShardRouter& router, BrokerId broker, RecallKeyRequest recall,
+                   Future<bool> has_succeeded) {
+  has_succeeded.set_value(
+      router.get_map().find_node(broker.node) != nullptr &&
+      co_await router.call_node(broker.node, broker.lane, std::move(recall), kRecallTimeout));
 }
 
 }  // namespace
 
 LeaseTable::PendingChange::PendingChange(LeaseTable& table, LeaseKeyList keys)
     : table_(table), keys_(std::move(keys)) {
-  for (const LeaseKey key : keys_) ++table_.pending_change_counts_[key];
+  for (const LeaseKey& key : keys_) ++table_.pending_change_counts_[key];
 }
 
 LeaseTable::PendingChange::~PendingChange() {
-  for (const LeaseKey key : keys_) {
+  for (const LeaseKey& key : keys_) {
     const auto count = table_.pending_change_counts_.find(key);
     if (--count->second == 0) table_.pending_change_counts_.erase(count);
   }
 }
 
 Task<Status> LeaseTable::recover_state() {
-  CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> rows,
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> mark_rows,
                       co_await leader_.scan_table(Table::kLeasedDirectory));
-  const TimePoint expiry = get_loop().get_time() + kLeaseExpiryWait;
-  for (const storage::Row& row : rows) {
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::Row> broker_rows,
+                      co_await leader_.scan_table(Table::kLeaseBroker));
+  Duration minimum_duration{};
+  for (const storage::Row& row : mark_rows) {
     record_coverage("lease.inherited");
-    LeasedDirectory& state = add_directory(parse_lease_row_key(row.key));
-    if (!is_bug_planted("lease.new_leader_skips_wait")) state.inherited_expiry = expiry;
+    inherited_marks_.insert(parse_mark_row_key(row.key));
+    if (!storage::decode_row<MarkRow>(row.value).has_broker_rows)
+      minimum_duration = kLeaseExpiryWait;
   }
-  leader_.spawn_task(remove_unused_state());
+  std::vector<BrokerId> brokers;
+  brokers.reserve(broker_rows.size());
+  for (const storage::Row& row : broker_rows)
+    brokers.push_back(storage::decode_row<BrokerId>(row.value));
+  leader_.spawn_task(recall_inherited_keys(std::move(brokers), minimum_duration));
   co_return {};
 }
 
-Task<Result<std::optional<PartitionLease>>> LeaseTable::grant_lease(LeaseKey key,
-                                                                    LeaseBrokerAddress broker) {
-  const bool is_home = leader_.get_shard_id() == get_home_shard(key.directory);
-  // The inode of a new directory may still be an intent.
-  CO_RETURN_IF_ERROR(
-      co_await leader_.get_locks().wait_for_intents({make_inode_claim(key.directory)}));
-  // A refusal is always safe, so it needs no confirmation.
-  if (!is_leasable(key)) co_return std::nullopt;
-  co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<std::optional<PartitionLease>> {
-        PartitionLease lease;
-        if (const auto partition = view.get_row<PartitionRow>(make_partition_key(key.directory))) {
-          lease.permissions = partition->permissions;
-        }
-        for (const LayoutEntry& entry : is_home ? load_layout(view, key.directory) : LayoutRow()) {
-          if (entry.shard != leader_.get_shard_id()) lease.other_shards.push_back(entry.shard);
-        }
-        const bool is_marked = view.get_value(make_lease_row_key(key)).has_value();
-        if (!is_leasable(key)) return std::nullopt;
-        if (!is_marked) view.put_row(make_lease_row_key(key), rpc::Empty());
-        LeasedDirectory& state = add_directory(key);
-        state.last_grant_time = get_loop().get_time();
-        state.brokers[broker] = state.last_grant_time + kLeaseExpiryWait;
-        lease.epoch = state.epoch;
-        return lease;
-      });
+GrantOutcome LeaseTable::grant_key(storage::View& view, const LeaseKey& key,
+                                   const BrokerId& broker) {
+  const auto state = granted_keys_.find(key);
+  if ((state != granted_keys_.end() && state->second.is_recalling) || is_changing(key) ||
+      (!key.name.empty() && is_changing(make_mark(key)))) {
+    return GrantOutcome::kRefused;
+  }
+  const Key broker_key(Table::kLeaseBroker, broker.incarnation.value);
+  const bool is_broker_listed = view.get_value(broker_key).has_value();
+  if (!view.get_value(make_mark_row_key(key))) view.put_row(make_mark_row_key(key), MarkRow{true});
+  if (!is_broker_listed) view.put_row(broker_key, broker);
+  if (state == granted_keys_.end() &&
+      (granted_keys_.size() >= kMaximumGrantedKeyCount || should_force_path("lease.evict_key"))) {
+    evict_key();
+  }
+  granted_keys_[key].brokers.insert(broker.incarnation);
+  brokers_.try_emplace(broker.incarnation, broker);
+  return GrantOutcome::kGranted;
+}
+
+GrantOutcome LeaseTable::grant_miss(storage::View& view, InodeId directory,
+                                    const KeyRequest& request) {
+  const LeaseKey key{directory, LeaseScope::kContent};
+  if (request.options.leases_miss || granted_keys_.contains(key))
+    return grant_key(view, key, request.broker);
+  return is_changing(key) ? GrantOutcome::kRefused : GrantOutcome::kNotRequested;
+}
+
+GrantOutcome LeaseTable::grant_inode(storage::View& view, const Attributes& attributes,
+                                     const KeyRequest& request) {
+  const LeaseKey key = make_inode_lease_key(attributes, request.options.directory_scope);
+  // An inode without links is reclaimed, and an active partition changes, without a recall here.
+  if (attributes.link_count == 0 ||
+      (attributes.has_partial_times && key.scope == LeaseScope::kContent)) {
+    return GrantOutcome::kRefused;
+  }
+  return grant_key(view, key, request.broker);
 }
 
 Status LeaseTable::admit_change(const LeaseKeyList& keys) {
-  Status status;
+  bool must_wait = false;
   expire_recent_changes(get_loop().get_time());
-  for (const LeaseKey key : keys) {
+  for (const LeaseKey& key : keys) {
     current_changes_.insert(key);
-    if (!leased_directories_.contains(key)) continue;
-    start_recall(key);
-    if (!is_bug_planted("lease.change_skips_recall")) status = make_error(ErrorCode::kConflict);
+    if (inherited_marks_.contains(make_mark(key)) &&
+        !is_bug_planted("lease.new_leader_skips_wait")) {
+      record_coverage("lease.inherited_lease_awaited");
+      must_wait = true;
+    }
+    bool has_started_recall = false;
+    for (auto state = granted_keys_.lower_bound(key);
+         state != granted_keys_.end() && (state->first == key || make_mark(state->first) == key);
+         ++state) {
+      has_started_recall |= start_recall(state->first, state->second);
+      must_wait |= !is_bug_planted("lease.change_skips_recall");
+    }
+    if (has_started_recall) add_penalty(key);
   }
-  return status;
+  if (must_wait) return make_error(ErrorCode::kConflict);
+  return {};
 }
 
-bool LeaseTable::is_leasable(LeaseKey key) {
-  if (const auto state = leased_directories_.find(key); state != leased_directories_.end()) {
-    return !state->second.is_recalling && !pending_change_counts_.contains(key);
-  }
+bool LeaseTable::is_changing(const LeaseKey& key) {
+  if (is_bug_planted("lease.grant_during_change")) return false;
   const TimePoint now = get_loop().get_time();
   expire_recent_changes(now);
   const auto penalty = penalties_.find(key);
-  return leased_directories_.size() < kMaximumLeasedDirectoryCount &&
-         !pending_change_counts_.contains(key) && !current_changes_.contains(key) &&
-         !previous_changes_.contains(key) &&
-         (penalty == penalties_.end() || penalty->second.end_time <= now);
+  const bool has_changed = current_changes_.contains(key) || previous_changes_.contains(key) ||
+                           (penalty != penalties_.end() && now < penalty->second.end_time);
+  return pending_change_counts_.contains(key) ||
+         (has_changed && !should_force_path("lease.grant_after_change"));
+}
+
+bool LeaseTable::is_mark_used(const LeaseKey& mark, const LeaseKey* ignored_key) const {
+  auto state = granted_keys_.lower_bound(mark);
+  if (state != granted_keys_.end() && ignored_key != nullptr && state->first == *ignored_key)
+    ++state;
+  return (state != granted_keys_.end() && make_mark(state->first) == mark) ||
+         inherited_marks_.contains(mark);
 }
 
 void LeaseTable::expire_recent_changes(TimePoint now) {
@@ -117,88 +169,110 @@ void LeaseTable::expire_recent_changes(TimePoint now) {
   current_changes_.clear();
   if (now >= window_end_ + kStabilityWindow) previous_changes_.clear();
   window_end_ = now + kStabilityWindow;
+  absl::erase_if(penalties_, [now](const auto& penalty) {
+    return penalty.second.end_time + kPenaltyRetention < now;
+  });
 }
 
-LeaseTable::LeasedDirectory& LeaseTable::add_directory(LeaseKey key) {
-  const auto [state, is_new] = leased_directories_.try_emplace(key);
-  if (is_new) {
-    const auto [shard, term, counter] = leader_.issue_id();
-    state->second.epoch = {shard, term, counter};
-    state->second.first_grant_time = state->second.last_grant_time = get_loop().get_time();
-    cleanup_.notify_all();
-  }
-  return state->second;
+void LeaseTable::add_penalty(const LeaseKey& key) {
+  Penalty& penalty = penalties_[key];
+  const TimePoint now = get_loop().get_time();
+  penalty.duration = std::clamp(2 * penalty.duration, kFirstPenalty, kMaximumPenalty);
+  penalty.end_time = now + penalty.duration;
 }
 
-void LeaseTable::start_recall(LeaseKey key) {
-  if (!std::exchange(leased_directories_.at(key).is_recalling, true)) {
-    leader_.spawn_task(run_recall(key));
-  }
+// Hits do not reach the leader, so it evicts keys in turn, whatever their use.
+void LeaseTable::evict_key() {
+  auto state = granted_keys_.upper_bound(last_evicted_key_);
+  if (state == granted_keys_.end()) state = granted_keys_.begin();
+  if (state == granted_keys_.end()) return;
+  last_evicted_key_ = state->first;
+  start_recall(state->first, state->second);
+}
+
+bool LeaseTable::start_recall(const LeaseKey& key, GrantedKey& state) {
+  if (std::exchange(state.is_recalling, true)) return false;
+  leader_.spawn_task(run_recall(key));
+  return true;
 }
 
 Task<> LeaseTable::run_recall(LeaseKey key) {
-  // Leaves the step that called admit_change.
+  // Leaves the step that called start_recall.
   co_await sleep_for(Duration());
-  const TimePoint start_time = get_loop().get_time();
-  const LeasedDirectory state = leased_directories_.at(key);
   std::vector<Task<>> recalls;
-  for (const auto& [broker, expiry] : state.brokers) {
-    if (expiry > start_time) recalls.push_back(recall_from_broker(key, broker, expiry));
+  for (const BrokerIncarnation incarnation : granted_keys_.at(key).brokers) {
+    if (const auto broker = brokers_.find(incarnation); broker != brokers_.end())
+      recalls.push_back(recall_from_broker(broker->second, key));
   }
-  const bool was_in_use = !recalls.empty();
   co_await wait_for_all(std::move(recalls));
-  if (const TimePoint now = get_loop().get_time(); now < state.inherited_expiry) {
-    record_coverage("lease.inherited_lease_awaited");
-    co_await sleep_for(state.inherited_expiry - now);
-  }
   static_cast<void>(
       co_await leader_.get_leadership().evaluate_step([&](storage::View& view) -> Status {
-        view.erase_row(make_lease_row_key(key));
+        if (!is_mark_used(make_mark(key), &key)) view.erase_row(make_mark_row_key(key));
+        granted_keys_.erase(key);
         return {};
       }));
-  leased_directories_.erase(key);
-  if (was_in_use) {
-    Penalty& penalty = penalties_[key];
-    if (start_time - state.first_grant_time >= kPenaltyResetAge) penalty.duration = {};
-    penalty.duration = std::clamp(2 * penalty.duration, kFirstPenalty, kMaximumPenalty);
-    penalty.end_time = get_loop().get_time() + penalty.duration;
-  }
   wake_waiters();
 }
 
-Task<> LeaseTable::recall_from_broker(LeaseKey key, LeaseBrokerAddress broker, TimePoint expiry) {
+Task<> LeaseTable::recall_from_broker(BrokerId broker, std::optional<LeaseKey> key) {
   ShardRouter& router = leader_.get_router();
-  if (broker.node.value < router.get_map().nodes.size()) {
-    const auto send_recall = [&]<LeaseScope kScope> {
-      return router.call_node(broker.node, broker.lane,
-                              RecallLeaseRequest<kScope>{key.directory, broker.incarnation},
-                              expiry - get_loop().get_time());
-    };
-    if (co_await visit_lease_scope(key.scope, send_recall)) {
+  const RecallKeyRequest recall{broker.incarnation, leader_.get_shard_id(), std::move(key)};
+  const TimePoint fencing_time = get_loop().get_time() + kFencingDelay;
+  Future<bool> outcome;
+  TaskScope calls;
+  calls.spawn_task(send_recall(router, broker, recall, outcome));
+  co_await outcome.wait_for(kFencingDelay);
+  std::optional<Duration> remaining_time;
+  while (!remaining_time) {
+    const bool has_returned = outcome.is_ready();
+    if (has_returned && outcome.take_ready_value()) {
       record_coverage("lease.recalled");
       co_return;
     }
+    // The leases of a silent broker can expire before the call fails.
+    const FenceBrokerRequest fence{broker, has_returned && get_loop().get_time() >= fencing_time};
+    remaining_time = (co_await router.call_leader(broker.registry_shard, fence, kLeaseDuration))
+                         .value_or(std::nullopt);
+    if (is_bug_planted("lease.fence_skips_wait")) remaining_time = Duration();
+    if (has_returned && !remaining_time)
+      calls.spawn_task(send_recall(router, broker, recall, outcome = {}));
+    co_await sleep_for(remaining_time.value_or(kRecallRetryDelay));
   }
-  record_coverage("lease.broker_expiry_awaited");
-  co_await sleep_for(std::max(Duration(), expiry - get_loop().get_time()));
+  record_coverage("lease.broker_fenced");
+  brokers_.erase(broker.incarnation);
+  co_await erase_unused_broker_row(broker.incarnation);
 }
 
-Task<> LeaseTable::remove_unused_state() {
-  while (true) {
-    if (leased_directories_.empty() && penalties_.empty()) co_await cleanup_.wait();
-    co_await sleep_for(kLeaseRetention / 4);
-    const TimePoint now = get_loop().get_time();
-    absl::erase_if(penalties_, [now](const auto& penalty) {
-      return penalty.second.end_time + 4 * penalty.second.duration < now;
-    });
-    std::vector<LeaseKey> unused_keys;
-    for (auto& [key, state] : leased_directories_) {
-      std::erase_if(state.brokers, [now](const auto& broker) { return broker.second < now; });
-      if (state.last_grant_time + kLeaseRetention < now) unused_keys.push_back(key);
-    }
-    std::ranges::sort(unused_keys);
-    for (const LeaseKey key : unused_keys) start_recall(key);
+Task<> LeaseTable::recall_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration) {
+  const TimePoint end_time = get_loop().get_time() + minimum_duration;
+  std::vector<Task<>> recalls;
+  recalls.reserve(brokers.size());
+  for (const BrokerId& broker : brokers) recalls.push_back(recall_from_broker(broker, {}));
+  co_await wait_for_all(std::move(recalls));
+  co_await sleep_for(std::max(end_time - get_loop().get_time(), Duration()));
+  const absl::btree_set<LeaseKey> marks = std::exchange(inherited_marks_, {});
+  wake_waiters();
+  for (const BrokerId& broker : brokers) co_await erase_unused_broker_row(broker.incarnation);
+  for (const LeaseKey& mark : marks) {
+    // Each step is confirmed, so that thousands of them do not delay other commits.
+    static_cast<void>(
+        co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Status {
+          if (!is_mark_used(mark, nullptr)) {
+            view.erase_row(make_mark_row_key(mark));
+          } else if (minimum_duration > Duration()) {
+            view.put_row(make_mark_row_key(mark), MarkRow{true});
+          }
+          return {};
+        }));
   }
+}
+
+Task<> LeaseTable::erase_unused_broker_row(BrokerIncarnation broker) {
+  static_cast<void>(
+      co_await leader_.get_leadership().evaluate_step([&](storage::View& view) -> Status {
+        if (!brokers_.contains(broker)) view.erase_row(Key(Table::kLeaseBroker, broker.value));
+        return {};
+      }));
 }
 
 }  // namespace reelfs::metadata

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-
-#include <map>
 
 #include "metadata/lease/changed_leases.h"
 #include "metadata/lease/messages.h"
@@ -11,11 +11,14 @@
 
 namespace reelfs::metadata {
 
-// The leases that one shard leader has granted. Holders are volatile. A logged row marks each
-// leased directory, so that a new leader delays the changes of those directories and no others.
+// The keys that one shard leader has granted. Which broker has which key is volatile. Logged rows
+// list the brokers, from which a new leader recalls everything, and mark the directories whose
+// changes have to wait for that.
+//
+// A change of a path key without a name also changes every other path key of its directory.
 class LeaseTable {
  public:
-  // Refuses leases for its keys while it exists. An intent has one until it is resolved.
+  // Refuses its keys while it exists. An intent has one until it is resolved.
   class PendingChange {
    public:
     PendingChange(LeaseTable& table, LeaseKeyList keys);
@@ -31,10 +34,15 @@ class LeaseTable {
   explicit LeaseTable(ShardLeader& leader) : leader_(leader) {}
 
   Task<Status> recover_state();
-  Task<Result<std::optional<PartitionLease>>> grant_lease(LeaseKey key, LeaseBrokerAddress broker);
 
-  // Called in the step that changes what `keys` cover. If one is leased, this starts its recall and
-  // returns kConflict.
+  // Called in the step that reads what the key covers.
+  GrantOutcome grant_key(storage::View& view, const LeaseKey& key, const BrokerId& broker);
+  GrantOutcome grant_miss(storage::View& view, InodeId directory, const KeyRequest& request);
+  GrantOutcome grant_inode(storage::View& view, const Attributes& attributes,
+                           const KeyRequest& request);
+
+  // Called in the step that changes what `keys` cover. If one is granted, this starts its recall
+  // and returns kConflict.
   Status admit_change(const LeaseKeyList& keys);
   // Yields false if no recall finishes within the time that a recall can take.
   Waiter wait_for_recall() { return recall_completions_.wait_for(2 * kLeaseExpiryWait); }
@@ -42,41 +50,43 @@ class LeaseTable {
   void wake_waiters() { recall_completions_.notify_all(); }
 
  private:
-  struct LeasedDirectory {
-    LeaseEpoch epoch;
-    // The time until which each gateway may have a client with a lease.
-    std::map<LeaseBrokerAddress, TimePoint> brokers;
-    // The time until which a lease of an earlier leader may last.
-    TimePoint inherited_expiry;
-    TimePoint first_grant_time;
-    TimePoint last_grant_time;
+  struct GrantedKey {
+    absl::btree_set<BrokerIncarnation> brokers;
     bool is_recalling = false;
   };
 
-  // Keeps a directory that is changed now and then from being leased before each change.
+  // Keeps a key that is changed now and then from being granted before each change.
   struct Penalty {
     Duration duration{};
     TimePoint end_time;
   };
 
-  [[nodiscard]] bool is_leasable(LeaseKey key);
+  [[nodiscard]] bool is_changing(const LeaseKey& key);
+  [[nodiscard]] bool is_mark_used(const LeaseKey& mark, const LeaseKey* ignored_key) const;
   void expire_recent_changes(TimePoint now);
-  LeasedDirectory& add_directory(LeaseKey key);
-  void start_recall(LeaseKey key);
+  void add_penalty(const LeaseKey& key);
+  void evict_key();
+  // Returns false if the recall has already started.
+  bool start_recall(const LeaseKey& key, GrantedKey& state);
   Task<> run_recall(LeaseKey key);
-  Task<> recall_from_broker(LeaseKey key, LeaseBrokerAddress broker, TimePoint expiry);
-  Task<> remove_unused_state();
+  Task<> recall_from_broker(BrokerId broker, std::optional<LeaseKey> key);
+  Task<> recall_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration);
+  Task<> erase_unused_broker_row(BrokerIncarnation broker);
 
   ShardLeader& leader_;
-  absl::flat_hash_map<LeaseKey, LeasedDirectory> leased_directories_;
+  absl::btree_map<LeaseKey, GrantedKey> granted_keys_;
+  LeaseKey last_evicted_key_;
+  // Those that have received a key in this term, and were not fenced since.
+  absl::flat_hash_map<BrokerIncarnation, BrokerId> brokers_;
+  // The marks of earlier leaders, until their keys are recalled. A mark is a key without its name.
+  absl::btree_set<LeaseKey> inherited_marks_;
   absl::flat_hash_map<LeaseKey, Penalty> penalties_;
   absl::flat_hash_map<LeaseKey, uint32_t> pending_change_counts_;
-  // The directories that changed in the current and in the previous window.
+  // The keys that changed in the current and in the previous window.
   absl::flat_hash_set<LeaseKey> current_changes_;
   absl::flat_hash_set<LeaseKey> previous_changes_;
   TimePoint window_end_;
   WaitList recall_completions_;
-  WaitList cleanup_;
 };
 
 }  // namespace reelfs::metadata

@@ -1,46 +1,77 @@
-// Leases between shard leaders and gateways, which hold them on behalf of their clients.
+// Leases between shard leaders and brokers, which hold keys on behalf of a gateway's clients.
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "protocol/lease_operations.h"
 
 namespace reelfs::metadata {
 
-// One run of one gateway. A restarted gateway does not know its former clients.
-struct LeaseBrokerAddress {
+// Random, and issued by the registry.
+using BrokerIncarnation = StrongId<struct BrokerIncarnationTag, uint64_t>;
+
+// One registration of a broker. It is stored.
+struct BrokerId {
   NodeId node;
   LaneIndex lane;
-  uint64_t incarnation = 0;
+  // The shard whose BrokerRegistry has the registration.
+  ShardId registry_shard;
+  BrokerIncarnation incarnation;
 
-  friend auto operator<=>(const LeaseBrokerAddress&, const LeaseBrokerAddress&) = default;
+  friend bool operator==(const BrokerId&, const BrokerId&) = default;
 };
 
-struct PartitionLease {
-  LeaseEpoch epoch;
-  std::optional<Permissions> permissions;
-  // From the home shard: the shards of the other partitions.
-  std::vector<ShardId> other_shards;
+// Returns broker.incarnation if that is still registered, and otherwise registers a new one. The
+// broker may then grant the renewals that it received before it sent this request.
+struct ConfirmBrokerRequest {
+  static constexpr MethodId kMethod{424};
+  using Response = BrokerIncarnation;
+
+  BrokerId broker;
 };
 
-template <LeaseScope kScope>
-struct LeasePartitionRequest {
-  static constexpr MethodId kMethod{kScope == LeaseScope::kContent ? 420 : 422};
-  using Response = std::optional<PartitionLease>;
+// Ends a registration, and returns the time until the leases of the broker's clients have expired.
+// Unless is_forced, it spares a registration under which a lease may be valid, and returns nothing.
+struct FenceBrokerRequest {
+  static constexpr MethodId kMethod{425};
+  using Response = std::optional<Duration>;
 
-  InodeId directory;
-  LeaseBrokerAddress broker;
+  BrokerId broker;
+  bool is_forced = false;
 };
 
-// Succeeds when no client of the gateway uses a lease on `directory` that it requested earlier.
-template <LeaseScope kScope>
-struct RecallLeaseRequest {
-  static constexpr MethodId kMethod{kScope == LeaseScope::kContent ? 421 : 423};
+// Succeeds when neither the broker nor its clients use a key that it requested earlier.
+// Methods 420 to 423 were the leases of release 0.2.0.
+struct RecallKeyRequest {
+  static constexpr MethodId kMethod{426};
   using Response = rpc::Empty;
 
-  InodeId directory;
-  uint64_t incarnation = 0;
+  BrokerIncarnation incarnation;
+  ShardId shard;
+  // Absent for all keys that `shard` has granted.
+  std::optional<LeaseKey> key;
+};
+
+// The part of a read that requests the keys of its result.
+struct KeyRequest {
+  BrokerId broker;
+  LeaseOptions options;
+};
+
+enum class GrantOutcome : uint8_t { kNotRequested, kGranted, kRefused };
+
+struct LeasedAttributes {
+  Attributes attributes;
+  GrantOutcome grant = GrantOutcome::kNotRequested;
+};
+
+// Reads an inode without asking the other partitions of a directory.
+struct LeaseInodeRequest {
+  static constexpr MethodId kMethod{427};
+  using Response = LeasedAttributes;
+
+  InodeId inode;
+  KeyRequest key_request;
 };
 
 }  // namespace reelfs::metadata

@@ -13,7 +13,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       320, 321, 322, 323, 324,                 // Content
       330, 331,                                // Locks
       340, 341, 342, 343, 344,                 // Sessions
-      350, 351, 352};                          // Leases
+      353, 354, 360, 365, 370};                // Leases
   std::set<uint16_t> administrator_methods = client_methods;
   administrator_methods.insert(
       {100,  1101, 114,  120,  160,         // Leaders, the cluster map, status and activity
@@ -91,7 +91,13 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
     for (const Proof proof : {Proof(), worker.get_proof(frame_), worker.get_proof(kRootInode),
                               other.get_proof(secret_)}) {
       const auto expect_refusal = [&]<typename Request>(Request request) {
-        request.proofs = {worker.host.client.get_proofs().find_session(session), {proof, proof}};
+        const RequestProofs proofs{worker.host.client.get_proofs().find_session(session),
+                                   {proof, proof}};
+        if constexpr (requires { request.read_request; }) {
+          request.read_request.proofs = proofs;
+        } else {
+          request.proofs = proofs;
+        }
         const auto response = worker.send_raw(request);
         ASSERT_FALSE(response.has_value()) << Request::kMethod.value;
         EXPECT_THAT(response.error().message, testing::HasSubstr("not reached through the export"))
@@ -113,7 +119,9 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
               SetExtendedAttributeRequest{id, {}, inode}, OpenRequest{session, {}, inode},
               ReadRequest{{}, inode}, WriteRequest{id, {}, inode}, AllocateRequest{id, {}, inode},
               SeekRequest{inode}, SetLockRequest{id, inode}, TestLockRequest{inode},
-              AcquireLeaseRequest{{}, inode}, AcquirePathLeaseRequest{{}, inode}));
+              LeasedRequest<LookupRequest>{{}, {{}, outside}},
+              LeasedRequest<GetAttributesRequest>{{}, {inode}},
+              LeasedRequest<ReadDirectoryRequest>{{}, {{}, inode}}));
     }
   }
   EXPECT_EQ(get_error_code(worker.send_raw(LookupRequest{{}, {kRootInode, ".."}})),
@@ -220,14 +228,16 @@ TEST_F(AccessControlTest, ClientCannotUseAnotherSession) {
 
 TEST_F(AccessControlTest, ClientCannotGiveUpTheLeasesOfAnotherCredential) {
   RestrictedClient owner = start_worker("owner");
-  const LeaseHolderId holder(1);
+  LeaseHolder holder{LeaseHolderId(1)};
   simulator_.run_for(5s);
-  ASSERT_TRUE(owner.send_raw(AcquireLeaseRequest{holder, kRootInode}).value().has_value());
-  ASSERT_TRUE(is_ok(
-      start_worker("other").send_raw(PollRecallsRequest{.holder = holder, .is_final = true})));
-  start_on_loop(client_->process.get_main_loop(), session_->create_directory({}, {show_, "new"}));
-  EXPECT_THAT(owner.send_raw(PollRecallsRequest{holder}).value(),
-              testing::ElementsAre(testing::Field(&LeaseRecall::directory, kRootInode)));
+  holder.epoch = owner.send_raw(RenewLeaseRequest{holder}).value().epoch;
+  ASSERT_TRUE(
+      owner.send_raw(LeasedRequest<GetAttributesRequest>{holder, {kRootInode}}).value().grant);
+  ASSERT_TRUE(is_ok(start_worker("other").send_raw(
+      AcknowledgeRecallsRequest{.holder = holder, .is_final = true})));
+  ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {show_, "new"}))));
+  EXPECT_THAT(owner.send_raw(RenewLeaseRequest{holder}).value().keys,
+              testing::ElementsAre(testing::Field(&LeaseKey::directory, kRootInode)));
 }
 
 TEST_F(AccessControlTest, RevocationEndsConnectionsAndSessionsAndSparesARenewedCertificate) {

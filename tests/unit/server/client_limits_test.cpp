@@ -44,18 +44,29 @@ TEST_F(AccessControlTest, DirectoryMoveAcrossTooManyLevelsIsRefused) {
 
 TEST_F(AccessControlTest, LeasesAndTheirHoldersAreLimitedUntilTheyExpire) {
   RestrictedClient worker = start_worker("worker", "");
-  const auto get_refusal = [&](uint64_t holder, uint64_t directory) {
-    const auto grant =
-        worker.send_raw(AcquireLeaseRequest{LeaseHolderId(holder), InodeId(directory)});
-    return has_error(grant, ErrorCode::kUnavailable) ? grant.error().message : "";
-  };
-  for (int round = 0; round < 2; ++round) {
+  for (uint64_t round = 0; round < 2; ++round) {
     simulator_.run_for(15s);
-    for (uint64_t holder = 0; holder < kSmallLimit; ++holder) EXPECT_EQ(get_refusal(holder, 1), "");
-    EXPECT_THAT(get_refusal(kSmallLimit, 1), testing::HasSubstr("4 lease holders"));
-    for (uint64_t holder = 0; holder < kSmallLimit; ++holder) EXPECT_EQ(get_refusal(holder, 2), "");
-    EXPECT_THAT(get_refusal(0, 3), testing::HasSubstr("8 leases"));
+    const auto renew_lease = [&](uint64_t index) {
+      return worker.send_raw(RenewLeaseRequest{{LeaseHolderId(100 * round + index)}});
+    };
+    for (uint64_t index = 0; index < kSmallLimit; ++index) EXPECT_TRUE(is_ok(renew_lease(index)));
+    EXPECT_THAT(renew_lease(kSmallLimit).error().message, testing::HasSubstr("4 lease holders"));
   }
+
+  // The lookup of a directory grants two keys, and those above the limit are recalled.
+  for (size_t index = 0; index <= kSmallLimit; ++index)
+    ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {show_, std::to_string(index)}))));
+  simulator_.run_for(15s);
+  LeaseHolder holder{LeaseHolderId(1000)};
+  holder.epoch = worker.send_raw(RenewLeaseRequest{holder}).value().epoch;
+  size_t granted_count = 0;
+  for (size_t index = 0; index <= kSmallLimit; ++index) {
+    const LeasedRequest<LookupRequest> lookup{holder, {{}, {show_, std::to_string(index)}}};
+    if (worker.send_raw(lookup).value().grant) granted_count += 2;
+  }
+  EXPECT_GT(granted_count, 2 * kSmallLimit);
+  EXPECT_LE(granted_count - worker.send_raw(RenewLeaseRequest{holder}).value().keys.size(),
+            2 * kSmallLimit);
 }
 
 }  // namespace

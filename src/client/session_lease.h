@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "protocol/leased_values.h"
+#include "runtime/future.h"
+
+namespace reelfs::client {
+
+struct RecalledLease {
+  LeaseKey key;
+  // The inodes whose cached attributes `key` covered.
+  std::vector<InodeId> inodes;
+};
+// Invalidates a cache above the session. The recall is acknowledged when the task has finished.
+using RecallHandler = std::function<Task<>(std::vector<RecalledLease>)>;
+
+// The lease of one session at one gateway. It is renewed only while it is used, and erases
+// recalled keys from the session's values.
+class SessionLease {
+ public:
+  SessionLease(Client& client, Route& route, LeasedValues& values, RecallHandler on_recalled);
+  SessionLease(const SessionLease&) = delete;
+  SessionLease& operator=(const SessionLease&) = delete;
+  ~SessionLease() { client_.get_recall_listeners().erase(holder_.epoch); }
+
+  // Returns whether the lease is valid now, and renews it in the background if it ends soon.
+  bool use_lease();
+  // Like use_lease, but waits for the renewal of an expired lease. After true, the values may be
+  // used until the caller's operation ends, because each was current at some time during it.
+  Task<bool> acquire_lease();
+  // False if a recall may have overtaken `grant`, which was requested for `holder`.
+  [[nodiscard]] bool is_grant_current(LeaseHolder holder, const LeaseGrant& grant) const;
+  void erase_all_values();
+  // Gives up the lease for ever, so that no mutation has to wait for its expiry.
+  Task<> release_lease();
+
+  [[nodiscard]] LeaseHolder get_holder() const { return holder_; }
+  [[nodiscard]] TimePoint get_expiry() const { return expiry_; }
+
+ private:
+  void start_renewal();
+  Task<> renew_lease();
+  void apply_recalls(const RecallBatch& batch);
+  Task<> erase_keys(std::vector<LeaseKey> keys);
+  Task<> acknowledge_recalls(Task<> invalidation);
+
+  Client& client_;
+  Route& route_;
+  LeasedValues& values_;
+  RecallHandler on_recalled_;
+  bool is_enabled_;
+  LeaseHolder holder_;
+  TimePoint expiry_ = TimePoint::min();
+  // Of the gateway. From follow_route_time_ on, a renewal goes to the route's node instead.
+  std::string address_;
+  TimePoint follow_route_time_ = TimePoint::min();
+
+  bool is_renewing_ = false;
+  TimePoint next_renewal_time_ = TimePoint::min();
+  // How long calls wait for the next renewal, and until when they wait for the running one.
+  Duration renewal_wait_;
+  TimePoint renewal_wait_end_;
+  WaitList renewal_completions_;
+
+  uint64_t applied_count_ = 0;
+  uint64_t acknowledged_count_ = 0;
+  // Set when all calls of on_recalled_ so far have finished.
+  std::optional<Future<rpc::Empty>> last_invalidation_;
+  TaskScope tasks_;
+};
+
+}  // namespace reelfs::client
