@@ -87,9 +87,10 @@ TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
   EXPECT_TRUE(
       expect_server_requests(1, "dd if=/dev/null conv=excl status=none of=$directory/empty$run"));
   for (const auto& [flags, request_count] : {std::pair("O_EXCL", 4), std::pair("O_TRUNC", 5)}) {
-    EXPECT_TRUE(expect_server_requests(request_count, fmt::format(R"sh(perl -MFcntl -e '
+    EXPECT_TRUE(expect_server_requests(request_count, fmt::format(R"sh(perl -MPOSIX -e '
       $name = shift;
-      sysopen(F, "$name.tmp", O_WRONLY | O_CREAT | {0}) && syswrite(F, "x" x 16384) && close(F) &&
+      $file = POSIX::open("$name.tmp", O_WRONLY | O_CREAT | {0});
+      POSIX::write($file, "x" x 16384, 16384) && POSIX::close($file) &&
         rename("$name.tmp", $name) or die $!' $directory/{0}$run)sh",
                                                                   flags)));
   }
