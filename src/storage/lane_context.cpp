@@ -36,6 +36,10 @@ Task<> LaneContext::flush_store() {
   co_await flush.get_value();
 }
 
+DiskCondition LaneContext::get_disk_condition() const {
+  return storage_.process_.get_data_disk().get_monitor().get_condition();
+}
+
 Error LaneContext::report_store_failure(const Error& cause) {
   const std::string message = "the metadata store failed: " + describe_error(cause);
   DiskMonitor& monitor = storage_.process_.get_data_disk().get_monitor();
@@ -66,9 +70,13 @@ void LaneContext::handle_write_failure(const Error& cause) {
 Task<> LaneContext::repeat_until_success(WorkerPool& pool, StoreOperation operation) {
   while (true) {
     const Status status = co_await run_operation(pool, operation);
-    if (status) co_return;
+    if (status) {
+      write_failure_.reset();
+      co_return;
+    }
     record_coverage("storage.write_retried");
     if (has_error(status, ErrorCode::kNoSpace)) {
+      write_failure_ = Error{ErrorCode::kNoSpace, "the disk is full"};
       co_await run_blocking(pool, [log = storage_.log_.get()] {
         log->release_reserved_space();
         return true;

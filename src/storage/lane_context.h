@@ -36,7 +36,8 @@ class LaneContext {
   Task<> flush_store();
   // Marks the disk as failing, so that other replicas lead. Returns a transient error.
   Error report_store_failure(const Error& cause);
-  // Set once the store has refused a write for another cause than a full disk.
+  [[nodiscard]] DiskCondition get_disk_condition() const;
+  // Set while a write that the store has refused is being repeated.
   [[nodiscard]] const std::optional<Error>& get_write_failure() const { return write_failure_; }
 
   // The size of one leadership's row cache.

@@ -47,9 +47,15 @@ Task<Result<RowDigest>> ReplicaSet::get_digest(ShardId shard, LogIndex index, Du
     const std::optional<Replica::PendingDigest> digest = replica->find_digest(index);
     if (digest && digest->is_ready()) co_return co_await digest->get_value();
     if (!digest && replica->get_store().get_state().applied_index >= index) break;
-    // The digest follows a write-back, which cannot succeed.
-    if (const auto& failure = lane_.get_write_failure()) co_return make_error(*failure);
     if (get_loop().get_time() >= deadline) {
+      // After kTimeout the caller asks again, for as long as reading a large shard may take.
+      if (const auto& failure = lane_.get_write_failure()) co_return make_error(*failure);
+      const DiskCondition condition = lane_.get_disk_condition();
+      if (!digest && condition != DiskCondition::kHealthy) {
+        co_return make_error(
+            ErrorCode::kUnavailable, "it has not applied index {}, and the disk is {}", index,
+            get_condition_name(lane_.is_low_on_space() ? DiskCondition::kFull : condition));
+      }
       co_return make_error(ErrorCode::kTimeout, "the digest of shard {} at index {} is not ready",
                            shard, index);
     }

@@ -109,6 +109,30 @@ TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
   EXPECT_TRUE(is_ok(run_client(publish_file("/accepted", kChunkedFileSize))));
 }
 
+TEST_F(FullDiskTest, FsckNamesAFullDiskInsteadOfWaitingForIt) {
+  simulation::ClusterOptions options = make_options(3);
+  options.node.log.segment_bytes = 8 << 10;
+  start_cluster(options);
+  const InodeId file = run_client(publish_file("/frame", 1)).value();
+  get_disk(2).set_capacity(0);
+  for (uint64_t size = 0; size < 1000; ++size) {
+    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = file, .size = size}))));
+  }
+  const Duration start_time = simulator_.get_time();
+  EXPECT_THAT(admin::format_fsck_text(cluster_->run_fsck()),
+              testing::ContainsRegex("on node 2: .*the disk is full"));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1s, 60);
+}
+
+TEST_F(FullDiskTest, FsckNamesAStalledDiskInsteadOfWaitingForIt) {
+  start_cluster(make_options(3));
+  cluster_->get_host(NodeId(2)).set_disk_stalled(true);
+  const Duration start_time = simulator_.get_time();
+  EXPECT_THAT(admin::format_fsck_text(cluster_->run_fsck()),
+              testing::ContainsRegex("on node 2: .*the disk is stalled"));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1s, 60);
+}
+
 TEST_F(FullDiskTest, AllocationBeyondTheAvailableSpaceFails) {
   start_cluster(make_options(3));
   get_disk(1).set_capacity(kLargeCapacity);
