@@ -193,8 +193,12 @@ bool run_cluster_map(std::string_view input) {
   const ClusterMap& map = update->changes;
   static_cast<void>(server::check_membership(map, {.cluster_id = map.cluster_id}));
   REELFS_CHECK(server::store_manifest(disk, {.map = map}).has_value(), "cannot store the map");
-  REELFS_CHECK(server::load_manifest(disk, map.cluster_id, NodeId()).value().value().map == map,
-               "the stored map differs");
+  const auto manifest = server::load_manifest(disk, map.cluster_id, NodeId());
+  const bool is_supported =
+      map.feature_version >= kFeatureVersion1 && map.feature_version <= kNewestFeatureVersion;
+  REELFS_CHECK(manifest.has_value() == is_supported, "wrong outcome for feature_version={}",
+               map.feature_version);
+  REELFS_CHECK(!manifest || manifest->value().map == map, "the stored map differs");
   return true;
 }
 
