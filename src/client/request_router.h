@@ -51,14 +51,15 @@ class RequestRouter {
   };
 
   [[nodiscard]] bool is_busy() const { return nodes_.uses_all_lanes(); }
-  // The kernel looks a name up before it changes it. Gateways merge the other reads, which many
-  // clients may send for one key.
+  // Gateways merge the reads of one key, and batch the first writes to a directory, so both are
+  // forwarded. The lookup with which the kernel precedes a write counts as part of it.
   template <typename Request>
-  [[nodiscard]] bool is_part_of_write(const Request& /*request*/) const {
-    return Mutation<Request>;
-  }
-  [[nodiscard]] bool is_part_of_write(const LookupRequest& request) const {
-    return locator_.has_mutated(request.entry.directory);
+  [[nodiscard]] bool is_direct_write([[maybe_unused]] const Request& request) const {
+    if constexpr (requires { request.entry; }) {
+      return locator_.is_layout_settled(request.entry.directory, get_loop().get_time());
+    } else {
+      return Mutation<Request>;
+    }
   }
   std::optional<ShardId> locate_read(ShardId shard, uint32_t read_hash);
   Task<> fetch_layout(InodeId directory);
@@ -84,7 +85,7 @@ class RequestRouter {
 template <typename Request>
 std::optional<ShardId> RequestRouter::locate_request(const Request& request) {
   if (!is_busy() && !nodes_.connects_to_leaders()) return std::nullopt;
-  if (cluster_lane_count_ == 0 || (!is_busy() && !is_part_of_write(request)) ||
+  if (cluster_lane_count_ == 0 || (!is_busy() && !is_direct_write(request)) ||
       should_force_path("client.forward_request"))
     return std::nullopt;
   // On the direct connection it would wait behind the requests that it is meant to redirect.

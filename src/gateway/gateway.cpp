@@ -74,6 +74,10 @@ Task<Result<ReadDirectoryResponse>> Gateway::execute_request(ReadDirectoryReques
   co_return co_await reader_.read_directory(std::move(request));
 }
 
+Task<Result<DirectoryLayout>> Gateway::execute_request(GetDirectoryLayoutRequest request) {
+  co_return co_await directory_router_.read_layout(request.inode);
+}
+
 Task<Result<Attributes>> Gateway::execute_request(GetAttributesRequest request) {
   co_return co_await reader_.read_attributes(request.inode);
 }

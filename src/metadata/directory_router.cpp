@@ -35,22 +35,22 @@ Task<Status> DirectoryRouter::correct_layout(InodeId directory, NameHash hash, S
                          directory);
   }
   if (find_owner(directory, hash) != wrong_shard) co_return {};
-  CO_RETURN_IF_ERROR(co_await layout_fetches_.read_value(directory));
+  CO_RETURN_IF_ERROR(co_await read_layout(directory));
   if (find_owner(directory, hash) == wrong_shard) co_await sleep_for(kLayoutRetryDelay);
   co_return {};
 }
 
-Task<Status> DirectoryRouter::fetch_layout(InodeId directory) {
+Task<Result<DirectoryLayout>> DirectoryRouter::fetch_layout(InodeId directory) {
   CO_ASSIGN_OR_RETURN(DirectoryLayout layout,
                       co_await router_.call_leader(get_home_shard(directory),
                                                    GetDirectoryLayoutRequest{directory}));
   if (layouts_.size() >= kLayoutCacheCapacity) layouts_.clear();
   if (layout.size() > 1) {
-    layouts_[directory] = std::move(layout);
+    layouts_[directory] = layout;
   } else {
     layouts_.erase(directory);
   }
-  co_return {};
+  co_return layout;
 }
 
 }  // namespace reelfs::metadata

@@ -19,6 +19,10 @@ class DirectoryRouter {
   [[nodiscard]] HashedName hash_entry(const EntryName& entry) const;
   // Returns the owner according to the cached layout.
   [[nodiscard]] ShardId find_owner(InodeId directory, NameHash hash) const;
+  // Concurrent calls share one request to the home shard.
+  Task<Result<DirectoryLayout>> read_layout(InodeId directory) {
+    return layout_fetches_.read_value(directory);
+  }
 
   // Stores the shard that answered in `owner`.
   template <typename Request>
@@ -47,12 +51,12 @@ class DirectoryRouter {
   // Returns when the cached owner of `hash` is worth a new attempt.
   Task<Status> correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
                               TimePoint deadline);
-  Task<Status> fetch_layout(InodeId directory);
+  Task<Result<DirectoryLayout>> fetch_layout(InodeId directory);
 
   ShardRouter& router_;
   // Only split directories.
   absl::flat_hash_map<InodeId, DirectoryLayout> layouts_;
-  ReadCoalescer<InodeId, Status> layout_fetches_;
+  ReadCoalescer<InodeId, Result<DirectoryLayout>> layout_fetches_;
 };
 
 }  // namespace reelfs::metadata

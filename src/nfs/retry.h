@@ -3,6 +3,7 @@
 #include <type_traits>
 
 #include "metadata/request_records.h"
+#include "runtime/backoff.h"
 #include "runtime/wait_list.h"
 #include "topology/shard_router.h"
 
@@ -16,9 +17,10 @@ inline constexpr Duration kRetryTimeout = 1500ms;
 // resends its request with the same identity.
 template <typename Attempt>
 std::invoke_result_t<Attempt&> retry_transient_errors(Attempt attempt) {
-  constexpr Duration kMaximumDelay = 100ms;
+  Backoff backoff(1ms, 100ms);
   const TimePoint deadline = get_loop().get_time() + kRetryTimeout;
-  for (Duration delay = 1ms;; delay = std::min(2 * delay, kMaximumDelay)) {
+  while (true) {
+    const Duration delay = backoff.take_delay();
     auto result = co_await attempt();
     if (!metadata::has_transient_error(result) || get_loop().get_time() + delay >= deadline) {
       co_return result;

@@ -10,6 +10,8 @@ namespace {
 
 // Silence is counted in timer ticks, not in elapsed time, so a pause of this process adds nothing.
 constexpr int kTicksPerSilenceTimeout = 6;
+// With 1, the probes of merely queued calls took up to half of an overloaded cluster's capacity.
+constexpr int kProbeTick = 2;
 // A silent connection is kept at first, because a paused peer resumes it without a handshake. It is
 // replaced later, because TCP retransmits slowly after a long partition.
 constexpr int kSilenceTimeoutsPerConnection = 3;
@@ -150,7 +152,7 @@ void Channel::receive_frame(const Bytes& frame) {
     slow_answer_time_ = environment_.loop.get_time();
   }
   failure_.reset();
-  reconnect_delay_ = {};
+  reconnect_backoff_.reset();
   is_answer_expected_ = false;
   // The frame may have been received many ticks ago, and have waited behind others.
   silent_tick_count_ = 0;
@@ -186,10 +188,12 @@ void Channel::drop_connection(const Error& error) {
   is_answer_expected_ = false;
   next_message_probe_time_ = {};
   // The delay is zero after a connection that worked, and jittered so that clients spread out.
-  const Duration jitter(environment_.loop.generate_random() % (reconnect_delay_.count() / 2 + 1));
-  next_connect_time_ = environment_.loop.get_time() + reconnect_delay_ - jitter;
-  reconnect_delay_ =
-      std::clamp(2 * reconnect_delay_, kMinimumReconnectDelay, kMaximumReconnectDelay);
+  next_connect_time_ = environment_.loop.get_time();
+  if (reconnect_backoff_) {
+    next_connect_time_ += reconnect_backoff_->take_jittered_delay();
+  } else {
+    reconnect_backoff_.emplace(kMinimumReconnectDelay, kMaximumReconnectDelay);
+  }
   if (local_server_ != nullptr) return;
   failure_ = error;
   calls_.fail_calls(error);
@@ -243,7 +247,8 @@ void Channel::handle_tick() {
     const bool is_late = now - tick_due_time_ > get_tick_interval();
     if (connection_ && !is_late) count_silent_tick();
     // One probe per silence timeout: more would add load to a peer that is slow from overload.
-    if (!connection_ || silent_tick_count_ % kTicksPerSilenceTimeout == 1) send_probe();
+    if (!connection_ || silent_tick_count_ % kTicksPerSilenceTimeout == (failure_ ? 1 : kProbeTick))
+      send_probe();
   }
   schedule_tick(get_tick_interval());
 }

@@ -9,6 +9,7 @@
 #include "rpc/cluster_clock.h"
 #include "rpc/frame_pacer.h"
 #include "rpc/server.h"
+#include "runtime/backoff.h"
 
 namespace reelfs::rpc {
 
@@ -164,7 +165,7 @@ class Channel {
   // The latest failure, until the peer next answers.
   std::optional<Error> failure_;
   bool is_peer_untrusted_ = false;
-  Duration reconnect_delay_{};
+  std::optional<Backoff> reconnect_backoff_;
   TimePoint next_connect_time_;
   TimerId idle_timer_;
   bool has_sent_since_idle_check_ = false;

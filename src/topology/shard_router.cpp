@@ -17,8 +17,6 @@ constexpr Duration kGridRetryDelay = 100ms;
 constexpr size_t kRefusalsPerGridRelay = 3;
 constexpr size_t kSearchedGridRelayCount = 3;
 constexpr Duration kMapPollInterval = 20ms;
-constexpr Duration kInitialBackoff = 1ms;
-constexpr uint32_t kMaximumBackoffDoublings = 7;
 // After this time without a failure, placement tries a shard again.
 constexpr Duration kUnreachableHintLifetime = 2s;
 // Covers a failover of the controller.
@@ -26,14 +24,6 @@ constexpr Duration kAvailableBytesLifetime = 15s;
 
 size_t get_route_index(ShardId shard) {
   return shard == kControllerShard ? 0 : size_t{shard.value} + 1;
-}
-
-// The first failure usually means a new leader and is retried at once. Further failures mean that
-// the leader itself refuses, for example under overload.
-Duration choose_backoff(uint32_t failure_count) {
-  const Duration limit =
-      kInitialBackoff * (1U << std::min(failure_count - 2, kMaximumBackoffDoublings));
-  return limit / 2 + Duration(get_loop().generate_random() % (limit.count() / 2));
 }
 
 }  // namespace
@@ -104,7 +94,9 @@ bool ShardRouter::select_channel(Call& call) {
 Task<Status> ShardRouter::wait_for_channel(Call& call) {
   if (call.route == nullptr) CO_RETURN_IF_ERROR(co_await wait_for_shard_in_map(call));
   Route& route = *call.route;
-  if (call.failure_count > 1) co_await sleep_for(choose_backoff(call.failure_count));
+  // The first failure usually means a new leader and is retried at once. Further failures mean that
+  // the leader itself refuses, for example under overload.
+  if (call.failure_count > 1) co_await sleep_for(call.backoff.take_jittered_delay());
   if (get_map().find_shard(call.shard)->is_abandoned) {
     co_return make_error(ErrorCode::kStaleInode, "shard {} was abandoned", call.shard);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "rpc/endpoint.h"
+#include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
 #include "topology/cluster_map.h"
@@ -143,6 +144,7 @@ class ShardRouter {
     Path path;
     uint64_t generation = 0;
     uint32_t failure_count = 0;
+    Backoff backoff{1ms, 128ms};
     std::string last_failure;
   };
 

@@ -2,6 +2,7 @@
 
 #include "chunk/maintenance/group_comparison.h"
 #include "chunk/validation.h"
+#include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 
 namespace reelfs::chunk {
@@ -49,15 +50,14 @@ Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext&
 
 Task<> AntiEntropy::run_rounds_forever() {
   const MaintenanceOptions& options = context_.options;
-  Duration retry_delay = options.repair_retry_delay;
+  Backoff backoff(options.repair_retry_delay, options.repair_period);
   while (true) {
     is_round_scheduled_ = false;
     const MapVersion version = context_.peers.get_map().version;
     const bool is_complete = co_await run_round();
     const TimePoint next_round_time =
-        get_loop().get_time() + (is_complete ? options.repair_period : retry_delay);
-    retry_delay =
-        is_complete ? options.repair_retry_delay : std::min(2 * retry_delay, options.repair_period);
+        get_loop().get_time() + (is_complete ? options.repair_period : backoff.take_delay());
+    if (is_complete) backoff.reset_delay();
     do {
       co_await sleep_for(options.poll_period);
     } while (!is_round_scheduled_ && context_.peers.get_map().version == version &&

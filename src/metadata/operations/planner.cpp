@@ -6,6 +6,7 @@
 #include "metadata/directory/partition_manager.h"
 #include "metadata/operations/rename_source.h"
 #include "metadata/service.h"
+#include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -187,12 +188,11 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   ReservationSet reservations(leader, age);
   Result<ProposedReply> proposal =
       co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
-  for (Duration delay = kFirstRetryDelay;
-       has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline;
-       delay = std::min(delay * 2, kMaximumRetryDelay)) {
+  Backoff backoff(kFirstRetryDelay, kMaximumRetryDelay);
+  while (has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline) {
     record_coverage("metadata.plan_retried");
     leader.get_service().get_parent_cache().erase(InodeId(proposal.error().detail));
-    co_await sleep_for(Duration(get_loop().generate_random() % delay.count()));
+    co_await sleep_for(Duration(get_loop().generate_random() % backoff.take_delay().count()));
     if (failed_plan) co_await reservations.reserve_plan(*failed_plan);
     proposal = co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
   }

@@ -6,12 +6,6 @@
 #include "runtime/test_hooks.h"
 
 namespace reelfs::raft {
-namespace {
-
-// With three voters, the faster of two followers shortens the tail latency of commits.
-constexpr size_t kMaximumUnbatchedVoterCount = 3;
-
-}  // namespace
 
 void Leader::choose_batched_followers() {
   if (log_.get_configuration().voters.size() <= kMaximumUnbatchedVoterCount ||

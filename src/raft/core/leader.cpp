@@ -12,8 +12,6 @@
 namespace reelfs::raft {
 namespace {
 
-// Further reads share the next round, which bounds the packet rate under load.
-constexpr uint64_t kMaximumRoundsInFlight = 2;
 // A read round and an entry go to all followers this often, which shows the ones that answer first.
 constexpr TickCount kFullRoundTicks = 20;
 // A transfer waits this long for an instant without uncommitted entries, whose proposers would not
@@ -147,8 +145,11 @@ ReadRound Leader::request_read_round() {
 // A round goes to just a quorum if enough followers have answered all earlier rounds. A silent
 // follower is thus left out from its second round on, and a later round confirms the first.
 void Leader::send_read_requests() {
-  const bool can_start_round = requested_round_ > sent_round_ &&
-                               sent_round_.value - confirmed_round_.value < kMaximumRoundsInFlight;
+  // Further reads share the next round, which bounds the packet rate under load.
+  const uint64_t round_limit =
+      log_.get_configuration().voters.size() <= kMaximumUnbatchedVoterCount ? 2 : 1;
+  const bool can_start_round =
+      requested_round_ > sent_round_ && sent_round_.value - confirmed_round_.value < round_limit;
   const bool is_resend = std::exchange(must_resend_round_, false);
   if (!is_resend && !can_start_round) return;
   sent_round_ = requested_round_;

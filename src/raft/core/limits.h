@@ -27,6 +27,9 @@ inline constexpr TickCount kMembershipQueryTicks = 20;
 // without progress in the transfer.
 inline constexpr TickCount kCompactionHoldTicks = 6000;
 
+// With three voters, using both followers shortens commits and reads for few packets.
+inline constexpr size_t kMaximumUnbatchedVoterCount = 3;
+
 // Each limit on bytes may be exceeded by one entry.
 inline constexpr size_t kAppendByteLimit = size_t{512} << 10;
 inline constexpr size_t kInFlightByteLimit = size_t{2} << 20;

@@ -15,7 +15,7 @@ constexpr size_t kBatchByteLimit = size_t{1} << 20;
 constexpr TickCount kSilentPeerTicks = kElectionTicks - kHeartbeatTicks;
 constexpr TickCount kAddressRefreshTicks = 20;
 // Entries per second and peer. Below it, holding them costs more latency than their packets do.
-constexpr int64_t kHighEntryRate = 1500;
+constexpr int64_t kHighEntryRate = 200;
 
 size_t estimate_message_size(const GroupMessage& message) {
   size_t byte_count = sizeof(GroupMessage);
@@ -32,15 +32,19 @@ bool has_body(const GroupMessage& message) {
 
 bool can_hold_batch(const Peer& peer) {
   return std::ranges::all_of(peer.batch.messages, [&](const GroupMessage& message) {
-    return !peer.latest_reads.empty() &&
-           (has_body<ReadRequest>(message) ||
-            (peer.is_entry_rate_high && has_body<AppendRequest>(message)));
+    if (has_body<ReadRequest>(message)) return !peer.latest_reads.empty();
+    return has_body<AppendRequest>(message) && peer.is_entry_rate_high &&
+           (peer.latest_entry || !peer.latest_reads.empty());
   });
 }
 
 // If every response released a packet, the number of packets in flight would never fall.
-bool should_release_reads(const Peer& peer, const MessageBatch& batch) {
+bool should_release_requests(const Peer& peer, const MessageBatch& batch) {
   return std::ranges::any_of(batch.messages, [&](const GroupMessage& message) {
+    if (const auto* append = std::get_if<AppendResponse>(&message.message.body)) {
+      return peer.latest_entry && message.shard == peer.latest_entry->first &&
+             append->received_index >= peer.latest_entry->second;
+    }
     const auto* response = std::get_if<ReadResponse>(&message.message.body);
     return response != nullptr &&
            (!peer.is_entry_rate_high ||
@@ -85,7 +89,7 @@ void PeerTable::begin_tick() {
     peer.is_watched = false;
     peer.is_entry_rate_high =
         std::exchange(peer.tick_entry_count, 0) * 1s >= kHighEntryRate * options_.tick_interval;
-    release_reads(node, peer);
+    release_requests(node, peer);
     for (GroupLinks* links : {&peer.led_groups, &peer.followed_groups}) {
       links->digest = 0;
       links->shards.clear();
@@ -118,12 +122,13 @@ const Peer& PeerTable::record_batch(const MessageBatch& batch, const rpc::CallCo
   if (batch.heartbeat && batch.heartbeat->requests_heartbeats) {
     peer.answer_end_tick = tick_ + kElectionTicks;
   }
-  if (should_release_reads(peer, batch)) release_reads(batch.sender.node, peer);
+  if (should_release_requests(peer, batch)) release_requests(batch.sender.node, peer);
   return peer;
 }
 
-void PeerTable::release_reads(NodeId node, Peer& peer) {
+void PeerTable::release_requests(NodeId node, Peer& peer) {
   peer.latest_reads.clear();
+  peer.latest_entry.reset();
   if (!peer.batch.messages.empty()) mark_queued(node, peer);
 }
 
@@ -191,6 +196,9 @@ void PeerTable::send_batch(NodeId node, Peer& peer) {
     if (const auto* request = std::get_if<ReadRequest>(&message.message.body)) {
       peer.latest_reads.emplace_back(message.shard, request->round);
     }
+    const auto* append = std::get_if<AppendRequest>(&message.message.body);
+    if (append != nullptr && !append->entries.empty())
+      peer.latest_entry = {message.shard, append->entries.back().index};
   }
   batch.messages.clear();
   batch.heartbeat.reset();

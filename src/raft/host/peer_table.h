@@ -43,6 +43,8 @@ struct Peer {
   bool is_batch_queued = false;
   // The ReadRequests of the latest packet that had any, until a response or the next tick.
   std::vector<std::pair<ShardId, ReadRound>> latest_reads;
+  // The last entry that was sent, for as long.
+  std::optional<std::pair<ShardId, LogIndex>> latest_entry;
   // The entries for the peer in this tick, and whether the previous tick had many.
   int64_t tick_entry_count = 0;
   bool is_entry_rate_high = false;
@@ -70,9 +72,9 @@ class PeerTable {
 
   void queue_message(NodeId node, GroupMessage message);
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
-  // While a ReadRequest is in flight, further ones are held, and at a high entry rate so are
-  // AppendRequests. The groups of a lane thus share one packet per round trip. An AppendRequest in
-  // flight holds nothing, because its response waits for the disk. See journal/scaling.md.
+  // While a ReadRequest is in flight, further ones are held. At a high entry rate, AppendRequests
+  // are held while either kind is in flight. A read never waits for an append, whose response waits
+  // for the disk. See journal/mount-connections.md.
   void send_batches();
   // Returns nullptr if the address of `node` is unknown.
   rpc::Channel* find_bulk_channel(NodeId node);
@@ -80,7 +82,7 @@ class PeerTable {
  private:
   [[nodiscard]] bool has_recent_contact(const Peer& peer) const;
   void update_address(NodeId node, Peer& peer);
-  void release_reads(NodeId node, Peer& peer);
+  void release_requests(NodeId node, Peer& peer);
   void mark_queued(NodeId node, Peer& peer);
   void send_batch(NodeId node, Peer& peer);
 
