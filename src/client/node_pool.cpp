@@ -19,6 +19,10 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kConnectInterval = 320ms;
 // How long a node is suspected if it is not probed.
 constexpr Duration kUnprobedSuspicionDuration = 10s;
+// Each suspicion moves the retries to one more node, which costs that node a handshake. Without a
+// limit on their rate, the clients of a restarting cluster would connect to all of its nodes.
+constexpr Duration kSuspicionInterval = 1s;
+constexpr int kSuspicionBurstCount = 2;
 
 }  // namespace
 
@@ -70,10 +74,14 @@ bool NodePool::prepare_connection(size_t node_index, const Route& route) {
 // its first second after a restart.
 void NodePool::suspect_node(size_t node_index, const Route& route) {
   const TimePoint now = get_loop().get_time();
+  const bool requires_probe = uses_all_lanes_ || selector_.is_home_node(route, node_index);
+  if (!requires_probe && suspicion_budget_time_ > now + kSuspicionBurstCount * kSuspicionInterval)
+    return;
   const std::optional<Duration> duration = selector_.suspect_node(node_index, now);
   if (!duration) return;
   record_coverage("client.suspected_node");
-  const bool requires_probe = uses_all_lanes_ || selector_.is_home_node(route, node_index);
+  if (!requires_probe)
+    suspicion_budget_time_ = std::max(suspicion_budget_time_, now) + kSuspicionInterval;
   if (requires_probe) next_connect_time_ = now + add_jitter(kUnprobedSuspicionDuration);
   scope_.spawn_task(restore_node(
       node_index, route, requires_probe ? *duration : kUnprobedSuspicionDuration, requires_probe));

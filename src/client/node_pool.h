@@ -43,6 +43,8 @@ class NodePool {
   uint16_t data_lane_count_ = 0;
   bool uses_all_lanes_ = false;
   TimePoint next_connect_time_;
+  // Advances by kSuspicionInterval with each unprobed suspicion.
+  TimePoint suspicion_budget_time_;
   TaskScope scope_;
 };
 
