@@ -80,8 +80,8 @@ void AttributeCache::validate_ancestors(const Request& request, KernelNodeId id,
   for (const KernelNodeId ancestor : state_.nodes.list_possible_ancestors(id)) {
     const KernelNode* node = state_.nodes.find_node(ancestor);
     if (node == nullptr) continue;
-    if (call.may_keep_hidden_reference()) {
-      mark_referenced(ancestor);
+    if (call.may_keep_hidden_reference() || node->may_have_hidden_reference) {
+      mark_referenced(request, ancestor);
     } else if (may_be_stale(*node, request.find_leased_attributes(node->inode))) {
       invalidate_node(ancestor);
     }
@@ -97,9 +97,12 @@ void AttributeCache::remove_handle(KernelNodeId id) {
   if (KernelNode* node = state_.nodes.find_node(id)) --node->handle_count;
 }
 
-void AttributeCache::mark_referenced(KernelNodeId id) {
-  state_.nodes.get_node(id).may_have_hidden_reference = true;
+void AttributeCache::mark_referenced(const Request& request, KernelNodeId id) {
+  KernelNode& node = state_.nodes.get_node(id);
+  node.may_have_hidden_reference = true;
   invalidate_node(id);
+  if (node.directory && !state_.move_watcher.is_watched(id))
+    state_.move_watcher.watch_directory(id, request.read_credentials());
 }
 
 bool AttributeCache::invalidate_node(KernelNodeId id) {

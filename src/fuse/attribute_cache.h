@@ -44,8 +44,8 @@ class AttributeCache {
   // Must precede the reply to an open.
   void add_handle(KernelNodeId id);
   void remove_handle(KernelNodeId id);
-  // Ends the caching of the node until the kernel forgets it.
-  void mark_referenced(KernelNodeId id);
+  // Ends the caching of the node until the kernel forgets it, and watches a directory for moves.
+  void mark_referenced(const Request& request, KernelNodeId id);
 
  private:
   static constexpr size_t kValidationSlotCount = 256;

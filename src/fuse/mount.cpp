@@ -109,6 +109,7 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
     run_on_loop(loop, [&] {
       state->device = *device;
       state->requests.spawn_task(evict_nodes_periodically(*state, *device));
+      state->requests.spawn_task(state->move_watcher.renew_lease_periodically());
     });
   }
   if (start_status) {

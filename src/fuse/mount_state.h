@@ -16,6 +16,7 @@
 #include "fuse/killed_callers.h"
 #include "fuse/lookup_history.h"
 #include "fuse/mount.h"
+#include "fuse/move_watcher.h"
 #include "fuse/node_table.h"
 #include "fuse/session_provider.h"
 
@@ -85,6 +86,7 @@ struct MountState {
   LookupHistory lookups;
   AttributeCache attribute_cache{*this};
   DirectoryRelocator relocator{*this};
+  MoveWatcher move_watcher{*this};
   // Of the mounted file system; 0 until that is known.
   dev_t device = 0;
   HandleTable<FileHandle> files;

@@ -119,7 +119,7 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
 
 void Request::send_entry(const fuse_entry_param& entry) {
   if (validation_.may_keep_reference)
-    state_.attribute_cache.mark_referenced(KernelNodeId(entry.ino));
+    state_.attribute_cache.mark_referenced(*this, KernelNodeId(entry.ino));
   if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
     state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
@@ -133,8 +133,11 @@ void Request::reply_with_attributes(const Attributes& attributes) {
 }
 
 const Attributes* Request::find_leased_attributes(InodeId inode) const {
-  if (session_->is_inode_open(inode)) return nullptr;
-  return session_->get_cache().find_stable_attributes(inode);
+  const client::MetadataCache& cache = session_->get_cache();
+  if (session_->is_inode_open(inode) || get_loop().get_time() >= cache.get_lease_expiry())
+    return nullptr;
+  const CachedInode* cached = cache.get_values().find_inode(inode, LeaseScope::kContent);
+  return cached != nullptr && !cached->attributes.has_partial_times ? &cached->attributes : nullptr;
 }
 
 void Request::reply_with_data(std::string_view data) {

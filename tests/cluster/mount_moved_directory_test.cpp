@@ -42,10 +42,39 @@ constexpr auto kMovedShotScript = R"sh(
   expect_directory "$a"/delivery/cache/wip
 )sh";
 
+// No command uses mount `a` while it waits. The limit only keeps a failure from hanging.
+constexpr auto kIdleShellScript = R"sh(
+  a=$PWD/a b=$PWD/b
+  wait_for_directory() {
+    for _ in $(seq 300); do
+      test "$(readlink /proc/self/cwd)" = "$1" && return
+      sleep 0.1
+    done
+    false
+  }
+  mkdir -p "$b"/{wip/shot/scratch,final}
+  cd "$a"/wip/shot/scratch
+  sleep 3  # The lease expires.
+  mv "$b"/wip/shot "$b"/final/approved
+  wait_for_directory "$a"/final/approved/scratch
+  mv "$b"/final "$b"/delivery; mkdir "$b"/final
+  wait_for_directory "$a"/delivery/approved/scratch
+  mv "$b"/delivery/approved/scratch "$b"/wip
+  wait_for_directory "$a"/wip/scratch
+)sh";
+
 class MovedDirectoryTest : public MountSemanticsTest {};
 
 TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsTheMove) {
   EXPECT_TRUE(run_script(std::string("set -x") + kMovedShotScript));
+}
+
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsWithoutALookup) {
+  EXPECT_TRUE(run_script(kIdleShellScript));
+}
+
+TEST_F(GuestMountTest, WorkingDirectoryFollowsWithoutALookup) {
+  EXPECT_TRUE(run_in_guest(kIdleShellScript));
 }
 
 TEST_F(MovedDirectoryTest, CallerOutsideTheDaemonsPidNamespaceFollowsTheMove) {

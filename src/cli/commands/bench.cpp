@@ -239,7 +239,7 @@ void add_bench_command(CLI::App& app) {
                    "Each client connects to each node that it writes to");
   command
       .add_option("--mount-argument", arguments->mount_arguments,
-                  "Passed to each mount, as in --mount-argument=--kernel-cache")
+                  "Passed to each mount, as in --mount-argument=--busy-poll=0")
       ->allow_extra_args(false);
   command
       .add_option("--echo-address", arguments->echo_addresses,

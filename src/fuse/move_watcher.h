@@ -1,0 +1,48 @@
+// getcwd sends no request, so the mount must find out by itself that a working directory has moved.
+// It keeps the names of such a directory and of its ancestors leased, and follows each recall.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "client/session.h"
+#include "fuse/node_table.h"
+#include "runtime/semaphore.h"
+
+namespace reelfs::fuse {
+
+struct MountState;
+
+class MoveWatcher {
+ public:
+  explicit MoveWatcher(MountState& state) : state_(state) {}
+
+  // Watches the directory `id` and its ancestors, until the kernel forgets them or many newer ones
+  // replace them. `credentials` are for the lookups.
+  void watch_directory(KernelNodeId id, const Credentials& credentials);
+  // False also for a directory whose watch will soon be replaced.
+  [[nodiscard]] bool is_watched(KernelNodeId id) const { return current_watches_.contains(id); }
+  // Recalls reach an idle mount too, but only a renewal shows that its gateway has failed.
+  Task<> renew_lease_periodically();
+
+ private:
+  static constexpr size_t kMaximumConcurrentCheckCount = 8;
+
+  [[nodiscard]] const Credentials* find_credentials(KernelNodeId id) const;
+  [[nodiscard]] std::vector<KernelNodeId> list_watched_nodes() const;
+  void attach_session(client::Session& session);
+  Task<> handle_recalls(std::vector<client::RecalledLease> leases);
+  void start_checks(KernelNodeId id);
+  Task<> check_until_leased(KernelNodeId id);
+  // Relocates the directory if it has moved. Returns true if it needs no further check.
+  Task<bool> check_location(KernelNodeId id);
+
+  MountState& state_;
+  SessionId attached_session_;
+  absl::flat_hash_map<KernelNodeId, Credentials> current_watches_;
+  absl::flat_hash_map<KernelNodeId, Credentials> older_watches_;
+  absl::flat_hash_set<KernelNodeId> checked_nodes_;
+  Semaphore check_permits_{kMaximumConcurrentCheckCount};
+};
+
+}  // namespace reelfs::fuse
