@@ -46,10 +46,12 @@ Task<Result<std::optional<Duration>>> BrokerRegistry::fence_broker(FenceBrokerRe
         if (row && row->incarnation != incarnation) row.reset();
         const Duration logged_time =
             row && row->remaining_time ? *row->remaining_time : kLeaseExpiryWait;
-        const auto expiry = expiries_.find(incarnation);
-        const Duration remaining_time = std::max(
-            Duration(), (expiry != expiries_.end() ? expiry->second : start_time_ + logged_time) -
-                            get_loop().get_time());
+        // start_time_ applies only to a row of an earlier term, so the result is kept.
+        if (row && row->remaining_time && is_bug_planted("lease.fence_backdates_countdown"))
+          expiries_.erase(incarnation);
+        const TimePoint expiry =
+            expiries_.try_emplace(incarnation, start_time_ + logged_time).first->second;
+        const Duration remaining_time = std::max(Duration(), expiry - get_loop().get_time());
         if (!row) return remaining_time;
         if (!row->remaining_time) {
           if (!request.is_forced && remaining_time > Duration()) return std::nullopt;

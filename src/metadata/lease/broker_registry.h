@@ -26,7 +26,7 @@ class BrokerRegistry {
   ShardLeader& leader_;
   // Later than every confirmation by an earlier leader.
   TimePoint start_time_ = get_loop().get_time();
-  // The end of the leases that were confirmed in this term.
+  // The end of the leases that were confirmed or fenced in this term.
   absl::flat_hash_map<BrokerIncarnation, TimePoint> expiries_;
   absl::flat_hash_set<BrokerIncarnation> countdowns_;
 };

@@ -87,7 +87,8 @@ GrantOutcome LeaseTable::grant_key(storage::View& view, const LeaseKey& key,
   const auto state = granted_keys_.find(key);
   if ((state != granted_keys_.end() && state->second.is_recalling) || is_changing(key) ||
       (!key.name.empty() && is_changing(make_mark(key)))) {
-    return GrantOutcome::kRefused;
+    if (state == granted_keys_.end() || !is_bug_planted("lease.grant_during_recall"))
+      return GrantOutcome::kRefused;
   }
   const Key broker_key(Table::kLeaseBroker, broker.incarnation.value);
   const bool is_broker_listed = view.get_value(broker_key).has_value();
@@ -145,7 +146,6 @@ Status LeaseTable::admit_change(const LeaseKeyList& keys) {
 }
 
 bool LeaseTable::is_changing(const LeaseKey& key) {
-  if (is_bug_planted("lease.grant_during_change")) return false;
   const TimePoint now = get_loop().get_time();
   expire_recent_changes(now);
   const auto penalty = penalties_.find(key);
