@@ -5,6 +5,7 @@
 #include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
+#include "protocol/lease_operations.h"
 #include "protocol/namespace_operations.h"
 #include "raft/host/wire.h"
 #include "topology/shard_router.h"
@@ -32,6 +33,11 @@ std::string format_rate_table(std::string_view title, const std::vector<NamedRat
 std::string get_operation_name(MethodId method) {
   static constexpr auto kNames = std::to_array<std::pair<MethodId, std::string_view>>({
       {LookupRequest::kMethod, "lookup"},
+      {LeasedRequest<LookupRequest>::kMethod, "leased_lookup"},
+      {LeasedRequest<GetAttributesRequest>::kMethod, "leased_getattr"},
+      {LeasedRequest<ReadDirectoryRequest>::kMethod, "leased_readdir"},
+      {RenewLeaseRequest::kMethod, "renew_lease"},
+      {AcknowledgeRecallsRequest::kMethod, "acknowledge_recalls"},
       {CreateRequest::kMethod, "create"},
       {LinkRequest::kMethod, "link"},
       {RemoveRequest::kMethod, "remove"},

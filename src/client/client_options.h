@@ -35,8 +35,6 @@ struct ClientOptions {
   size_t metadata_cache_bytes = size_t{256} << 20;
   // Clients of one thread and one export that pass inode numbers to each other share a table.
   std::shared_ptr<ProofTable> proofs;
-  // How long the acknowledgment of a recall waits for a cache above the session to expire.
-  Duration recall_delay{};
 };
 
 }  // namespace reelfs::client

@@ -31,9 +31,7 @@ MetadataCache::MetadataCache(Client& client, Route& route)
     : client_(client),
       route_(route),
       reservation_(client.get_metadata_budget()),
-      lease_(client, route, values_, [this](std::vector<RecalledLease> leases) {
-        return handle_recalls(std::move(leases));
-      }) {}
+      lease_(client, route, values_, std::bind_front(&MetadataCache::handle_recalls, this)) {}
 
 template <typename Request>
 Task<Result<LeasedResponse<typename Request::Response>>> MetadataCache::call_with_lease(
@@ -223,22 +221,6 @@ void MetadataCache::store_listed_entries(const ReadDirectoryRequest& request,
     values_.mark_complete(request.directory, grant.directory_permissions);
 }
 
-bool MetadataCache::is_entry_stable(const EntryName& name, InodeId inode) const {
-  constexpr uint16_t kSearchBits = 0111;
-  const auto cached = values_.find_lookup(name, LeaseScope::kPath);
-  return is_lease_lasting() && cached && cached->attributes && cached->attributes->inode == inode &&
-         (cached->directory_permissions.mode & kSearchBits) == kSearchBits;
-}
-
-const Attributes* MetadataCache::find_stable_attributes(InodeId inode) const {
-  const CachedInode* cached = values_.find_inode(inode, LeaseScope::kContent);
-  return cached != nullptr && is_lease_lasting() ? &cached->attributes : nullptr;
-}
-
-bool MetadataCache::is_lease_lasting() const {
-  return get_loop().get_time() + client_.get_options().recall_delay <= lease_.get_expiry();
-}
-
 Task<const CachedInode*> MetadataCache::revalidate_inode(InodeId inode,
                                                          LeaseScope directory_scope) {
   if (values_.find_inode(inode, directory_scope) == nullptr) co_return nullptr;
@@ -265,15 +247,12 @@ bool MetadataCache::record_read(InodeId subject, uint64_t read_hash) {
   return !recent_reads_.emplace(subject, read_hash).second;
 }
 
-Task<> MetadataCache::handle_recalls(std::vector<RecalledLease> leases) {
-  if (leases.empty()) co_return;
+void MetadataCache::handle_recalls(std::span<const LeaseKey> keys) {
   reservation_.set_size(values_.get_byte_count());
-  for (const auto& [key, inodes] : leases) {
+  for (const LeaseKey& key : keys) {
     if (key.scope == LeaseScope::kContent) prefetches_.forget_lease(key.directory);
   }
-  if (recall_handler_) co_await recall_handler_(std::move(leases));
-  if (const Duration delay = client_.get_options().recall_delay; delay > Duration())
-    co_await sleep_for(delay);
+  if (recall_handler_) recall_handler_(keys);
 }
 
 }  // namespace reelfs::client

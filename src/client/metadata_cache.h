@@ -49,11 +49,6 @@ class MetadataCache {
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_.get_expiry(); }
   [[nodiscard]] const LeasedValues& get_values() const { return values_; }
 
-  // These describe what cannot change within ClientOptions::recall_delay.
-  // True if `name` refers to `inode`, and every user may look it up.
-  [[nodiscard]] bool is_entry_stable(const EntryName& name, InodeId inode) const;
-  [[nodiscard]] const Attributes* find_stable_attributes(InodeId inode) const;
-
  private:
   struct Refusal {
     Duration duration{};
@@ -76,8 +71,7 @@ class MetadataCache {
   void record_refusal(InodeId subject);
   // Returns true if the same read was recorded before.
   bool record_read(InodeId subject, uint64_t read_hash);
-  [[nodiscard]] bool is_lease_lasting() const;
-  Task<> handle_recalls(std::vector<RecalledLease> leases);
+  void handle_recalls(std::span<const LeaseKey> keys);
 
   Client& client_;
   Route& route_;

@@ -52,14 +52,10 @@ bool SessionLease::is_grant_current(LeaseHolder holder, const LeaseGrant& grant)
   return is_bug_planted("lease.client_keeps_overtaken_grant");
 }
 
-void SessionLease::erase_all_values() {
-  tasks_.spawn_task(acknowledge_recalls(erase_keys(values_.list_keys())));
-}
-
 Task<> SessionLease::release_lease() {
   is_enabled_ = false;
   if (address_.empty()) co_return;
-  co_await erase_keys(values_.list_keys());
+  erase_all_values();
   static_cast<void>(co_await client_.call_node(
       address_, route_, AcknowledgeRecallsRequest{.holder = holder_, .is_final = true},
       kReleaseTimeout));
@@ -81,7 +77,7 @@ Task<> SessionLease::renew_lease() {
   }
   renewal_wait_end_ = send_time + renewal_wait_;
   const Result<RecallBatch> batch = co_await client_.call_node(
-      address_, route_, RenewLeaseRequest{holder_, acknowledged_count_}, kRenewalTimeout);
+      address_, route_, RenewLeaseRequest{holder_, applied_count_}, kRenewalTimeout);
   const TimePoint now = get_loop().get_time();
   if (batch) {
     if (batch->epoch != holder_.epoch) {
@@ -90,8 +86,8 @@ Task<> SessionLease::renew_lease() {
       listeners.erase(std::exchange(holder_.epoch, batch->epoch));
       listeners[holder_.epoch] = [this](const RecallBatch& recalls) { apply_recalls(recalls); };
       applied_count_ = batch->first_index;
-      acknowledged_count_ = 0;
       if (!is_bug_planted("lease.values_outlast_epoch")) erase_all_values();
+      if (applied_count_ > 0) tasks_.spawn_task(acknowledge_recalls());
     }
     record_coverage("lease.renewed");
     apply_recalls(*batch);
@@ -111,39 +107,22 @@ void SessionLease::apply_recalls(const RecallBatch& batch) {
   if (batch.first_index > applied_count_) return start_renewal();
   const uint64_t end_index = batch.first_index + batch.keys.size();
   if (end_index <= applied_count_) return;
-  const auto new_count = static_cast<ptrdiff_t>(end_index - applied_count_);
-  applied_count_ = end_index;
-  tasks_.spawn_task(
-      acknowledge_recalls(erase_keys({batch.keys.end() - new_count, batch.keys.end()})));
+  erase_keys(std::span(batch.keys).last(end_index - std::exchange(applied_count_, end_index)));
+  tasks_.spawn_task(acknowledge_recalls());
 }
 
-// Erases the values at once. The returned task invalidates the outer cache.
-Task<> SessionLease::erase_keys(std::vector<LeaseKey> keys) {
-  std::vector<RecalledLease> leases;
-  leases.reserve(keys.size());
-  for (LeaseKey& key : keys) {
-    std::vector<InodeId> inodes = values_.erase_key(key);
-    leases.push_back({std::move(key), std::move(inodes)});
-  }
-  return on_recalled_(std::move(leases));
+void SessionLease::erase_keys(std::span<const LeaseKey> keys) {
+  for (const LeaseKey& key : keys) values_.erase_key(key);
+  on_recalled_(keys);
 }
 
-Task<> SessionLease::acknowledge_recalls(Task<> invalidation) {
-  // Otherwise no change waits for this holder, and the next renewal carries the acknowledgment.
-  const bool is_awaited = get_loop().get_time() - (kLeaseExpiryWait - kLeaseDuration) < expiry_;
-  // Acknowledgments are cumulative, so each waits for the invalidations before it.
-  const Future<rpc::Empty> completion;
-  const std::optional<Future<rpc::Empty>> previous = std::exchange(last_invalidation_, completion);
+Task<> SessionLease::acknowledge_recalls() {
+  // No change waits for an expired lease, and the next renewal carries the acknowledgment.
+  if (get_loop().get_time() - (kLeaseExpiryWait - kLeaseDuration) >= expiry_) co_return;
   const AcknowledgeRecallsRequest request{holder_, applied_count_};
-  co_await invalidation;
-  if (previous) co_await previous->get_value();
-  completion.set_value({});
-  if (request.holder.epoch != holder_.epoch || request.acknowledged_count <= acknowledged_count_)
-    co_return;
-  acknowledged_count_ = request.acknowledged_count;
   // The recalls of one packet share an acknowledgment.
   co_await sleep_for(Duration());
-  if (is_awaited && request.acknowledged_count == acknowledged_count_)
+  if (request.acknowledged_count == applied_count_)
     static_cast<void>(co_await client_.call_node(address_, route_, request, kLeaseDuration));
 }
 

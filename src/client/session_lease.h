@@ -1,23 +1,15 @@
 #pragma once
 
 #include <functional>
-#include <optional>
+#include <span>
 #include <string>
-#include <vector>
 
 #include "client/client.h"
 #include "protocol/leased_values.h"
-#include "runtime/future.h"
 
 namespace reelfs::client {
 
-struct RecalledLease {
-  LeaseKey key;
-  // The inodes whose cached attributes `key` covered.
-  std::vector<InodeId> inodes;
-};
-// Invalidates a cache above the session. The recall is acknowledged when the task has finished.
-using RecallHandler = std::function<Task<>(std::vector<RecalledLease>)>;
+using RecallHandler = std::function<void(std::span<const LeaseKey>)>;
 
 // The lease of one session at one gateway. It is renewed only while it is used, and erases
 // recalled keys from the session's values.
@@ -35,7 +27,7 @@ class SessionLease {
   Task<bool> acquire_lease();
   // False if a recall may have overtaken `grant`, which was requested for `holder`.
   [[nodiscard]] bool is_grant_current(LeaseHolder holder, const LeaseGrant& grant) const;
-  void erase_all_values();
+  void erase_all_values() { erase_keys(values_.list_keys()); }
   // Gives up the lease for ever, so that no mutation has to wait for its expiry.
   Task<> release_lease();
 
@@ -46,8 +38,8 @@ class SessionLease {
   void start_renewal();
   Task<> renew_lease();
   void apply_recalls(const RecallBatch& batch);
-  Task<> erase_keys(std::vector<LeaseKey> keys);
-  Task<> acknowledge_recalls(Task<> invalidation);
+  void erase_keys(std::span<const LeaseKey> keys);
+  Task<> acknowledge_recalls();
 
   Client& client_;
   Route& route_;
@@ -68,9 +60,6 @@ class SessionLease {
   WaitList renewal_completions_;
 
   uint64_t applied_count_ = 0;
-  uint64_t acknowledged_count_ = 0;
-  // Set when all calls of on_recalled_ so far have finished.
-  std::optional<Future<rpc::Empty>> last_invalidation_;
   TaskScope tasks_;
 };
 

@@ -66,19 +66,18 @@ void MoveWatcher::attach_session(client::Session& session) {
   for (const KernelNodeId id : list_watched_nodes()) start_checks(id);
 }
 
-Task<> MoveWatcher::handle_recalls(std::vector<client::RecalledLease> leases) {
-  for (const client::RecalledLease& lease : leases) {
-    const std::optional<KernelNodeId> parent = state_.nodes.find_directory(lease.key.directory);
+void MoveWatcher::handle_recalls(std::span<const LeaseKey> keys) {
+  for (const LeaseKey& key : keys) {
+    const std::optional<KernelNodeId> parent = state_.nodes.find_directory(key.directory);
     if (!parent || find_credentials(*parent) == nullptr) continue;
     for (const KernelNodeId id : list_watched_nodes()) {
       const KernelDirectory* directory = state_.nodes.find_directory_state(id);
       if (directory != nullptr && directory->location.parent == parent &&
-          (lease.key.scope == LeaseScope::kContent || lease.key.name == directory->location.name)) {
+          (key.scope == LeaseScope::kContent || key.name == directory->location.name)) {
         start_checks(id);
       }
     }
   }
-  co_return;
 }
 
 void MoveWatcher::start_checks(KernelNodeId id) {

@@ -31,7 +31,7 @@ class MoveWatcher {
   [[nodiscard]] const Credentials* find_credentials(KernelNodeId id) const;
   [[nodiscard]] std::vector<KernelNodeId> list_watched_nodes() const;
   void attach_session(client::Session& session);
-  Task<> handle_recalls(std::vector<client::RecalledLease> leases);
+  void handle_recalls(std::span<const LeaseKey> keys);
   void start_checks(KernelNodeId id);
   Task<> check_until_leased(KernelNodeId id);
   // Relocates the directory if it has moved. Returns true if it needs no further check.

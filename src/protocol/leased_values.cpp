@@ -107,12 +107,11 @@ void LeasedValues::store_page(const ReadDirectoryRequest& request, const CachedP
   add_bytes(group, byte_count);
 }
 
-std::vector<InodeId> LeasedValues::erase_key(const LeaseKey& key) {
+void LeasedValues::erase_key(const LeaseKey& key) {
   const auto node = groups_.extract(key);
-  if (!node) return {};
+  if (!node) return;
   for (const InodeId inode : node.mapped().inodes) inodes_.erase({inode, key.scope});
   byte_count_ -= node.mapped().byte_count;
-  return std::move(node.mapped().inodes);
 }
 
 LeasedValues::Group& LeasedValues::find_or_add_group(const LeaseKey& key) {

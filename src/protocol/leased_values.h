@@ -54,8 +54,7 @@ class LeasedValues {
   void store_content(InodeId inode, const std::optional<Bytes>& content,
                      const std::optional<OpenToken>& token);
   void store_page(const ReadDirectoryRequest& request, const CachedPage& page);
-  // Returns the inodes whose attributes `key` covered.
-  std::vector<InodeId> erase_key(const LeaseKey& key);
+  void erase_key(const LeaseKey& key);
 
  private:
   struct Group {

@@ -76,16 +76,10 @@ TEST_F(PathLeaseTest, MoveOfASiblingNeitherRecallsNorWaitsForThePath) {
   EXPECT_LT(simulator_.get_time() - start, kLeaseDuration / 10);
 }
 
-Task<> record_recalled_keys(std::vector<LeaseKey>& keys,
-                            std::vector<client::RecalledLease> leases) {
-  for (const client::RecalledLease& lease : leases) keys.push_back(lease.key);
-  co_return;
-}
-
 TEST_F(PathLeaseTest, IdleHolderIsToldOfAMoveAndDoesNotDelayIt) {
   std::vector<LeaseKey> keys;
   reader_.get_session().get_cache().set_recall_handler(
-      [&keys](auto leases) { return record_recalled_keys(keys, std::move(leases)); });
+      [&keys](auto recalled) { keys.insert(keys.end(), recalled.begin(), recalled.end()); });
   simulator_.run_for(30s);
   const Duration start = simulator_.get_time();
   ASSERT_TRUE(is_ok(
