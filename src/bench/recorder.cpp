@@ -67,6 +67,7 @@ void Recorder::record_publish(PublishSample sample, TimePoint due_time) {
       sample.is_name_derived ? Metric::kPublishDerivedName : Metric::kPublishUnrelatedName,
       due_time);
   record_latency(Metric::kPublishStartDelay, now - sample.start_delay);
+  record_latency(Metric::kPublishCalls, due_time + sample.start_delay);
   record_latency(Metric::kPublishCreate, now - sample.create_duration);
   record_latency(Metric::kPublishWrite, now - sample.write_duration);
   record_latency(Metric::kPublishRename, now - sample.rename_duration);

@@ -18,6 +18,7 @@ constexpr size_t kFarmWorkersPerShot = 5;
 // The operations per second of one session beside the main load. Publishes stand for independent
 // workers, so each event loop needs so many sessions that a due publish finds a free one.
 constexpr double kSideMoveRatePerSession = 8;
+constexpr double kMoveRatePerMount = 1;
 constexpr double kSidePublishRatePerSession = 1;
 
 size_t get_side_session_count(double rate, double rate_per_session) {
@@ -48,7 +49,10 @@ void add_side_moves(Workload& workload, const Options& options, size_t shot_coun
       options.uses_full_paths ? MovePattern::kTwoSequences : MovePattern::kAnySequence;
   workload.loads.push_back(
       {Metric::kMove,
-       std::min(get_side_session_count(options.move_rate, kSideMoveRatePerSession), kShotCount),
+       std::min(get_side_session_count(options.move_rate, options.uses_full_paths
+                                                              ? kMoveRatePerMount
+                                                              : kSideMoveRatePerSession),
+                kShotCount),
        options.move_rate, [&workload, pattern](const AgentContext& context) {
          return make_move_agent(context, workload.shot_locations, pattern);
        }});

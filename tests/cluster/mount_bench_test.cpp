@@ -14,7 +14,7 @@ TEST_F(MountBenchTest, TwoProcessesRunTheFarmAndLeaveNoMount) {
     reelfs echo-server 127.0.0.1:900 >/dev/null 2>&1 &
     trap "kill $!" EXIT
     run_farm() {
-      reelfs bench farm --config cluster/client.toml --sessions 6 --duration 3 --move-rate 16 \
+      reelfs bench farm --config cluster/client.toml --sessions 6 --duration 3 --move-rate 6 \
         --directory-count 16 \
         --echo-address 127.0.0.1:900 --group test --process-count 2 --process-index "$1" --json
     }
