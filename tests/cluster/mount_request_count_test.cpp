@@ -96,6 +96,12 @@ TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
   }
 }
 
+TEST_F(MountRequestCountTest, StatDoesNotReadTheTimesOfAChangingParent) {
+  EXPECT_TRUE(expect_server_requests(2,
+                                     "dd if=/dev/null conv=excl status=none of=$directory/new$run; "
+                                     "test ! -e $directory/absent$run"));
+}
+
 // Without a request, the answer could come from the kernel's cache while the daemon is paused.
 TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
   const auto expect_request = [&](const std::string& path, int descriptor) {

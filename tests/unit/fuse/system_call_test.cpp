@@ -23,6 +23,21 @@ TEST(SystemCallTest, OnlyKnownCallsMayGetOldTimes) {
     EXPECT_FALSE(SystemCall(description).needs_only_permissions());
 }
 
+TEST(SystemCallTest, OnlyKnownCallsKeepNoHiddenReference) {
+  EXPECT_FALSE(make_system_call(SYS_statx).may_keep_hidden_reference());
+  EXPECT_FALSE(make_system_call(SYS_openat, O_RDWR).may_keep_hidden_reference());
+  EXPECT_TRUE(make_system_call(SYS_openat, O_PATH).may_keep_hidden_reference());
+  for (const int number : {SYS_chdir, SYS_chroot, SYS_mount, SYS_openat2, SYS_io_uring_enter})
+    EXPECT_TRUE(make_system_call(number).may_keep_hidden_reference());
+  EXPECT_TRUE(SystemCall().may_keep_hidden_reference());
+}
+
+TEST(SystemCallTest, FlagsDecideWhetherACreateIsExclusive) {
+  EXPECT_TRUE(make_system_call(SYS_openat, O_CREAT | O_EXCL).creates_exclusively());
+  for (const int flags : {O_CREAT, O_EXCL, O_CREAT | O_EXCL | O_PATH})
+    EXPECT_FALSE(make_system_call(SYS_openat, flags).creates_exclusively());
+}
+
 TEST(SystemCallTest, FlagsDecideWhetherADirectoryIsDeleted) {
   EXPECT_TRUE(make_system_call(SYS_unlinkat, AT_REMOVEDIR).may_delete_directory());
   EXPECT_FALSE(make_system_call(SYS_unlinkat).may_delete_directory());
