@@ -9,6 +9,8 @@ namespace reelfs::fuse {
 namespace {
 
 constexpr uint64_t kMinimumCheckCountForLease = 4;
+// A program that creates files often creates their directories too, which recalls the lease.
+constexpr uint64_t kMinimumCheckCountForLeaseInCreate = 32;
 constexpr Duration kMaximumCheckInterval = 2s;
 
 Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode) {
@@ -19,11 +21,15 @@ Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode)
 void record_permission_check(Request& request, KernelDirectory& directory, const SystemCall& call) {
   const TimePoint now = get_loop().get_time();
   // A directory that has split has a link count of 1.
-  if (call.may_change_entries() || directory.attributes.link_count < 2) return;
+  if (call.is_rename() || call.is_removal() || call.creates_name() ||
+      directory.attributes.link_count < 2)
+    return;
   if (now - std::exchange(directory.permission_check_time, now) > kMaximumCheckInterval)
     directory.permission_check_count = 0;
   const uint64_t check_count = ++directory.permission_check_count;
-  if (check_count < kMinimumCheckCountForLease || !std::has_single_bit(check_count)) return;
+  const uint64_t minimum_count =
+      call.may_create_file() ? kMinimumCheckCountForLeaseInCreate : kMinimumCheckCountForLease;
+  if (check_count < minimum_count || !std::has_single_bit(check_count)) return;
   request.get_state().requests.spawn_task(
       lease_attributes(request.get_session(), directory.attributes.inode));
 }

@@ -91,6 +91,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
       .is_exclusive = (file_info.flags & O_EXCL) != 0,
       .open = convert_to_open_options(file_info.flags),
       .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE};
+  request.get_state().nodes.get_directory(name.parent).permission_check_count = 0;
   // This spreads the files over the partitions of the directory.
   if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
   Credentials credentials = request.read_credentials();

@@ -71,9 +71,8 @@ bool SystemCall::creates_exclusively() const {
   return (open_flags_ & (O_CREAT | O_EXCL | O_PATH | O_DIRECTORY)) == (O_CREAT | O_EXCL);
 }
 
-bool SystemCall::may_change_entries() const {
-  return is_rename() || is_removal() || creates_name() || number_ == SYS_creat ||
-         (open_flags_ & O_CREAT) != 0;
+bool SystemCall::may_create_file() const {
+  return number_ == SYS_creat || (open_flags_ & O_CREAT) != 0;
 }
 
 // SYS_mknod is the fchdir of a 32-bit program.

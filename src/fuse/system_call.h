@@ -18,7 +18,8 @@ class SystemCall {
   [[nodiscard]] bool is_exchange() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
-  [[nodiscard]] bool may_change_entries() const;
+  [[nodiscard]] bool may_create_file() const;
+  [[nodiscard]] bool creates_name() const;
   // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
   [[nodiscard]] bool may_keep_hidden_reference() const;
   [[nodiscard]] bool is_removal() const;
@@ -38,7 +39,6 @@ class SystemCall {
 
  private:
   [[nodiscard]] bool is_stat() const;
-  [[nodiscard]] bool creates_name() const;
 
   std::string description_;
   int64_t number_ = -1;
