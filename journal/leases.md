@@ -1,89 +1,81 @@
-# Leases: one per directory, apart from the reads
+# Leases: long-lived keys under one lease per session
 
 ## Problem
 
-A launch is 200 lookups and a `stat` through a mount is one lookup per component plus a getattr. Each was a round trip
-and a ReadIndex round. They must be cached without a mount ever showing a moved directory twice.
+A launch is 200 lookups and a `stat` through a mount is one lookup per component. They must be cached without a mount ever
+showing a moved directory twice, also when a server's clock stops.
+
+Release 0.2.0 gave each directory two one-second leases, renewed on demand, one after another along a path. With 9,504 mounts on 48
+servers it served 23,800 of 250,000 calls/s. A mount with 21 warm `stat` calls per second sent 52 requests, plus 12 probes for its recall
+poll, and a publish after 10 s took 19. Slower calls let more leases lapse, so the overload sustained itself. Its design had
+rejected one lease over many directories by reasoning alone, and its benchmarks had used busy clients, whose renewals are amortized.
 
 ## Options
 
-These were compared by reasoning; only the last was built.
+A renewal is safe without a server's clock only if a quorum answers after the client has sent it. The options differ in which quorums.
+The costs are computed for 48 servers with two lanes and 198 mounts each; only the last option was built.
 
-| Option | Why not |
+| Option | Cost per server | Why not |
+|---|---|---|
+| Renew a few hundred keys in one request | Each lane asks each leading lane three times a second: 1,150 packets/s, and up to several thousand for the ReadIndex rounds | The request grows with the cache, and the rounds with the cluster. A mount that wakes up waits for a round over all its shards. |
+| Long-lived keys, with a round per shard in use | The same packets | The same rounds |
+| Long-lived keys, one liveness shard for the cluster | Least | Its election suspends every cache. |
+| **Long-lived keys, each broker registered on a shard of its choice** | 400 replies/s, and at most 100 confirmations/s at any cluster size | Chosen. A dead broker whose registry shard has no majority blocks changes of its keys. |
+
+## Rules
+
+Each has a planted bug that the random seeds find (`planted_bug_test`).
+
+| Rule | Planted bug `lease.*` |
 |---|---|
-| No recall: a change waits for expiry | `ls` followed by `touch` would wait a second. |
-| A lease per inode and per name | A listing of 20,000 files logs 20,000 marks, `rm -r` recalls once per file, and a launch after an expiry needs all 200 reads again. |
-| Volume leases from each shard to each gateway | Renewals cost lanes times shards messages per period even when idle, and one unavailable shard voids every client's whole cache. |
-| **A lease per directory that also covers the files created in it** | Chosen. One constantly written file keeps its directory uncached. |
+| A change, an intent or a split recalls first, and no key is granted meanwhile. | `change_skips_recall`, `move_keeps_path`, `grant_during_recall` |
+| A grant that a recall may have overtaken is discarded. | `gateway_keeps_overtaken_grant`, `client_keeps_overtaken_grant` |
+| A lease counts from the request, and needs a confirmation that started later. | `timed_from_reply`, `client_ignores_expiry`, `renewal_skips_confirmation` |
+| A renewal delivers missed recalls, or a new epoch. | `renewal_omits_recalls`, `values_outlast_epoch` |
+| A broker waits for its clients, and a shard for a fenced broker's leases. | `gateway_skips_wait`, `fence_skips_wait`, `fence_backdates_countdown`, `fenced_broker_resumes` |
+| A new leader recalls all keys of its shard, and delays marked directories until then. | `keys_outlast_leader`, `new_leader_skips_wait` |
 
-A file's inode is on the shard of the partition in which it was created, so the directory's shards can vouch for it, also
-after it has been renamed elsewhere.
+A call may use the cache if it *started* before the lease's expiry. A call that waits for a renewal is therefore answered from the cache even if
+the renewal takes over a second. The wait is four times the last renewal's latency, and at least 250 ms.
 
-## Acquisition is not part of a read
+## Results
 
-The client acquires the lease with a request of its own, and may cache any reply to a read that it sends afterwards. No
-read handler knows about leases. A grant carries an epoch that lasts until the next change, so renewing an expired
-lease revalidates everything cached under it with one round trip.
+One real mount on three local nodes, with 12 directories 8 deep. Requests are from the servers' counters and include a keep-alive every 3 s.
+The mount's TCP segments with data were as many, so there are no probes.
 
-The first version acquired a lease at the second miss in a directory, and renewed an expired one before any lookup there.
-A search path visits each directory with one miss and one hit, so a cold launch sent more requests than with no cache.
-A lease is now acquired when a *name* is read again, and renewed only for a name that is cached. A listing with
-attributes acquires it first, because lookups of its entries nearly always follow.
+| | 0.2.0 | Now |
+|---|---|---|
+| Requests per second at 21 warm `stat` calls | 52 | 2.5 |
+| An idle mount | keep-alives | keep-alives |
+| A publish after 10 s, with an `fstat` | 19 | 6 |
 
-## What a change pays
+RESULTS
 
-The step that would change a leased directory fails, starts the recall, and is retried. That is one check in three places
-(local commit, prepare, inode mutation), and it is atomic with the change, so no lock is held across a recall. A directory
-is leased only after 300 to 600 ms without a change, and each recall doubles a penalty from 0.5 to 8 s, so a directory
-that changes about once a second stops being leased. A lease that lasted a second resets the penalty.
+## What failed
 
-The penalty first grew to 32 s, was reset only after 5 s, and clients retried at most every 4 s. An ancestor in which
-directories were created now and then stayed unleased. `stat` as the fourth `posix_bench` workload of 3 s, alternately, on
-a machine that was busy at idle priority: 61,176, 71,098 and 60,684/s before; 83,029, 71,659 and 96,671/s after.
+- **A paused gateway stalled a move for 2.8 s** in the simulation. The shards of a failed node change their leaders twice, a second apart, and
+  a call to a recently silent node takes up to 1.6 s to fail. The leader now asks the registry while the recall is still outstanding.
+- **A killed gateway that also led its registry stalled it for 2.1 s,** because each new leader of the registry started its 1.1 s again. The
+  registry now logs a countdown. The first version counted the logged time from the leader's start even if that leader had logged it; 1 of 400 seeds
+  showed the stale read.
+- **Fencing at the first failed recall** was rejected: it would empty 99 caches at each reset connection. It is forced only after 400 ms.
 
-A dead holder, a dead gateway or a new leader delays the first change of a leased directory by up to 1.1 s, and nothing
-else. A shorter lease would shorten that stall and multiply the renewals.
+## Policy
 
-The workload `recall` [measured this](../docs/benchmarks.md#recalling-a-lease) with 8,000 sessions at 75fbd58, on a quiet
-32-core machine. A pair of moves, into the leased parent and out again, had a p50 of 17 to 21 ms. With one holder it was 9 ms,
-in one run on a busy machine. The slowest pair took 697 to 714 ms when half of the holders were stopped for 1.2 s at a time,
-and 1,631, 1,138 and 699 ms when a node was killed. Two of those exceed 1.1 s; a pair is two changes and also waits for any
-election, and these shares were not separated. No lookup of a running session took more than 40 ms. A run has only 5 or 6 pairs.
+- A path walk does not take a directory's content key, although that would save the mount a look at the caller's system call: a shot's move
+  would then involve every user of its sequence.
+- A miss is not granted the first time. It usually precedes a create, which would pay a log entry and a recall.
+- A key is granted only after 300 to 600 ms without a change, and each recall doubles a penalty from 0.5 to 8 s. A limit of 32 s left ancestors
+  uncached: `stat` ran at 61,176, 71,098 and 60,684/s with it, and at 83,029, 71,659 and 96,671/s without (measured on 0.2.0).
+- A content key covers the files created in its directory. A key per inode would make a listing of 20,000 files log 20,000 marks.
+- After eight misses under a content key, the client reads up to 256 entries with attributes. If those are all, it answers every later miss.
+- A session that changes its gateway reads its working set again. Versions that survive this would need stored counters, and a failure of one of
+  48 nodes causes only about 16,000 such reads (computed).
 
-## Path leases
-
-With one lease per directory, a `mkdir` in an ancestor recalled every client that walks through it, and the penalty then
-made each of their walks pay a round trip for up to 8 s. The same held for every parent of the directory that `tar` or
-`cp` was filling. A second lease covers only the permissions and the existing subdirectories, so creates do not touch it.
-
-| Option | Why not |
-|---|---|
-| A scope field in the lease messages | Release 0.1.0 refuses unknown fields, which would break a rolling upgrade. The scope selects the method id. |
-| A spare bit in the directory's id | An old leader would grant a lease on a directory that does not exist, and never recall it. |
-| A table of its own for the logged mark | An old leader would not see it. The mark has a longer key in the same table, which an old leader reads as a content lease. |
-
-A recall names no scope. The client has one holder id per scope, so a content recall does not disturb its paths.
-
-In a trace of `tar x` with 135 files, 253 of 412 lookups are answered by the daemon. The other 159 are the names that are
-about to be created, and the first walks into new directories.
-
-## Listings and whole directories
-
-A listing that is repeated is cached under the content lease, because an interpreter lists each directory of its search
-path at every start. After eight misses under a lease, the client reads up to 256 entries with attributes. If those are
-all, it also answers every later miss. The limit bounds the waste in a large directory to one page per lease.
-
-## Supplementary groups
-
-Every lookup by a user other than root read `/proc/<id>/status`, also when the cache answered it. A cached lookup now skips
-that unless the answer depends on the groups: the caller is not the owner, its primary group differs, and the search bits
-of group and others differ. The benchmarks run as root, so they never showed this cost.
-
-## The kernel caches nothing
+## The kernel caches no names
 
 A kernel entry timeout starts when the calling thread processes the reply, which can be arbitrarily late, and
-invalidating an entry takes the parent's lock, which the mutation that caused the recall may hold. So kernel timeouts are
-zero by default, and the cache is in the daemon.
+invalidating an entry takes the parent's lock, which the mutation that caused the recall may hold.
 
 `FUSE_NOTIFY_INC_EPOCH` takes no lock, but makes the kernel discard each dentry instead of revalidating it. That would
 detach mounts below the directory, and drop the inodes with their cached pages, at every recall. It was not built.
