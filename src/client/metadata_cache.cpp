@@ -82,11 +82,24 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
     values_.store_entry(make_entry_lease_key(name, found ? found->type : std::optional<FileType>()),
                         response.grant->directory_permissions, name.name,
                         found ? found->inode : InodeId());
-    if (found) values_.store_inode(*found, scope);
+    if (found) store_found_inode(*found, scope, response);
   } else if (!found && !response.is_refused) {
     record_read(name.directory, name_hash);
   }
   co_return take_read_response(response);
+}
+
+void MetadataCache::store_found_inode(const Attributes& found, LeaseScope directory_scope,
+                                      const LeasedResponse<Attributes>& response) {
+  values_.store_inode(found, directory_scope);
+  const Attributes* parent = &found;
+  for (const auto& [name, attributes] : response.descendants) {
+    record_coverage("lease.descendant_prefetched");
+    values_.store_entry({parent->inode, LeaseScope::kPath, name}, get_permissions(*parent), name,
+                        attributes.inode);
+    values_.store_inode(attributes, LeaseScope::kPath);
+    parent = &attributes;
+  }
 }
 
 std::optional<Result<Attributes>> MetadataCache::find_entry_without_groups(

@@ -57,6 +57,8 @@ class MetadataCache {
 
   Task<Result<Attributes>> read_attributes(InodeId inode, LeaseScope directory_scope);
   Task<Result<ReadDirectoryResponse>> read_and_store_page(ReadDirectoryRequest request);
+  void store_found_inode(const Attributes& found, LeaseScope directory_scope,
+                         const LeasedResponse<Attributes>& response);
   void store_listed_entries(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
                             const LeaseGrant& grant);
   // Requires acquire_lease. The caller stores the response at once if it has a grant. `subject` is

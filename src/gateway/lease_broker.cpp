@@ -93,6 +93,12 @@ bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
   return true;
 }
 
+std::optional<EntryName> LeaseBroker::find_subdirectory_name(InodeId directory) const {
+  const auto held = keys_.upper_bound({directory, LeaseScope::kPath});
+  if (held == keys_.end() || held->first.directory != directory) return std::nullopt;
+  return EntryName{directory, held->first.name};
+}
+
 std::optional<LeaseGrant> LeaseBroker::grant_keys(LeaseHolder holder,
                                                   std::span<const LeaseKey> keys,
                                                   LeaseGrant grant) {

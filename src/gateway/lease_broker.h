@@ -47,6 +47,8 @@ class LeaseBroker {
   // Values may be stored under the keys that were just accepted. They are current only for a
   // holder whose lease is valid.
   [[nodiscard]] LeasedValues& get_values() { return values_; }
+  // Returns the first name of `directory` whose path key is held.
+  [[nodiscard]] std::optional<EntryName> find_subdirectory_name(InodeId directory) const;
   // Passes accepted `keys` on. Returns nothing if `holder` is unknown.
   std::optional<LeaseGrant> grant_keys(LeaseHolder holder, std::span<const LeaseKey> keys,
                                        LeaseGrant grant = {});

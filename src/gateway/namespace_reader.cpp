@@ -10,6 +10,7 @@
 namespace reelfs::gateway {
 namespace {
 
+constexpr size_t kMaximumDescendantCount = 16;
 constexpr int kLookupAttemptCount = 8;
 // A listing does not wait long for the attributes of an unavailable shard; they are optional.
 constexpr Duration kListingAttributesTimeout = 1s;
@@ -69,6 +70,7 @@ Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
   if (!is_held) co_return response;
   std::vector keys{make_entry_lease_key(name, found ? found->type : std::optional<FileType>())};
   if (found) keys.push_back(make_inode_lease_key(*found, scope));
+  if (found && scope == LeaseScope::kPath) add_descendants(*found, response, keys);
   response.grant = broker_.grant_keys(request.holder, keys,
                                       {.directory_permissions = lookup->directory_permissions});
   co_return response;
@@ -98,6 +100,27 @@ Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
     CO_ASSIGN_OR_RETURN(response.read_response, co_await read_attributes(inode));
   }
   co_return response;
+}
+
+// The kernel asks for one component at a time. Siblings are not sent, because their moves would
+// then involve this client.
+void NamespaceReader::add_descendants(Attributes directory, LeasedResponse<Attributes>& response,
+                                      std::vector<LeaseKey>& keys) {
+  constexpr uint32_t kLinkCountWithOneSubdirectory = 3;
+  constexpr uint16_t kReadAndSearchBits = 0555;
+  while (directory.type == FileType::kDirectory &&
+         directory.link_count == kLinkCountWithOneSubdirectory &&
+         (directory.mode & kReadAndSearchBits) == kReadAndSearchBits &&
+         response.descendants.size() < kMaximumDescendantCount) {
+    const std::optional<EntryName> name = broker_.find_subdirectory_name(directory.inode);
+    if (!name) return;
+    const auto lookup = broker_.get_values().find_lookup(*name, LeaseScope::kPath);
+    if (!lookup || !lookup->attributes) return;
+    directory = *lookup->attributes;
+    keys.push_back(make_entry_lease_key(*name, FileType::kDirectory));
+    keys.push_back(make_inode_lease_key(directory, LeaseScope::kPath));
+    response.descendants.emplace_back(name->name, directory);
+  }
 }
 
 Task<Result<metadata::EntryDetails>> NamespaceReader::read_partition_entry(

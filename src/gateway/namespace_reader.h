@@ -48,6 +48,8 @@ class NamespaceReader {
   Task<Result<Attributes>> fetch_leased_attributes(InodeKey key);
   void store_attributes(const LeaseBroker::ReadStart& start, const Attributes& attributes,
                         LeaseScope directory_scope);
+  void add_descendants(Attributes directory, LeasedResponse<Attributes>& response,
+                       std::vector<LeaseKey>& keys);
   Task<> add_remote_attributes(std::vector<DirectoryEntry>& entries);
   Task<> add_attributes_from_shard(ShardId shard, std::vector<DirectoryEntry*> entries);
 

@@ -123,6 +123,9 @@ struct LeasedResponse {
   std::optional<LeaseGrant> grant;
   // Set if a shard has refused a key, because what it covers is changing.
   bool is_refused = false;
+  // With the grant of a lookup: the only subdirectory of the directory that it found, the only
+  // subdirectory of that one, and so on. Their path keys are granted too.
+  std::vector<std::pair<std::string, Attributes>> descendants;
 };
 
 // A LookupRequest, GetAttributesRequest or ReadDirectoryRequest that requests the keys of its

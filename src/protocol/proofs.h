@@ -57,6 +57,7 @@ void visit_response_attributes([[maybe_unused]] Response& response,
     visit(response);
   } else if constexpr (requires { response.read_response; }) {
     if (response.read_response) visit_response_attributes(*response.read_response, visit);
+    for (auto& [name, attributes] : response.descendants) visit(attributes);
   } else if constexpr (requires { response.attributes; }) {
     visit(response.attributes);
   } else if constexpr (requires { response.entries; }) {
