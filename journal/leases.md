@@ -49,7 +49,23 @@ The mount's TCP segments with data were as many, so there are no probes.
 | An idle mount | keep-alives | keep-alives |
 | A publish after 10 s, with an `fstat` | 19 | 6 |
 
-RESULTS
+The publish is a renewal, a create, the `fstat`, a write, the lookup of the rename's source, and the rename.
+
+With 48 servers and 9,504 mounts, together with other changes of the request path, one run of `farm` served 252,000 calls/s. The median server had
+365 renewals, 98 confirmations, 6 recalls and 860 leased lookups per second, while its shards read 62 entries.
+
+In the simulation with five nodes (`LeaseFaultTest`), a move waited 1.12 to 1.14 s when the holder's gateway was killed, paused, cut off, or partitioned
+with a stopped clock, and at most 0.54 s when another node was.
+
+### The cold path
+
+| Option | Result |
+|---|---|
+| A lease request before the read | 0.2.0. Two requests per component. |
+| The read carries its grant | One request per unknown component: 3.9 per cold `stat` in `farm`. |
+| Values cached at the broker | Kept. About 93% of the leased lookups of the run above reached no shard. |
+| The reply includes a chain of only subdirectories | Kept. 111 instead of 136 leased lookups/s, with 32 local mounts and 128 directories, in one run each. A count on the tree's shape gives 12% with 1,024 directories. Latencies did not differ measurably. |
+| The reply includes all subdirectories | Not built: the client would hold its shot's siblings, and their moves would involve it. |
 
 ## What failed
 
