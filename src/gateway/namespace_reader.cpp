@@ -35,9 +35,10 @@ NamespaceReader::NamespaceReader(ShardRouter& router, metadata::DirectoryRouter&
       entries_([this](NameKey key) { return fetch_entry(std::move(key)); }) {}
 
 Task<Result<Attributes>> NamespaceReader::look_up_entry(LookupRequest request) {
-  CO_ASSIGN_OR_RETURN(const metadata::EntryDetails details,
-                      co_await entries_.read_value(
-                          {request.entry.directory, std::move(request.entry.name), false, {}}));
+  CO_ASSIGN_OR_RETURN(
+      const metadata::EntryDetails details,
+      co_await entries_.read_value(
+          {request.entry.directory, std::move(request.entry.name), false, LeaseOptions()}));
   co_return CachedLookup{details.directory_permissions, details.attributes}.make_reply(
       request.credentials);
 }

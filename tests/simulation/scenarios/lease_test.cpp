@@ -1,5 +1,7 @@
 // Client caching under leases.
+#include "metadata/keys.h"
 #include "simulation/scenarios/lease_fixture.h"
+#include "storage/shard_layout.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -60,6 +62,24 @@ TEST_F(LeaseTest, LeaseOutlivesRestartOfEveryNode) {
   create_override();
   EXPECT_EQ(reader_.find_inode(directory_, "override"), override_);
   EXPECT_GT(get_coverage("lease.inherited_lease_awaited"), 0);
+}
+
+// Such a mark names no broker from which the lease could be recalled.
+TEST_F(LeaseTest, NewLeaderWaitsForTheLeaseOfAnOlderRelease) {
+  const ShardId shard = get_home_shard(directory_);
+  const std::vector<NodeId> replicas =
+      cluster_.collect_status().value().map->find_shard(shard)->replicas;
+  const metadata::Key mark(metadata::Table::kLeasedDirectory, directory_.value);
+  for (const NodeId node : replicas) {
+    const auto batch = cluster_.get_store(node).create_batch();
+    batch->put_value(storage::get_slot_prefix(shard, 0) + std::string(mark),
+                     encode_value(rpc::Empty()));
+    ASSERT_TRUE(is_ok(batch->commit_writes()));
+  }
+  cluster_.get_host(replicas.front()).kill_process();
+  const Duration duration = create_override();
+  EXPECT_GE(duration, kLeaseExpiryWait);
+  EXPECT_LT(duration, 3s);
 }
 
 TEST_F(LeaseTest, ExpiredLeaseIsRenewedWithItsEntries) {
