@@ -47,6 +47,10 @@ class Gateway {
   Task<Result<LeasedResponse<typename Request::Response>>> execute_request(
       LeasedRequest<Request> request) {
     CO_RETURN_IF_ERROR(check_common_fields(request.read_request));
+    if (request.options.directory_scope > LeaseScope::kPath) {
+      co_return make_error(ErrorCode::kInvalidArgument, "directory_scope {} is unknown",
+                           static_cast<int>(request.options.directory_scope));
+    }
     co_return co_await reader_.read_with_lease(std::move(request));
   }
   Task<Result<rpc::Empty>> execute_request(AcknowledgeRecallsRequest request) {

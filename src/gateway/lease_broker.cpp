@@ -11,6 +11,7 @@ namespace {
 // Renewals share a confirmation. A client would probe a connection that is silent for twice this.
 constexpr Duration kConfirmationInterval = 20ms;
 constexpr size_t kRegistryCandidateCount = 16;
+constexpr size_t kMaximumEndedIncarnationCount = 4096;
 constexpr size_t kMaximumValueBytes = size_t{32} << 20;
 // A client that is idle for longer, or has more unacknowledged recalls, loses its cache.
 constexpr Duration kHolderRetention = 60min;
@@ -130,7 +131,8 @@ Task<> LeaseBroker::run_confirmations() {
         co_await router_.call_leader(id.registry_shard, metadata::ConfirmBrokerRequest{id});
     has_registry = incarnation.has_value();
     if (incarnation && *incarnation != id_.incarnation) {
-      // Recalls for the old incarnation now fail, so the shards wait for the end of its leases.
+      if (ended_incarnations_.size() >= kMaximumEndedIncarnationCount) ended_incarnations_.clear();
+      ended_incarnations_[id_.incarnation] = get_loop().get_time() + kLeaseExpiryWait;
       id.incarnation = *incarnation;
       id_ = id;
       holders_.clear();
@@ -173,8 +175,14 @@ ShardId LeaseBroker::choose_registry_shard() const {
 
 Task<Result<rpc::Empty>> LeaseBroker::serve_recall(metadata::RecallKeyRequest request) {
   if (request.incarnation != id_.incarnation) {
-    co_return make_error(ErrorCode::kUnavailable, "broker incarnation {} has ended",
-                         request.incarnation);
+    const auto ended = ended_incarnations_.find(request.incarnation);
+    if (ended == ended_incarnations_.end()) {
+      co_return make_error(ErrorCode::kUnavailable, "broker incarnation {} has ended",
+                           request.incarnation);
+    }
+    // The caller cannot fence it if it ended because its registry shard has no majority.
+    co_await sleep_for(std::max(ended->second - get_loop().get_time(), Duration()));
+    co_return rpc::Empty();
   }
   const uint32_t hash = request.key ? hash_lease_key(*request.key) : request.shard.value;
   last_recall_counts_[hash % kRecallBucketCount] = ++recall_count_;

@@ -94,6 +94,8 @@ class LeaseBroker {
   size_t holder_limit_;
   size_t grant_limit_;
   metadata::BrokerId id_;
+  // The earlier incarnations of this process, with the end of their clients' leases.
+  absl::flat_hash_map<metadata::BrokerIncarnation, TimePoint> ended_incarnations_;
   // Set while renewals wait for a confirmation that has not started.
   std::optional<Future<Result<metadata::BrokerIncarnation>>> next_confirmation_;
   WaitList renewal_arrivals_;

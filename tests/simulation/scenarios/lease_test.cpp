@@ -1,4 +1,7 @@
 // Client caching under leases.
+#include <bit>
+#include <deque>
+
 #include "metadata/keys.h"
 #include "simulation/scenarios/lease_fixture.h"
 #include "storage/shard_layout.h"
@@ -177,6 +180,36 @@ TEST_F(LeaseTest, ClosedSessionDelaysNoChange) {
   ASSERT_TRUE(is_ok(reader_.run_task(reader_.get_session().close_session())));
   reader_.get_process().get_host().kill_process();
   EXPECT_LT(create_override(), kLeaseDuration / 10);
+}
+
+TEST_F(LeaseTest, UnknownScopeIsRefused) {
+  const LeasedRequest<GetAttributesRequest> request{
+      {}, {directory_}, {std::bit_cast<LeaseScope>(uint8_t{2})}};
+  EXPECT_TRUE(has_error(client_.send_copy(request), ErrorCode::kInvalidArgument));
+}
+
+class LeaseRegistryTest : public FileSystemTest {
+ protected:
+  LeaseRegistryTest() : FileSystemTest(8) {}
+};
+
+TEST_F(LeaseRegistryTest, RegistryWithoutAMajorityDoesNotBlockChangesOnOtherShards) {
+  const InodeId texture = client_.create_file(kRootInode, "texture");
+  std::deque<TestClient> readers;
+  for (int index = 0; index < 16; ++index) readers.emplace_back(cluster_);
+  const auto read_texture = [&] {
+    simulator_.run_for(2s);
+    for (TestClient& reader : readers) EXPECT_EQ(reader.find_inode(kRootInode, "texture"), texture);
+  };
+  read_texture();
+  // The root's shard keeps the voters 0, 1, 2 and 3.
+  for (const uint32_t node : {4, 5, 6}) cluster_.get_host(NodeId(node)).kill_process();
+  for (int round = 0; round < 8; ++round) read_texture();
+
+  const auto rename =
+      client_.start_task(session_.rename_entry({}, {kRootInode, "texture"}, {kRootInode, "moved"}));
+  ASSERT_TRUE(simulator_.run_until([&] { return rename.is_ready(); }, 2s));
+  for (TestClient& reader : readers) EXPECT_EQ(reader.find_inode(kRootInode, "texture"), InodeId());
 }
 
 }  // namespace
