@@ -45,7 +45,10 @@ on three 8-core virtual machines that also ran the servers:
 | Now | 583; 1,183; 466 |
 | The prototype | 258; 450; 208 |
 
-3% of a core at 170 calls/s is 176 us, so **both miss the floor** there. On the loaded development machine, three runs took 181, 315 and 421 us.
+3% of a core at 170 calls/s is 176 us, so **both miss the floor** there. On the loaded development machine, runs took 181, 315 and 421 us, and 737 under the profiler.
+
+In `farm` with 594 mounts and three servers, one run each, a call cost 518 us of mount CPU, 499 after creates also leased their ancestors, and 489
+with the prototype instead. A worker returns to a directory only twice a second, so **a useful entry timeout would have to last seconds**, and so would that wait.
 
 ## Lookups that the servers repeat
 
@@ -66,6 +69,11 @@ lookup of a rename's source stays, because the kernel refuses some renames by th
 | `rename_cross_directory` | 1,394; 1,337; 1,438 | 1,094; 998; 1,062 |
 | `create_shared` | 3,222; 2,926; 3,400 | 3,096; 2,812; 2,984 |
 | `publish_frame:4` | 1,287; 1,133; 1,255 | 1,127; 1,082; 913 |
+
+A `stat` in a split directory has a fourth FUSE request, and reads of `/proc` were 17% of the daemons' samples in `list_directory`. A run of 12 s
+reached 27,957/s, so the cold start also counts. The rest of that loss is unexplained. A rename has two more getattrs per walk.
+
+Two runs with the kernel's headers: `tar x` took 3.5 and 5.0 s in 0.2.0, and 3.7 and 3.9 s now; `cp -a` took 2.8 and 3.3 s, and 4.3 and 3.6 s now.
 
 ## Working directories
 
