@@ -12,7 +12,7 @@ struct CallTraits {
   bool is_bulk = false;
   // How long the server may delay the reply on purpose.
   Duration server_wait{};
-  // Set if the request goes first to the leader of this shard.
+  // Set if the request goes to the lane and, first, to the leader of this shard.
   std::optional<ShardId> shard;
   // The shard that probably executes the request, if one is predicted.
   std::optional<ShardId> executing_shard;

@@ -20,8 +20,6 @@ struct ClientOptions {
   // cluster, or has had as many sessions as there are lanes. See RequestRouter. Either option above
   // disables direct routing.
   size_t direct_routing_rate = 32;
-  // False to forward every request of a client that is not busy.
-  bool connects_to_leaders = false;
   // Shown to administrators.
   std::string name;
   // A connection that is silent for this long, although it is probed, has failed.

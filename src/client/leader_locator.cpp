@@ -33,10 +33,7 @@ LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry,
     location.shard = find_owner(tracked.layout, compute_name_hash(name_hash_key_, entry.name));
   }
   if (tracked.request_count++ == 0) tracked.first_request_time = now;
-  if (is_mutation) {
-    ++tracked.mutation_count;
-    tracked.settle_time = std::min(tracked.settle_time, now + kLayoutSettleDelay);
-  }
+  if (is_mutation) ++tracked.mutation_count;
   const bool is_split_likely =
       tracked.layout.size() <= 1 && tracked.mutation_count == kMinimumFetchInterval &&
       now - tracked.first_request_time < kMinimumFetchInterval * kBusyMutationInterval;
@@ -47,11 +44,6 @@ LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry,
     tracked.fetch_interval = std::min(2 * tracked.fetch_interval, kMaximumFetchInterval);
   }
   return location;
-}
-
-bool LeaderLocator::is_layout_settled(InodeId directory, TimePoint now) const {
-  const auto tracked = directories_.find(directory);
-  return tracked != directories_.end() && now >= tracked->second.settle_time;
 }
 
 bool LeaderLocator::record_misprediction(InodeId directory, TimePoint now) {
@@ -68,7 +60,7 @@ void LeaderLocator::store_layout(InodeId directory, DirectoryLayout layout) {
       layout.size() <= std::max<size_t>(tracked->second.layout.size(), 1)) {
     return;
   }
-  tracked->second = {std::move(layout), tracked->second.settle_time};
+  tracked->second = {std::move(layout)};
 }
 
 size_t LeaderLocator::get_mutation_limit(InodeId directory) const {

@@ -27,8 +27,6 @@ class LeaderLocator {
   [[nodiscard]] std::optional<size_t> find_leader(ShardId shard) const;
   [[nodiscard]] size_t get_shard_count() const { return leader_indexes_.size(); }
   EntryLocation locate_entry(const EntryName& entry, bool is_mutation, TimePoint now);
-  // True if the client began to change `directory` so long ago that it knows of a split by now.
-  [[nodiscard]] bool is_layout_settled(InodeId directory, TimePoint now) const;
   // Called when a prediction for `directory` has proved wrong. Returns true if the caller should
   // fetch its layout.
   bool record_misprediction(InodeId directory, TimePoint now);
@@ -47,12 +45,10 @@ class LeaderLocator {
   static constexpr Duration kBusyMutationInterval = 2ms;
   // The requests in flight are mispredicted too, and need no fetch of their own.
   static constexpr Duration kCorrectionInterval = 250ms;
-  static constexpr Duration kLayoutSettleDelay = 3s;
   static constexpr size_t kDirectoryCapacity = 8192;
 
   struct TrackedDirectory {
     DirectoryLayout layout;
-    TimePoint settle_time = TimePoint::max();
     uint32_t request_count = 0;
     uint32_t fetch_interval = kMinimumFetchInterval;
     uint32_t mutation_count = 0;

@@ -14,9 +14,6 @@ namespace {
 constexpr int kBulkSilenceTimeoutFactor = 4;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
-// Of background connections. 9,500 clients then start 500 handshakes per second on each of 48
-// nodes.
-constexpr Duration kConnectInterval = 320ms;
 // How long a node is suspected if it is not probed.
 constexpr Duration kUnprobedSuspicionDuration = 10s;
 // Each suspicion moves the retries to one more node, which costs that node a handshake. Without a
@@ -51,23 +48,13 @@ bool NodePool::are_all_seeds_untrusted(const Route& route, CallTraits traits) {
 
 rpc::Channel& NodePool::get_channel(const std::string& address, const Route& route,
                                     CallTraits traits) {
-  const uint64_t lane_key = traits.shard && uses_all_lanes_ ? traits.shard->value : route.seed;
+  const uint64_t lane_key = traits.shard ? traits.shard->value : route.seed;
   const uint64_t lane = traits.is_bulk && data_lane_count_ > 0
                             ? metadata_lane_count_ + route.seed % data_lane_count_
                             : lane_key % metadata_lane_count_;
   return (traits.is_bulk ? bulk_endpoint_ : endpoint_)
       .get_channel(address, LaneIndex(static_cast<uint16_t>(lane)),
                    traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
-}
-
-bool NodePool::prepare_connection(size_t node_index, const Route& route) {
-  rpc::Channel& channel = get_channel(selector_.get_address(node_index), route, {});
-  if (channel.is_established()) return true;
-  if (const TimePoint now = get_loop().get_time(); now >= next_connect_time_) {
-    next_connect_time_ = now + add_jitter(kConnectInterval);
-    channel.establish_connection();
-  }
-  return false;
 }
 
 // If every client probed every failed node, each node would get a handshake from every client in
@@ -82,7 +69,6 @@ void NodePool::suspect_node(size_t node_index, const Route& route) {
   record_coverage("client.suspected_node");
   if (!requires_probe)
     suspicion_budget_time_ = std::max(suspicion_budget_time_, now) + kSuspicionInterval;
-  if (requires_probe) next_connect_time_ = now + add_jitter(kUnprobedSuspicionDuration);
   scope_.spawn_task(restore_node(
       node_index, route, requires_probe ? *duration : kUnprobedSuspicionDuration, requires_probe));
 }

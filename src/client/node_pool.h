@@ -17,15 +17,11 @@ class NodePool {
   void set_directory(const NodeDirectory& directory);
   [[nodiscard]] const NodeSelector& get_selector() const { return selector_; }
 
-  [[nodiscard]] bool connects_to_leaders() const { return options_.connects_to_leaders; }
-  // Until this is called, a route uses only one metadata lane of each node.
+  // Called when the client starts to route directly. It then probes every suspected node.
   void use_all_lanes() { uses_all_lanes_ = true; }
   [[nodiscard]] bool uses_all_lanes() const { return uses_all_lanes_; }
   rpc::Endpoint& get_metadata_endpoint() { return endpoint_; }
   rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
-  // Returns true if a request to the node would not wait for a handshake. Otherwise it may connect
-  // in the background.
-  bool prepare_connection(size_t node_index, const Route& route);
   bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
 
   // Avoids a node at which a request of `route` has failed.
@@ -42,7 +38,6 @@ class NodePool {
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
   bool uses_all_lanes_ = false;
-  TimePoint next_connect_time_;
   // Advances by kSuspicionInterval with each unprobed suspicion.
   TimePoint suspicion_budget_time_;
   TaskScope scope_;

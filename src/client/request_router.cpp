@@ -92,10 +92,7 @@ size_t RequestRouter::select_first_node(Route& route, std::optional<ShardId> sha
   }
   const NodeSelector& selector = nodes_.get_selector();
   const std::optional<size_t> leader = shard ? locator_.find_leader(*shard) : std::nullopt;
-  if (leader && !selector.is_suspected(*leader) &&
-      (is_busy() || nodes_.prepare_connection(*leader, route)))
-    return *leader;
-  return selector.select_first_node(route);
+  return leader && !selector.is_suspected(*leader) ? *leader : selector.select_first_node(route);
 }
 
 }  // namespace reelfs::client

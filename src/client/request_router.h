@@ -11,8 +11,7 @@
 namespace reelfs::client {
 
 // Chooses the node of a request's first attempt. A busy client sends to the lanes of the leaders.
-// Another sends only its writes to their nodes, on one connection per node, and has its route's
-// node forward the rest. See journal/mount-connections.md.
+// Any other sends to its route's node, which forwards. See journal/mount-connections.md.
 class RequestRouter {
  public:
   using LayoutReader = std::function<Task<Result<DirectoryLayout>>(InodeId)>;
@@ -51,16 +50,6 @@ class RequestRouter {
   };
 
   [[nodiscard]] bool is_busy() const { return nodes_.uses_all_lanes(); }
-  // Gateways merge the reads of one key, and batch the first writes to a directory, so both are
-  // forwarded. The lookup with which the kernel precedes a write counts as part of it.
-  template <typename Request>
-  [[nodiscard]] bool is_direct_write([[maybe_unused]] const Request& request) const {
-    if constexpr (requires { request.entry; }) {
-      return locator_.is_layout_settled(request.entry.directory, get_loop().get_time());
-    } else {
-      return Mutation<Request>;
-    }
-  }
   std::optional<ShardId> locate_read(ShardId shard, uint32_t read_hash);
   Task<> fetch_layout(InodeId directory);
 
@@ -84,10 +73,7 @@ class RequestRouter {
 
 template <typename Request>
 std::optional<ShardId> RequestRouter::locate_request(const Request& request) {
-  if (!is_busy() && !nodes_.connects_to_leaders()) return std::nullopt;
-  if (cluster_lane_count_ == 0 || (!is_busy() && !is_direct_write(request)) ||
-      should_force_path("client.forward_request"))
-    return std::nullopt;
+  if (!is_busy() || should_force_path("client.forward_request")) return std::nullopt;
   // On the direct connection it would wait behind the requests that it is meant to redirect.
   if (std::is_same_v<Request, GetDirectoryLayoutRequest>) return std::nullopt;
   if constexpr (Mutation<Request>) {

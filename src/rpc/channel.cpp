@@ -56,11 +56,6 @@ bool Channel::is_healthy() {
   return false;
 }
 
-void Channel::establish_connection() {
-  send_probe();
-  expect_answer();
-}
-
 void Channel::assume_health(bool is_peer_healthy) {
   if (!calls_.is_empty()) {
     if (!is_peer_healthy) silent_tick_count_ = kTicksPerSilenceTimeout << kMaximumSilenceDoublings;

@@ -71,12 +71,6 @@ class Channel {
   [[nodiscard]] bool is_healthy();
   // The negation of is_healthy, without its probes.
   [[nodiscard]] bool has_failed() const { return failure_.has_value(); }
-  // True if the peer has answered on the current connection, and has not failed since.
-  [[nodiscard]] bool is_established() const {
-    return connection_ && !failure_ && connection_->get_received_byte_count() > 0;
-  }
-  // Sends one probe, whose reply establishes the channel.
-  void establish_connection();
   // True while the channel has failed because the peer's certificate is not of this cluster.
   [[nodiscard]] bool is_peer_untrusted() const { return failure_ && is_peer_untrusted_; }
   // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail

@@ -27,7 +27,6 @@ struct BenchArguments {
   bench::Options options;
   // Empty selects the workload's default.
   std::string protocol;
-  bool connects_to_leaders = false;
   std::string mount_executable;
   std::vector<std::string> mount_arguments;
   std::vector<std::string> echo_addresses;
@@ -69,7 +68,6 @@ std::vector<std::string> make_mount_command(const BenchArguments& arguments) {
                                       "--config", arguments.config_path};
   if (command.front().empty()) command.front() = std::filesystem::read_symlink("/proc/self/exe");
   if (!arguments.server_address.empty()) command.push_back("--server=" + arguments.server_address);
-  if (arguments.connects_to_leaders) command.emplace_back("--connect-to-leaders");
   command.insert(command.end(), arguments.mount_arguments.begin(), arguments.mount_arguments.end());
   return command;
 }
@@ -97,7 +95,6 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
       arguments.sessions_per_connection > 0 ? arguments.sessions_per_connection : SIZE_MAX;
   for (const std::string& address : arguments.echo_addresses)
     RETURN_IF_ERROR(resolve_numeric_address(address));
-  config.client.connects_to_leaders = arguments.connects_to_leaders;
   TcpRecordNetwork record_network;
   bench::MountContext mounts{*process, make_mount_command(arguments)};
   bench::Environment environment{
@@ -235,8 +232,6 @@ void add_bench_command(CLI::App& app) {
       .add_option("--mount-executable", arguments->mount_executable,
                   "The reelfs program that mounts; by default this one")
       ->check(CLI::ExistingFile);
-  command.add_flag("--connect-to-leaders", arguments->connects_to_leaders,
-                   "Each client connects to each node that it writes to");
   command
       .add_option("--mount-argument", arguments->mount_arguments,
                   "Passed to each mount, as in --mount-argument=--busy-poll=0")

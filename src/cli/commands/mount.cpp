@@ -17,7 +17,6 @@ struct MountArguments {
   // Longer than a commit in a local network, so that its reply and the caller's next request need
   // no wake-up.
   uint32_t busy_poll_microseconds = 2000;
-  bool connects_to_leaders = false;
   fuse::MountOptions options;
 };
 
@@ -40,7 +39,6 @@ Status mount_file_system(MountArguments arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(arguments.config_path));
   arguments.options.client = config.client;
   arguments.options.client.preferred_address = arguments.server_address;
-  arguments.options.client.connects_to_leaders = arguments.connects_to_leaders;
   if (config.client.name.empty()) {
     arguments.options.client.name = make_default_client_name(arguments.options.mount_point);
   }
@@ -80,8 +78,6 @@ void add_mount_command(CLI::App& app) {
                   "How many unused inodes the kernel may cache before the mount evicts them")
       ->check(CLI::Range(size_t{1}, size_t{1} << 32))
       ->capture_default_str();
-  command.add_flag("--connect-to-leaders", arguments->connects_to_leaders,
-                   "Connect to each node that the mount writes to");
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
       ->required();
   set_command_action(command, [arguments] { return mount_file_system(*arguments); });
