@@ -12,6 +12,8 @@ namespace {
 // TCP repairs a lost segment after 200 ms or more. Failing a connection for that would send its
 // whole window again, which adds to the congestion that caused the loss.
 constexpr int kBulkSilenceTimeoutFactor = 4;
+// A blocked call has up to three attempts, whose probes would otherwise be 24 packets per second.
+constexpr Duration kProbePause = 750ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 // How long a node is suspected if it is not probed.
@@ -26,7 +28,7 @@ constexpr int kSuspicionBurstCount = 2;
 NodePool::NodePool(Network& network, const ClientOptions& options, ProofTable& proofs)
     : options_(options),
       proofs_(proofs),
-      endpoint_(network, {.silence_timeout = options.silence_timeout}),
+      endpoint_(network, {.silence_timeout = options.silence_timeout, .probe_pause = kProbePause}),
       bulk_endpoint_(network,
                      {.silence_timeout = kBulkSilenceTimeoutFactor * options.silence_timeout}),
       selector_(options.addresses, options.preferred_address) {}

@@ -154,6 +154,8 @@ void Channel::receive_frame(const Bytes& frame) {
   silence_timeout_count_ = 0;
   if (peer_clock_ != nullptr)
     peer_clock_->record_sample(header->wall_time, environment_.loop.get_time());
+  if (header->kind == FrameKind::kProbeReply && frame.size() == kFrameHeaderSize)
+    probe_pause_end_time_ = environment_.loop.get_time() + environment_.probe_pause;
   if (pacer_) pacer_->record_received_frame(*header, frame);
   if (header->kind == FrameKind::kMessage) {
     environment_.server.handle_reply(*connection_, header->method,
@@ -208,6 +210,7 @@ void Channel::schedule_idle_check() {
 
 void Channel::expect_answer() {
   is_answer_expected_ = true;
+  probe_pause_end_time_ = TimePoint::min();
   start_monitoring();
 }
 
@@ -237,7 +240,7 @@ void Channel::handle_tick() {
   if (connection_ && connection_->get_received_byte_count() != received_byte_count_) {
     received_byte_count_ = connection_->get_received_byte_count();
     silent_tick_count_ = 0;
-  } else {
+  } else if (failure_ || now >= probe_pause_end_time_) {
     // After a late tick the peer's answer may be waiting unread in the socket.
     const bool is_late = now - tick_due_time_ > get_tick_interval();
     if (connection_ && !is_late) count_silent_tick();

@@ -24,6 +24,7 @@ struct ChannelEnvironment {
   Server& server;
   const std::string& own_address;
   Duration silence_timeout;
+  Duration probe_pause;
   size_t maximum_unsent_bytes;
 };
 
@@ -173,6 +174,7 @@ class Channel {
   // When the peer last answered after a long silence.
   TimePoint slow_answer_time_;
   bool is_answer_expected_ = false;
+  TimePoint probe_pause_end_time_;
   TimePoint next_message_probe_time_;
   TimePoint background_probe_end_time_;
 };

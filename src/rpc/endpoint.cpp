@@ -31,6 +31,7 @@ Endpoint::Endpoint(Network& network, Options options)
                            .server = *server_,
                            .own_address = options_.own_address,
                            .silence_timeout = options_.silence_timeout,
+                           .probe_pause = options_.probe_pause,
                            .maximum_unsent_bytes = options_.limits.maximum_unsent_bytes} {
   if (!options_.lane) return;
   register_handler<RelayRequest>(PeerRole::kNode, [this](RelayRequest request, CallContext) {

@@ -21,6 +21,8 @@ class Endpoint {
     std::optional<LaneIndex> lane;
     std::string own_address;
     Duration silence_timeout = 400ms;
+    // How long an answered probe suspends the detection of silence, unless a request follows.
+    Duration probe_pause{};
     ConnectionLimits limits;
   };
 

@@ -63,6 +63,7 @@ TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
     ln a/link a/second-link
     curl $url/metrics >metrics
     grep -Fx 'reelfs_operation_duration_seconds_bucket{operation="link",le="+Inf"} 1' metrics
+    grep -Fx 'reelfs_method_requests_total{method="link"} 1' metrics
     for name in $(grep -o 'reelfs_[a-z_]*' "$SOURCE_DIRECTORY/packaging/alerts.yml"); do
       until curl $url/metrics | grep "^$name[ {]" >/dev/null; do echo "no $name"; sleep 1; done
     done

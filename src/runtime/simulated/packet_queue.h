@@ -24,6 +24,7 @@ class PacketQueue {
   [[nodiscard]] bool has_costs() const { return costs_.packet + costs_.handshake > Duration(); }
   // Counted while the host has costs.
   [[nodiscard]] int64_t get_packet_count() const { return packet_count_; }
+  [[nodiscard]] int64_t get_handshake_count() const { return handshake_count_; }
 
   // Both return the time at which the work is finished.
   Duration add_packets(Duration now, int packet_count) {
@@ -32,6 +33,7 @@ class PacketQueue {
   }
   Duration add_handshake(Duration now) {
     constexpr int kPacketsPerHandshake = 6;
+    ++handshake_count_;
     const Duration start_time = add_packets(now, kPacketsPerHandshake);
     return handshake_end_time_ = std::max(handshake_end_time_, start_time) + costs_.handshake;
   }
@@ -39,6 +41,7 @@ class PacketQueue {
  private:
   PacketCosts costs_;
   int64_t packet_count_ = 0;
+  int64_t handshake_count_ = 0;
   Duration packet_end_time_{};
   Duration handshake_end_time_{};
 };

@@ -105,6 +105,18 @@ CO_TEST_F(EndpointTest, ReturnsResponsesAndHandlerErrors) {
   EXPECT_EQ(failed.error().message, "handler error");
 }
 
+CO_TEST_F(EndpointTest, QueuedAndBlockedCallsCauseFewProbes) {
+  Endpoint endpoint(simulator_.get_test_process().get_network(),
+                    {.silence_timeout = 240ms, .probe_pause = 750ms});
+  Channel& channel = get_server_channel(endpoint);
+  CO_ASSERT_OK(co_await channel.call(EchoRequest{"queued", 70ms}, 10s));
+  EXPECT_EQ(server_->endpoint.count_calls_by_method()[kProbeMethod], 0);
+  CO_ASSERT_OK(co_await channel.call(EchoRequest{"blocked", 2s}, 10s));
+  EXPECT_THAT(
+      server_->endpoint.count_calls_by_method(),
+      testing::ElementsAre(testing::Pair(kProbeMethod, 3), testing::Pair(EchoRequest::kMethod, 2)));
+}
+
 CO_TEST_F(EndpointTest, ClockFollowsNodesButNotClients) {
   constexpr Duration kClockError = kClockTolerance / 2;
   auto [process, endpoint] = start_client();
