@@ -105,6 +105,13 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
     co_return make_error(ErrorCode::kStaleInode);
   }
+  // EEXIST precedes these errors, and the kernel's lookup may have been skipped.
+  if (options.is_exclusive &&
+      (has_error(file, ErrorCode::kReadOnly) || has_error(file, ErrorCode::kAccessDenied) ||
+       has_error(file, ErrorCode::kNoSpace))) {
+    if (co_await request.get_session()->lookup_entry(credentials, request.get_entry(name)))
+      co_return make_error(ErrorCode::kAlreadyExists);
+  }
   if (!file) co_return make_error(std::move(file.error()));
 
   co_await announce_file_size(request.get_state(), (*file)->get_opened_attributes());

@@ -129,6 +129,8 @@ void LookupHistory::record_request(const char* request) {
   // Auditing and security modules read extended attributes during a walk.
   if (thread == nullptr || header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR) return;
   const auto last_getattr_node = std::exchange(thread->last_getattr_node, std::nullopt);
+  thread->has_repeated_getattr = last_getattr_node == KernelNodeId(header.nodeid) &&
+                                 (header.opcode == FUSE_GETATTR || thread->has_repeated_getattr);
   std::optional<Retry>& retry = thread->retry;
   if (header.opcode == FUSE_LOOKUP) {
     if (retry) retry->has_sent_lookup = true;

@@ -72,6 +72,10 @@ class LookupHistory {
   // True if another ESTALE could reach the program.
   [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
   [[nodiscard]] bool has_retry(pid_t thread_id);
+  // True if two getattrs of one node have directly preceded the thread's current lookup.
+  [[nodiscard]] bool follows_repeated_getattr(pid_t thread_id) {
+    return obtain_thread(thread_id).has_repeated_getattr;
+  }
   // Returns what the thread has found by a lookup of another name than `destination`, if no getattr
   // has followed that. Otherwise it returns InodeId().
   [[nodiscard]] InodeId find_rename_source(pid_t thread_id, const KernelName& destination);
@@ -102,6 +106,7 @@ class LookupHistory {
     bool has_directory_lookup = false;
     // The node of the thread's last request, if that was a getattr.
     std::optional<KernelNodeId> last_getattr_node;
+    bool has_repeated_getattr = false;
     // Each step of a path walk begins with a getattr, so only a rename looks up two names in a row.
     uint32_t names_since_getattr = 0;
   };

@@ -8,7 +8,9 @@ namespace {
 
 // If the kernel refuses the create, only the lookup can give EEXIST.
 Task<bool> may_create_entry(Request& request, KernelNodeId directory) {
-  if (std::ranges::count(request.get_state().options.kernel_flags, "ro") > 0) co_return false;
+  // On a read-only mount the kernel omits its second check, for write permission.
+  if (!request.get_state().lookups.follows_repeated_getattr(request.get_thread_id()))
+    co_return false;
   const Result<Permissions> permissions =
       co_await request.get_session()->get_directory_permissions(request.get_inode(directory));
   if (!permissions) co_return false;
@@ -27,8 +29,9 @@ Task<bool> is_lookup_redundant(Request& request, const KernelName& name) {
     if (!KernelStack(read_kernel_stack(thread_id)).is_atomic_open()) co_return false;
     co_return co_await may_create_entry(request, name.parent);
   }
+  // With RENAME_NOREPLACE, EEXIST precedes the permission checks.
   // The kernel must know which directory a directory replaces; see lookup_history.h.
-  co_return call.is_rename() && !call.is_exchange() &&
+  co_return call.is_rename() && call.may_delete_directory() &&
       state.nodes.find_file(state.lookups.find_rename_source(thread_id, name)) &&
       KernelStack(read_kernel_stack(thread_id)).is_lookup_outside_walk();
 }

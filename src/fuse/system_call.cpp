@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
 #include <cstdlib>
 
 namespace reelfs::fuse {
@@ -64,8 +63,6 @@ bool SystemCall::creates_name() const {
   return is_one_of(number_, {SYS_mkdir, SYS_mkdirat, SYS_mknod, SYS_mknodat, SYS_link, SYS_linkat,
                              SYS_symlink, SYS_symlinkat});
 }
-
-bool SystemCall::is_exchange() const { return is_rename() && (flags_ & RENAME_EXCHANGE) != 0; }
 
 bool SystemCall::creates_exclusively() const {
   return (open_flags_ & (O_CREAT | O_EXCL | O_PATH | O_DIRECTORY)) == (O_CREAT | O_EXCL);

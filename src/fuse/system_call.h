@@ -15,7 +15,6 @@ class SystemCall {
 
   [[nodiscard]] bool is_known() const { return !description_.empty(); }
   [[nodiscard]] bool is_rename() const;
-  [[nodiscard]] bool is_exchange() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;

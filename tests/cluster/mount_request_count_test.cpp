@@ -164,6 +164,9 @@ constexpr auto kUnknownNameScript = R"sh(
   for name in existing unwritable replaced source{1,2}; do echo $name >b/out/$name; done
   test "$(call 'sysopen(F, "a/out/existing", O_CREAT | O_EXCL)')" = "File exists"
   test "$(cd a; call '$> = 9; sysopen(F, "out/unwritable", O_CREAT | O_EXCL)')" = "File exists"
+  touch b/out/bound; mkdir bind; export -f call
+  unshare --mount bash -ec 'mount -o bind,ro a bind; call "$0"' \
+    'sysopen(F, "bind/out/bound", O_CREAT | O_EXCL)' | grep "File exists"
   test "$(call 'rename("a/out/source1", "a/out/directory")')" = "Is a directory"
   test "$(call 'rename("a/out/source1", "a/out/replaced")')" = ok
   test "$(cat b/out/replaced)" = source1
