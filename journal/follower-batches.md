@@ -45,4 +45,4 @@ A group has two rounds in flight, which go to different followers, so a busy gro
 | Four groups, 5,000 entries/s | 1.17 | 1.03 | 580 | 778 |
 
 A lane leads two to four groups by default, and they choose different followers. That leaves 12 to 27% fewer packets for 34 to 52% more
-time per round. It may still win where packets are the only limit, which only separate machines can show.
+time per round. It may still win where packets are the only limit, which only separate machines can show. It was [adopted later](mount-connections.md#raft-sent-most-packets) for five voters.

@@ -1,4 +1,4 @@
-// Workers with a client each, as mounts have, under restarts and overload. All times are virtual.
+// Workers with a client each, as mounts have, during a restart. All times are virtual.
 #include "simulation/scenarios/run_workload.h"
 #include "support/cluster_test.h"
 
@@ -34,14 +34,12 @@ class WorkerTailTest : public ClusterTest {
     return count;
   }
 
-  Duration mean_pause_ = 2s;
-
  private:
   Task<Status> run_worker(SimulatedClient host, size_t worker_index) {
     client::Client client(host.process.get_network(), host.client.get_options());
     CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::create_session(client));
     for (size_t index = 0;; ++index) {
-      co_await sleep_for(simulator_.get_random().generate_duration({}, 2 * mean_pause_));
+      co_await sleep_for(simulator_.get_random().generate_duration({}, 4s));
       const EntryName entry{kRootInode, fmt::format("{}-{}", worker_index, index)};
       EXPECT_TRUE(has_error(co_await session->lookup_entry({}, entry), ErrorCode::kNotFound));
       EXPECT_TRUE(is_ok(co_await session->create_entry({.entry = entry})));
