@@ -16,7 +16,6 @@ constexpr size_t kMaximumValueBytes = size_t{32} << 20;
 // A client that is idle for longer, or has more unacknowledged recalls, loses its cache.
 constexpr Duration kHolderRetention = 60min;
 constexpr size_t kMaximumRecallsOfIdleHolder = 1024;
-constexpr size_t kMaximumRecallsOfHolder = 65536;
 
 uint32_t hash_lease_key(const LeaseKey& key) { return compute_crc32c(encode_value(key)); }
 
@@ -70,6 +69,7 @@ void LeaseBroker::acknowledge_recalls(const AcknowledgeRecallsRequest& request) 
                              : std::min(request.acknowledged_count, holder->get_recall_count());
   if (count < first_index) return;
   keys.erase(keys.begin(), keys.begin() + static_cast<ptrdiff_t>(count - first_index));
+  queued_recall_count_ -= count - first_index;
   holder->acknowledged_count = first_index = count;
   holder->acknowledgments.notify_all();
   if (request.is_final) holders_.erase(request.holder.id);
@@ -138,6 +138,7 @@ Task<> LeaseBroker::run_confirmations() {
       holders_.clear();
       keys_.clear();
       grant_count_ = 0;
+      queued_recall_count_ = 0;
       values_ = {};
     }
     confirmation.set_value(incarnation);
@@ -162,11 +163,14 @@ ShardId LeaseBroker::choose_registry_shard() const {
     return node == id_.node || (!domain.empty() && get_outer_domain(node) == domain);
   };
   std::array<const ShardInfo*, kRegistryCandidateCount> candidates{};
-  for (auto& shard : candidates)
+  for (auto& shard : candidates) {
     shard = &map.shards[get_loop().generate_random() % map.shards.size()];
+    // A shard that is being created may still be abandoned, and could then fence nobody.
+    if (shard->is_abandoned || (!shard->accepts_directories && !shard->initial_disks.empty()))
+      shard = map.find_shard(kRootShard);
+  }
   const auto get_cost = [&](const ShardInfo* shard) {
-    return std::tuple(shard->is_abandoned || !shard->initial_disks.empty(),
-                      !router_.is_shard_reachable(shard->id),
+    return std::tuple(!router_.is_shard_reachable(shard->id),
                       !shard->replicas.empty() && shares_failures(shard->replicas.front()),
                       std::ranges::count_if(shard->replicas, shares_failures));
   };
@@ -216,11 +220,12 @@ void LeaseBroker::revoke_key(LeaseKey key) {
     Holder& holder = *iterator->second;
     holder.send_recalls({holder.recalls.epoch, holder.get_recall_count(), {key}});
     holder.recalls.keys.push_back(key);
+    ++queued_recall_count_;
     const bool is_idle = holder.expiry <= get_loop().get_time();
     if (!is_idle) expected.push_back({iterator->second, holder.get_recall_count(), holder.expiry});
-    if (holder.recalls.keys.size() >
-            (is_idle ? kMaximumRecallsOfIdleHolder : kMaximumRecallsOfHolder) ||
-        should_force_path("lease.overflow_recalls")) {
+    if ((is_idle && holder.recalls.keys.size() > kMaximumRecallsOfIdleHolder) ||
+        queued_recall_count_ > grant_limit_ || should_force_path("lease.overflow_recalls")) {
+      queued_recall_count_ -= holder.recalls.keys.size();
       holder.recalls = {LeaseEpoch(get_loop().generate_random()), holder.get_recall_count()};
     }
   }
@@ -255,7 +260,9 @@ void LeaseBroker::evict_keys() {
 void LeaseBroker::remove_holders(Duration minimum_idle_time) {
   const TimePoint now = get_loop().get_time();
   absl::erase_if(holders_, [&](const auto& holder) {
-    return holder.second->expiry + minimum_idle_time < now;
+    if (holder.second->expiry + minimum_idle_time >= now) return false;
+    queued_recall_count_ -= holder.second->recalls.keys.size();
+    return true;
   });
 }
 

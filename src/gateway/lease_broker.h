@@ -100,6 +100,8 @@ class LeaseBroker {
   std::optional<Future<Result<metadata::BrokerIncarnation>>> next_confirmation_;
   WaitList renewal_arrivals_;
   absl::flat_hash_map<LeaseHolderId, std::shared_ptr<Holder>> holders_;
+  // The sum of the sizes of Holder::recalls, which grant_limit_ also bounds.
+  size_t queued_recall_count_ = 0;
   TimePoint next_holder_removal_time_;
   absl::btree_map<LeaseKey, HeldKey> keys_;
   // The sum of the sizes of HeldKey::holders.

@@ -48,6 +48,11 @@ Task<Result<ClusterFeatures>> get_cluster_features(FeatureVersion version) {
                             .has_leases = version >= kFeatureVersion2};
 }
 
+Task<Result<ObsoletePollRequest::Response>> answer_obsolete_poll(bool is_final) {
+  if (!is_final) co_await sleep_for(ObsoletePollRequest::kMaximumWait);
+  co_return ObsoletePollRequest::Response();
+}
+
 // Returns the part of a request that is measured.
 template <typename Request>
 const auto& get_operation(const Request& request) {
@@ -124,6 +129,10 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
 }  // namespace
 
 void register_native_front_end(ShardRouter& router, Gateway& gateway) {
+  router.get_endpoint().register_handler<ObsoletePollRequest>(
+      PeerRole::kClient, [](const ObsoletePollRequest& request, rpc::CallContext) {
+        return answer_obsolete_poll(request.is_final);
+      });
   router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
       PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
         return get_cluster_features(router.get_map().feature_version);

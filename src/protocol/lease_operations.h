@@ -74,7 +74,6 @@ struct RecallBatch {
 };
 
 // Returns all unacknowledged recalls, which the holder applies before it extends its lease.
-// Methods 350 to 352 were the leases of release 0.2.0.
 struct RenewLeaseRequest {
   static constexpr MethodId kMethod{353};
   using Response = RecallBatch;
@@ -90,6 +89,18 @@ struct AcknowledgeRecallsRequest {
   LeaseHolder holder;
   uint64_t acknowledged_count = 0;
   // Gives up the lease and all keys.
+  bool is_final = false;
+};
+
+// A mount of release 0.2.0 is refused its leases (methods 350 and 352), but polls for their
+// recalls. It would repeat a refused poll every 50 ms.
+struct ObsoletePollRequest {
+  static constexpr MethodId kMethod{351};
+  static constexpr Duration kMaximumWait = 2s;
+  using Response = std::vector<rpc::Empty>;
+
+  LeaseHolderId holder;
+  std::vector<uint64_t> acknowledged_recalls;
   bool is_final = false;
 };
 
