@@ -19,7 +19,10 @@ at the first probe, 20 s after 60% of the files were removed.
 - **One number for the cluster.** Chosen. The controller finds the largest size whose copies fit under the failure domain
   rules. `df`, `fallocate` and admission all use it, so they agree. Metadata now stops where file data does, which leaves
   4 GiB for compactions. The number expires after 15 s; leaders then decide by their own disks. It is up to 1.25 s old, and seed
-  2202 got `ENOSPC` after the disks had been freed. A leader whose own disk has space now waits 1.5 s for a newer report.
+  2202 got `ENOSPC` after the disks had been freed. Waiting 1.5 s, and only at a leader whose own disk had space, was not
+  enough: that measurement was outdated too, or the controller or a full node failed before the next report. Every leader now
+  waits for a number that arrives 1.5 s after the request, and returns a transient error while it is overdue. The controller
+  withholds a 0 while a full node's report is overdue. Each `ENOSPC` therefore takes 1.5 to 2.5 s.
 
 With five voters on five nodes, a full follower has no replacement and keeps receiving entries. Pausing it only postpones the
 backlog. The controller removes it from its shards instead, but only below 256 MiB, because a voter that is merely low still

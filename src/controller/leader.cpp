@@ -88,8 +88,9 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   }
   nodes_[node.value].silent_nodes_version = silent_nodes_version_;
   if (!leadership_->is_active()) co_return make_error(ErrorCode::kNotLeader);
-  ReportNodeResponse response{
-      {.usage = usage_}, silent_nodes_, disks_.summarize_disks(node, get_loop().get_time())};
+  ReportNodeResponse response{{.usage = get_current_usage()},
+                              silent_nodes_,
+                              disks_.summarize_disks(node, get_loop().get_time())};
   if (version < get_map().version) response.summary.update = get_update(version);
   co_return response;
 }
@@ -331,12 +332,14 @@ Observation Leader::observe_cluster() const {
 void Leader::summarize_usage() {
   const Observation observation = observe_cluster();
   std::vector<const NodeStatus*> statuses;
+  std::vector<NodeId> full_nodes;
   for (const NodeInfo& node : get_map().nodes) {
     const std::optional<NodeStatus>& status = nodes_[node.id.value].status;
     // A silent node's space returns with it. If it is full, it refuses no write until then.
     const bool is_counted =
         status && (observation.is_alive(node.id) || get_writable_bytes(*status) > 0);
     statuses.push_back(is_counted ? &*status : nullptr);
+    if (is_counted && get_writable_bytes(*status) == 0) full_nodes.push_back(node.id);
   }
   const ClusterCapacity capacity = compute_capacity(get_map(), statuses);
   if (capacity.total_bytes == 0) return;
@@ -345,6 +348,17 @@ void Leader::summarize_usage() {
     usage.inode_count += leader->byte_count / kEstimatedBytesPerInode;
   }
   usage_ = usage;
+  full_nodes_ = std::move(full_nodes);
+}
+
+std::optional<FileSystemUsage> Leader::get_current_usage() const {
+  const Duration maximum_age = options_.report_interval + options_.report_interval / 4;
+  const auto is_report_overdue = [&](NodeId node) {
+    return get_loop().get_time() - nodes_[node.value].report_time > maximum_age;
+  };
+  if (usage_ && usage_->available_bytes == 0 && std::ranges::any_of(full_nodes_, is_report_overdue))
+    return std::nullopt;
+  return usage_;
 }
 
 // Compares in every round, so a lost request or one from a deposed controller is corrected.

@@ -65,6 +65,8 @@ class Leader {
   [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;
   void summarize_usage();
+  // Returns nothing instead of 0 available bytes while the report of a full node is overdue.
+  [[nodiscard]] std::optional<FileSystemUsage> get_current_usage() const;
   Task<> direct_shard_leaders();
   Task<> watch_chunk_moves();
   Task<> watch_silent_nodes();
@@ -88,6 +90,8 @@ class Leader {
   std::vector<NodeId> silent_nodes_;
   uint64_t silent_nodes_version_ = 0;
   std::optional<FileSystemUsage> usage_;
+  // The nodes that usage_ counts with 0 available bytes.
+  std::vector<NodeId> full_nodes_;
   // The moving chunk groups that were found complete, with their members at that time.
   std::vector<ChunkGroupInfo> copied_groups_;
   RequestRates peak_rates_;

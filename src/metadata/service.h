@@ -46,9 +46,6 @@ class MetadataService {
   [[nodiscard]] AncestorValidator& get_ancestor_validator() { return ancestor_validator_; }
   [[nodiscard]] InodeRanges& get_remote_inode_ranges() { return remote_inode_ranges_; }
 
-  // Whether this node's disk refuses file data.
-  std::function<bool()> is_own_disk_full = [] { return false; };
-
  private:
   struct LedShard {
     std::shared_ptr<ShardLeader> leader;
@@ -64,7 +61,7 @@ class MetadataService {
       CO_ASSIGN_OR_RETURN(leader, co_await wait_for_leader(request.shard));
     }
     leader->count_request();
-    if (kNeedsSpace<Request> && is_space_shortage_unconfirmed(*leader))
+    if (kNeedsSpace<Request> && has_space_shortage(*leader))
       co_await confirm_space_shortage(*leader);
     co_return co_await handler(*leader, std::move(request.request));
   }

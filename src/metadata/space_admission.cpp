@@ -1,14 +1,27 @@
 #include "metadata/space_admission.h"
 
-#include "metadata/service.h"
-
 namespace reelfs::metadata {
+namespace {
+
+// The controller sends the available bytes every second.
+constexpr Duration kMaximumSummaryAge = 1250ms;
+// The age of the disk measurements behind a summary of 0 bytes when it arrives.
+constexpr Duration kMaximumMeasurementAge = 1500ms;
+constexpr Duration kSummaryPollInterval = 50ms;
+static_assert(kMaximumMeasurementAge + kMaximumSummaryAge < kDefaultShardTimeout);
+
+bool is_summary_overdue(const ShardRouter& router) {
+  return get_loop().get_time() - router.get_available_bytes_time() > kMaximumSummaryAge;
+}
+
+}  // namespace
 
 Status check_available_space(const ShardLeader& leader, uint64_t byte_count) {
   const ShardRouter& router = leader.get_router();
   if (const auto available_bytes = router.get_available_bytes();
       available_bytes && *available_bytes < byte_count) {
-    return make_error(ErrorCode::kNoSpace, "the cluster has {} bytes available", *available_bytes);
+    return make_error(is_summary_overdue(router) ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
+                      "the cluster has {} bytes available", *available_bytes);
   }
   if (!leader.get_leadership().is_low_on_space()) return {};
   const bool can_move =
@@ -17,17 +30,19 @@ Status check_available_space(const ShardLeader& leader, uint64_t byte_count) {
                     "the disk of node {} is full", router.get_own_node());
 }
 
-bool is_space_shortage_unconfirmed(const ShardLeader& leader) {
-  return leader.get_router().get_available_bytes() == 0 && !leader.get_service().is_own_disk_full();
+bool has_space_shortage(const ShardLeader& leader) {
+  return has_error(check_available_space(leader), ErrorCode::kNoSpace);
 }
 
 Task<> confirm_space_shortage(const ShardLeader& leader) {
-  // A node's measurement and its next report. It is below kDefaultShardTimeout.
-  constexpr Duration kSpaceReportLatency = 1500ms;
-  constexpr Duration kSpaceReportPollInterval = 50ms;
-  const TimePoint deadline = get_loop().get_time() + kSpaceReportLatency;
-  while (leader.get_router().get_available_bytes() == 0 && get_loop().get_time() < deadline) {
-    co_await sleep_for(kSpaceReportPollInterval);
+  const ShardRouter& router = leader.get_router();
+  const TimePoint confirmation_time = get_loop().get_time() + kMaximumMeasurementAge;
+  while (has_space_shortage(leader)) {
+    // Without a summary, the leader's own disk decides.
+    const TimePoint update_time =
+        router.get_available_bytes() ? router.get_available_bytes_time() : get_loop().get_time();
+    if (update_time >= confirmation_time) break;
+    co_await sleep_for(kSummaryPollInterval);
   }
 }
 

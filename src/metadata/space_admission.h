@@ -13,7 +13,8 @@ namespace reelfs::metadata {
 
 // Decides on a change that adds entries or data. Fails with kNoSpace unless the cluster has
 // `byte_count` bytes available. If only the leader's disk is full, the error is transient, because
-// the leadership or the replica is about to move.
+// the leadership or the replica is about to move. It is also transient while the controller's
+// summary of the available bytes is overdue.
 Status check_available_space(const ShardLeader& leader, uint64_t byte_count = 1);
 
 // The requests that check_available_space may refuse.
@@ -23,10 +24,9 @@ inline constexpr bool kNeedsSpace =
     std::is_same_v<Request, file::CommitWriteRequest> || std::is_same_v<Request, AllocateRequest> ||
     std::is_same_v<Request, SetExtendedAttributeRequest>;
 
-// True if only the controller's report says that the cluster is full. Space may have returned
-// since.
-[[nodiscard]] bool is_space_shortage_unconfirmed(const ShardLeader& leader);
-// Waits until the cluster has space, or until a report from after this call would have arrived.
+// True if the latest measurements show no space. Space may have returned since.
+[[nodiscard]] bool has_space_shortage(const ShardLeader& leader);
+// Waits until has_space_shortage is false, or is based on measurements from after this call.
 Task<> confirm_space_shortage(const ShardLeader& leader);
 
 }  // namespace reelfs::metadata

@@ -1,6 +1,5 @@
 #include "server/lane.h"
 
-#include "controller/capacity.h"
 #include "controller/load_reporter.h"
 #include "gateway/native_front_end.h"
 
@@ -120,11 +119,6 @@ void Lane::start_metadata_services() {
                         .disk_monitor = &context_.get_disk_monitor()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
-  metadata_service_->is_own_disk_full = [this] {
-    return controller::get_writable_bytes(
-               {.disk_usage = {.available_bytes = context_.chunk_store->get_available_bytes()},
-                .is_low_on_space = context_.storage->is_low_on_space()}) == 0;
-  };
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {
     controller_.emplace(replicas, router_, options.controller);
   }

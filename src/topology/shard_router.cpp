@@ -59,6 +59,10 @@ void ShardRouter::set_silent_nodes(std::vector<NodeId> nodes) {
   }
 }
 
+TimePoint ShardRouter::get_available_bytes_time() const {
+  return available_bytes_expiry_time_ - kAvailableBytesLifetime;
+}
+
 void ShardRouter::set_available_bytes(uint64_t byte_count) {
   available_bytes_ = byte_count;
   available_bytes_expiry_time_ = get_loop().get_time() + kAvailableBytesLifetime;

@@ -96,6 +96,8 @@ class ShardRouter {
                                                                 : std::nullopt;
   }
   void set_available_bytes(uint64_t byte_count);
+  // The time of the last set_available_bytes.
+  [[nodiscard]] TimePoint get_available_bytes_time() const;
   // True if the cluster has space, so that the controller is about to route around full disks.
   [[nodiscard]] bool can_bypass_full_disks() const {
     return get_map().feature_version >= kFeatureVersion2 && get_available_bytes().value_or(0) > 0;

@@ -57,6 +57,11 @@ Task<Result<FileLayout>> read_layout(ShardLeader& leader, ReadLayoutRequest requ
 }
 
 Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest request) {
+  // Space may have returned since the gateway's chunk was refused.
+  if (request.chunk && has_error(*request.chunk, ErrorCode::kNoSpace) &&
+      leader.get_router().can_bypass_full_disks()) {
+    request.chunk->error().code = ErrorCode::kUnavailable;
+  }
   const WriteRequest& write = request.write;
   const uint64_t length =
       request.chunk && *request.chunk ? (*request.chunk)->size : write.data.size();

@@ -27,6 +27,13 @@ class FullDiskTest : public ClusterTest {
       disk.set_capacity(disk.get_used_bytes() / 11 * 12);
     }
   }
+  // Returns while the controller still reports a full cluster.
+  void fill_and_free_disks(const std::vector<uint32_t>& nodes) {
+    leave_little_space(nodes);
+    simulator_.run_for(5s);
+    EXPECT_TRUE(has_error(run_client(publish_file("/refused", 1)), ErrorCode::kNoSpace));
+    for (const uint32_t node : nodes) get_disk(node).set_capacity(kLargeCapacity);
+  }
   SimulatedDisk& get_disk(uint32_t node) {
     return cluster_->get_host(NodeId(node)).get_data_disk();
   }
@@ -35,6 +42,10 @@ class FullDiskTest : public ClusterTest {
     const Status status = co_await file->allocate_range(request);
     CO_RETURN_IF_ERROR(co_await file->close_file());
     co_return status;
+  }
+  static Task<Status> write_and_close_file(client::OpenFile& file) {
+    CO_RETURN_IF_ERROR(co_await file.write_at(0, Bytes(std::string(kChunkedFileSize, 'x'))));
+    co_return co_await file.close_file();
   }
   uint64_t get_available_bytes() {
     return run_client(session_->call(GetUsageRequest()))->available_bytes;
@@ -102,12 +113,38 @@ TEST_F(FullDiskTest, FullRackIsNamedAndOneNewNodeInItEndsTheErrors) {
 
 TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
   start_cluster(make_options(3));
-  leave_little_space({2});
-  simulator_.run_for(5s);
-  EXPECT_TRUE(has_error(run_client(publish_file("/refused", 1)), ErrorCode::kNoSpace));
-  get_disk(2).set_capacity(kLargeCapacity);
+  fill_and_free_disks({2});
   EXPECT_TRUE(is_ok(run_client(publish_file("/accepted", kChunkedFileSize))));
 }
+
+TEST_F(FullDiskTest, OutdatedMeasurementOfTheLeadersDiskCausesNoError) {
+  start_cluster(make_options(3));
+  fill_and_free_disks({0, 1, 2});
+  EXPECT_TRUE(is_ok(run_client(publish_file("/accepted", kChunkedFileSize))));
+}
+
+TEST_F(FullDiskTest, OutdatedRefusalOfAChunkCausesNoError) {
+  start_cluster(make_options(3));
+  const auto refused_file = run_client(session_->create_file({}, {kRootInode, "first"})).value();
+  const auto accepted_file = run_client(session_->create_file({}, {kRootInode, "second"})).value();
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  EXPECT_TRUE(has_error(run_client(write_and_close_file(*refused_file)), ErrorCode::kNoSpace));
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  EXPECT_TRUE(is_ok(run_client(write_and_close_file(*accepted_file))));
+}
+
+// The parameter is the failing node. One of the nodes leads the controller.
+class FullDiskFailoverTest : public FullDiskTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(FullDiskFailoverTest, FailureBeforeTheReportOfFreedSpaceCausesNoError) {
+  start_cluster(make_options(3));
+  fill_and_free_disks({GetParam()});
+  cluster_->get_host(NodeId(GetParam())).cut_power();
+  EXPECT_TRUE(is_ok(run_client(publish_file("/accepted", kChunkedFileSize))));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachNode, FullDiskFailoverTest, testing::Range(0U, 3U));
 
 TEST_F(FullDiskTest, FsckNamesAFullDiskInsteadOfWaitingForIt) {
   simulation::ClusterOptions options = make_options(3);
