@@ -42,3 +42,12 @@ Adding the existing change counters would have needed no field, but would have c
 
 Times were 64-bit nanoseconds. A 128-bit zigzag varint has the same bytes for those values, so stored rows stay valid. A client of 0.2.0 would
 refuse a longer one, and with it a whole listing. The gateway therefore clamps the times unless the request accepts wide ones.
+
+## A restarted node
+
+Samples come from answers, and a follower's heartbeats get none until they are probed, a few ticks after its start. The cluster test demanded the report of
+`status` at once, and failed once, 0.3 s after the restart. It now edits the files first, which tests their times sooner, and then allows the report two seconds.
+
+A probe with the first message of each connection was tried and dropped. It shifted the random numbers of the simulation, and two tests then failed:
+`PacketCountTest` with 8 ms disks counted 1.28 packets per entry with batches and 1.12 without, and `ColdPathComesFromTheGateway...` had no hit in the gateway's cache.
+Both therefore depend on their seed, and batches do not always gain on slow disks.

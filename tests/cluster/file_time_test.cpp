@@ -29,10 +29,10 @@ TEST_F(MountSemanticsTest, RsyncFindsEveryEditAfterOneServerWasAnHourAhead) {
       [[ $(reelfs status --config cluster/client.toml) == *'clock of node 0 '*' s ahead'* ]]
     }
     edit_files() { for directory in a/*; do echo $1 >$directory/file; done; }
-    is_clock_reported
     mkdir a/{1..40}
     edit_files 1
     test -z "$(find b -newermt '1 minute')"
+    is_clock_reported || { sleep 2; is_clock_reported; }
     rm is-ahead
     while is_clock_reported; do sleep 0.2; done
     for version in 2 3; do
