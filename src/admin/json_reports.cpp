@@ -5,6 +5,7 @@
 #include "admin/fsck.h"
 #include "admin/inspection.h"
 #include "admin/status.h"
+#include "controller/voter_count.h"
 
 namespace reelfs::admin {
 namespace {
@@ -95,6 +96,7 @@ std::string format_status_json(const ClusterStatus& status) {
                      {"problems", ReportJson::array()},
                      {"map_version", status.map->version.value},
                      {"replica_count", status.map->replica_count},
+                     {"voter_count", controller::choose_voter_count(*status.map)},
                      {"controller", convert_shard(status.shards.back())}};
   for (const Problem& problem : status.problems) {
     json["problems"].push_back({{"severity", get_health_name(problem.severity)},
