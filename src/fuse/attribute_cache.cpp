@@ -66,7 +66,7 @@ double AttributeCache::record_entry_reply(const Request& request, KernelNodeId i
   const bool is_cacheable_type = node.directory ? node.directory->former_locations.empty()
                                                 : attributes.type == FileType::kRegular;
   if (!validation.permits_caching || validation.count != validation_count_ || !is_cacheable_type ||
-      node.is_in_use() || state_.nodes.is_alias(id) ||
+      node.may_be_in_use() || state_.nodes.is_alias(id) ||
       request.get_session()->is_inode_open(node.inode) || may_be_stale(node, &attributes)) {
     return 0;
   }
@@ -88,13 +88,9 @@ void AttributeCache::validate_ancestors(const Request& request, KernelNodeId id,
   }
 }
 
-void AttributeCache::add_handle(KernelNodeId id) {
-  ++state_.nodes.get_node(id).handle_count;
+void AttributeCache::mark_opened(KernelNodeId id) {
+  state_.nodes.get_node(id).was_opened = true;
   invalidate_node(id);
-}
-
-void AttributeCache::remove_handle(KernelNodeId id) {
-  if (KernelNode* node = state_.nodes.find_node(id)) --node->handle_count;
 }
 
 void AttributeCache::mark_referenced(const Request& request, KernelNodeId id) {

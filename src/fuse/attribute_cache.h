@@ -3,7 +3,7 @@
 // caller is next scheduled. It is safe because of these rules, which need no clock:
 // 1. Entry timeouts are zero, so a call looks up each node that it enters. That lookup invalidates
 //    cached attributes that have changed, which also makes the kernel ignore delayed replies.
-// 2. A node that a call can reach without a lookup is not cached: the root, a node with a handle,
+// 2. A node that a call can reach without a lookup is not cached: the root, a node that was opened,
 //    and a node that may be a working directory or have an O_PATH descriptor.
 // 3. So each path walk starts with a getattr. That checks the ancestors, which ".." reaches.
 #pragma once
@@ -41,9 +41,9 @@ class AttributeCache {
   // Must precede the reply to a getattr of the directory `id`.
   void validate_ancestors(const Request& request, KernelNodeId id, const SystemCall& call);
 
-  // Must precede the reply to an open.
-  void add_handle(KernelNodeId id);
-  void remove_handle(KernelNodeId id);
+  // Must precede the reply to an open. Ends the caching of the node until the kernel forgets it: an
+  // O_PATH open or a bind mount of /proc/PID/fd/N sends no request, and outlasts the handle.
+  void mark_opened(KernelNodeId id);
   // Ends the caching of the node until the kernel forgets it, and watches a directory for moves.
   void mark_referenced(const Request& request, KernelNodeId id);
 

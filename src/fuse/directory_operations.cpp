@@ -44,11 +44,6 @@ DirectoryEntry make_dot_entry(const char* name, InodeId inode, off_t next_offset
           .cookie = DirectoryCookie(next_offset)};
 }
 
-void release_directory(MountState& state, KernelNodeId node, HandleId id) {
-  state.directories.take_handle(id);
-  state.attribute_cache.remove_handle(node);
-}
-
 // No entries are fetched yet: programs open a directory, change it, and then list that descriptor.
 Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file_info file) {
   MountState& state = request.get_state();
@@ -61,8 +56,8 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const HandleId id =
       state.directories.add_handle({session, {*session, std::move(credentials), inode}});
   file.fh = id.value;
-  state.attribute_cache.add_handle(node);
-  if (fuse_reply_open(request.take_handle(), &file) != 0) release_directory(state, node, id);
+  state.attribute_cache.mark_opened(node);
+  if (fuse_reply_open(request.take_handle(), &file) != 0) state.directories.take_handle(id);
   co_return Status();
 }
 
@@ -103,9 +98,9 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
     dispatch_request(handle, serve_read_directory, KernelNodeId(node), HandleId(file->fh), capacity,
                      offset);
   };
-  operations.releasedir = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+  operations.releasedir = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
     Request request(get_mount_state(handle), handle);
-    release_directory(request.get_state(), KernelNodeId(node), HandleId(file->fh));
+    request.get_state().directories.take_handle(HandleId(file->fh));
     fuse_reply_err(request.take_handle(), 0);
   };
 }

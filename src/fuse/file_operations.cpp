@@ -43,7 +43,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
-  request.get_state().attribute_cache.add_handle(node);
+  request.get_state().attribute_cache.mark_opened(node);
   if ((file_info.flags & O_ACCMODE) != O_RDONLY)
     request.get_state().writable_handles.try_emplace({node, id});
   if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong)
@@ -54,7 +54,6 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
 std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
   std::unique_ptr<FileHandle> handle = state.files.take_handle(id);
   state.nodes.get_node(handle->node).file_size.remove_handle(id);
-  state.attribute_cache.remove_handle(handle->node);
   return handle;
 }
 

@@ -84,13 +84,13 @@ struct CachedReply {
 };
 
 struct KernelNode {
-  [[nodiscard]] bool is_in_use() const { return handle_count > 0 || may_have_hidden_reference; }
+  [[nodiscard]] bool may_be_in_use() const { return was_opened || may_have_hidden_reference; }
 
   InodeId inode;
   uint64_t lookup_count = 0;
   // The thread whose next request is the permission check that follows its create, or 0.
   pid_t creating_thread = 0;
-  uint32_t handle_count = 0;
+  bool was_opened = false;
   // It may be a working directory, a mount point or the target of an O_PATH descriptor.
   bool may_have_hidden_reference = false;
   // The last one since the node's last invalidation.

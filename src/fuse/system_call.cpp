@@ -19,11 +19,14 @@ bool is_one_of(int64_t number, std::initializer_list<int64_t> numbers) {
 SystemCall::SystemCall(std::string description) : description_(std::move(description)) {
   char* position = description_.data();
   const int64_t number = std::strtoll(position, &position, 10);
-  std::array<uint64_t, 5> arguments = {};
+  std::array<uint64_t, 6> arguments = {};
   for (uint64_t& argument : arguments) {
     if (*position != ' ') return;
     argument = std::strtoull(position, &position, 16);
   }
+  stack_pointer_ = std::strtoull(position, nullptr, 16);
+  // A worker of io_uring has no user stack, and shows the call in which its creator was.
+  if (stack_pointer_ == 0) return;
   number_ = number;
   if (number_ == SYS_open) open_flags_ = arguments[1];
   if (number_ == SYS_openat) open_flags_ = arguments[2];
@@ -72,10 +75,10 @@ bool SystemCall::may_create_file() const {
   return number_ == SYS_creat || (open_flags_ & O_CREAT) != 0;
 }
 
-// SYS_mknod is the fchdir of a 32-bit program.
+// A 32-bit program has other numbers: its open is SYS_fstat, and its fchdir is SYS_mknod.
 bool SystemCall::may_keep_hidden_reference() const {
   return !(is_stat() || needs_only_permissions()) || (open_flags_ & O_PATH) != 0 ||
-         is_one_of(number_, {SYS_chdir, SYS_fchdir, SYS_openat2, SYS_mknod});
+         is_one_of(number_, {SYS_chdir, SYS_fchdir, SYS_openat2}) || stack_pointer_ <= UINT32_MAX;
 }
 
 bool SystemCall::is_repeatable() const {

@@ -44,6 +44,7 @@ class SystemCall {
   // Of unlinkat or renameat2.
   uint64_t flags_ = 0;
   uint64_t open_flags_ = 0;
+  uint64_t stack_pointer_ = 0;
 };
 
 }  // namespace reelfs::fuse

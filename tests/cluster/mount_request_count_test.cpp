@@ -115,13 +115,20 @@ TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
       read_mode(AT_FDCWD, get_path(path));
     }
   };
-  ASSERT_TRUE(run_script("mkdir b/{directory0,directory1,chdir,fchdir}; touch b/file{0,1}"));
+  ASSERT_TRUE(run_script("mkdir b/{directory{0,1,2},chdir,fchdir}; touch b/file{0,1,2}"));
   for (const int flags : {O_RDONLY, O_PATH}) {
     for (const char* type : {"directory", "file"}) {
       const std::string path = fmt::format("a/{}{:d}", type, flags == O_PATH);
       ASSERT_TRUE(wait_until_cached(path));
       expect_request(path, open_file(path, flags).get_value());
     }
+  }
+  for (const char* path : {"a/directory2", "a/file2"}) {
+    ASSERT_TRUE(wait_until_cached(path));
+    const FileDescriptor reopened(
+        open(fmt::format("/proc/self/fd/{}", open_file(path, O_RDONLY).get_value()).c_str(),
+             O_PATH | O_CLOEXEC));
+    expect_request(path, reopened.get_value());
   }
   ASSERT_TRUE(wait_until_cached("a/chdir") && wait_until_cached("a/fchdir"));
   std::jthread([&] {

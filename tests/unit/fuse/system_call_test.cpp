@@ -11,8 +11,9 @@ namespace reelfs::fuse {
 namespace {
 
 SystemCall make_system_call(int number, int third_argument = 0, int fifth_argument = 0) {
-  return SystemCall(fmt::format("{} 0xffffffffffffff9c 0x7ffd0 {:#x} 0x0 {:#x} 0x0 0x1 0x2", number,
-                                third_argument, fifth_argument));
+  return SystemCall(
+      fmt::format("{} 0xffffffffffffff9c 0x7ffd0 {:#x} 0x0 {:#x} 0x0 0x7ffd00000000 0x2", number,
+                  third_argument, fifth_argument));
 }
 
 TEST(SystemCallTest, OnlyKnownCallsMayGetOldTimes) {
@@ -30,6 +31,17 @@ TEST(SystemCallTest, OnlyKnownCallsKeepNoHiddenReference) {
   for (const int number : {SYS_chdir, SYS_chroot, SYS_mount, SYS_openat2, SYS_io_uring_enter})
     EXPECT_TRUE(make_system_call(number).may_keep_hidden_reference());
   EXPECT_TRUE(SystemCall().may_keep_hidden_reference());
+}
+
+TEST(SystemCallTest, OpenOfA32BitProgramMayKeepAHiddenReference) {
+  EXPECT_TRUE(SystemCall("5 0x804a000 0x200000 0x0 0x0 0x0 0x0 0xffd01000 0x8049000")
+                  .may_keep_hidden_reference());
+}
+
+TEST(SystemCallTest, NumberOfAnIoUringWorkerIsIgnored) {
+  const SystemCall call(fmt::format("{} 0xffffff9c 0x7ffd0 0x0 0x0 0x0 0x0 0x0 0x0", SYS_openat));
+  EXPECT_TRUE(call.may_keep_hidden_reference());
+  EXPECT_FALSE(call.needs_only_permissions());
 }
 
 TEST(SystemCallTest, FlagsDecideWhetherACreateIsExclusive) {
