@@ -1,5 +1,7 @@
 #include "client/metadata_cache.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "runtime/test_hooks.h"
 
@@ -35,7 +37,7 @@ MetadataCache::MetadataCache(Client& client, Route& route)
 
 template <typename Request>
 Task<Result<LeasedResponse<typename Request::Response>>> MetadataCache::call_with_lease(
-    Request request, LeaseOptions options, InodeId subject) {
+    Request request, LeaseOptions options, RefusalSubject subject) {
   reservation_.set_size(values_.get_byte_count());
   if (client_.get_metadata_budget().is_exhausted()) lease_.erase_all_values();
   const LeaseHolder holder = lease_.get_holder();
@@ -54,10 +56,11 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   const EntryName& name = request.entry;
   const LeaseScope scope = get_directory_scope(detail);
   std::optional<CachedLookup> cached = values_.find_lookup(name, scope);
-  if (!cached && is_refused(name.directory)) {
+  const RefusalSubject subject{name.directory, ReadKind::kEntries};
+  if (!cached && is_refused(subject)) {
     Result<Attributes> reply = co_await client_.call(route_, request);
     // A subdirectory's name has a key of its own.
-    if (reply && reply->type == FileType::kDirectory) refusals_.erase(name.directory);
+    if (reply && reply->type == FileType::kDirectory) refusals_.erase(subject);
     co_return reply;
   }
   if (!cached) {
@@ -76,7 +79,7 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   }
   const uint64_t name_hash = compute_crc32c(name.name);
   const LeaseOptions options{scope, recent_reads_.contains({name.directory, name_hash})};
-  CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(request, options, name.directory));
+  CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(request, options, subject));
   const std::optional<Attributes>& found = response.read_response;
   if (response.grant) {
     values_.store_entry(make_entry_lease_key(name, found ? found->type : std::optional<FileType>()),
@@ -118,10 +121,12 @@ Task<Result<Attributes>> MetadataCache::read_attributes(InodeId inode, LeaseScop
   if (const CachedInode* cached = has_lease ? values_.find_inode(inode, directory_scope) : nullptr)
     co_return cached->attributes;
   // A directory's permissions are granted while its content is refused.
-  if (!has_lease || (directory_scope == LeaseScope::kContent && is_refused(inode)))
+  if (!has_lease ||
+      (directory_scope == LeaseScope::kContent && is_refused({inode, ReadKind::kAttributes})))
     co_return co_await client_.call(route_, GetAttributesRequest{inode});
-  CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(GetAttributesRequest{inode},
-                                                              {directory_scope}, inode));
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await call_with_lease(GetAttributesRequest{inode}, {directory_scope},
+                                               {inode, ReadKind::kAttributes}));
   if (response.grant && response.read_response)
     values_.store_inode(*response.read_response, directory_scope);
   co_return take_read_response(response);
@@ -172,7 +177,8 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
     co_return OpenResponse{cached->attributes, *cached->token, cached->content};
   }
   // A lookup has leased the attributes, unless the caller opens by inode number.
-  if (cached == nullptr && !is_refused(inode) && record_read(inode, 0) && lease_.use_lease())
+  if (cached == nullptr && !is_refused({inode, ReadKind::kAttributes}) && record_read(inode, 0) &&
+      lease_.use_lease())
     static_cast<void>(co_await get_attributes(inode));
   CO_ASSIGN_OR_RETURN(OpenResponse reply, co_await client_.call(route_, std::move(request)));
   cached = values_.find_inode(inode, LeaseScope::kContent);
@@ -186,7 +192,7 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
 }
 
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
-  if (!co_await lease_.acquire_lease() || is_refused(request.directory))
+  if (!co_await lease_.acquire_lease() || is_refused({request.directory, ReadKind::kEntries}))
     co_return co_await client_.call(route_, std::move(request));
   if (request.with_attributes) co_return co_await read_and_store_page(std::move(request));
   Result<ReadDirectoryResponse> page;
@@ -207,7 +213,7 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryR
 
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_and_store_page(
     ReadDirectoryRequest request) {
-  auto response = co_await call_with_lease(request, {}, request.directory);
+  auto response = co_await call_with_lease(request, {}, {request.directory, ReadKind::kEntries});
   if (!response || !response->grant) prefetches_.forget_lease(request.directory);
   CO_RETURN_IF_ERROR(response);
   CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, take_read_response(*response));
@@ -225,7 +231,7 @@ void MetadataCache::store_listed_entries(const ReadDirectoryRequest& request,
   const LeaseKey key{request.directory, LeaseScope::kContent};
   for (const DirectoryEntry& entry : page.entries) {
     values_.store_entry(key, grant.directory_permissions, entry.name, entry.inode);
-    if (entry.attributes && get_home_shard(entry.inode) == grant.shard &&
+    if (entry.attributes && std::ranges::count(grant.shards, get_home_shard(entry.inode)) > 0 &&
         make_inode_lease_key(*entry.attributes, LeaseScope::kContent) == key) {
       values_.store_inode(*entry.attributes, LeaseScope::kContent);
     }
@@ -241,15 +247,17 @@ Task<const CachedInode*> MetadataCache::revalidate_inode(InodeId inode,
   co_return values_.find_inode(inode, directory_scope);
 }
 
-bool MetadataCache::is_refused(InodeId subject) const {
+bool MetadataCache::is_refused(RefusalSubject subject) const {
   const auto refusal = refusals_.find(subject);
   return refusal != refusals_.end() && get_loop().get_time() < refusal->second.end_time;
 }
 
-void MetadataCache::record_refusal(InodeId subject) {
+void MetadataCache::record_refusal(RefusalSubject subject) {
   if (refusals_.size() >= kMaximumTrackedReadCount) refusals_.clear();
   const TimePoint now = get_loop().get_time();
   auto& [duration, end_time] = refusals_[subject];
+  // Concurrent requests count as one refusal.
+  if (now < end_time) return;
   if (now > end_time + kMaximumRefusalDuration) duration = {};
   duration = std::clamp(2 * duration, kFirstRefusalDuration, kMaximumRefusalDuration);
   end_time = now + duration;

@@ -50,6 +50,10 @@ class MetadataCache {
   [[nodiscard]] const LeasedValues& get_values() const { return values_; }
 
  private:
+  // The attributes of a split directory are refused while its entries are granted.
+  enum class ReadKind : uint8_t { kEntries, kAttributes };
+  using RefusalSubject = std::pair<InodeId, ReadKind>;
+
   struct Refusal {
     Duration duration{};
     TimePoint end_time;
@@ -61,16 +65,16 @@ class MetadataCache {
                          const LeasedResponse<Attributes>& response);
   void store_listed_entries(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
                             const LeaseGrant& grant);
-  // Requires acquire_lease. The caller stores the response at once if it has a grant. `subject` is
-  // the inode for which a refusal is recorded.
+  // Requires acquire_lease. The caller stores the response at once if it has a grant. A refusal is
+  // recorded for `subject`.
   template <typename Request>
   Task<Result<LeasedResponse<typename Request::Response>>> call_with_lease(Request request,
                                                                            LeaseOptions options,
-                                                                           InodeId subject);
+                                                                           RefusalSubject subject);
   // Renews an expired lease only if `inode` is cached.
   Task<const CachedInode*> revalidate_inode(InodeId inode, LeaseScope directory_scope);
-  [[nodiscard]] bool is_refused(InodeId subject) const;
-  void record_refusal(InodeId subject);
+  [[nodiscard]] bool is_refused(RefusalSubject subject) const;
+  void record_refusal(RefusalSubject subject);
   // Returns true if the same read was recorded before.
   bool record_read(InodeId subject, uint64_t read_hash);
   void handle_recalls(std::span<const LeaseKey> keys);
@@ -83,7 +87,7 @@ class MetadataCache {
   // Misses, opens and listings without attributes are leased when they are repeated.
   absl::flat_hash_set<std::pair<InodeId, uint64_t>> recent_reads_;
   // After a refusal, reads request no keys, and so need not pass through the lease's gateway.
-  absl::flat_hash_map<InodeId, Refusal> refusals_;
+  absl::flat_hash_map<RefusalSubject, Refusal> refusals_;
   RecallHandler recall_handler_;
   SessionLease lease_;
 };

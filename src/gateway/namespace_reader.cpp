@@ -220,32 +220,35 @@ Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_l
   ReadDirectoryResponse& result = response.read_response.emplace();
   bool may_read_attributes = false;
   LeaseGrant grant;
-  std::vector<ShardId> granting_shards;
+  ListingLease lease{{listing.directory, LeaseScope::kContent}, read_start.broker};
   while (true) {
     const NameHash start = get_hash_after(listing.cookie);
     result.is_last_page = start == kNameHashEnd;
     if (result.is_last_page || !result.entries.empty()) break;
+    ShardId shard;
     CO_ASSIGN_OR_RETURN(metadata::PartitionPage page,
                         co_await directory_router_.call_partition(listing.directory, start,
-                                                                  partition_request, &grant.shard));
+                                                                  partition_request, &shard));
     result.entries = std::move(page.entries);
     listing.cookie = page.next_cookie;
     may_read_attributes = page.may_read_attributes;
     response.is_refused |= partition_request.broker && !page.granted_permissions;
     if (!page.granted_permissions) continue;
     grant.directory_permissions = *page.granted_permissions;
-    granting_shards.push_back(grant.shard);
+    lease.shards.push_back(shard);
   }
-  if (may_read_attributes) co_await add_remote_attributes(result.entries);
-  const LeaseKey key{listing.directory, LeaseScope::kContent};
-  if (!granting_shards.empty() && !response.is_refused &&
-      broker_.accept_grant(read_start, key, granting_shards)) {
-    response.grant = broker_.grant_keys(request.holder, {&key, 1}, grant);
+  const bool is_granted = !lease.shards.empty() && !response.is_refused;
+  if (may_read_attributes)
+    co_await add_remote_attributes(result.entries, is_granted ? &lease : nullptr);
+  if (is_granted && broker_.accept_grant(read_start, lease.key, lease.shards)) {
+    grant.shards = std::move(lease.shards);
+    response.grant = broker_.grant_keys(request.holder, {&lease.key, 1}, std::move(grant));
   }
   co_return response;
 }
 
-Task<> NamespaceReader::add_remote_attributes(std::vector<DirectoryEntry>& entries) {
+Task<> NamespaceReader::add_remote_attributes(std::vector<DirectoryEntry>& entries,
+                                              ListingLease* lease) {
   std::map<ShardId, std::vector<DirectoryEntry*>> entries_by_shard;
   for (DirectoryEntry& entry : entries) {
     if (!entry.attributes) entries_by_shard[get_home_shard(entry.inode)].push_back(&entry);
@@ -253,13 +256,28 @@ Task<> NamespaceReader::add_remote_attributes(std::vector<DirectoryEntry>& entri
   std::vector<Task<>> calls;
   calls.reserve(entries_by_shard.size());
   for (auto& [shard, shard_entries] : entries_by_shard) {
-    calls.push_back(add_attributes_from_shard(shard, std::move(shard_entries)));
+    calls.push_back(add_attributes_from_shard(shard, std::move(shard_entries), lease));
   }
   return wait_for_all(std::move(calls));
 }
 
 Task<> NamespaceReader::add_attributes_from_shard(ShardId shard,
-                                                  std::vector<DirectoryEntry*> entries) {
+                                                  std::vector<DirectoryEntry*> entries,
+                                                  ListingLease* lease) {
+  // A split moves names but no inodes. The key of one file covers its siblings on this shard, if
+  // it is granted before they are read.
+  const auto file = std::ranges::find(entries, FileType::kRegular, &DirectoryEntry::type);
+  if (lease != nullptr && file != entries.end() && std::ranges::count(lease->shards, shard) == 0) {
+    const Result<metadata::LeasedAttributes> leased = co_await router_.call_leader(
+        shard, metadata::LeaseInodeRequest{(*file)->inode, {lease->broker}},
+        kListingAttributesTimeout);
+    if (metadata::has_transient_error(leased)) co_return;
+    if (leased && leased->grant == metadata::GrantOutcome::kGranted &&
+        make_inode_lease_key(leased->attributes, LeaseScope::kContent) == lease->key) {
+      record_coverage("lease.listing_covers_inode_shard");
+      lease->shards.push_back(shard);
+    }
+  }
   metadata::ReadInodesRequest request;
   for (const DirectoryEntry* entry : entries) request.inodes.push_back(entry->inode);
   const auto attributes =

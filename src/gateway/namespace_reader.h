@@ -35,6 +35,13 @@ class NamespaceReader {
       LeasedRequest<ReadDirectoryRequest> request);
 
  private:
+  // A directory's content key, and the shards that have granted it during one listing.
+  struct ListingLease {
+    LeaseKey key;
+    metadata::BrokerId broker;
+    std::vector<ShardId> shards;
+  };
+
   // If the flag is set, the read requests keys, and stores the values that they cover in the
   // broker.
   using NameKey = std::tuple<InodeId, std::string, bool, LeaseOptions>;
@@ -50,8 +57,10 @@ class NamespaceReader {
                         LeaseScope directory_scope);
   void add_descendants(Attributes directory, LeasedResponse<Attributes>& response,
                        std::vector<LeaseKey>& keys);
-  Task<> add_remote_attributes(std::vector<DirectoryEntry>& entries);
-  Task<> add_attributes_from_shard(ShardId shard, std::vector<DirectoryEntry*> entries);
+  // Extends `lease` to the shards of the attributes, unless it is null.
+  Task<> add_remote_attributes(std::vector<DirectoryEntry>& entries, ListingLease* lease);
+  Task<> add_attributes_from_shard(ShardId shard, std::vector<DirectoryEntry*> entries,
+                                   ListingLease* lease);
 
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;

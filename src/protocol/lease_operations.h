@@ -123,8 +123,8 @@ struct LeaseGrant {
   uint64_t recall_count = 0;
   // Of the directory of a lookup or a listing.
   Permissions directory_permissions;
-  // A listing's grant covers the attributes of the directory's files on this shard only.
-  ShardId shard;
+  // A listing's grant covers the attributes of the directory's files on these shards only.
+  std::vector<ShardId> shards;
 };
 
 template <typename Response>

@@ -2,6 +2,7 @@
 #include <bit>
 #include <deque>
 
+#include "client/directory_reader.h"
 #include "metadata/keys.h"
 #include "simulation/scenarios/lease_fixture.h"
 #include "storage/shard_layout.h"
@@ -106,6 +107,43 @@ TEST_F(LeaseTest, LookupsAfterListingArePrefetchedAndRecalled) {
   EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
   ASSERT_TRUE(is_ok(client_.run_task(client_.get_session().remove_entry({}, {directory_, "c"}))));
   EXPECT_EQ(reader_.find_inode(directory_, "c"), InodeId());
+}
+
+TEST_F(LeaseTest, ListingLeasesTheFilesFromBeforeASplit) {
+  split_directory(directory_);
+  simulator_.run_for(2s);
+  const auto entries = client_.run_task(client::list_directory(session_, {}, directory_)).value();
+  const InodeId inode = entries.back().inode;
+  // The reader lists only the last partition, which is not on the home shard of `inode`.
+  ASSERT_TRUE(is_ok(reader_.run_task(reader_.get_session().read_directory(
+      {.directory = directory_, .cookie = entries.end()[-2].cookie, .with_attributes = true}))));
+  EXPECT_EQ(get_coverage("lease.listing_covers_inode_shard"), 1);
+  const Duration start = simulator_.get_time();
+  EXPECT_NE(reader_.get_attributes(inode).mode, 0400);
+  EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+  ASSERT_TRUE(is_ok(client_.run_task(session_.set_attributes({.inode = inode, .mode = 0400}))));
+  EXPECT_EQ(reader_.get_attributes(inode).mode, 0400);
+}
+
+TEST_F(LeaseTest, EntriesAreLeasedAfterAStatOfTheirSplitDirectory) {
+  split_directory(directory_);
+  simulator_.run_for(2s);
+  reader_.get_attributes(directory_);
+  const uint64_t hit_count = get_coverage("lease.lookup_from_cache");
+  for (int round = 0; round < 2; ++round) reader_.find_inode(directory_, "texture");
+  EXPECT_EQ(get_coverage("lease.lookup_from_cache"), hit_count + 1);
+}
+
+TEST_F(LeaseTest, ConcurrentRefusalsDoNotExtendTheBackoff) {
+  create_override();
+  std::vector<Future<Result<Attributes>>> lookups(8);
+  for (auto& lookup : lookups)
+    lookup = reader_.start_task(reader_.get_session().lookup_entry({}, {directory_, "texture"}));
+  for (const auto& lookup : lookups) ASSERT_TRUE(is_ok(wait_for_value(lookup)));
+  simulator_.run_for(700ms);
+  const uint64_t hit_count = get_coverage("lease.lookup_from_cache");
+  for (int round = 0; round < 2; ++round) reader_.find_inode(directory_, "texture");
+  EXPECT_EQ(get_coverage("lease.lookup_from_cache"), hit_count + 1);
 }
 
 TEST_F(LeaseTest, DirectoryThatChangesRarelyIsSoonLeasedAgain) {
