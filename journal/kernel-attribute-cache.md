@@ -27,7 +27,11 @@ A rename's two walks keep their getattrs, because `LookupHistory` recognizes the
 
 A `chdir` or an `O_PATH` open sends no request of its own, so each walk reads `/proc/TID/syscall` once. The end of such a reference is invisible,
 so every directory on that path stays uncached until the kernel forgets it. The first measurement showed no gain, because its `mkdir -p` had
-entered every directory. One reference is missed: `O_PATH` on `/proc/self/fd/N`. After the close of N, its `fstat` can be two timer ticks old.
+entered every directory.
+
+The first version cached a node again after its last close, and so missed `O_PATH` on `/proc/self/fd/N`, which sends no request. Now an opened node stays
+uncached too, which costs one getattr in each later walk through it. The table above predates that. The system call's number is also wrong for a
+32-bit program and for a worker of `io_uring`; both are recognized by their stack pointer.
 
 A directory is cached only while its times are leased. The mount requests that lease after 4 permission checks, or 32 in creates, and never for a
 split directory.
@@ -71,7 +75,7 @@ lookup of a rename's source stays, because the kernel refuses some renames by th
 | `publish_frame:4` | 1,287; 1,133; 1,255 | 1,127; 1,082; 913 |
 
 A `stat` in a split directory has a fourth FUSE request, and reads of `/proc` were 17% of the daemons' samples in `list_directory`. A run of 12 s
-reached 27,957/s, so the cold start also counts. The rest of that loss is unexplained. A rename has two more getattrs per walk.
+reached 27,957/s, so the cold start also counts. Most of that loss came from [the leases](leases.md#split-directories), and these figures predate the fix. A rename has two more getattrs per walk.
 
 Two runs with the kernel's headers: `tar x` took 3.5 and 5.0 s in 0.2.0, and 3.7 and 3.9 s now; `cp -a` took 2.8 and 3.3 s, and 4.3 and 3.6 s now.
 

@@ -67,6 +67,19 @@ with a stopped clock, and at most 0.54 s when another node was.
 | The reply includes a chain of only subdirectories | Kept. 111 instead of 136 leased lookups/s, with 32 local mounts and 128 directories, in one run each. A count on the tree's shape gives 12% with 1,024 directories. Latencies did not differ measurably. |
 | The reply includes all subdirectories | Not built: the client would hold its shot's siblings, and their moves would involve it. |
 
+### Split directories
+
+`posix_bench` lists 20,000 new files and calls `stat` on each. Three defects made that slower than in 0.2.0:
+
+- A listing's grant covered only the inodes on its partition's shard. Each file from before the split, about 40%, cost a lookup with two
+  quorum rounds. The gateway now leases one file per other shard before it reads their attributes, and that key covers the rest.
+- The attributes of a split directory are never granted, and the client applied that refusal to its entries too.
+- Each of eight concurrent refusals doubled the client's backoff, so it began at 1.6 s.
+
+With 8 threads on one mount for 4 s, in one simultaneous run on an overloaded machine, 0.2.0 made 15,982 calls/s, the first version 4,164, and
+the fixed one 7,053. Its last third sent no lookup to a server. Two costs remain: a page that was listed during a refusal is not prefetched, and the
+permission check of a split directory is a fourth FUSE request per `stat`, with a read of `/proc/TID/stack`.
+
 ## What failed
 
 - **A paused gateway stalled a move for 2.8 s** in the simulation. The shards of a failed node change their leaders twice, a second apart, and
