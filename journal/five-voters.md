@@ -37,3 +37,24 @@ Moves had one count per destination. They now have three kinds (repair, drain, r
 |---|---|---|
 | With 20% noise in the request rates, one leader changed late. | A change penalty of 25% instead of 20%: five late changes, and an imbalance of 1.5 in another test. | Any single threshold leaves some shard just below it. Once one leader changes, the others are now balanced to 10%. No late change. |
 | A node with 1 ms per packet was found slow after more than 15 s instead of within 8. | | It followed more shards, so its lanes completed too few ReadIndex rounds to count. Rounds that fill a twentieth of the time now count too. |
+
+## Cost
+
+Five nodes and the clients shared 32 cores and one disk. Build 9b7cbf9 alternated with a variant whose `choose_voter_count` returns
+`map.replica_count`. The 41 groups had 205 and 123 replicas. No run had an error or a wrong answer. Latencies are in milliseconds.
+
+| Command | Figure | Three voters | Five voters | Ratio of medians |
+|---|---|---|---|---|
+| `hot-create --sessions 8000 --duration 4` | Files/s | 330,379; 315,551; 353,473 | 286,030; 310,505; 204,982 | 0.87 |
+| | Server CPU per file, us | 54.8; 57.9; 51.5 | 71.9; 66.9; 85.5 | 1.31 |
+| | Packets per file | 0.39; 0.43; 0.24 | 0.31; 0.34; 0.24 | 0.81 |
+| `peak --sessions 4000 --duration 4` | Operations/s | 648,197; 519,157; 594,593 | 494,558; 474,963; 413,404 | 0.80 |
+| | Server CPU per operation, us | 26.3; 32.1; 27.6 | 35.1; 36.1; 39.1 | 1.31 |
+| | Packets per operation | 0.70; 0.84; 0.69 | 0.88; 1.13; 0.69 | 1.26 |
+| `peak --sessions 4000 --rate 100000 --warm-up 2 --duration 5` | Publish p50 | 4.2; 6.8; 7.2 | 5.9; 5.1; 12.7 | 0.87 |
+| | Publish p99 | 23.0; 15.4; 16.0 | 26.6; 15.7; 31.5 | 1.66 |
+| | Server CPU per operation, us | 160; 147; 142 | 164; 164; 147 | 1.11 |
+| | Packets per operation | 4.82; 4.46; 4.31 | 5.50; 5.80; 4.43 | 1.23 |
+
+Only the rates and the CPU of the closed loops have ranges that do not overlap. The ratios probably overstate the cost: in the third round of five
+voters the virtual CPUs waited 82 s for the host, and 2 to 31 s in the other rounds.

@@ -2,6 +2,39 @@
 
 [Benchmarks](../docs/benchmarks.md#one-machine) has the method and the current figures. Latencies are in milliseconds.
 
+## c457f80 against 0.2.0
+
+The commands are those of [the comparison of 9b7cbf9](../docs/benchmarks.md#against-020), seven commits later. The virtual CPUs waited 8, 3 and 11 s
+for the host in 85 s of 0.2.0, and 17, 4 and 6 s in 85 s of c457f80. This comparison found the loss on saturated mounts, which the request
+counts of `farm` do not show. The ranges of `move` do not overlap here, but do in the later comparison.
+
+| Figure | 0.2.0 | c457f80 | Ratio of medians |
+|---|---|---|---|
+| `hot-create`/s | 271,991; 320,413; 287,908 | 289,526; 307,211; 258,324 | 1.01 |
+| `hot-publish`/s | 69,631; 73,297; 70,873 | 67,817; 71,845; 71,117 | 1.00 |
+| `move`/s | 38,690; 38,237; 40,078 | 34,795; 37,265; 37,115 | 0.96 |
+| `peak`/s | 642,288; 567,430; 579,710 | 513,987; 567,824; 560,417 | 0.97 |
+| `create_shared`/s | 6,245; 6,557; 5,735 | 5,628; 5,630; 5,339 | **0.90** |
+| `rename_cross_directory`/s | 3,355; 3,904; 3,030 | 2,755; 3,495; 2,922 | 0.87 |
+| `publish_frame:4`/s | 3,116; 3,437; 2,554 | 1,547; 1,716; 1,580 | **0.51** |
+| `stat`/s | 99,588; 115,448; 103,579 | 67,640; 73,105; 70,392 | **0.68** |
+| `list_directory`/s | 100,487; 96,799; 98,857 | 46,653; 46,299; 44,863 | **0.47** |
+| `farm`, packets per call | 19.8; 19.8; 19.7 | 4.46; 4.38; 4.34 | 0.22 |
+| `farm`, requests per mount and second | 81.2; 81.3; 80.6 | 14.6; 14.3; 14.3 | 0.18 |
+| `farm`, mount CPU per call, us | 2,306; 2,315; 2,342 | 347; 310; 337 | 0.15 |
+
+The requests are the growth of the nodes' `reelfs_requests_total` after the warm-up.
+
+`scripts/benchmark commands` alternated only on a machine with a load average of 63 to 107, which hides all but large differences:
+
+| | 0.2.0 | 9b7cbf9 | Ratio of medians |
+|---|---|---|---|
+| `tar x` | 21,316; 19,986; 13,503 | 20,322; 20,667; 11,108 | 1.02 |
+| `cp -a` | 21,996; 22,986; 17,282 | 24,366; 22,252; 19,006 | 1.01 |
+| `ls -lR` | 981; 1,550; 855 | 1,113; 1,218; 847 | 1.13 |
+| Python import | 959; 735; 579 | 1,147; 918; 715 | 1.25 |
+| Python import again | 312; 248; 279 | 770; 391; 419 | **1.50** |
+
 ## bc226a8 against 54a4993
 
 The builds alternated, each with its own `make build` and load generator. The publishes of `peak` have 125 sessions in 54a4993 and 1,000 in
