@@ -364,3 +364,74 @@ The runs at 6f7f7a8 shared a loaded machine, on a tmpfs. All but `fill_disks` ha
 | 3 nodes under ThreadSanitizer, the default faults, seed 115 | 429,674 calls, no violation and no report |
 | `fill_disks` with `--rate 0`, seed 114 | 74,003 calls, no violation |
 | `fill_disks` with the default rate, seed 114 | 92,570 calls, no violation, but the script failed before `fsck`. `bench` counts ENOSPC as an error, and found extra names in 9 directories, as refused writes would leave. 54a4993 fails too. `docs/testing.md` now requires `--rate 0`. |
+
+## Sixth check: five voters, session leases and one node per directory
+
+A model that had written none of the system ran the check.
+
+### Method
+
+| Promise | Check | Control |
+|---|---|---|
+| P1 to P5 | The recorder, `bench verify` and `fsck` | `restore_every_disk`: 25 violations |
+| Two failures cost a failover; service within 60 s after a power cut with one node absent; one old or empty disk stays safe | Five new faults, which require service while a node is still dead | Release 0.2.0 has leaderless shards in the three that were tried |
+| One full disk gives no `ENOSPC` | `fill_one_disk` | 0.2.0 returns it |
+| A rolling upgrade, and growth to five voters | Faults on mixed releases, then `interrupt_voter_growth` | None |
+| Cached reads by full path; attributes that the kernel keeps | A *path* program, not in the repository: 24 versioned files, links and listings that change every 0.3 to 8 s, and a `stat` through descriptors right after a remote change | `restore_every_disk` fails the first. The second has none. |
+| A descriptor follows a moved directory; `flock` excludes NFS locks | The same program, with its own NFSv4.1 client | 0.2.0 fails both |
+
+In upgrades the path program checks moves only on the new mount, and takes no NFS lock. No run had the kernel's NFS client or read errors.
+
+### Findings
+
+| Finding | Evidence | Result |
+|---|---|---|
+| `fstat` returned EACCES. A lookup that raced with a remote `chmod` confirmed its dentry, and the refusal hit the thread's next call. | 2 scopes in 807,617 calls | Fixed in 24ba6b8; not seen since |
+| A rename returned EACCES, because the kernel checked its source after another client had moved it and changed its mode. | 1 scope in those calls | The same |
+| Renames, and lookups of moved directories, stall on one mount while the cluster serves. | 42 s on separate machines, while library calls took at most 6.1 s. 72 s at a load average of 90. Pinned to 2 cores, the longest `stat` took 18 s in an unoptimized build, and 7 s in 0.2.0. | Not fixed. Logging showed lookups that wait the full 10 s for a relocation. By reading, it queues with local renames on the kernel's rename lock. |
+| After a `stat` of a moved directory's new path, a descriptor still showed the old path. | 1 of 283 moves on separate machines, on that mount during its stall of 42 s | Not fixed. The lookup succeeds after its wait has timed out; this cause is inferred. |
+
+The first `interrupt_voter_growth` also restarted upgraded nodes, so in one run the growth ended before any fault. It now fails in that case.
+
+### One machine
+
+The machine was overloaded, so stalls are omitted. Seven runs at 91f7616 and efbf294 had 2,312,733 recorded calls and no violation. One of them filled all disks,
+and the path program, which does not expect `ENOSPC`, failed there. Every run below passed, with a clean `fsck`.
+
+| Commit | Run | Seed | Calls |
+|---|---|---|---|
+| 9b7cbf9 | 5 nodes, 17 kinds of faults | 221 | 583,496 |
+| 9b7cbf9 | Upgrade from 0.2.0 under faults, without and with an interrupted growth | 222 | 334,431; 325,949 |
+| 9b7cbf9 | 6 nodes, 5 replicas, the default faults | 223 | 228,857 |
+| 9b7cbf9 | `fill_disks` | 224 | 97,877 |
+| 9b7cbf9 | Namespace and lease workloads with a burst period of 10 ms, kills and pauses | 225 | 287,272 |
+| c1c8196 | `fill_disks`; `fill_one_disk` and `kill_two_nodes` | 226; 227 | 75,396; 141,436 |
+| 1b39e01 | 5 nodes, 7 kinds of faults | 228 | 156,994 |
+| 1b39e01 | Upgrade from 0.2.0 with an interrupted growth | 229 | 182,950 |
+
+Service returned within 5 s of a double failure, and 33 to 37 s after a reboot with one node absent.
+
+### Separate machines, at 9b7cbf9
+
+5 servers and 1 client, of 8 cores each. Traffic is tunneled, with round trips of about 3 ms, and speeds vary between runs. For 310 s the client ran
+the recorder on three mounts, the library and NFS, the path program, `farm` on 24 mounts, `render`, `storm` and `hot-publish` (1 KiB, 1,200 KiB, and over NFS).
+
+| Fault | Longest publish of 1 KiB, from when it was due |
+|---|---|
+| Power loss of all nodes for 2 s, four times | 3.2 to 4.6 s; 6.8 s for two within 5 s |
+| Power loss of all nodes, of which one stays down | 34.7 s |
+| Power loss of two nodes; of one while another is dead | 1.1 s; 0.7 s |
+| Isolation of two nodes | 1.4 s |
+| Two pauses; three one-way or partial partitions | 1.0 s; 0.6 s |
+| A kill; one disk at 30 IOPS for 18 s | Below 0.5 s |
+
+The 934,499 recorded calls had no violation, `bench` had no error, all 88,939 frames were read back, and `fsck` was clean. Of 151 probes, 137 were refused, and
+none took over 3.02 s. The path program's only violation was the moved directory above. `farm` fell up to 3.3 s behind outside the power losses of all nodes.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `RsyncFindsEveryEditAfterOneServerWasAnHourAhead` | Slightly stricter for file times. The report of `status` gets 2 s more, and no document promises it sooner. |
+| `PollsOnlyForCloseEvents` | Looser, as the new policy intends. `ResumesAfterOneSlowEvent` keeps the old bound for an active thread. |
+| `PacketCountTest` with the absolute limits of 91f7616 | Weaker. Two of five cases pass without batches: 1.15 against 1.2, and 0.96 against 1.05. Three would fail the earlier assertion. |
