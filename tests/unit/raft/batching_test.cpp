@@ -51,7 +51,9 @@ double measure_packets_per_operation(size_t voter_count, bool uses_batches, cons
 
 using PacketCountTest = testing::TestWithParam<Load>;
 
-TEST_P(PacketCountTest, BatchesSaveMostOfTheAddedPacketsOfEntries) {
+// Each limit but the last is below the unbatched count. In the last load, the entries already share
+// the packets of ReadIndex rounds, and batches save nothing.
+TEST_P(PacketCountTest, FiveVotersStayBelowThePacketLimit) {
   const double three_voters = measure_packets_per_operation(3, /*uses_batches=*/true, GetParam());
   const double unbatched = measure_packets_per_operation(5, /*uses_batches=*/false, GetParam());
   const double batched = measure_packets_per_operation(5, /*uses_batches=*/true, GetParam());
@@ -63,7 +65,7 @@ TEST_P(PacketCountTest, BatchesSaveMostOfTheAddedPacketsOfEntries) {
 
 INSTANTIATE_TEST_SUITE_P(
     , PacketCountTest,
-    testing::Values(Load{.packet_limit = 4.2}, Load{.disk_latency = 8ms, .packet_limit = 1.2},
+    testing::Values(Load{.packet_limit = 4.2}, Load{.disk_latency = 8ms, .packet_limit = 1.1},
                     Load{.group_count = 4, .entry_interval = 100us, .packet_limit = 2},
                     Load{.group_count = 4, .reads_per_entry = 5, .packet_limit = 3.4},
                     Load{.group_count = 4,
