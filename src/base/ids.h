@@ -33,6 +33,8 @@ using NodeId = StrongId<struct NodeIdTag, uint32_t>;
 using LaneIndex = StrongId<struct LaneIndexTag, uint16_t>;
 // Random identity of a data directory. An emptied directory gets a new one.
 using DiskId = StrongId<struct DiskIdTag, uint64_t>;
+// Index of a disk within a node. It is never reused, so a replacement has a new one.
+using DiskIndex = StrongId<struct DiskIndexTag, uint16_t>;
 using ShardId = StrongId<struct ShardIdTag, uint32_t>;
 using Term = StrongId<struct TermTag, uint64_t>;
 using LogIndex = StrongId<struct LogIndexTag, uint64_t>;
@@ -46,6 +48,8 @@ inline constexpr int kIdCounterBits = 44;
 inline constexpr ShardId kRootShard{0};
 inline constexpr ShardId kControllerShard{(1U << (64 - kIdCounterBits)) - 1};
 inline constexpr InodeId kRootInode{1};
+// The node's data directory, which has the log and the metadata. The others are its data disks.
+inline constexpr DiskIndex kMetadataDisk{0};
 
 template <typename Id>
 constexpr Id make_shard_scoped_id(ShardId shard, uint64_t counter) {

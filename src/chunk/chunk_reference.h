@@ -20,7 +20,8 @@ struct ChunkId {
   friend auto operator<=>(const ChunkId&, const ChunkId&) = default;
 };
 
-enum class ChunkEncoding : uint8_t { kReplicated };
+// The values are stored. A kReedSolomon chunk is a stripe, of which each member has one fragment.
+enum class ChunkEncoding : uint8_t { kReplicated, kReedSolomon };
 
 // What an extent stores to find its data.
 struct ChunkReference {

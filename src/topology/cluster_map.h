@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/ids.h"
 #include "runtime/disk_condition.h"
+#include "topology/chunk_group.h"
 #include "topology/export.h"
 #include "topology/feature_version.h"
 #include "topology/revocation.h"
@@ -32,6 +33,14 @@ enum class NodeState : uint8_t {
   kRemoved,
 };
 
+// A data disk of a node. kDead means that its chunks are rebuilt elsewhere.
+struct DataDiskInfo {
+  DiskId id;
+  NodeState state = NodeState::kActive;
+
+  friend bool operator==(const DataDiskInfo&, const DataDiskInfo&) = default;
+};
+
 struct NodeInfo {
   static constexpr size_t kMinimumEncodedFieldCount = 4;
 
@@ -39,6 +48,8 @@ struct NodeInfo {
   std::string address;
   std::string failure_domain;
   NodeState state = NodeState::kActive;
+  // Element i has DiskIndex i + 1. From feature version 2.
+  std::vector<DataDiskInfo> data_disks;
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
@@ -58,17 +69,6 @@ struct ShardInfo {
   bool is_abandoned = false;
 
   friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
-};
-
-struct ChunkGroupInfo {
-  static constexpr size_t kMinimumEncodedFieldCount = 3;
-
-  ChunkGroupId id;
-  std::vector<NodeId> members;
-  // The former members, until the last of `members` has received the chunks.
-  std::vector<NodeId> leaving_members;
-
-  friend bool operator==(const ChunkGroupInfo&, const ChunkGroupInfo&) = default;
 };
 
 struct ClusterMap {
