@@ -31,7 +31,7 @@ struct ChunkGroupInfo {
   ChunkGroupId id;
   // In an encoded group, member i stores fragment i, and a node can occur with several disks.
   std::vector<NodeId> members;
-  // The former members, until the last of `members` has received the chunks.
+  // The former members, until their successors have received the chunks.
   std::vector<NodeId> leaving_members;
   // The following fields are from feature version 2.
   // The disks of `members` and `leaving_members`. Empty if all of them are kMetadataDisk.
@@ -41,7 +41,28 @@ struct ChunkGroupInfo {
   StorageClass storage_class = StorageClass::kFlashReplicated;
   // Zero unless the group is encoded. The other members store parity.
   uint8_t data_fragment_count = 0;
+  // For each leaving member, the index of its successor in `members`, which in an encoded group is
+  // the fragment that both store. Empty if every successor is the last of `members`.
+  std::vector<uint8_t> successor_indexes;
+  // True for an encoded group that must not get new stripes: the cluster has another code by now,
+  // or the members are in too few failure domains.
+  bool is_closed = false;
 
+  [[nodiscard]] bool is_encoded() const { return storage_class == StorageClass::kBulkEncoded; }
+  // The number of members that a read needs.
+  [[nodiscard]] size_t get_required_member_count() const {
+    return is_encoded() ? data_fragment_count : 1;
+  }
+  [[nodiscard]] size_t get_successor_index(size_t leaving_index) const {
+    return successor_indexes.empty() ? members.size() - 1 : successor_indexes[leaving_index];
+  }
+  // True while member `index` may lack chunks that were written before it joined.
+  [[nodiscard]] bool is_member_receiving(size_t index) const {
+    for (size_t leaving_index = 0; leaving_index < leaving_members.size(); ++leaving_index) {
+      if (get_successor_index(leaving_index) == index) return true;
+    }
+    return false;
+  }
   [[nodiscard]] StorageTarget get_member_target(size_t index) const {
     return {members[index], member_disks.empty() ? kMetadataDisk : member_disks[index]};
   }
