@@ -12,25 +12,25 @@ constexpr size_t kMinimumSharedSize = size_t{256} << 10;
 
 }  // namespace
 
-ChunkCache::Entry* ChunkCache::LruList::find_entry(const ChunkId& id) {
-  const auto position = positions_.find(id);
+ChunkCache::Entry* ChunkCache::LruList::find_entry(const ChunkReference& chunk) {
+  const auto position = positions_.find(chunk);
   if (position == positions_.end()) return nullptr;
   entries_.splice(entries_.begin(), entries_, position->second);
   return &entries_.front();
 }
 
 void ChunkCache::LruList::insert_entry(Entry entry, size_t capacity_bytes) {
-  if (entry.charge > capacity_bytes || positions_.contains(entry.id)) return;
+  if (entry.charge > capacity_bytes || positions_.contains(entry.chunk)) return;
   byte_count_ += entry.charge;
   entries_.push_front(std::move(entry));
-  positions_.emplace(entries_.front().id, entries_.begin());
+  positions_.emplace(entries_.front().chunk, entries_.begin());
   evict_entries(capacity_bytes);
 }
 
 void ChunkCache::LruList::evict_entries(size_t capacity_bytes) {
   while (byte_count_ > capacity_bytes) {
     byte_count_ -= entries_.back().charge;
-    positions_.erase(entries_.back().id);
+    positions_.erase(entries_.back().chunk);
     entries_.pop_back();
   }
 }
@@ -38,12 +38,12 @@ void ChunkCache::LruList::evict_entries(size_t capacity_bytes) {
 ChunkCache::Lookup ChunkCache::look_up_chunk(const ChunkReference& chunk, uint32_t offset,
                                              uint32_t length) {
   const std::lock_guard lock(mutex_);
-  if (const Entry* entry = cached_.find_entry(chunk.id)) return {.content = entry->content};
+  if (const Entry* entry = cached_.find_entry(chunk)) return {.content = entry->content};
 
   const uint32_t end = offset + length;
-  Entry* entry = history_.find_entry(chunk.id);
+  Entry* entry = history_.find_entry(chunk);
   if (entry == nullptr) {
-    history_.insert_entry({.id = chunk.id,
+    history_.insert_entry({.chunk = chunk,
                            .charge = std::max<size_t>(chunk.size, kMinimumHistoryCharge),
                            .last_read_begin = offset,
                            .last_read_end = end,
@@ -58,8 +58,8 @@ ChunkCache::Lookup ChunkCache::look_up_chunk(const ChunkReference& chunk, uint32
   return {.should_insert = overlaps_last_read || entry->read_byte_count > chunk.size};
 }
 
-void ChunkCache::insert_chunk(const ChunkId& id, const Bytes& content) {
-  Entry entry{.id = id,
+void ChunkCache::insert_chunk(const ChunkReference& chunk, const Bytes& content) {
+  Entry entry{.chunk = chunk,
               .charge = content.size() + kCacheEntryOverhead,
               .content = content.size() >= kMinimumSharedSize
                              ? content

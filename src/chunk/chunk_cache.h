@@ -29,13 +29,13 @@ class ChunkCache final : public ResizableCache {
 
   // Records a read of `length` bytes at `offset`.
   Lookup look_up_chunk(const ChunkReference& chunk, uint32_t offset, uint32_t length);
-  void insert_chunk(const ChunkId& id, const Bytes& content);
+  void insert_chunk(const ChunkReference& chunk, const Bytes& content);
   [[nodiscard]] size_t get_byte_count() override;
   void set_capacity(size_t capacity_bytes) override;
 
  private:
   struct Entry {
-    ChunkId id;
+    ChunkReference chunk;
     size_t charge = 0;
     // Set in the cache.
     Bytes content;
@@ -48,14 +48,14 @@ class ChunkCache final : public ResizableCache {
   class LruList {
    public:
     // Returns nullptr, or the entry after making it the most recent.
-    Entry* find_entry(const ChunkId& id);
+    Entry* find_entry(const ChunkReference& chunk);
     void insert_entry(Entry entry, size_t capacity_bytes);
     void evict_entries(size_t capacity_bytes);
     [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
    private:
     std::list<Entry> entries_;
-    std::map<ChunkId, std::list<Entry>::iterator> positions_;
+    std::map<ChunkReference, std::list<Entry>::iterator> positions_;
     size_t byte_count_ = 0;
   };
 

@@ -8,6 +8,7 @@
 #include "chunk/validation.h"
 #include "runtime/future.h"
 #include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::chunk {
 
@@ -32,7 +33,7 @@ struct ChunkClient::Components {
 
   Task<> complete_load(ChunkReference chunk, Future<Result<Bytes>> future) {
     Result<Bytes> content = co_await reader.read_range(chunk, 0, chunk.size);
-    if (content) cache.insert_chunk(chunk.id, *content);
+    if (content) cache.insert_chunk(chunk, *content);
     pending_loads.erase(chunk.id);
     future.set_value(std::move(content));
   }
@@ -55,6 +56,22 @@ ChunkClient::~ChunkClient() = default;
 
 Task<Result<ChunkReference>> ChunkClient::write_chunk(InodeId inode, WriteEpoch epoch, Bytes data) {
   return components_->writer.write_chunk(inode, epoch, std::move(data));
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkClient::write_data(
+    InodeId inode, WriteEpoch epoch, std::optional<uint64_t> /*file_offset*/, Bytes data) {
+  CO_RETURN_IF_ERROR(check_chunk_size(data.size(), kMaximumStripeSize));
+  std::vector<Task<Result<ChunkReference>>> writes;
+  for (size_t offset = 0; offset < data.size(); offset += kMaximumChunkSize) {
+    writes.push_back(write_chunk(inode, epoch, data.get_slice(offset, kMaximumChunkSize)));
+  }
+  const auto results = co_await wait_for_all(std::move(writes));
+  std::vector<ChunkReference> chunks;
+  for (const Result<ChunkReference>& chunk : results) {
+    if (!chunk) co_return make_error(chunk.error());
+    chunks.push_back(*chunk);
+  }
+  co_return chunks;
 }
 
 Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offset,

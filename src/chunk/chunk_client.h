@@ -26,6 +26,11 @@ class ChunkClient {
   // majority if no group is complete. Fails with kNoSpace if every group has a full member, and
   // otherwise with kUnavailable. A failed or cancelled write leaves only garbage.
   Task<Result<ChunkReference>> write_chunk(InodeId inode, WriteEpoch epoch, Bytes data);
+  // Stores 1 to kMaximumStripeSize bytes as stripes or replicated chunks, and returns them in
+  // order. `file_offset` is absent if it is not known yet. The errors are those of write_chunk.
+  Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, WriteEpoch epoch,
+                                                       std::optional<uint64_t> file_offset,
+                                                       Bytes data);
 
   // Returns exactly `length` bytes. Requires offset + length <= chunk.size. Fails with kNotFound
   // if no member has the chunk, so that the caller refetches the extents; with kCorruptData if

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "chunk/erasure/fragment_format.h"
 #include "chunk/store/batch_writer.h"
 #include "chunk/store/recovery.h"
 #include "chunk/store/segment_reclaimer.h"
@@ -127,7 +128,10 @@ ChunkStore::~ChunkStore() = default;
 
 Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
   ++components_->write_count;
-  CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
+  CO_RETURN_IF_ERROR(check_chunk_size(data.size(), get_stored_size_limit(chunk)));
+  if (const std::optional<FragmentIndex> index = get_fragment_index(chunk.group)) {
+    CO_RETURN_IF_ERROR(verify_fragment(data.get_view(), *index));
+  }
   if (data.size() != chunk.size) {
     co_return make_error(ErrorCode::kInvalidArgument, "chunk.size={} differs from data size {}",
                          chunk.size, data.size());

@@ -6,14 +6,17 @@
 
 namespace reelfs::chunk {
 
-inline Status check_chunk_size(size_t size) {
-  if (size > 0 && size <= kMaximumChunkSize) return {};
+inline Status check_chunk_size(size_t size, size_t limit = kMaximumChunkSize) {
+  if (size > 0 && size <= limit) return {};
   return make_error(ErrorCode::kInvalidArgument, "chunk size {} is not between 1 and {}", size,
-                    kMaximumChunkSize);
+                    limit);
 }
 
 inline Status check_chunk_range(const ChunkReference& chunk, uint32_t offset, uint32_t length) {
-  if (uint64_t{offset} + length <= chunk.size) return check_chunk_size(chunk.size);
+  const size_t limit = chunk.encoding == ChunkEncoding::kReedSolomon
+                           ? size_t{chunk.data_fragment_count} * kMaximumChunkSize
+                           : get_stored_size_limit(chunk);
+  if (uint64_t{offset} + length <= chunk.size) return check_chunk_size(chunk.size, limit);
   return make_error(ErrorCode::kInvalidArgument, "offset={} and length={} exceed chunk.size={}",
                     offset, length, chunk.size);
 }

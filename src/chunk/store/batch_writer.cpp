@@ -63,11 +63,16 @@ std::vector<BatchWriter::Request> BatchWriter::take_batch() {
   const std::lock_guard lock(mutex_);
   std::vector<Request> batch;
   size_t byte_count = 0;
-  while (!queue_.empty() && byte_count < options_.batch_bytes &&
+  auto request = queue_.begin();
+  while (request != queue_.end() && byte_count < options_.batch_bytes &&
          batch.size() < kMaximumBatchChunkCount) {
-    byte_count += queue_.front().data.size();
-    batch.push_back(std::move(queue_.front()));
-    queue_.pop_front();
+    if (!batch.empty() && is_fragment(request->chunk) != is_fragment(batch.front().chunk)) {
+      ++request;
+      continue;
+    }
+    byte_count += request->data.size();
+    batch.push_back(std::move(*request));
+    request = queue_.erase(request);
   }
   queued_bytes_ -= byte_count + batch.size() * sizeof(Request);
   if (batch.empty() && --active_writer_count_ == 0) limiter_.record_empty_backlog();
@@ -103,7 +108,7 @@ std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Reques
 
 Status BatchWriter::write_batch(const std::vector<Request>& requests) {
   if (has_failed_) return make_error(ErrorCode::kIoError, "an earlier fdatasync failed");
-  ASSIGN_OR_RETURN(OpenSegment segment, acquire_segment());
+  ASSIGN_OR_RETURN(OpenSegment segment, acquire_segment(is_fragment(requests.front().chunk)));
   Status status = append_to_segment(segment, requests);
   // Recovery cannot read past a partial batch, so nothing is appended behind one.
   if (!status || segment.size >= options_.segment_bytes ||
@@ -156,13 +161,15 @@ ChunksBySegment BatchWriter::take_new_chunks() {
   return std::exchange(new_chunks_, {});
 }
 
-Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment() {
+Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment(bool holds_fragments) {
   SegmentId id;
   {
     const std::lock_guard lock(mutex_);
-    if (!idle_segments_.empty()) {
-      OpenSegment segment = std::move(idle_segments_.back());
-      idle_segments_.pop_back();
+    const auto position = std::ranges::find(idle_segments_.rbegin(), idle_segments_.rend(),
+                                            holds_fragments, &OpenSegment::holds_fragments);
+    if (position != idle_segments_.rend()) {
+      OpenSegment segment = std::move(*position);
+      idle_segments_.erase(std::next(position).base());
       return segment;
     }
     id = std::exchange(next_segment_, next_segment_.get_next());
@@ -173,7 +180,7 @@ Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment() {
     seal_segment(id);
     return make_error(std::move(file.error()));
   }
-  return OpenSegment{id, std::move(*file)};
+  return OpenSegment{id, std::move(*file), 0, holds_fragments};
 }
 
 void BatchWriter::seal_segment(SegmentId segment) {

@@ -51,19 +51,22 @@ class BatchWriter {
     SegmentId id;
     std::shared_ptr<File> file;
     uint64_t size = 0;
+    // Fragments outlive the copies that they replace, so the two never share a segment.
+    bool holds_fragments = false;
   };
 
   Status enqueue_request(Request request);
   static void complete_request(Request request, Status status);
 
   void drain_queue();
-  // Returns no requests, and retires the calling writer, if the queue is empty.
+  // Returns either copies or fragments. Returns no requests, and retires the calling writer, if the
+  // queue is empty.
   std::vector<Request> take_batch();
   // Completes the requests that do not fit on the disk, and returns the others.
   std::vector<Request> admit_requests(std::vector<Request> requests);
   Status write_batch(const std::vector<Request>& requests);
   Status append_to_segment(OpenSegment& segment, const std::vector<Request>& requests);
-  Result<OpenSegment> acquire_segment();
+  Result<OpenSegment> acquire_segment(bool holds_fragments);
   void seal_segment(SegmentId segment);
 
   Process& process_;

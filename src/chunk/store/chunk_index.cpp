@@ -81,7 +81,9 @@ class ChunkIndex::Update {
       ++segment.chunk_count;
     }
     if (previous.has_value() != (location != nullptr)) {
-      bucket.digest ^= compute_keyed_hash(kDigestHashKey, key);
+      // All fragments of a stripe have one hash, so that their holders can compare digests.
+      bucket.digest ^=
+          compute_keyed_hash(kDigestHashKey, make_chunk_key(get_map_group(chunk.group), chunk.id));
     }
     locations_.insert_or_assign(std::move(key), location);
     return previous.has_value();

@@ -29,7 +29,7 @@ void store_prefix_field(std::string& header, size_t position, uint32_t value) {
 constexpr uint32_t count_blocks(uint32_t size) { return (size + kBlockSize - 1) / kBlockSize; }
 
 bool is_entry_valid(const BatchEntry& entry) {
-  return entry.chunk.size <= kMaximumChunkSize &&
+  return entry.chunk.size <= get_stored_size_limit(entry.chunk) &&
          entry.checksums.size() == count_blocks(entry.chunk.size);
 }
 

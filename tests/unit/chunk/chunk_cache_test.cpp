@@ -13,7 +13,7 @@ bool read_through_cache(ChunkCache& cache, uint64_t nonce, uint32_t offset = 0,
                         uint32_t length = kCachedChunkSize) {
   const ChunkReference chunk{.id = {.nonce = nonce}, .size = kCachedChunkSize};
   const ChunkCache::Lookup lookup = cache.look_up_chunk(chunk, offset, length);
-  if (lookup.should_insert) cache.insert_chunk(chunk.id, Bytes(std::string(chunk.size, 'x')));
+  if (lookup.should_insert) cache.insert_chunk(chunk, Bytes(std::string(chunk.size, 'x')));
   return lookup.content.has_value();
 }
 
