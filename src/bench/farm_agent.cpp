@@ -31,6 +31,7 @@ class FarmAgent final : public Agent {
         generate_fraction(context_.random) * (kFarmStatRate + kFarmCreateRate + kFarmPublishRate);
     Metric metric = Metric::kPublish;
     bool has_succeeded = false;
+    const TimePoint start_time = get_loop().get_time();
     if (choice < kFarmStatRate) {
       const bool is_new = context_.random() % kStatsPerNewDirectory == 0;
       metric = is_new ? Metric::kColdStat : Metric::kWarmStat;
@@ -44,6 +45,8 @@ class FarmAgent final : public Agent {
       has_succeeded =
           co_await walk_to_directory(*shot_.parent) && co_await publisher_->run_operation(due_time);
     }
+    // On a mount, the walk is part of the system call.
+    if (metric != Metric::kPublish) context_.session.get_recorder().record_call(start_time);
     if (has_succeeded) context_.session.get_recorder().record_latency(metric, due_time);
     co_return has_succeeded;
   }

@@ -124,8 +124,16 @@ Task<bool> LoopRunner::create_agents() {
 }
 
 TimePoint LoopRunner::take_due_time(Schedule& schedule) {
-  const std::chrono::duration<double> interval(-std::log1p(-generate_fraction(random_)) /
-                                               schedule.rate);
+  double rate = schedule.rate;
+  if (schedule.next_due_time >= schedule.surge_start &&
+      schedule.next_due_time < schedule.surge_end) {
+    if (get_loop().get_time() < schedule.surge_end) {
+      rate *= context_.options.surge_factor;
+    } else {
+      schedule.next_due_time = schedule.surge_end;
+    }
+  }
+  const std::chrono::duration<double> interval(-std::log1p(-generate_fraction(random_)) / rate);
   return std::exchange(schedule.next_due_time,
                        schedule.next_due_time + std::chrono::round<Duration>(interval));
 }
@@ -155,6 +163,11 @@ Task<bool> LoopRunner::run_loads(TimePoint start, TimePoint end) {
   for (Schedule& schedule : schedules_) {
     schedule.next_due_time = load_start;
     if (schedule.rate > 0) take_due_time(schedule);
+  }
+  for (const Assignment& assignment : assignments_) {
+    if (context_.workload.loads[assignment.load_index].metric != Metric::kOperation) continue;
+    schedules_[assignment.schedule_index].surge_start = start;
+    schedules_[assignment.schedule_index].surge_end = start + context_.options.surge_duration;
   }
   recorder_.start_run(start, end);
   std::vector<Task<>> tasks;

@@ -48,6 +48,9 @@ class LoopRunner {
   struct Schedule {
     double rate = 0;
     TimePoint next_due_time;
+    // See Options::surge_duration. The interval is empty without a surge.
+    TimePoint surge_start;
+    TimePoint surge_end;
   };
   struct Assignment {
     size_t load_index = 0;

@@ -17,6 +17,10 @@ struct Options {
   Duration warm_up{};
   // Operations per second of the main load, or 0 for a closed loop.
   double rate = 0;
+  // An open main load has this multiple of its rate for the first surge_duration of the
+  // measurement. Operations that have not started by the end of the surge are dropped.
+  double surge_factor = 2;
+  Duration surge_duration{};
   uint64_t seed = 1;
   // Default: the workload's own frame size.
   std::optional<uint64_t> frame_size;

@@ -30,6 +30,8 @@ void Measurements::merge_from(const Measurements& other) {
   for (size_t index = 0; index < other.timeline.size(); ++index) {
     timeline[index].operations.merge_from(other.timeline[index].operations);
     timeline[index].publishes.merge_from(other.timeline[index].publishes);
+    timeline[index].longest_stall =
+        std::max(timeline[index].longest_stall, other.timeline[index].longest_stall);
   }
   publish_trace.insert(publish_trace.end(), other.publish_trace.begin(), other.publish_trace.end());
   longest_stall = std::max(longest_stall, other.longest_stall);
@@ -46,6 +48,12 @@ void Recorder::start_run(TimePoint start, TimePoint end) {
   is_running_ = true;
 }
 
+TimelineSecond& Recorder::get_timeline_second(TimePoint time) {
+  const auto index = static_cast<size_t>((time - start_) / 1s);
+  if (index >= measurements_.timeline.size()) measurements_.timeline.resize(index + 1);
+  return measurements_.timeline[index];
+}
+
 void Recorder::record_latency(Metric metric, TimePoint due_time) {
   const TimePoint now = get_loop().get_time();
   if (!is_running_ || now < start_) return;
@@ -54,9 +62,7 @@ void Recorder::record_latency(Metric metric, TimePoint due_time) {
   if (now < end_) ++samples.count_within_run;
   if (metric != Metric::kOperation && metric != Metric::kPublish) return;
 
-  const auto index = static_cast<size_t>((now - start_) / 1s);
-  if (index >= measurements_.timeline.size()) measurements_.timeline.resize(index + 1);
-  TimelineSecond& second = measurements_.timeline[index];
+  TimelineSecond& second = get_timeline_second(now);
   (metric == Metric::kOperation ? second.operations : second.publishes).add_sample(now - due_time);
 }
 
@@ -82,6 +88,8 @@ void Recorder::record_call(TimePoint start_time, uint64_t read_bytes, uint64_t w
   const TimePoint now = get_loop().get_time();
   if (!is_running_ || now < start_) return;
   measurements_.longest_stall = std::max(measurements_.longest_stall, now - start_time);
+  Duration& longest_stall = get_timeline_second(now).longest_stall;
+  longest_stall = std::max(longest_stall, now - start_time);
   if (now >= end_) return;
   measurements_.read_bytes += read_bytes;
   measurements_.written_bytes += written_bytes;

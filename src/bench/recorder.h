@@ -68,6 +68,8 @@ struct MetricSamples {
 struct TimelineSecond {
   Histogram operations;
   Histogram publishes;
+  // Of the calls that finished in this second.
+  Duration longest_stall{};
 };
 
 // One publish, with the durations of its steps.
@@ -136,6 +138,8 @@ class Recorder {
   Measurements& get_measurements() { return measurements_; }
 
  private:
+  TimelineSecond& get_timeline_second(TimePoint time);
+
   const Options& options_;
   Measurements measurements_;
   TimePoint start_;

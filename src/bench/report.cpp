@@ -52,7 +52,7 @@ Json describe_metric(const MetricSamples& samples, const Options& options) {
 
 Json describe_timeline(const std::vector<TimelineSecond>& timeline) {
   Json seconds = Json::array();
-  for (const auto& [operations, publishes] : timeline) {
+  for (const auto& [operations, publishes, longest_stall] : timeline) {
     const auto describe_window = [&, index = seconds.size()](Histogram TimelineSecond::* series) {
       return convert_to_milliseconds(compute_window_p999(timeline, series, index));
     };
@@ -60,6 +60,7 @@ Json describe_timeline(const std::vector<TimelineSecond>& timeline) {
         Json{{"operation_count", operations.get_count()},
              {"p99_ms", convert_to_milliseconds(operations.get_quantile(0.99))},
              {"max_ms", convert_to_milliseconds(operations.get_maximum())},
+             {"longest_stall_ms", convert_to_milliseconds(longest_stall)},
              {"next_10s_p999_ms", describe_window(&TimelineSecond::operations)}});
     if (publishes.get_count() == 0) continue;
     second["publish_p99_ms"] = convert_to_milliseconds(publishes.get_quantile(0.99));

@@ -33,6 +33,7 @@ struct BenchArguments {
   std::vector<std::string> nfs_addresses;
   double duration_seconds = 10;
   double warm_up_seconds = 0;
+  double surge_seconds = 0;
   // 0 selects the default.
   size_t loop_count = 0;
   size_t sessions_per_connection = 0;
@@ -142,6 +143,8 @@ Status run_bench(BenchArguments arguments) {
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
   arguments.options.warm_up =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.warm_up_seconds));
+  arguments.options.surge_duration =
+      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.surge_seconds));
   const size_t own_loop_count = choose_loop_count(arguments);
   ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, own_loop_count));
   const size_t loop_count = own_loop_count * arguments.options.process_count;
@@ -223,6 +226,14 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--warm-up", arguments->warm_up_seconds, "Seconds of load before that")
       ->check(CLI::Range(0.0, 1e6));
   add_load_options(command, arguments->options);
+  command
+      .add_option("--surge-duration", arguments->surge_seconds,
+                  "Seconds at the start of the measurement with a multiple of --rate")
+      ->check(CLI::Range(0.0, 1e6))
+      ->needs("--rate");
+  command.add_option("--surge-factor", arguments->options.surge_factor, "That multiple")
+      ->check(CLI::Range(1.0, 1e3))
+      ->needs("--surge-duration");
   command
       .add_option("--protocol", arguments->protocol,
                   "mount and nfs give each session its own mount or NFSv4.1 client; by default "

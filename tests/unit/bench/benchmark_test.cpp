@@ -154,7 +154,22 @@ CO_TEST_F(BenchmarkTest, OpenLoopMeasuresLatencyFromDueTime) {
   // Only 9 calls were in the outage, but a quarter of the operations were due in it.
   EXPECT_GT(latency.get_quantile(0.9), 500ms);
   EXPECT_GT(result.measurements.longest_stall, 900ms);
+  const std::vector<TimelineSecond>& timeline = result.measurements.timeline;
+  EXPECT_EQ(timeline.at(1).longest_stall, result.measurements.longest_stall);
+  EXPECT_LT(timeline.at(3).longest_stall, 100ms);
   EXPECT_EQ(result.measurements.unissued_count, 0);
+}
+
+CO_TEST_F(BenchmarkTest, SurgeLeavesNoBacklog) {
+  options_.rate = 1000;
+  options_.duration = 2s;
+  options_.surge_factor = 200;
+  options_.surge_duration = 1s;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-create"));
+  const std::vector<TimelineSecond>& timeline = result.measurements.timeline;
+  EXPECT_GT(timeline.at(0).operations.get_count(), 5000);
+  EXPECT_LT(timeline.at(0).operations.get_count(), 150'000);
+  EXPECT_NEAR(timeline.at(1).operations.get_count(), 1000, 150);
 }
 
 CO_TEST_F(BenchmarkTest, OverloadIsReportedAsUnissuedOperations) {
