@@ -1,6 +1,7 @@
 #include "metadata/inode_allocator.h"
 
-#include "metadata/service.h"
+#include "metadata/leader_context.h"
+#include "metadata/messages.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -13,7 +14,7 @@ constexpr uint64_t kFirstInodeCounter = 2;
 Task<Result<InodeId>> InodeAllocator::allocate_inode(ShardId shard) {
   const bool is_local = shard == leader_.get_shard_id();
   const auto get_range = [&]() -> InodeRange& {
-    return is_local ? local_range_ : leader_.get_service().get_remote_inode_ranges()[shard];
+    return is_local ? local_range_ : remote_ranges_[shard];
   };
   if (get_range().next == get_range().end) {
     Task<Result<InodeId>> reservation =

@@ -8,7 +8,7 @@
 
 namespace reelfs::metadata {
 
-class ShardLeader;
+class LeaderContext;
 
 // Reserved inode numbers that are not used yet.
 struct InodeRange {
@@ -21,7 +21,8 @@ using InodeRanges = absl::flat_hash_map<ShardId, InodeRange>;
 // Issues inode numbers from ranges that their shards have logged, so that none is issued twice.
 class InodeAllocator {
  public:
-  explicit InodeAllocator(ShardLeader& leader) : leader_(leader) {}
+  InodeAllocator(LeaderContext& leader, InodeRanges& remote_ranges)
+      : leader_(leader), remote_ranges_(remote_ranges) {}
 
   // Returns an unused number whose home is `shard`, for a transaction that this leader coordinates.
   // Fails with kConflict if another shard does not answer.
@@ -32,7 +33,8 @@ class InodeAllocator {
  private:
   Result<InodeId> advance_counter(storage::View& view) const;
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  InodeRanges& remote_ranges_;
   // Its reservation precedes every use in this term's log, and so needs no confirmation.
   InodeRange local_range_;
 };

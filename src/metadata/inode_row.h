@@ -64,4 +64,8 @@ void advance_modification_time(InodeRow& row, const ChangeContext& context);
 // Returns the attributes as stored in `row`, which are complete for all types but directories.
 [[nodiscard]] Attributes make_attributes(InodeId inode, const InodeRow& row);
 
+inline Key make_extended_attributes_key(InodeId inode) {
+  return {Table::kExtendedAttributes, inode.value};
+}
+
 }  // namespace reelfs::metadata

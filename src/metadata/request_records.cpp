@@ -1,14 +1,14 @@
 #include "metadata/request_records.h"
 
-#include "metadata/session/leader_state.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "protocol/sequence_generation.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
 
-RequestHistory load_request_history(ShardLeader& leader, storage::View& view, const RequestId& id) {
-  if (leader.get_sessions().is_session_expired(view, id.session)) {
+RequestHistory load_request_history(LeaderContext& leader, storage::View& view,
+                                    const RequestId& id) {
+  if (leader.get_expired_sessions().contains_session(view, id.session)) {
     return {EncodedReply(make_error(ErrorCode::kSessionExpired))};
   }
   std::optional<RequestRecord> record = view.get_row<RequestRecord>(make_record_key(id));

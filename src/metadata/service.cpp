@@ -1,95 +1,11 @@
 #include "metadata/service.h"
 
-#include "metadata/directory/directory_reader.h"
-#include "metadata/directory/entry_reads.h"
-#include "metadata/file/handlers.h"
-#include "metadata/nfs/leader_state.h"
-#include "metadata/operations/operations.h"
-#include "metadata/operations/peek_handlers.h"
-#include "metadata/operations/rename_source.h"
-#include "metadata/repair/handlers.h"
-#include "metadata/session/handlers.h"
-#include "metadata/transaction/coordinator.h"
-#include "metadata/transaction/participant.h"
-
 namespace reelfs::metadata {
-namespace {
-
-void register_transaction_handlers(MetadataService& service) {
-  service.register_handler<PrepareRequest>([](ShardLeader& leader, PrepareRequest request) {
-    return leader.get_participant().prepare_intent(std::move(request));
-  });
-  service.register_handler<ValidateRequest>([](ShardLeader& leader, ValidateRequest request) {
-    return leader.get_participant().validate_steps(std::move(request));
-  });
-  service.register_handler<ReserveLocksRequest>(
-      [](ShardLeader& leader, ReserveLocksRequest request) {
-        return leader.get_reservations().reserve_locks(std::move(request));
-      });
-  service.register_handler<ResolveRequest>([](ShardLeader& leader, ResolveRequest request) {
-    return leader.get_participant().resolve_intent(request);
-  });
-  service.register_handler<GetOutcomeRequest>([](ShardLeader& leader, GetOutcomeRequest request) {
-    return leader.get_coordinator().get_outcome(request);
-  });
-  service.register_handler<ReserveInodesRequest>([](ShardLeader& leader, ReserveInodesRequest) {
-    return leader.get_inode_allocator().reserve_range();
-  });
-  service.register_handler(prepare_rename_source);
-  service.register_handler(probe_shard);
-  service.register_handler(peek_entry);
-  service.register_handler(peek_inode);
-  service.register_handler(read_directory_layout);
-  service.register_handler(read_parent);
-  service.register_handler(find_reply);
-}
-
-void register_lease_handlers(MetadataService& service) {
-  service.register_handler<ConfirmBrokerRequest>(
-      [](ShardLeader& leader, ConfirmBrokerRequest request) {
-        return leader.get_brokers().confirm_broker(request.broker);
-      });
-  service.register_handler<FenceBrokerRequest>([](ShardLeader& leader, FenceBrokerRequest request) {
-    return leader.get_brokers().fence_broker(request);
-  });
-  service.register_handler(lease_inode);
-}
-
-void register_namespace_handlers(MetadataService& service) {
-  service.register_handler<GetAttributesRequest>(
-      [](ShardLeader& leader, GetAttributesRequest request) {
-        return leader.get_directory_reader().read_complete_attributes(request.inode);
-      });
-  service.register_handler(read_counters);
-  service.register_handler(read_entry);
-  service.register_handler(read_inodes);
-  service.register_handler(list_partition);
-  service.register_handler(create_entry);
-  service.register_handler(link_entry);
-  service.register_handler(remove_entry);
-  service.register_handler(rename_entry);
-  service.register_handler(remove_expected_directory);
-  service.register_handler(replace_expected_directory);
-  service.register_handler(set_attributes);
-}
-
-}  // namespace
 
 MetadataService::MetadataService(storage::ReplicaSet& replicas, ShardRouter& router,
                                  DirectoryRouter& directory_router,
                                  chunk::ChunkClient& chunk_client, Options options)
-    : replicas_(replicas),
-      router_(router),
-      directory_router_(directory_router),
-      chunk_client_(chunk_client),
-      options_(options) {
-  register_transaction_handlers(*this);
-  register_namespace_handlers(*this);
-  register_lease_handlers(*this);
-  file::register_handlers(*this);
-  session::register_handlers(*this);
-  nfs::register_handlers(*this);
-  repair::register_handlers(*this);
+    : replicas_(replicas), lane_{router, directory_router, chunk_client, options} {
   replicas_.add_observer(
       {.on_gained = [this](const auto& leadership) { start_leader(leadership); },
        .on_lost = [this](const auto& leadership) { stop_leader(leadership->get_shard_id()); }});
@@ -120,7 +36,7 @@ Task<Result<std::shared_ptr<ShardLeader>>> MetadataService::wait_for_leader(Shar
 
 void MetadataService::start_leader(const std::shared_ptr<storage::Leadership>& leadership) {
   if (leadership->get_shard_id() == kControllerShard) return;
-  const LedShard shard{std::make_shared<ShardLeader>(*this, leadership)};
+  const LedShard shard{std::make_shared<ShardLeader>(lane_, leadership)};
   led_shards_[leadership->get_shard_id()] = shard;
   recoveries_.spawn_task(recover_leader(shard));
 }

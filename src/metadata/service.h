@@ -1,16 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <memory>
 
-#include "chunk/chunk_client.h"
-#include "metadata/directory_router.h"
-#include "metadata/inode_allocator.h"
+#include "metadata/lane_resources.h"
 #include "metadata/shard_leader.h"
 #include "metadata/space_admission.h"
-#include "metadata/transaction/ancestor_validator.h"
 #include "storage/replica_set.h"
 
 namespace reelfs::metadata {
@@ -18,9 +13,6 @@ namespace reelfs::metadata {
 // Serves the metadata shards that one lane leads.
 class MetadataService {
  public:
-  // The last known parent of each directory. A hint, which transactions validate.
-  using ParentCache = absl::flat_hash_map<InodeId, ParentPointer>;
-
   MetadataService(storage::ReplicaSet& replicas, ShardRouter& router,
                   DirectoryRouter& directory_router, chunk::ChunkClient& chunk_client,
                   Options options);
@@ -29,7 +21,7 @@ class MetadataService {
   template <typename Request>
   void register_handler(Task<Result<typename Request::Response>> (*handler)(ShardLeader&, Request),
                         PeerRole minimum_role = PeerRole::kNode) {
-    router_.get_endpoint().register_handler<ShardRequest<Request>>(
+    lane_.router.get_endpoint().register_handler<ShardRequest<Request>>(
         minimum_role, [this, handler](ShardRequest<Request> request, rpc::CallContext) {
           return dispatch_request(handler, std::move(request));
         });
@@ -37,14 +29,6 @@ class MetadataService {
 
   // Returns the number of requests that each led shard has received since the last call.
   std::map<ShardId, uint64_t> take_request_counts();
-
-  [[nodiscard]] ShardRouter& get_router() const { return router_; }
-  [[nodiscard]] DirectoryRouter& get_directory_router() const { return directory_router_; }
-  [[nodiscard]] chunk::ChunkClient& get_chunk_client() const { return chunk_client_; }
-  [[nodiscard]] const Options& get_options() const { return options_; }
-  [[nodiscard]] ParentCache& get_parent_cache() { return parent_cache_; }
-  [[nodiscard]] AncestorValidator& get_ancestor_validator() { return ancestor_validator_; }
-  [[nodiscard]] InodeRanges& get_remote_inode_ranges() { return remote_inode_ranges_; }
 
  private:
   struct LedShard {
@@ -73,13 +57,7 @@ class MetadataService {
   static Task<> recover_leader(LedShard shard);
 
   storage::ReplicaSet& replicas_;
-  ShardRouter& router_;
-  DirectoryRouter& directory_router_;
-  chunk::ChunkClient& chunk_client_;
-  Options options_;
-  ParentCache parent_cache_;
-  AncestorValidator ancestor_validator_{router_};
-  InodeRanges remote_inode_ranges_;
+  LaneResources lane_;
   std::map<ShardId, LedShard> led_shards_;
   TaskScope recoveries_;
 };

@@ -3,8 +3,8 @@
 #include "metadata/directory/directory_reader.h"
 #include "metadata/directory/partition_manager.h"
 #include "metadata/file/leader_state.h"
+#include "metadata/lane_resources.h"
 #include "metadata/nfs/leader_state.h"
-#include "metadata/service.h"
 #include "metadata/session/leader_state.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
@@ -16,19 +16,17 @@ constexpr uint16_t kInitialRootMode = 0755;
 
 }  // namespace
 
-ShardLeader::ShardLeader(MetadataService& service, std::shared_ptr<storage::Leadership> leadership)
-    : service_(service),
-      router_(service.get_router()),
-      leadership_(std::move(leadership)),
-      shard_(leadership_->get_shard_id()),
-      coordinator_(std::make_unique<Coordinator>(*this)),
-      participant_(std::make_unique<Participant>(*this)),
-      inode_allocator_(std::make_unique<InodeAllocator>(*this)),
-      partitions_(std::make_unique<PartitionManager>(*this)),
+ShardLeader::ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadership> leadership)
+    : LeaderContext(lane.router, lane.options, std::move(leadership), tasks_),
+      lane_(lane),
+      coordinator_(std::make_unique<Coordinator>(*this, leases_, lane.ancestor_validator, *this)),
+      participant_(std::make_unique<Participant>(*this, leases_, *this)),
+      inode_allocator_(std::make_unique<InodeAllocator>(*this, lane.remote_inode_ranges)),
+      partitions_(std::make_unique<PartitionManager>(*this, *coordinator_)),
       directory_reader_(std::make_unique<DirectoryReader>(*this)),
-      files_(std::make_unique<file::LeaderState>(*this)),
-      sessions_(std::make_unique<session::LeaderState>(*this)),
-      nfs_(std::make_unique<nfs::LeaderState>(*this)) {}
+      files_(std::make_unique<file::LeaderState>(*this, lane.chunk_client)),
+      sessions_(std::make_unique<session::LeaderState>(*this, *files_)),
+      nfs_(std::make_unique<nfs::LeaderState>(*this, sessions_->get_registry())) {}
 
 ShardLeader::~ShardLeader() = default;
 
@@ -51,19 +49,16 @@ void ShardLeader::stop_tasks() {
   partitions_->wake_waiters();
 }
 
-const Options& ShardLeader::get_options() const { return service_.get_options(); }
-
-Task<Result<std::vector<storage::Row>>> ShardLeader::scan_table(Table table) {
-  return leadership_->evaluate_step(
-      [table](storage::View& view) -> Result<std::vector<storage::Row>> {
-        return view.scan_rows(Key(table), Key(table).get_prefix_end(), kNoRowLimit);
-      });
+void ShardLeader::record_entry_change(const HashedName& entry, uint64_t entry_count) {
+  partitions_->record_change(entry, entry_count);
 }
+
+void ShardLeader::record_orphan() { sessions_->get_reclaimer().notify_orphan_added(); }
 
 // The first leader of the root's shard creates the root directory.
 Task<Status> ShardLeader::initialize_shard() {
-  return leadership_->evaluate_step([this](storage::View& view) -> Status {
-    if (shard_ != kRootShard || load_inode(view, kRootInode).has_value()) return {};
+  return get_leadership().evaluate_step([this](storage::View& view) -> Status {
+    if (get_shard_id() != kRootShard || load_inode(view, kRootInode).has_value()) return {};
     const WallTime now = get_time();
     const InodeRow root{.type = FileType::kDirectory,
                         .permissions = {.mode = kInitialRootMode},
@@ -71,8 +66,8 @@ Task<Status> ShardLeader::initialize_shard() {
                         .modification_time = now,
                         .change_time = now,
                         .parent = kRootInode};
-    return apply_effects(*this, view, {.shard = shard_, .effects = {CreateInode{kRootInode, root}}},
-                         now);
+    return apply_effects(*this, *this, view,
+                         {.shard = kRootShard, .effects = {CreateInode{kRootInode, root}}}, now);
   });
 }
 

@@ -16,7 +16,7 @@ bool is_summary_overdue(const ShardRouter& router) {
 
 }  // namespace
 
-Status check_available_space(const ShardLeader& leader, uint64_t byte_count) {
+Status check_available_space(const LeaderContext& leader, uint64_t byte_count) {
   const ShardRouter& router = leader.get_router();
   if (const auto available_bytes = router.get_available_bytes();
       available_bytes && *available_bytes < byte_count) {
@@ -30,11 +30,11 @@ Status check_available_space(const ShardLeader& leader, uint64_t byte_count) {
                     "the disk of node {} is full", router.get_own_node());
 }
 
-bool has_space_shortage(const ShardLeader& leader) {
+bool has_space_shortage(const LeaderContext& leader) {
   return has_error(check_available_space(leader), ErrorCode::kNoSpace);
 }
 
-Task<> confirm_space_shortage(const ShardLeader& leader) {
+Task<> confirm_space_shortage(const LeaderContext& leader) {
   const ShardRouter& router = leader.get_router();
   const TimePoint confirmation_time = get_loop().get_time() + kMaximumMeasurementAge;
   while (has_space_shortage(leader)) {

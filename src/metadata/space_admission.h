@@ -4,7 +4,7 @@
 #include <type_traits>
 
 #include "metadata/file/messages.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
@@ -15,7 +15,7 @@ namespace reelfs::metadata {
 // `byte_count` bytes available. If only the leader's disk is full, the error is transient, because
 // the leadership or the replica is about to move. It is also transient while the controller's
 // summary of the available bytes is overdue.
-Status check_available_space(const ShardLeader& leader, uint64_t byte_count = 1);
+Status check_available_space(const LeaderContext& leader, uint64_t byte_count = 1);
 
 // The requests that check_available_space may refuse.
 template <typename Request>
@@ -25,8 +25,8 @@ inline constexpr bool kNeedsSpace =
     std::is_same_v<Request, SetExtendedAttributeRequest>;
 
 // True if the latest measurements show no space. Space may have returned since.
-[[nodiscard]] bool has_space_shortage(const ShardLeader& leader);
+[[nodiscard]] bool has_space_shortage(const LeaderContext& leader);
 // Waits until has_space_shortage is false, or is based on measurements from after this call.
-Task<> confirm_space_shortage(const ShardLeader& leader);
+Task<> confirm_space_shortage(const LeaderContext& leader);
 
 }  // namespace reelfs::metadata

@@ -2,6 +2,7 @@
 
 #include "controller/load_reporter.h"
 #include "gateway/native_front_end.h"
+#include "metadata/handlers.h"
 
 namespace reelfs::server {
 namespace {
@@ -119,6 +120,7 @@ void Lane::start_metadata_services() {
                         .disk_monitor = &context_.get_disk_monitor()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
+  metadata::register_handlers(*metadata_service_);
   if (index_ == map_holder_.get_map().get_lane(kControllerShard)) {
     controller_.emplace(replicas, router_, options.controller);
   }

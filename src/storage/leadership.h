@@ -36,8 +36,8 @@ struct StepReceipt {
 // evaluates each operation and replicates the resulting row writes; followers only store them.
 //
 // A `body` is a function Result<T>(View&). It may be restarted at any read, so its other side
-// effects come after its last read. If it returns an error, its writes are discarded. Otherwise
-// they are proposed as one atomic unit, with no suspension in between.
+// effects come after its last read; see View::end_reads. If it returns an error, its writes are
+// discarded. Otherwise they are proposed as one atomic unit, with no suspension in between.
 class Leadership : public std::enable_shared_from_this<Leadership> {
  public:
   Leadership(LaneContext& lane, raft::Group& group, Term term, const AppliedRows& applied_rows);

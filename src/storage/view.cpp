@@ -60,6 +60,7 @@ class View::StagedCursor final : public RowCursor {
 };
 
 const std::optional<Bytes>& View::find_value(std::string_view key) {
+  REELFS_CHECK(!has_ended_reads_, "a step read a row after end_reads");
   const RowCache::HashedKey hashed_key(key);
   if (CachedRow* row = cache_.find_row(hashed_key)) {
     row->is_recently_used = true;
@@ -74,6 +75,7 @@ const std::optional<Bytes>& View::find_value(std::string_view key) {
 }
 
 std::vector<Row> View::scan_rows(std::string_view begin, std::string_view end, size_t limit) {
+  REELFS_CHECK(!has_ended_reads_, "a step scanned rows after end_reads");
   if (limit == 0 || begin >= end) return {};
   RowCursors cursors;
   if (!writes_.empty()) cursors.push_back(std::make_unique<StagedCursor>(writes_, begin, end));
@@ -106,6 +108,7 @@ void View::discard_writes() {
 void View::begin_step(AppliedRowReader& reader) {
   REELFS_CHECK(reader_ == nullptr, "a step was started inside another step of the same shard");
   reader_ = &reader;
+  has_ended_reads_ = false;
   newest_read_index_ = LogIndex();
 }
 

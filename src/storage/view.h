@@ -42,6 +42,8 @@ class View {
   void erase_row(std::string_view key);
   // Forgets the writes of this step.
   void discard_writes();
+  // Declares that side effects follow, which a restart would repeat. A later read is a fatal error.
+  void end_reads() { has_ended_reads_ = true; }
 
   template <typename T>
   std::optional<T> get_row(std::string_view key) {
@@ -90,6 +92,7 @@ class View {
   AppliedRowReader* reader_ = nullptr;
   std::vector<StagedWrite> writes_;
   LogIndex newest_read_index_;
+  bool has_ended_reads_ = false;
   std::string encoding_buffer_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -65,7 +64,7 @@ Attributes combine_attributes(InodeId inode, const HomeState& state) {
 }
 
 // Evaluates the state after the intents that precede the call; the caller confirms `receipt`.
-Task<Result<HomeState>> evaluate_home_state(ShardLeader& leader, InodeId inode,
+Task<Result<HomeState>> evaluate_home_state(LeaderContext& leader, InodeId inode,
                                             storage::StepReceipt& receipt) {
   CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(
       {make_inode_claim(inode), make_counters_claim(inode)}));
@@ -75,7 +74,8 @@ Task<Result<HomeState>> evaluate_home_state(ShardLeader& leader, InodeId inode,
 
 }  // namespace
 
-std::optional<Attributes> load_attributes(ShardLeader& leader, storage::View& view, InodeId inode) {
+std::optional<Attributes> load_attributes(LeaderContext& leader, storage::View& view,
+                                          InodeId inode) {
   const Result<HomeState> state = load_home_state(view, inode);
   if (!state.has_value()) return std::nullopt;
   Attributes attributes = combine_attributes(inode, *state);
@@ -83,7 +83,7 @@ std::optional<Attributes> load_attributes(ShardLeader& leader, storage::View& vi
   return attributes;
 }
 
-Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(ShardLeader& leader,
+Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(LeaderContext& leader,
                                                                  ReadInodesRequest request) {
   LockClaims claims;
   for (const InodeId inode : request.inodes) claims.push_back(make_inode_claim(inode));
@@ -99,17 +99,7 @@ Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(ShardLeader& le
       });
 }
 
-Task<Result<LeasedAttributes>> lease_inode(ShardLeader& leader, LeaseInodeRequest request) {
-  return leader.read_inode(
-      request.inode, [&leader, request](storage::View& view) -> Result<LeasedAttributes> {
-        const std::optional<Attributes> attributes = load_attributes(leader, view, request.inode);
-        if (!attributes) return make_error(ErrorCode::kStaleInode);
-        return LeasedAttributes{
-            *attributes, leader.get_leases().grant_inode(view, *attributes, request.key_request)};
-      });
-}
-
-Task<Result<PartitionCounters>> read_counters(ShardLeader& leader, ReadCountersRequest request) {
+Task<Result<PartitionCounters>> read_counters(LeaderContext& leader, ReadCountersRequest request) {
   CO_RETURN_IF_ERROR(
       co_await leader.get_locks().wait_for_intents({make_counters_claim(request.directory)}));
   co_return co_await leader.get_leadership().execute_step(
@@ -120,7 +110,7 @@ Task<Result<PartitionCounters>> read_counters(ShardLeader& leader, ReadCountersR
       });
 }
 
-DirectoryReader::DirectoryReader(ShardLeader& leader)
+DirectoryReader::DirectoryReader(LeaderContext& leader)
     : leader_(leader),
       fan_outs_([this](InodeId directory) { return merge_partitions(directory); }) {}
 

@@ -101,4 +101,14 @@ Task<Result<PartitionPage>> list_partition(ShardLeader& leader, ListPartitionReq
       });
 }
 
+Task<Result<LeasedAttributes>> lease_inode(ShardLeader& leader, LeaseInodeRequest request) {
+  return leader.read_inode(
+      request.inode, [&leader, request](storage::View& view) -> Result<LeasedAttributes> {
+        const std::optional<Attributes> attributes = load_attributes(leader, view, request.inode);
+        if (!attributes) return make_error(ErrorCode::kStaleInode);
+        return LeasedAttributes{
+            *attributes, leader.get_leases().grant_inode(view, *attributes, request.key_request)};
+      });
+}
+
 }  // namespace reelfs::metadata

@@ -8,7 +8,7 @@
 
 #include "metadata/damage.h"
 #include "metadata/directory/split_plan.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -193,7 +193,7 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
   add_split_effects(plan, own_shard, directory, state.row, std::move(state.buckets), points,
                     shards);
-  CO_RETURN_IF_ERROR(co_await leader_.get_coordinator().commit_plan(plan, locks));
+  CO_RETURN_IF_ERROR(co_await coordinator_.commit_plan(plan, locks));
   record_coverage(used_count == 1 ? "metadata.directory_split" : "metadata.partition_split");
   co_return {};
 }
@@ -227,7 +227,7 @@ Task<Status> PartitionManager::mark_partition_idle(InodeId directory, const Part
   plan.add_effect(own_shard, MarkPartitionIdle{directory});
   plan.add_effect(get_home_shard(directory), SetIdleCounters{directory, own_shard, state.counters});
   LockHolder locks(leader_.get_locks(), leader_.make_age());
-  co_return co_await leader_.get_coordinator().commit_plan(plan, locks);
+  co_return co_await coordinator_.commit_plan(plan, locks);
 }
 
 Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(

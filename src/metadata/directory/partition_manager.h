@@ -15,7 +15,8 @@ namespace reelfs::metadata {
 // cooled.
 class PartitionManager {
  public:
-  explicit PartitionManager(ShardLeader& leader) : leader_(leader) {}
+  PartitionManager(LeaderContext& leader, Coordinator& coordinator)
+      : leader_(leader), coordinator_(coordinator) {}
 
   // Notes a change of `entry`, after which its partition has `entry_count` entries. May be called
   // inside a step, after its last read.
@@ -50,7 +51,8 @@ class PartitionManager {
   Task<Status> mark_partition_idle(InodeId directory, const PartitionState& state);
   Task<Result<PartitionState>> read_partition(InodeId directory, size_t bucket_limit);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  Coordinator& coordinator_;
   TimePoint window_end_;
   absl::flat_hash_map<InodeId, RecentChanges> changes_in_window_;
   absl::flat_hash_map<InodeId, size_t> unconfirmed_change_counts_;

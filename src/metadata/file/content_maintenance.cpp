@@ -1,10 +1,8 @@
 #include "metadata/file/content_maintenance.h"
 
-#include "metadata/file/leader_state.h"
 #include "metadata/file/range_reader.h"
 #include "metadata/file/write_epochs.h"
-#include "metadata/service.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
@@ -23,8 +21,8 @@ struct CompactionPlan {
 
 void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
   if (!outcome.is_blocked && !outcome.released_chunks.empty()) {
-    leader_.get_service().get_chunk_client().send_garbage_hints(outcome.released_chunks);
-    leader_.get_files().get_auditor().schedule_audit();
+    chunk_client_.send_garbage_hints(outcome.released_chunks);
+    auditor_.schedule_audit();
   }
   if (outcome.has_started_erasure) {
     has_erasures_ = true;
@@ -113,9 +111,8 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
   const ExtentList& source = plan.source.extents;
   if (source.size() < 2) co_return false;
 
-  chunk::ChunkClient& chunk_client = leader_.get_service().get_chunk_client();
   const ByteRange range{source.front().offset, source.back().get_end()};
-  Result<Bytes> data = co_await read_range(chunk_client, range, plan.source);
+  Result<Bytes> data = co_await read_range(chunk_client_, range, plan.source);
   if (!data) {
     if (is_transient(data.error().code)) co_return make_error(std::move(data.error()));
     // A chunk that was replaced meanwhile may have been collected. Otherwise it is lost.
@@ -124,8 +121,9 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
     if (new_plan.source.extents != source) co_return true;
     co_return make_error(ErrorCode::kCorruptData);
   }
-  CO_ASSIGN_OR_RETURN(const chunk::ChunkReference chunk,
-                      co_await chunk_client.write_chunk(block.inode, plan.epoch, std::move(*data)));
+  CO_ASSIGN_OR_RETURN(
+      const chunk::ChunkReference chunk,
+      co_await chunk_client_.write_chunk(block.inode, plan.epoch, std::move(*data)));
 
   EditOutcome outcome;
   const auto commit_compaction = [&](storage::View& view) -> Status {

@@ -2,13 +2,15 @@
 
 #include <set>
 
+#include "chunk/chunk_client.h"
 #include "metadata/file/content_editor.h"
+#include "metadata/file/release_auditor.h"
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::file {
@@ -16,7 +18,9 @@ namespace reelfs::metadata::file {
 // A leader's background work on file content: pending erasures and the compaction of blocks.
 class ContentMaintenance {
  public:
-  explicit ContentMaintenance(ShardLeader& leader) : leader_(leader) {}
+  ContentMaintenance(LeaderContext& leader, chunk::ChunkClient& chunk_client,
+                     ReleaseAuditor& auditor)
+      : leader_(leader), chunk_client_(chunk_client), auditor_(auditor) {}
 
   // Runs for the whole term, and begins with the erasures that earlier leaders left.
   Task<Status> run_erasures();
@@ -35,7 +39,9 @@ class ContentMaintenance {
   // Returns false if the block needs no compaction, and kCorruptData if its data is lost.
   Task<Result<bool>> compact_window(BlockId block);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  chunk::ChunkClient& chunk_client_;
+  ReleaseAuditor& auditor_;
   bool has_erasures_ = true;
   WaitList erasure_waiter_;
   // The blocks that are queued or being compacted. A dropped one is queued by its next write.

@@ -21,10 +21,6 @@ inline constexpr size_t kMaximumAttributeListSize = 64 << 10;
 // The limit on the names and values of one inode together.
 inline constexpr size_t kMaximumAttributeBytes = 256 << 10;
 
-inline Key make_extended_attributes_key(InodeId inode) {
-  return {Table::kExtendedAttributes, inode.value};
-}
-
 Task<Result<std::string>> get_extended_attribute(ShardLeader& leader,
                                                  GetExtendedAttributeRequest request);
 Task<Result<std::vector<std::string>>> list_extended_attributes(

@@ -22,8 +22,11 @@ struct LockSignal {
 // What a shard leader keeps in memory for files.
 class LeaderState {
  public:
-  explicit LeaderState(ShardLeader& leader)
-      : leader_(leader), maintenance_(leader), classifier_(leader), auditor_(leader) {}
+  LeaderState(LeaderContext& leader, chunk::ChunkClient& chunk_client)
+      : leader_(leader),
+        classifier_(leader),
+        auditor_(leader, classifier_),
+        maintenance_(leader, chunk_client, auditor_) {}
 
   Task<Status> recover_state();
 
@@ -35,10 +38,10 @@ class LeaderState {
   }
 
  private:
-  ShardLeader& leader_;
-  ContentMaintenance maintenance_;
+  LeaderContext& leader_;
   ChunkClassifier classifier_;
   ReleaseAuditor auditor_;
+  ContentMaintenance maintenance_;
   std::array<LockSignal, 64> lock_signals_;
 };
 

@@ -1,6 +1,7 @@
 #include "metadata/file/lock_operations.h"
 
 #include "metadata/file/leader_state.h"
+#include "metadata/file/lock_rows.h"
 #include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
@@ -11,11 +12,6 @@ using LockReply = Result<std::optional<FileLock>>;
 
 constexpr Duration kMaximumLockWait = 1s;
 
-Key make_locks_key(InodeId inode) { return {Table::kFileLocks, inode.value}; }
-Key make_locked_inode_key(SessionId session, InodeId inode) {
-  return {Table::kLockedInode, session.value, inode.value};
-}
-
 Status check_lock(const FileLock& lock) {
   if (lock.first_byte <= lock.last_byte && lock.type <= LockType::kExclusive &&
       lock.family <= LockFamily::kFlock) {
@@ -24,20 +20,6 @@ Status check_lock(const FileLock& lock) {
   return make_error(
       ErrorCode::kInvalidArgument, "invalid lock: type={} family={} first_byte={} last_byte={}",
       static_cast<int>(lock.type), static_cast<int>(lock.family), lock.first_byte, lock.last_byte);
-}
-
-// Stores `locks`, in which only those of `session` have changed.
-void store_locks(storage::View& view, SessionId session, InodeId inode, const LockList& locks) {
-  if (locks.empty()) {
-    view.erase_row(make_locks_key(inode));
-  } else {
-    view.put_row(make_locks_key(inode), locks);
-  }
-  if (std::ranges::find(locks, session, &FileLock::session) == locks.end()) {
-    view.erase_row(make_locked_inode_key(session, inode));
-  } else {
-    view.put_row(make_locked_inode_key(session, inode), rpc::Empty());
-  }
 }
 
 LockReply change_lock(storage::View& view, const SetLockRequest& request, size_t lock_limit) {
@@ -58,10 +40,6 @@ LockReply change_lock(storage::View& view, const SetLockRequest& request, size_t
 }
 
 }  // namespace
-
-LockList load_locks(storage::View& view, InodeId inode) {
-  return view.get_row<LockList>(make_locks_key(inode)).value_or(LockList());
-}
 
 Task<LockReply> set_lock(ShardLeader& leader, SetLockRequest request) {
   CO_RETURN_IF_ERROR(check_lock(request.lock));
@@ -97,18 +75,6 @@ Task<LockReply> test_lock(ShardLeader& leader, TestLockRequest request) {
       co_return reply;
     }
   }
-}
-
-void release_session_locks(storage::View& view, SessionId session, InodeId inode) {
-  LockList locks = load_locks(view, inode);
-  std::erase_if(locks, [&](const FileLock& lock) { return lock.session == session; });
-  store_locks(view, session, inode, locks);
-}
-
-void erase_all_locks(storage::View& view, InodeId inode) {
-  const LockList locks = load_locks(view, inode);
-  for (const FileLock& lock : locks) view.erase_row(make_locked_inode_key(lock.session, inode));
-  if (!locks.empty()) view.erase_row(make_locks_key(inode));
 }
 
 }  // namespace reelfs::metadata::file

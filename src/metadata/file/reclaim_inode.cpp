@@ -1,7 +1,6 @@
 #include "metadata/file/reclaim_inode.h"
 
-#include "metadata/file/extended_attributes.h"
-#include "metadata/file/lock_operations.h"
+#include "metadata/file/lock_rows.h"
 
 namespace reelfs::metadata::file {
 

@@ -1,8 +1,7 @@
 #include "metadata/file/release_auditor.h"
 
 #include "chunk/deletion_check.h"
-#include "metadata/file/leader_state.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
@@ -54,8 +53,7 @@ Task<Status> ReleaseAuditor::audit_page(const std::vector<storage::Row>& rows) {
     query.chunks.push_back(chunks[index].id);
   }
   // The adjacent block may still use the chunk, and adds its own row when it releases it.
-  CO_ASSIGN_OR_RETURN(const auto verdicts,
-                      co_await leader_.get_files().get_classifier().classify_chunks(query));
+  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await classifier_.classify_chunks(query));
   for (size_t position = 0; position < verdicts.size(); ++position) {
     if (verdicts[position] == chunk::ChunkVerdict::kReferenced) {
       is_finished[stored_indexes[position]] = true;

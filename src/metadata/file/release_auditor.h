@@ -2,11 +2,12 @@
 
 #include <vector>
 
+#include "metadata/file/write_epochs.h"
 #include "runtime/task.h"
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::file {
@@ -15,7 +16,8 @@ namespace reelfs::metadata::file {
 // while a chunk server has the chunk, and erases the row when the deletion is durable.
 class ReleaseAuditor {
  public:
-  explicit ReleaseAuditor(ShardLeader& leader) : leader_(leader) {}
+  ReleaseAuditor(LeaderContext& leader, ChunkClassifier& classifier)
+      : leader_(leader), classifier_(classifier) {}
 
   // Runs for the whole term, and begins with the rows that earlier leaders left.
   Task<Status> run_audits();
@@ -25,7 +27,8 @@ class ReleaseAuditor {
   Task<Status> audit_rows();
   Task<Status> audit_page(const std::vector<storage::Row>& rows);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  ChunkClassifier& classifier_;
   bool is_audit_due_ = true;
 };
 

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "metadata/file/content_rows.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {

@@ -7,7 +7,7 @@
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::file {
@@ -24,7 +24,7 @@ struct WriteEpochs {
 
 class ChunkClassifier {
  public:
-  explicit ChunkClassifier(ShardLeader& leader) : leader_(leader) {}
+  explicit ChunkClassifier(LeaderContext& leader) : leader_(leader) {}
 
   Task<Result<std::vector<chunk::ChunkVerdict>>> classify_chunks(
       chunk::FindUnreferencedChunksRequest request);
@@ -33,7 +33,7 @@ class ChunkClassifier {
   // Raises the minimum if the grace period has passed, or else starts a new epoch if `is_needed`.
   Task<Status> advance_epochs(bool is_needed);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   // Not earlier than the time when the epoch below the current one was superseded.
   TimePoint supersession_time_ = get_loop().get_time();
 };

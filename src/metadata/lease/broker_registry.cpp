@@ -1,6 +1,6 @@
 #include "metadata/lease/broker_registry.h"
 
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {

@@ -9,13 +9,13 @@
 
 namespace reelfs::metadata {
 
-class ShardLeader;
+class LeaderContext;
 
 // The brokers that are registered on one shard. A broker renews its clients' leases only after a
 // confirmation here, so any shard that cannot reach it can end those leases by fencing it.
 class BrokerRegistry {
  public:
-  explicit BrokerRegistry(ShardLeader& leader) : leader_(leader) {}
+  explicit BrokerRegistry(LeaderContext& leader) : leader_(leader) {}
 
   Task<Result<BrokerIncarnation>> confirm_broker(BrokerId broker);
   Task<Result<std::optional<Duration>>> fence_broker(FenceBrokerRequest request);
@@ -23,7 +23,7 @@ class BrokerRegistry {
  private:
   Task<> log_countdown(BrokerId broker, Duration remaining_time);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   // Later than every confirmation by an earlier leader.
   TimePoint start_time_ = get_loop().get_time();
   // The end of the leases that were confirmed or fenced in this term.

@@ -1,6 +1,5 @@
 #include "metadata/lease/changed_leases.h"
 
-#include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {

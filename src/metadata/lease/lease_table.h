@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "metadata/leader_context.h"
 #include "metadata/lease/changed_leases.h"
 #include "metadata/lease/messages.h"
 #include "runtime/wait_list.h"
@@ -31,7 +32,7 @@ class LeaseTable {
     LeaseKeyList keys_;
   };
 
-  explicit LeaseTable(ShardLeader& leader) : leader_(leader) {}
+  explicit LeaseTable(LeaderContext& leader) : leader_(leader) {}
 
   Task<Status> recover_state();
 
@@ -73,7 +74,7 @@ class LeaseTable {
   Task<> recall_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration);
   Task<> erase_unused_broker_row(BrokerIncarnation broker);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   absl::btree_map<LeaseKey, GrantedKey> granted_keys_;
   LeaseKey last_evicted_key_;
   // Those that have received a key in this term, and were not fenced since.

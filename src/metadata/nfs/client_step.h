@@ -1,30 +1,30 @@
 #pragma once
 
-#include "metadata/session/leader_state.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
+#include "metadata/nfs/messages.h"
+#include "metadata/request_records.h"
+#include "metadata/session/session_registry.h"
 
 namespace reelfs::metadata::nfs {
 
-inline session::SessionRegistry& get_session_registry(const ShardLeader& leader) {
-  return leader.get_sessions().get_registry();
+// False for a client that has been silent for longer than the advertised lease.
+inline bool has_current_lease(const session::SessionRegistry& registry, SessionId client) {
+  // Front ends renew leases in batches, a little after the client's request.
+  constexpr Duration kRenewalAllowance = 2s;
+  const std::optional<Duration> idle_time = registry.find_idle_time(client);
+  return idle_time && *idle_time < kNfsLeaseDuration + kRenewalAllowance;
 }
 
 // Runs `body`, a function Result<Response>(View&), exactly once for `id`, at the home shard of
 // id.session. The body writes nothing if it fails, and no read follows it.
 template <typename Body, typename Reply = std::invoke_result_t<Body&, storage::View&>>
-Task<Reply> mutate_client_state(ShardLeader& leader, RequestId id, Body body) {
-  const auto step = [&](storage::View& view) -> Result<Reply> {
-    if (const auto recorded = load_request_history(leader, view, id).reply) {
-      return Result<Reply>(tl::in_place, decode_reply<typename Reply::value_type>(*recorded));
-    }
-    if (!get_session_registry(leader).is_session_live(view, id.session)) {
-      return make_error(ErrorCode::kSessionExpired);
-    }
-    const AdoptionNumber adoption = load_adoption_counter(view);
-    Reply reply = body(view);
-    record_reply(view, id, adoption, encode_reply(reply));
-    return Result<Reply>(tl::in_place, std::move(reply));
+Task<Reply> mutate_client_state(LeaderContext& leader, const session::SessionRegistry& registry,
+                                RequestId id, Body body) {
+  const auto run_body = [&](storage::View& view) -> Result<Reply> {
+    if (!registry.is_session_live(view, id.session)) return make_error(ErrorCode::kSessionExpired);
+    return Result<Reply>(tl::in_place, body(view));
   };
+  const auto step = [&](storage::View& view) { return evaluate_once(leader, view, id, run_body); };
   CO_ASSIGN_OR_RETURN(Reply reply, co_await leader.get_leadership().execute_step(step));
   co_return reply;
 }

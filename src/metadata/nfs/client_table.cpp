@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "metadata/nfs/client_step.h"
-#include "metadata/nfs/leader_state.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::nfs {
 namespace {
 
-// Front ends renew leases in batches, a little after the client's request.
-constexpr Duration kRenewalAllowance = 2s;
 constexpr size_t kClientsPerPurgeStep = 256;
 
 Key make_client_key(SessionId client) { return {Table::kNfsClient, client.value}; }
@@ -41,7 +38,7 @@ Task<Status> ClientTable::load_clients() {
 Task<Status> ClientTable::purge_ended_clients() {
   std::vector<SessionId> ended;
   for (const auto& [id, client] : clients_) {
-    if (get_session_registry(leader_).has_session_ended(id)) ended.push_back(id);
+    if (registry_.has_session_ended(id)) ended.push_back(id);
   }
   const auto erase_page = [&](storage::View& view) -> Status {
     for (size_t count = 0; count < kClientsPerPurgeStep && !ended.empty(); ++count) {
@@ -65,7 +62,7 @@ ClientTable::Client* ClientTable::find_client(storage::View& view, SessionId id)
   const auto position = clients_.find(id);
   if (position == clients_.end()) return nullptr;
   view.get_value(make_client_key(id));
-  return get_session_registry(leader_).is_session_live(view, id) ? &position->second : nullptr;
+  return registry_.is_session_live(view, id) ? &position->second : nullptr;
 }
 
 Result<SessionRecord*> ClientTable::find_session(storage::View& view, const NfsSessionId& id) {
@@ -87,13 +84,8 @@ std::optional<SessionId> ClientTable::find_by_owner(storage::View& view, const C
   return std::nullopt;
 }
 
-bool ClientTable::has_current_lease(SessionId client) const {
-  const std::optional<Duration> idle_time = get_session_registry(leader_).find_idle_time(client);
-  return idle_time && *idle_time < kNfsLeaseDuration + kRenewalAllowance;
-}
-
 bool ClientTable::has_state(SessionId id) const {
-  return !clients_.at(id).row.sessions.empty() || leader_.get_nfs().get_opens().has_opens(id);
+  return !clients_.at(id).row.sessions.empty() || opens_.has_opens(id);
 }
 
 void ClientTable::store_client(storage::View& view, SessionId id) {
@@ -103,16 +95,15 @@ void ClientTable::store_client(storage::View& view, SessionId id) {
 template <typename Body>
 Task<std::invoke_result_t<Body&, storage::View&, std::vector<SessionId>&>>
 ClientTable::execute_ending_step(Body body) {
-  session::SessionRegistry& registry = get_session_registry(leader_);
   std::vector<SessionId> ended;
   auto reply = co_await leader_.get_leadership().execute_step([&](storage::View& view) {
     ended.clear();
     auto result = body(view, ended);
     if (!result) ended.clear();
-    for (const SessionId id : ended) registry.erase_session(view, id);
+    for (const SessionId id : ended) registry_.erase_session(view, id);
     return result;
   });
-  if (reply) registry.forget_sessions(ended);
+  if (reply) registry_.forget_sessions(ended);
   co_return reply;
 }
 
@@ -138,9 +129,9 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
   }
   if (request.is_update) return make_error(NfsStatus::kNotFound);
   if (unconfirmed) ended_clients.push_back(*unconfirmed);
-  ASSIGN_OR_RETURN(const SessionId id,
-                   get_session_registry(leader_).add_session(
-                       view, {.client_name = request.client_name, .is_nfs_client = true}));
+  ASSIGN_OR_RETURN(
+      const SessionId id,
+      registry_.add_session(view, {.client_name = request.client_name, .is_nfs_client = true}));
   const Client& client =
       clients_[id] = {{request.owner, request.verifier, request.principal}, FrontEndId()};
   clients_by_owner_.emplace(request.owner, id);
@@ -166,7 +157,7 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
     return make_error(NfsStatus::kSequenceMisordered);
   }
   if (!is_confirmed) {
-    if (!has_current_lease(request.client)) return make_error(NfsStatus::kStaleClientId);
+    if (!has_current_lease(registry_, request.client)) return make_error(NfsStatus::kStaleClientId);
     if (request.principal != row.principal) return make_error(NfsStatus::kClientIdInUse);
     if (const std::optional<SessionId> previous_boot = find_by_owner(view, row.owner, true)) {
       record_coverage("nfs.client_rebooted");
@@ -183,7 +174,7 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
   if (!ended_clients.empty()) row.sessions.back().previous_boot = ended_clients.front();
   row.creation_sequence = request.sequence;
   row.last_created_session = row.sessions.back();
-  get_session_registry(leader_).record_contact(view, request.client);
+  registry_.record_contact(view, request.client);
   store_client(view, request.client);
   return row.sessions.back();
 }
@@ -201,7 +192,7 @@ Task<Result<LoadSessionResponse>> ClientTable::handle_request(LoadSessionRequest
         Client& client = clients_.at(request.session.client);
         if (client.sole_front_end == FrontEndId()) client.sole_front_end = request.front_end;
         if (client.sole_front_end != request.front_end) client.sole_front_end.reset();
-        get_session_registry(leader_).record_contact(view, request.session.client);
+        registry_.record_contact(view, request.session.client);
         return LoadSessionResponse{*session, client.row.has_completed_reclaim,
                                    !client.sole_front_end};
       });
@@ -214,7 +205,7 @@ Task<Result<std::vector<NfsSessionId>>> ClientTable::handle_request(RenewSession
       const auto client = clients_.find(id.client);
       return client != clients_.end() &&
              std::ranges::count(client->second.row.sessions, id, &SessionRecord::id) > 0 &&
-             get_session_registry(leader_).record_contact(view, id.client);
+             registry_.record_contact(view, id.client);
     });
     return {};
   };
@@ -261,7 +252,7 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(DestroyClientRequest reques
 
 Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest request) {
   co_return co_await mutate_client_state(
-      leader_, request.id, [&](storage::View& view) -> Result<rpc::Empty> {
+      leader_, registry_, request.id, [&](storage::View& view) -> Result<rpc::Empty> {
         Client* const client = find_client(view, request.id.session);
         if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
         if (std::exchange(client->row.has_completed_reclaim, true)) {

@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "metadata/nfs/messages.h"
+#include "metadata/nfs/open_table.h"
 #include "runtime/task.h"
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::nfs {
@@ -30,7 +31,8 @@ struct ClientRow {
 // and 18.36). Each record is a session of the SessionRegistry, and ends with it.
 class ClientTable {
  public:
-  explicit ClientTable(ShardLeader& leader) : leader_(leader) {}
+  ClientTable(LeaderContext& leader, session::SessionRegistry& registry, const OpenTable& opens)
+      : leader_(leader), registry_(registry), opens_(opens) {}
 
   Task<Status> load_clients();
   // Erases the records whose sessions have ended.
@@ -44,9 +46,6 @@ class ClientTable {
   Task<Result<rpc::Empty>> handle_request(DestroyNfsSessionRequest request);
   Task<Result<rpc::Empty>> handle_request(DestroyClientRequest request);
   Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
-
-  // False for a client that has been silent for longer than the advertised lease.
-  [[nodiscard]] bool has_current_lease(SessionId client) const;
 
  private:
   struct Client {
@@ -76,7 +75,9 @@ class ClientTable {
   Task<std::invoke_result_t<Body&, storage::View&, std::vector<SessionId>&>> execute_ending_step(
       Body body);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  session::SessionRegistry& registry_;
+  const OpenTable& opens_;
   // Equal to the rows as proposed.
   absl::btree_map<SessionId, Client> clients_;
   absl::btree_multimap<ClientOwner, SessionId> clients_by_owner_;

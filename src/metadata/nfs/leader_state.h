@@ -3,16 +3,16 @@
 #include "metadata/nfs/client_table.h"
 #include "metadata/nfs/open_table.h"
 
-namespace reelfs::metadata {
-class MetadataService;
-}
-
 namespace reelfs::metadata::nfs {
 
 // What the leader of a home shard keeps in memory for NFS clients.
 class LeaderState {
  public:
-  explicit LeaderState(ShardLeader& leader) : leader_(leader), clients_(leader), opens_(leader) {}
+  LeaderState(LeaderContext& leader, session::SessionRegistry& registry)
+      : leader_(leader),
+        registry_(registry),
+        opens_(leader, registry),
+        clients_(leader, registry, opens_) {}
 
   // Follows the recovery of the sessions.
   Task<Status> recover_state();
@@ -23,11 +23,10 @@ class LeaderState {
  private:
   Task<Status> run_purges();
 
-  ShardLeader& leader_;
-  ClientTable clients_;
+  LeaderContext& leader_;
+  const session::SessionRegistry& registry_;
   OpenTable opens_;
+  ClientTable clients_;
 };
-
-void register_handlers(MetadataService& service);
 
 }  // namespace reelfs::metadata::nfs

@@ -1,7 +1,6 @@
 #include "metadata/nfs/open_table.h"
 
 #include "metadata/nfs/client_step.h"
-#include "metadata/nfs/leader_state.h"
 
 namespace reelfs::metadata::nfs {
 namespace {
@@ -34,12 +33,13 @@ Task<Status> OpenTable::load_indexes() {
 }
 
 Task<Status> OpenTable::purge_opens() {
-  const session::SessionRegistry& registry = get_session_registry(leader_);
-  const auto has_ended = [&](const auto& entry) { return registry.has_session_ended(entry.first); };
+  const auto has_ended = [&](const auto& entry) {
+    return registry_.has_session_ended(entry.first);
+  };
   if (std::ranges::none_of(file_counts_, has_ended)) co_return Status();
   std::vector<Hold> ended;
   for (const Hold& hold : holds_) {
-    if (registry.has_session_ended(hold.second)) ended.push_back(hold);
+    if (registry_.has_session_ended(hold.second)) ended.push_back(hold);
   }
   const auto erase_page = [&](storage::View& view) -> Status {
     for (size_t count = 0; count < kOpensPerPurgeStep && !ended.empty(); ++count) {
@@ -60,7 +60,8 @@ Task<Status> OpenTable::purge_reservations() {
     std::vector<Reservation> ended;
     for (const auto& [reservation, client] : reservations_) {
       if (ended.size() == kOpensPerPurgeStep) break;
-      if (leader_.get_sessions().is_session_expired(view, client)) ended.push_back(reservation);
+      if (leader_.get_expired_sessions().contains_session(view, client))
+        ended.push_back(reservation);
     }
     for (const Reservation& reservation : ended) {
       view.erase_row(make_reservation_key(reservation.first, reservation.second));
@@ -102,7 +103,7 @@ Task<std::invoke_result_t<Change&, FileStates&>> OpenTable::change_states(Reques
                                                                           InodeId inode,
                                                                           Change change) {
   const Hold hold{inode, id.session};
-  return mutate_client_state(leader_, id, [this, hold, change](storage::View& view) {
+  return mutate_client_state(leader_, registry_, id, [this, hold, change](storage::View& view) {
     FileStates states = load_states(view, hold);
     auto reply = change(states);
     // An undone open is both a change and an error.
@@ -131,7 +132,7 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(AddOpenRequest request) 
 }
 
 Task<Result<AddOpenResponse>> OpenTable::handle_request(FailOpenRequest request) {
-  co_return co_await mutate_client_state(leader_, request.id,
+  co_return co_await mutate_client_state(leader_, registry_, request.id,
                                          [&](storage::View& /*view*/) -> Result<AddOpenResponse> {
                                            return make_error(request.error);
                                          });
@@ -139,12 +140,11 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(FailOpenRequest request)
 
 Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
   const NfsStateId& state = request.open.id;
-  const ClientTable& clients = leader_.get_nfs().get_clients();
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<bool> {
         for (auto hold = holds_.lower_bound({state.inode, {}});
              hold != holds_.end() && hold->first == state.inode; ++hold) {
-          if (clients.has_current_lease(hold->second) &&
+          if (has_current_lease(registry_, hold->second) &&
               load_states(view, *hold).has_share_conflict(request.open)) {
             return true;
           }
@@ -190,7 +190,7 @@ Task<Result<CloseOpenResponse>> OpenTable::handle_request(CloseOpenRequest reque
 Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStatesRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<CheckStatesRequest::Response> {
-        if (!get_session_registry(leader_).is_session_live(view, request.client)) {
+        if (!registry_.is_session_live(view, request.client)) {
           return make_error(ErrorCode::kSessionExpired);
         }
         CheckStatesRequest::Response accesses;
@@ -203,7 +203,7 @@ Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStates
 }
 
 Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
-  return mutate_client_state(leader_, request.id, [this, request](storage::View& view) {
+  return mutate_client_state(leader_, registry_, request.id, [this, request](storage::View& view) {
     return load_states(view, {request.state.inode, request.id.session}).prepare_lock(request);
   });
 }

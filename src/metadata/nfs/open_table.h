@@ -7,11 +7,12 @@
 #include <vector>
 
 #include "metadata/nfs/file_states.h"
+#include "metadata/session/session_registry.h"
 #include "runtime/task.h"
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::nfs {
@@ -21,7 +22,8 @@ namespace reelfs::metadata::nfs {
 // and only the opens of a marked inode are compared with those of the other shards.
 class OpenTable {
  public:
-  explicit OpenTable(ShardLeader& leader) : leader_(leader) {}
+  OpenTable(LeaderContext& leader, const session::SessionRegistry& registry)
+      : leader_(leader), registry_(registry) {}
 
   Task<Status> load_indexes();
   // Erases the opens of the clients that have ended.
@@ -58,7 +60,8 @@ class OpenTable {
                                                                  Change change);
   [[nodiscard]] bool is_reserved(InodeId inode) const;
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  const session::SessionRegistry& registry_;
   // The keys of the rows, as proposed. An open therefore never reads the disk for an absent row.
   absl::btree_set<Hold> holds_;
   absl::btree_map<SessionId, size_t> file_counts_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/service.h"
+#include "metadata/lane_resources.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -13,7 +13,7 @@ constexpr size_t kParentCacheCapacity = 65536;
 constexpr size_t kMaximumAncestorCount = 4096;
 
 Task<Result<ParentPointer>> find_parent(ShardLeader& leader, InodeId directory) {
-  MetadataService::ParentCache& cache = leader.get_service().get_parent_cache();
+  ParentCache& cache = leader.get_lane().parent_cache;
   if (const auto cached = cache.find(directory); cached != cache.end()) co_return cached->second;
   const Result<ParentPointer> pointer = co_await leader.get_router().call_leader(
       get_home_shard(directory), ReadParentRequest{directory});
@@ -36,7 +36,7 @@ tl::unexpected<Error> abandon_walk(Planner& planner,
   for (const std::vector<CheckParent>& side_checks : checks) {
     add_parent_checks(planner.get_plan(), side_checks);
     for (const CheckParent& check : side_checks) {
-      planner.get_leader().get_service().get_parent_cache().erase(check.directory);
+      planner.get_leader().get_lane().parent_cache.erase(check.directory);
     }
   }
   return error;

@@ -4,8 +4,8 @@
 
 #include "metadata/directory/entry_reads.h"
 #include "metadata/directory/partition_manager.h"
+#include "metadata/lane_resources.h"
 #include "metadata/operations/rename_source.h"
-#include "metadata/service.h"
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -106,7 +106,7 @@ Task<Result<ObservedEntry>> Planner::read_own_entry(HashedName name) {
 Task<Result<ObservedEntry>> Planner::read_entry(HashedName name) {
   ShardId shard;
   CO_ASSIGN_OR_RETURN(const EntryState state,
-                      co_await leader_.get_service().get_directory_router().call_partition(
+                      co_await leader_.get_lane().directory_router.call_partition(
                           name.directory, name.hash, PeekEntryRequest{name}, &shard));
   plan_.add_check(shard, CheckEntry{name, state});
   co_return ObservedEntry{shard, std::move(name), state};
@@ -114,7 +114,7 @@ Task<Result<ObservedEntry>> Planner::read_entry(HashedName name) {
 
 Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
                                                         const Credentials& credentials) {
-  DirectoryRouter& router = leader_.get_service().get_directory_router();
+  DirectoryRouter& router = leader_.get_lane().directory_router;
   const ShardId shard = router.find_owner(name.directory, name.hash);
   if (retry_time_ || shard == leader_.get_shard_id() ||
       should_force_path("metadata.peek_rename_source")) {
@@ -191,7 +191,7 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   Backoff backoff(kFirstRetryDelay, kMaximumRetryDelay);
   while (has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline) {
     record_coverage("metadata.plan_retried");
-    leader.get_service().get_parent_cache().erase(InodeId(proposal.error().detail));
+    leader.get_lane().parent_cache.erase(InodeId(proposal.error().detail));
     co_await sleep_for(Duration(get_loop().generate_random() % backoff.take_delay().count()));
     if (failed_plan) co_await reservations.reserve_plan(*failed_plan);
     proposal = co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
@@ -207,7 +207,7 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
 }
 
 HashedName hash_entry(ShardLeader& leader, const EntryName& entry) {
-  return leader.get_service().get_directory_router().hash_entry(entry);
+  return leader.get_lane().directory_router.hash_entry(entry);
 }
 
 }  // namespace reelfs::metadata

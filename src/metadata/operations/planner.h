@@ -67,7 +67,7 @@ class Planner {
   Age age_;
   // Unset in the first attempt.
   std::optional<Duration> retry_time_;
-  Attempt attempt_{leader_};
+  Attempt attempt_{leader_.get_coordinator()};
   Plan plan_;
   std::optional<EncodedReply> previous_reply_;
 };

@@ -197,7 +197,7 @@ Task<Result<LinkChanges>> repair_links(ShardLeader& leader, RepairLinksRequest r
   const Status status =
       co_await leader.get_coordinator().commit_plan(planner.get_plan(), locks, load_unchanged_row);
   if (!status.has_value()) {
-    leader.get_service().get_parent_cache().erase(InodeId(status.error().detail));
+    leader.get_lane().parent_cache.erase(InodeId(status.error().detail));
     co_return make_error(status.error());
   }
   spdlog::warn("repaired inode {}: added {} entries, removed {}, and set link_count to {}", inode,

@@ -12,7 +12,7 @@ namespace reelfs::metadata::session {
 // leader, a new shard and a lost message all need only one more message.
 class ExpiryBroadcaster {
  public:
-  ExpiryBroadcaster(ShardLeader& leader, const SessionRegistry& registry)
+  ExpiryBroadcaster(LeaderContext& leader, const SessionRegistry& registry)
       : leader_(leader), registry_(registry) {}
 
   // Runs for the whole term.
@@ -27,7 +27,7 @@ class ExpiryBroadcaster {
   Task<> send_to_shard(ShardId shard, std::shared_ptr<const FenceSessionsRequest> request,
                        uint64_t version, Semaphore::Permit permit);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   const SessionRegistry& registry_;
   // Indexed by shard id.
   std::vector<Recipient> recipients_;

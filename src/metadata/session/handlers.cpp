@@ -1,5 +1,6 @@
 #include "metadata/session/handlers.h"
 
+#include "metadata/nfs/leader_state.h"
 #include "metadata/service.h"
 #include "metadata/session/leader_state.h"
 
@@ -27,7 +28,9 @@ Task<Result<ReportRound>> begin_round(ShardLeader& leader, BeginReportRoundReque
 
 Task<Result<CollectReportsRequest::Response>> collect_reports(ShardLeader& leader,
                                                               CollectReportsRequest request) {
-  return get_registry(leader).collect_reports(std::move(request));
+  return get_registry(leader).collect_reports(
+      std::move(request),
+      std::bind_front(&nfs::OpenTable::list_held_inodes, &leader.get_nfs().get_opens()));
 }
 
 Task<Result<std::vector<SessionSummary>>> list_sessions(ShardLeader& leader,

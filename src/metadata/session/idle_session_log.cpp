@@ -1,6 +1,6 @@
 #include "metadata/session/idle_session_log.h"
 
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 
 namespace reelfs::metadata::session {
 namespace {

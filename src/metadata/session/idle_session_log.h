@@ -12,7 +12,7 @@
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::session {
@@ -25,7 +25,7 @@ class IdleSessionLog {
  public:
   using ContactTimes = absl::btree_map<SessionId, Duration>;
 
-  explicit IdleSessionLog(ShardLeader& leader) : leader_(leader) {}
+  explicit IdleSessionLog(LeaderContext& leader) : leader_(leader) {}
 
   // Returns the last contacts that the previous leader logged, relative to this term's start.
   Task<Result<ContactTimes>> load_contact_times();
@@ -36,7 +36,7 @@ class IdleSessionLog {
   void erase_contact_time(storage::View& view, SessionId session) const;
 
  private:
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   Duration term_start_{};
   // From the proposal of a session's row until a later store_contact_times has erased it.
   absl::btree_set<SessionId> logged_sessions_;

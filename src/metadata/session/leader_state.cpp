@@ -1,6 +1,6 @@
 #include "metadata/session/leader_state.h"
 
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 
 namespace reelfs::metadata::session {
 

@@ -9,28 +9,21 @@ namespace reelfs::metadata::session {
 // What a shard leader keeps in memory for sessions.
 class LeaderState {
  public:
-  explicit LeaderState(ShardLeader& leader)
+  LeaderState(LeaderContext& leader, file::LeaderState& files)
       : leader_(leader),
         registry_(leader),
         broadcaster_(leader, registry_),
-        fence_(leader),
-        reclaimer_(leader) {}
+        fence_(leader, files),
+        reclaimer_(leader, files.get_maintenance()) {}
 
   Task<Status> recover_state();
-
-  // Costs one binary search for a live session.
-  bool is_session_expired(storage::View& view, SessionId session) {
-    return fence_.is_session_expired(view, session);
-  }
-  // May be called inside a step, and spuriously.
-  void notify_orphan_added() { reclaimer_.notify_orphan_added(); }
 
   SessionRegistry& get_registry() { return registry_; }
   SessionFence& get_fence() { return fence_; }
   OrphanReclaimer& get_reclaimer() { return reclaimer_; }
 
  private:
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   SessionRegistry registry_;
   ExpiryBroadcaster broadcaster_;
   SessionFence fence_;

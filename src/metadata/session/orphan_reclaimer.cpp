@@ -1,9 +1,8 @@
 #include "metadata/session/orphan_reclaimer.h"
 
-#include "metadata/file/leader_state.h"
 #include "metadata/file/reclaim_inode.h"
+#include "metadata/leader_context.h"
 #include "metadata/session/messages.h"
-#include "metadata/shard_leader.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -16,7 +15,7 @@ constexpr size_t kOrphansPerStep = 4;
 constexpr size_t kOrphansPerCommit = 256;
 
 // Every shard with orphans polls every home shard, so the interval grows with the number of shards.
-Duration get_poll_interval(const ShardLeader& leader) {
+Duration get_poll_interval(const LeaderContext& leader) {
   const Options& options = leader.get_options().sessions;
   const size_t shard_count = leader.get_router().get_map().shards.size();
   return options.tick_interval *
@@ -213,7 +212,7 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
   CO_RETURN_IF_ERROR(co_await leadership.confirm_step(receipt));
   record_coverage("session.orphan_reclaimed");
   for (const file::EditOutcome& outcome : outcomes) {
-    leader_.get_files().get_maintenance().handle_outcome(outcome);
+    maintenance_.handle_outcome(outcome);
   }
   co_return Status();
 }

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "metadata/file/content_maintenance.h"
 #include "metadata/inode_row.h"
 #include "metadata/session/reclamation_cycle_log.h"
 #include "rpc/method.h"
@@ -14,7 +15,7 @@
 #include "runtime/wait_list.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::session {
@@ -25,7 +26,8 @@ namespace reelfs::metadata::session {
 // does not restart a cycle.
 class OrphanReclaimer {
  public:
-  explicit OrphanReclaimer(ShardLeader& leader) : leader_(leader) {}
+  OrphanReclaimer(LeaderContext& leader, file::ContentMaintenance& maintenance)
+      : leader_(leader), maintenance_(maintenance) {}
 
   // Runs for the whole term, and begins with the orphans that earlier leaders left.
   Task<Status> run_cycles();
@@ -51,7 +53,8 @@ class OrphanReclaimer {
   [[nodiscard]] bool needs_another_cycle(InodeId inode, const InodeRow& row) const;
   Task<Status> reclaim_inodes(std::span<const InodeId> inodes);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  file::ContentMaintenance& maintenance_;
   ReclamationCycleLog cycle_log_{leader_};
   // Whether orphans may exist that the latest cycle has not listed, or that it has found held.
   bool has_new_orphans_ = true;

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::session {

@@ -8,7 +8,7 @@
 #include "runtime/task.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::session {
@@ -33,7 +33,7 @@ struct ReclamationCycle {
 // for the expiry of a session would otherwise finish only in a term of more than 70 s.
 class ReclamationCycleLog {
  public:
-  explicit ReclamationCycleLog(ShardLeader& leader) : leader_(leader) {}
+  explicit ReclamationCycleLog(LeaderContext& leader) : leader_(leader) {}
 
   // Returns the cycle of an earlier leader, or one without orphans. Called first.
   Task<Result<ReclamationCycle>> load_cycle();
@@ -44,7 +44,7 @@ class ReclamationCycleLog {
  private:
   Task<Status> store_orphans(const std::vector<InodeId>& orphans);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   // The orphan pages that exist. They exist whenever the cycle's row does.
   uint64_t page_count_ = 0;
   size_t stored_orphan_count_ = 0;

@@ -1,8 +1,7 @@
 #include "metadata/session/session_fence.h"
 
-#include "metadata/file/leader_state.h"
-#include "metadata/file/lock_operations.h"
-#include "metadata/shard_leader.h"
+#include "metadata/file/lock_rows.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::session {
@@ -14,38 +13,18 @@ constexpr size_t kPurgedRecordsPerStep = 512;
 // Each of these reads another row.
 constexpr size_t kPurgedLocksPerStep = 16;
 
-Key make_expired_key(ShardId home_shard) { return {Table::kExpiredSessions, home_shard.value}; }
-
-IntervalSet load_interval_set(storage::View& view, const Key& key) {
-  return view.get_row<IntervalSet>(key).value_or(IntervalSet());
+IntervalSet load_unpurged_sessions(storage::View& view) {
+  return view.get_row<IntervalSet>(Key(Table::kUnpurgedSessions)).value_or(IntervalSet());
 }
 
 }  // namespace
 
-bool SessionFence::is_session_expired(storage::View& view, SessionId session) {
-  const ShardId home_shard = get_home_shard(session);
-  auto position = expired_by_home_.find(home_shard);
-  if (position == expired_by_home_.end()) {
-    IntervalSet expired = load_interval_set(view, make_expired_key(home_shard));
-    position = expired_by_home_.emplace(home_shard, std::move(expired)).first;
-  }
-  if (!contains_value(position->second, session.value)) return false;
-  if (is_bug_planted("session.skip_fencing")) return false;
-  // The read makes the step's reply wait for the commit of the row.
-  view.get_value(make_expired_key(home_shard));
-  record_coverage("session.request_fenced");
-  return true;
-}
-
 Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest request) {
   const auto log_sessions = [&](storage::View& view) -> Result<rpc::Empty> {
-    const Key expired_key = make_expired_key(request.home_shard);
-    const IntervalSet known = load_interval_set(view, expired_key);
-    const IntervalSet added = compute_difference(request.expired_sessions, known);
-    if (added.empty()) return rpc::Empty();
-    schedule_purge(view, added);
-    view.put_row(expired_key, compute_union(known, added));
-    expired_by_home_.erase(request.home_shard);
+    const IntervalSet unpurged = load_unpurged_sessions(view);
+    const IntervalSet added = leader_.get_expired_sessions().add_sessions(view, request.home_shard,
+                                                                          request.expired_sessions);
+    if (!added.empty()) schedule_purge(view, compute_union(unpurged, added));
     return rpc::Empty();
   };
   co_return co_await leader_.get_leadership().execute_step(log_sessions);
@@ -54,22 +33,23 @@ Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest reque
 Task<Result<bool>> SessionFence::repeat_purge(SessionId session) {
   return leader_.get_leadership().execute_step(
       [this, session](storage::View& view) -> Result<bool> {
-        if (!is_session_expired(view, session)) return false;
-        schedule_purge(view, {{session.value, session.value}});
+        if (!leader_.get_expired_sessions().contains_session(view, session)) return false;
+        schedule_purge(
+            view, compute_union(load_unpurged_sessions(view), {{session.value, session.value}}));
         return true;
       });
 }
 
 void SessionFence::schedule_purge(storage::View& view, const IntervalSet& sessions) {
-  const Key key(Table::kUnpurgedSessions);
-  view.put_row(key, compute_union(load_interval_set(view, key), sessions));
+  view.end_reads();
+  view.put_row(Key(Table::kUnpurgedSessions), sessions);
   has_unpurged_sessions_ = true;
   purge_waiter_.notify_all();
 }
 
 Task<Status> SessionFence::run_purges() {
   const auto select_sessions = [](storage::View& view) -> Result<IntervalSet> {
-    IntervalSet sessions = load_interval_set(view, Key(Table::kUnpurgedSessions));
+    IntervalSet sessions = load_unpurged_sessions(view);
     if (sessions.empty()) return sessions;
     const uint64_t span_end = sessions.front().first + kPurgeIdSpan;
     std::erase_if(sessions, [&](const Interval& interval) { return interval.first >= span_end; });
@@ -91,8 +71,8 @@ Task<Status> SessionFence::purge_sessions(IntervalSet sessions) {
   reach_crash_point("session.locks_purged");
   CO_RETURN_IF_ERROR(co_await purge_table(Table::kRequestRecord, sessions));
   co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Status {
-    const Key key(Table::kUnpurgedSessions);
-    view.put_row(key, compute_difference(load_interval_set(view, key), sessions));
+    view.put_row(Key(Table::kUnpurgedSessions),
+                 compute_difference(load_unpurged_sessions(view), sessions));
     return {};
   });
 }
@@ -110,7 +90,7 @@ Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions)
       if (has_locks) {
         const InodeId inode(Key::parse_integer(row.key, 1));
         file::release_session_locks(view, session, inode);
-        leader_.get_files().get_lock_signal(inode).notify_change();
+        files_.get_lock_signal(inode).notify_change();
       } else {
         view.erase_row(row.key);
       }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include "metadata/file/leader_state.h"
 #include "metadata/keys.h"
 #include "metadata/session/messages.h"
 #include "runtime/task.h"
@@ -9,18 +8,17 @@
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::session {
 
-// The expired sessions that this shard knows of. It logs them first and releases their request
+// Logs that sessions have expired, and releases their request
 // records and locks afterwards, so neither a late request nor a late write can run.
 class SessionFence {
  public:
-  explicit SessionFence(ShardLeader& leader) : leader_(leader) {}
+  SessionFence(LeaderContext& leader, file::LeaderState& files) : leader_(leader), files_(files) {}
 
-  bool is_session_expired(storage::View& view, SessionId session);
   Task<Result<rpc::Empty>> fence_sessions(FenceSessionsRequest request);
   // Returns false, and does nothing, if `session` has not expired.
   Task<Result<bool>> repeat_purge(SessionId session);
@@ -28,15 +26,14 @@ class SessionFence {
   Task<Status> run_purges();
 
  private:
-  // The step must not read afterwards.
+  // `sessions` includes those that were scheduled before.
   void schedule_purge(storage::View& view, const IntervalSet& sessions);
   Task<Status> purge_sessions(IntervalSet sessions);
   // Erases the rows of `sessions` in `table`, whose keys begin with a session id.
   Task<Status> purge_table(Table table, const IntervalSet& sessions);
 
-  ShardLeader& leader_;
-  // The decoded kExpiredSessions rows. A step that writes one removes it from here.
-  absl::flat_hash_map<ShardId, IntervalSet> expired_by_home_;
+  LeaderContext& leader_;
+  file::LeaderState& files_;
   bool has_unpurged_sessions_ = true;
   WaitList purge_waiter_;
 };

@@ -1,7 +1,6 @@
 #include "metadata/session/session_registry.h"
 
-#include "metadata/nfs/leader_state.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::session {
@@ -19,7 +18,7 @@ Key make_session_key(SessionId session) { return {Table::kSession, session.value
 
 }  // namespace
 
-SessionRegistry::SessionRegistry(ShardLeader& leader) : leader_(leader) {}
+SessionRegistry::SessionRegistry(LeaderContext& leader) : leader_(leader) {}
 
 Task<Status> SessionRegistry::load_sessions() {
   storage::Leadership& leadership = leader_.get_leadership();
@@ -348,10 +347,11 @@ std::optional<CollectedReports> SessionRegistry::find_reports(
 }
 
 Task<Result<CollectReportsRequest::Response>> SessionRegistry::collect_reports(
-    CollectReportsRequest request) {
+    CollectReportsRequest request,
+    std::function<void(ShardId, std::vector<InodeId>&)> list_logged_holds) {
   std::optional<CollectedReports> reports = find_reports(request);
   if (!reports) co_return reports;
-  leader_.get_nfs().get_opens().list_held_inodes(request.inode_shard, reports->held_inodes);
+  list_logged_holds(request.inode_shard, reports->held_inodes);
   for (std::vector<InodeId>* held : {&reports->held_inodes, &reports->held_directories}) {
     std::ranges::sort(*held);
     held->erase(std::ranges::unique(*held).begin(), held->end());

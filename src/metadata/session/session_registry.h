@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -13,7 +14,7 @@
 #include "storage/view.h"
 
 namespace reelfs::metadata {
-class ShardLeader;
+class LeaderContext;
 }
 
 namespace reelfs::metadata::session {
@@ -33,7 +34,7 @@ struct SessionRow {
 // timers of idle ones. Reports are in memory, and start afresh with each leader.
 class SessionRegistry {
  public:
-  explicit SessionRegistry(ShardLeader& leader);
+  explicit SessionRegistry(LeaderContext& leader);
 
   Task<Status> load_sessions();
   // Expires silent sessions, for the whole term.
@@ -43,7 +44,10 @@ class SessionRegistry {
   Task<Result<ReportRound>> renew_session(KeepAliveRequest request);
   Task<Result<rpc::Empty>> close_session(SessionId session);
   Task<Result<ReportRound>> begin_round();
-  Task<Result<CollectReportsRequest::Response>> collect_reports(CollectReportsRequest request);
+  // `list_logged_holds` appends the inodes that sessions hold through logged opens.
+  Task<Result<CollectReportsRequest::Response>> collect_reports(
+      CollectReportsRequest request,
+      std::function<void(ShardId, std::vector<InodeId>&)> list_logged_holds);
   Task<Result<std::vector<SessionSummary>>> list_sessions(SessionId after);
 
   // These two are parts of a step, after its last read. add_session sets row.creation_time.
@@ -103,7 +107,7 @@ class SessionRegistry {
       const CollectReportsRequest& request) const;
   Task<Status> end_sessions(std::span<const SessionId> sessions, bool requires_timeout);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   // From the proposal of a session's creation until the commit of its end.
   absl::btree_map<SessionId, LiveSession> sessions_;
   // The sessions that have a creation id, until their end is proposed.

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "metadata/leader_context.h"
+#include "metadata/lease/lease_table.h"
 #include "metadata/messages.h"
-#include "metadata/service.h"
+#include "metadata/transaction/ancestor_validator.h"
 #include "metadata/transaction/invariants.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -58,14 +60,14 @@ std::vector<const ShardSteps*> Plan::list_locked_steps() const {
 }
 
 void Attempt::abandon_id() {
-  if (id_) leader_.get_coordinator().pending_attempts_.erase(id_->id.counter);
+  if (id_) coordinator_.pending_attempts_.erase(id_->id.counter);
   id_.reset();
 }
 
 AttemptId Attempt::get_id() {
   if (!id_) {
-    id_ = {leader_.issue_id()};
-    leader_.get_coordinator().pending_attempts_.insert(id_->id.counter);
+    id_ = {coordinator_.leader_.issue_id()};
+    coordinator_.pending_attempts_.insert(id_->id.counter);
   }
   return *id_;
 }
@@ -116,10 +118,10 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
         [&](storage::View& view) -> Status {
           RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
           check_transaction_invariants(plan.local_steps_, plan.remote_steps_, record.intents);
-          RETURN_IF_ERROR(
-              leader_.get_leases().admit_change(list_changed_leases(view, plan.local_steps_)));
+          RETURN_IF_ERROR(leases_.admit_change(list_changed_leases(view, plan.local_steps_)));
           RETURN_IF_ERROR(on_commit(view));
-          RETURN_IF_ERROR(apply_effects(leader_, view, plan.local_steps_, record.commit_time));
+          RETURN_IF_ERROR(
+              apply_effects(leader_, observer_, view, plan.local_steps_, record.commit_time));
           if (is_distributed) view.insert_row(make_commit_key(attempt.get_id()), record);
           return {};
         },
@@ -141,7 +143,7 @@ Task<Status> Coordinator::commit_plan(const Plan& plan, LockHolder& locks,
   const auto run_callback = [&](storage::View& view) {
     return on_commit ? (*on_commit)(view) : Status();
   };
-  Attempt attempt(leader_);
+  Attempt attempt(*this);
   CO_ASSIGN_OR_RETURN(const storage::StepReceipt receipt,
                       co_await propose_plan(attempt, plan, locks, run_callback));
   co_return co_await leader_.get_leadership().confirm_step(receipt);
@@ -206,7 +208,7 @@ Task<Status> Coordinator::validate_ancestors(const Plan& plan, Age age) {
   calls.reserve(plan.remote_steps_.size());
   for (const ShardSteps& steps : plan.remote_steps_) {
     if (needs_intent(steps)) continue;
-    calls.push_back(leader_.get_service().get_ancestor_validator().validate_steps(steps, age));
+    calls.push_back(ancestor_validator_.validate_steps(steps, age));
   }
   Status status;
   for (const Result<rpc::Empty>& result : co_await wait_for_all(std::move(calls))) {

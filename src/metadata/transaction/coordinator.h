@@ -6,10 +6,14 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/transaction/effects.h"
 #include "metadata/transaction/rows.h"
-#include "storage/leadership.h"
 
 namespace reelfs::metadata {
+
+class AncestorValidator;
+class Coordinator;
+class LeaseTable;
 
 // The steps of one transaction, grouped by shard.
 class Plan {
@@ -41,7 +45,7 @@ class Plan {
 // One try to commit a plan. Its participants are told that it is pending until it is destroyed.
 class Attempt {
  public:
-  explicit Attempt(ShardLeader& leader) : leader_(leader) {}
+  explicit Attempt(Coordinator& coordinator) : coordinator_(coordinator) {}
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt() { abandon_id(); }
@@ -64,7 +68,7 @@ class Attempt {
     ShardSteps steps;
   };
 
-  ShardLeader& leader_;
+  Coordinator& coordinator_;
   std::optional<AttemptId> id_;
   std::optional<EarlyIntent> early_intent_;
 };
@@ -76,7 +80,12 @@ class Coordinator {
  public:
   using CommitFunction = absl::FunctionRef<Status(storage::View&)>;
 
-  explicit Coordinator(ShardLeader& leader) : leader_(leader) {}
+  Coordinator(LeaderContext& leader, LeaseTable& leases, AncestorValidator& ancestor_validator,
+              EffectObserver& observer)
+      : leader_(leader),
+        leases_(leases),
+        ancestor_validator_(ancestor_validator),
+        observer_(observer) {}
 
   // Resumes the resolution of transactions that earlier leaders committed.
   Task<Status> recover_state();
@@ -105,7 +114,10 @@ class Coordinator {
   Task<> finish_commit(AttemptId attempt, CommitRecord record, storage::StepReceipt receipt);
   Task<> commit_intent(ResolveRequest request);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  LeaseTable& leases_;
+  AncestorValidator& ancestor_validator_;
+  EffectObserver& observer_;
   // The counters of this term's attempts that may still commit.
   absl::flat_hash_set<uint64_t> pending_attempts_;
 };

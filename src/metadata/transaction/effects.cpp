@@ -1,12 +1,10 @@
+#include "metadata/transaction/effects.h"
+
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
 #include "metadata/damage.h"
-#include "metadata/directory/partition_manager.h"
-#include "metadata/session/leader_state.h"
-#include "metadata/shard_leader.h"
-#include "metadata/transaction/steps.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -20,17 +18,18 @@ void override_partition_time(PartitionCounters& counters) {
 
 class EffectWriter {
  public:
-  EffectWriter(ShardLeader& leader, storage::View& view, WallTime now)
+  EffectWriter(LeaderContext& leader, storage::View& view, WallTime now)
       : leader_(leader),
         view_(view),
         context_{now, leader.get_router().get_map().feature_version} {}
 
   // Any read can restart the step, so the effects change only rows until this is called.
-  Status finish_effects() {
+  Status finish_effects(EffectObserver& observer) {
+    view_.end_reads();
     for (const auto& [entry, entry_count] : changed_entries_) {
-      leader_.get_partitions().record_change(*entry, entry_count);
+      observer.record_entry_change(*entry, entry_count);
     }
-    if (has_added_orphan_) leader_.get_sessions().notify_orphan_added();
+    if (has_added_orphan_) observer.record_orphan();
     return std::move(status_);
   }
 
@@ -275,7 +274,7 @@ class EffectWriter {
     }
   }
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   storage::View& view_;
   ChangeContext context_;
   Status status_;
@@ -286,11 +285,11 @@ class EffectWriter {
 
 }  // namespace
 
-Status apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
-                     WallTime commit_time) {
+Status apply_effects(LeaderContext& leader, EffectObserver& observer, storage::View& view,
+                     const ShardSteps& steps, WallTime commit_time) {
   EffectWriter writer(leader, view, commit_time);
   for (const Effect& effect : steps.effects) std::visit(writer, effect);
-  return writer.finish_effects();
+  return writer.finish_effects(observer);
 }
 
 }  // namespace reelfs::metadata

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "metadata/damage.h"
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -25,8 +25,7 @@ Task<Status> Participant::recover_state() {
                         co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
                           return Result<LeaseKeyList>(list_changed_leases(view, intent.steps));
                         }));
-    auto change =
-        std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(), std::move(lease_keys));
+    auto change = std::make_unique<LeaseTable::PendingChange>(leases_, std::move(lease_keys));
     auto locks = std::make_unique<LockHolder>(leader_.get_locks(), intent.age);
     locks->restore_locks(list_claims(intent.steps));
     register_intent({parse_term_scoped_id(leader_.get_shard_id(), row.key)},
@@ -48,9 +47,8 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
       [&](storage::View& view) -> Result<IntentId> {
         RETURN_IF_ERROR(validate_checks(view, intent.steps));
         LeaseKeyList lease_keys = list_changed_leases(view, intent.steps);
-        RETURN_IF_ERROR(leader_.get_leases().admit_change(lease_keys));
-        auto change = std::make_unique<LeaseTable::PendingChange>(leader_.get_leases(),
-                                                                  std::move(lease_keys));
+        RETURN_IF_ERROR(leases_.admit_change(lease_keys));
+        auto change = std::make_unique<LeaseTable::PendingChange>(leases_, std::move(lease_keys));
         view.insert_row(make_intent_key(id), intent);
         register_intent(id, {std::move(locks), std::move(change), intent.attempt,
                              get_loop().get_time() + kOutcomeQueryDelay});
@@ -99,7 +97,8 @@ Task<Result<rpc::Empty>> Participant::resolve_intent(ResolveRequest request) {
                      request.intent.id.term, request.intent.id.counter, leader_.get_shard_id());
         if (request.commit_time) {
           // A leader that holds the committed intent also holds every row that preceded it.
-          const Status status = apply_effects(leader_, view, intent->steps, *request.commit_time);
+          const Status status =
+              apply_effects(leader_, observer_, view, intent->steps, *request.commit_time);
           if (!status.has_value()) report_damage(describe_error(status.error()));
         }
         view.erase_row(key);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "metadata/lease/lease_table.h"
+#include "metadata/transaction/effects.h"
 #include "metadata/transaction/rows.h"
 
 namespace reelfs::metadata {
@@ -12,7 +13,8 @@ namespace reelfs::metadata {
 // participant never aborts on its own.
 class Participant {
  public:
-  explicit Participant(ShardLeader& leader) : leader_(leader) {}
+  Participant(LeaderContext& leader, LeaseTable& leases, EffectObserver& observer)
+      : leader_(leader), leases_(leases), observer_(observer) {}
 
   // Locks the intents that earlier leaders logged.
   Task<Status> recover_state();
@@ -37,7 +39,9 @@ class Participant {
   // Asks the coordinator for the outcome, in case that its ResolveRequest never arrives.
   Task<> query_outcome(GetOutcomeRequest request);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
+  LeaseTable& leases_;
+  EffectObserver& observer_;
   std::map<IntentId, Intent> intents_;
   WaitList monitor_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "metadata/shard_leader.h"
 #include "metadata/transaction/coordinator.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"

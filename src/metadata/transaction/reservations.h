@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "metadata/leader_context.h"
 #include "metadata/transaction/rows.h"
 
 namespace reelfs::metadata {
@@ -17,21 +18,21 @@ class Plan;
 // The reservations at one shard leader.
 class ReservationTable {
  public:
-  explicit ReservationTable(ShardLeader& leader) : leader_(leader) {}
+  explicit ReservationTable(LeaderContext& leader) : leader_(leader) {}
 
   Task<Result<rpc::Empty>> reserve_locks(ReserveLocksRequest request);
 
  private:
   Task<> expire_reservation(Age age, std::weak_ptr<LockHolder> locks);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   std::map<Age, std::shared_ptr<LockHolder>> reservations_;
 };
 
 // The reservations of one operation, at its coordinator.
 class ReservationSet {
  public:
-  ReservationSet(ShardLeader& leader, Age age) : leader_(leader), age_(age) {}
+  ReservationSet(LeaderContext& leader, Age age) : leader_(leader), age_(age) {}
 
   // Replaces the reservations by those for `plan`. After a failure there are none, so that an
   // operation which waits for an unavailable shard lets the others proceed.
@@ -42,7 +43,7 @@ class ReservationSet {
  private:
   void release_reservation(ShardId shard);
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   Age age_;
   std::vector<ShardId> shards_;
 };

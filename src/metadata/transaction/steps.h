@@ -13,8 +13,6 @@
 
 namespace reelfs::metadata {
 
-class ShardLeader;
-
 struct HashedName {
   InodeId directory;
   NameHash hash;
@@ -178,10 +176,5 @@ Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const Ha
 // Error::detail is the directory of a failed CheckParent, and otherwise 0.
 // Returns kCorruptData if the effects would lose entries because the rows are damaged.
 Status validate_checks(storage::View& view, const ShardSteps& steps);
-// Notifies `leader` of the changes, so the step must not read afterwards. Skips an effect whose row
-// is missing, applies the others and returns kConflict. The checks exclude that, except with
-// damaged rows, or on a deposed leader, whose plan can name rows that its successor has created.
-Status apply_effects(ShardLeader& leader, storage::View& view, const ShardSteps& steps,
-                     WallTime commit_time);
 
 }  // namespace reelfs::metadata

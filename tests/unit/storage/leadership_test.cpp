@@ -40,6 +40,14 @@ class LeadershipTest : public SimulatedTest {
   std::shared_ptr<Leadership> leadership_;
 };
 
+TEST(ViewDeathTest, ReadAfterEndOfReadsIsFatal) {
+  RowCache cache;
+  View view(cache);
+  view.end_reads();
+  EXPECT_DEATH(view.get_value("key"), "read a row after end_reads");
+  EXPECT_DEATH(view.scan_rows("a", "b", 1), "scanned rows after end_reads");
+}
+
 CO_TEST_F(LeadershipTest, FailedStepLeavesNoWrites) {
   co_await execute([](View& view) { view.put_row("kept", 1); });
   const Status status = co_await leadership_->execute_step([](View& view) -> Status {

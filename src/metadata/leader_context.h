@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <type_traits>
+#include <utility>
+
+#include "metadata/inode_row.h"
+#include "metadata/options.h"
+#include "metadata/session/expired_sessions.h"
+#include "metadata/transaction/rows.h"
+#include "runtime/task_scope.h"
+#include "storage/leadership.h"
+#include "topology/shard_router.h"
+
+namespace reelfs::metadata {
+
+// How long an operation that holds no lock waits for locks before its sender has to resend it.
+inline constexpr Duration kLockTimeout = 2s;
+
+// What all components of a shard leader share during one term. It leads to none of them: each gets
+// those that it uses through its constructor.
+class LeaderContext {
+ public:
+  LeaderContext(ShardRouter& router, const Options& options,
+                std::shared_ptr<storage::Leadership> leadership, TaskScope& tasks)
+      : router_(router),
+        options_(options),
+        leadership_(std::move(leadership)),
+        shard_(leadership_->get_shard_id()),
+        tasks_(tasks) {}
+
+  // Runs `body`, a function Result<T>(View&), as a linearizable read of `inode`.
+  template <typename Body>
+  Task<std::invoke_result_t<Body&, storage::View&>> read_inode(InodeId inode, Body body) {
+    const LockClaim claim = make_inode_claim(inode);
+    if (locks_.has_intent(claim)) CO_RETURN_IF_ERROR(co_await locks_.wait_for_intents({claim}));
+    co_return co_await leadership_->execute_step(std::move(body));
+  }
+
+  // Returns every row of `table`, which is small by construction, without confirmation.
+  Task<Result<std::vector<storage::Row>>> scan_table(Table table);
+
+  // Runs `task` until it ends or the replica steps down.
+  template <typename T>
+  void spawn_task(Task<T> task) {
+    if (leadership_->is_active()) tasks_.spawn_task(std::move(task));
+  }
+
+  // See rpc::ClusterClock.
+  [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_clock().get_time(); }
+  [[nodiscard]] ChangeContext make_change_context() const {
+    return {get_time(), router_.get_map().feature_version};
+  }
+  [[nodiscard]] Age make_age() const { return {get_time(), get_loop().generate_random()}; }
+  TermScopedId issue_id() { return {shard_, leadership_->get_term(), ++last_issued_counter_}; }
+
+  [[nodiscard]] ShardId get_shard_id() const { return shard_; }
+  [[nodiscard]] storage::Leadership& get_leadership() const { return *leadership_; }
+  [[nodiscard]] ShardRouter& get_router() const { return router_; }
+  [[nodiscard]] const Options& get_options() const { return options_; }
+  [[nodiscard]] LockTable& get_locks() { return locks_; }
+  [[nodiscard]] session::ExpiredSessions& get_expired_sessions() { return expired_sessions_; }
+
+ private:
+  ShardRouter& router_;
+  const Options& options_;
+  std::shared_ptr<storage::Leadership> leadership_;
+  ShardId shard_;
+  // Belongs to the owner of the components, since its tasks must be destroyed before them.
+  TaskScope& tasks_;
+  uint64_t last_issued_counter_ = 0;
+  LockTable locks_;
+  session::ExpiredSessions expired_sessions_;
+};
+
+}  // namespace reelfs::metadata

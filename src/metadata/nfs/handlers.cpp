@@ -1,0 +1,38 @@
+#include "metadata/nfs/handlers.h"
+
+#include "metadata/nfs/client_step.h"
+#include "metadata/nfs/leader_state.h"
+#include "metadata/service.h"
+#include "metadata/session/leader_state.h"
+
+namespace reelfs::metadata::nfs {
+namespace {
+
+template <auto kGetTable, typename... Requests>
+void register_table_handlers(MetadataService& service) {
+  (service.register_handler<Requests>([](ShardLeader& leader, Requests request) {
+    return (leader.get_nfs().*kGetTable)().handle_request(std::move(request));
+  }),
+   ...);
+}
+
+Task<Result<Bytes>> pin_result(ShardLeader& leader, PinResultRequest request) {
+  co_return co_await mutate_client_state(leader, leader.get_sessions().get_registry(), request.id,
+                                         [&](storage::View& /*view*/) { return request.result; });
+}
+
+}  // namespace
+
+void register_handlers(MetadataService& service) {
+  register_table_handlers<&LeaderState::get_clients, ExchangeIdRequest, CreateNfsSessionRequest,
+                          LoadSessionRequest, RenewSessionsRequest, CheckpointSlotRequest,
+                          DestroyNfsSessionRequest, DestroyClientRequest, CompleteReclaimRequest>(
+      service);
+  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
+                          CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
+                          DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
+                          PrepareLockRequest, RecordLockRequest, FreeStateRequest>(service);
+  service.register_handler(&pin_result);
+}
+
+}  // namespace reelfs::metadata::nfs
