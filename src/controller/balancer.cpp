@@ -7,10 +7,7 @@
 namespace reelfs::controller {
 namespace {
 
-constexpr uint64_t kMinimumBaseWeight = uint64_t{256} << 20;
 constexpr size_t kSetsPerRebalancingRound = 256;
-// Loads that differ by less than the mean load divided by this are left alone.
-constexpr uint64_t kLoadToleranceDivisor = 10;
 constexpr int kWeightLimitIterationCount = 4;
 constexpr double kMaximumShareOfNodeLoad = 1.0 / 3;
 
@@ -32,17 +29,15 @@ void limit_request_weights(const ClusterMap& map, std::vector<ReplicaSet>& sets)
 }  // namespace
 
 Balancer::Balancer(const ClusterMap& map, const Observation& observation,
-                   std::vector<ReplicaSet> sets, size_t member_count, SetKind kind,
+                   std::vector<ReplicaSet> sets, size_t member_count,
                    uint32_t maximum_moves_per_node)
     : map_(map),
       observation_(observation),
       sets_(std::move(sets)),
       member_count_(member_count),
       maximum_moves_per_node_(maximum_moves_per_node),
-      kind_(kind),
-      placement_(map.nodes, kind == SetKind::kShard ? Placement::Layout::kCopysets
-                                                    : Placement::Layout::kScattered),
-      space_(map, observation, kind),
+      placement_(map.nodes),
+      space_(map, observation),
       incoming_move_counts_(map.nodes.size()),
       outgoing_move_counts_(map.nodes.size()) {
   for (const NodeInfo& node : map.nodes) {
@@ -52,12 +47,12 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   }
   uint64_t total_bytes = 0;
   for (const ReplicaSet& set : sets_) total_bytes += set.byte_count;
-  base_weight_ = std::max(kMinimumBaseWeight, total_bytes / sets_.size() / 4);
+  base_weight_ = compute_base_weight(total_bytes, sets_.size());
   mean_size_weight_ = base_weight_ + total_bytes / sets_.size();
   limit_request_weights(map, sets_);
   for (const ReplicaSet& set : sets_) {
     placement_.add_set(*set.members, compute_weight(set));
-    if (set.is_movable && set.is_changing()) count_move(set);
+    if (set.has_pending_member) count_move(set);
     for (const NodeId node : *set.leaving) space_.remove_copy(node, set.byte_count);
   }
 }
@@ -77,6 +72,7 @@ void Balancer::shrink_sets() {
 
 void Balancer::remove_member(ReplicaSet& set, NodeId node) {
   placement_.remove_weight(node, compute_weight(set));
+  space_.remove_copy(node, set.byte_count);
   std::erase(*set.members, node);
   set.leaving->push_back(node);
 }
@@ -192,7 +188,7 @@ void Balancer::evacuate_set(ReplicaSet& set) {
   std::optional<NodeId> destination =
       choose_replacement(set, source.value(), kNoLoadLimit,
                          [&](NodeId node) { return space_.can_hold(node, set.byte_count); });
-  if (!destination && kind_ == SetKind::kShard) {
+  if (!destination) {
     destination = choose_replacement(set, *source, kNoLoadLimit, [](NodeId) { return true; });
   }
   if (destination) start_move(set, *source, *destination);

@@ -11,7 +11,7 @@
 
 namespace reelfs::controller {
 
-// A shard or a chunk group of the map that is being planned. While it moves or grows, its new
+// A shard of the map that is being planned. While it moves or grows, its new
 // member is the last.
 struct ReplicaSet {
   [[nodiscard]] bool is_changing() const { return has_pending_member || !leaving->empty(); }
@@ -30,12 +30,12 @@ struct ReplicaSet {
   std::vector<NodeId> outdated_members;
 };
 
-// Adds, removes and replaces members of one kind of replica set, one member of a set at a time.
+// Adds, removes and replaces the replicas of shards, one replica of a shard at a time.
 class Balancer {
  public:
   // Each set should have `member_count` members.
   Balancer(const ClusterMap& map, const Observation& observation, std::vector<ReplicaSet> sets,
-           size_t member_count, SetKind kind, uint32_t maximum_moves_per_node);
+           size_t member_count, uint32_t maximum_moves_per_node);
 
   // Removes a member from each set that has too many.
   void shrink_sets();
@@ -51,9 +51,6 @@ class Balancer {
   void rebalance_sets(uint64_t round);
   // Returns the members for an additional set.
   std::optional<std::vector<NodeId>> place_new_set();
-  // Returns the members of additional sets for the nodes that have space, but only sets with a full
-  // member. Exceeds `count_limit` only if no set would be writable otherwise.
-  std::vector<std::vector<NodeId>> place_writable_sets(size_t count_limit);
 
  private:
   using NodeFilter = std::function<bool(NodeId)>;
@@ -93,7 +90,6 @@ class Balancer {
   std::vector<ReplicaSet> sets_;
   size_t member_count_;
   uint32_t maximum_moves_per_node_;
-  SetKind kind_;
   Placement placement_;
   SpaceBudget space_;
   // The weight of an empty, idle set. It stands for the data and the requests that it will get.

@@ -12,9 +12,7 @@ void Balancer::move_sets_off_full_nodes() {
     // A move finishes before the next starts, unless its destination has become full.
     std::vector<NodeId> sources =
         set.is_changing() ? std::vector{set.members->back()} : *set.members;
-    std::erase_if(sources, [&](NodeId node) {
-      return set.is_changing() ? !space_.is_full(node) : !space_.needs_space(node);
-    });
+    std::erase_if(sources, [&](NodeId node) { return !space_.is_full(node); });
     std::ranges::sort(sources, {}, [&](NodeId node) { return space_.get_remaining_bytes(node); });
     for (const NodeId source : sources) {
       if (const std::optional<NodeId> destination = choose_node_with_more_space(set, source)) {
@@ -31,50 +29,17 @@ void Balancer::move_sets_off_full_nodes() {
   }
 }
 
-std::vector<std::vector<NodeId>> Balancer::place_writable_sets(size_t count_limit) {
-  std::vector<std::vector<NodeId>> new_sets;
-  if (space_.is_cluster_full()) return new_sets;
-  // The members of the sets that have no full member, and of the others.
-  std::set<NodeId> writable_nodes;
-  std::set<NodeId> blocked_nodes;
-  for (const ReplicaSet& set : sets_) {
-    const bool is_blocked =
-        std::ranges::any_of(*set.members, [&](NodeId node) { return space_.is_full(node); });
-    (is_blocked ? blocked_nodes : writable_nodes).insert(set.members->begin(), set.members->end());
-  }
-  for (const NodeId first_member : blocked_nodes) {
-    if (new_sets.size() >= count_limit && !writable_nodes.empty()) break;
-    if (writable_nodes.contains(first_member) || !placement_.is_candidate(first_member)) continue;
-    std::vector members{first_member};
-    while (members.size() < member_count_) {
-      const std::optional<NodeId> node = placement_.choose_node(members);
-      if (!node) return new_sets;
-      members.push_back(*node);
-    }
-    record_coverage("controller.add_writable_set");
-    placement_.add_set(members, base_weight_);
-    writable_nodes.insert(members.begin(), members.end());
-    new_sets.push_back(std::move(members));
-  }
-  return new_sets;
-}
-
 // Lack of space never puts more copies into one failure domain.
 std::optional<NodeId> Balancer::choose_node_with_more_space(const ReplicaSet& set, NodeId source) {
-  const bool is_shard = kind_ == SetKind::kShard;
-  if (!is_shard && set.byte_count == 0) return std::nullopt;
   // Such a shard takes no new data until it has a member with any space.
   const bool is_blocked_shard =
-      is_shard && !space_.is_cluster_full() &&
+      !space_.is_cluster_full() &&
       std::ranges::all_of(*set.members, [&](NodeId node) { return space_.is_full(node); });
-  // The destination keeps more space than the source had, so the moves end.
-  const int64_t margin_bytes =
-      is_shard ? 0 : std::max<int64_t>(space_.get_remaining_bytes(source), 0);
   std::vector<NodeId> others = *set.members;
   std::erase(others, source);
   const size_t conflict_limit = placement_.count_domain_conflicts(source, others);
   return choose_replacement(set, source, kNoLoadLimit, [&](NodeId node) {
-    return (is_blocked_shard || space_.can_hold(node, set.byte_count, margin_bytes)) &&
+    return (is_blocked_shard || space_.can_hold(node, set.byte_count)) &&
            placement_.count_domain_conflicts(node, others) <= conflict_limit;
   });
 }
@@ -84,8 +49,7 @@ std::optional<NodeId> Balancer::choose_node_with_more_space(const ReplicaSet& se
 bool Balancer::should_drop_voter(const ReplicaSet& set, NodeId node) const {
   const auto working_count = std::ranges::count_if(
       *set.members, [&](NodeId member) { return placement_.is_candidate(member); });
-  if (kind_ != SetKind::kShard || !observation_.nodes[node.value].status->is_out_of_space)
-    return false;
+  if (!observation_.nodes[node.value].status->is_out_of_space) return false;
   // Such a voter acknowledges nothing, and its old rows occupy the space that its snapshot needs.
   if (std::ranges::count(set.outdated_members, node) > 0)
     return 2 * working_count > map_.replica_count;

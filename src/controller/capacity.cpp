@@ -4,56 +4,61 @@
 #include <map>
 #include <numeric>
 
+#include "controller/erasure_policy.h"
 #include "controller/placement.h"
 
 namespace reelfs::controller {
 namespace {
 
-// Less than this does not hold a batch of chunks.
-constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
-
 // The space of each node, by outer and inner failure domain. Placement spreads the copies of a
-// chunk as evenly as possible over the domains of both levels, and gives a node at most one.
+// chunk as evenly as possible over the domains of both levels, and gives a node at most one. The
+// fragments of a stripe are limited by the failures that it must survive.
 class DomainSpace {
  public:
-  explicit DomainSpace(uint64_t replica_count) : replica_count_(replica_count) {}
-
-  void add_node(uint32_t outer_domain, uint32_t inner_domain, uint64_t byte_count) {
-    std::vector<uint64_t>& nodes = domains_[outer_domain][inner_domain];
-    if (nodes.empty()) ++inner_domain_count_;
-    nodes.push_back(byte_count);
-    ++node_count_;
-    byte_count_ += byte_count;
-  }
-
-  // Returns the largest size of files whose copies fit.
-  [[nodiscard]] uint64_t find_storable_bytes() const {
-    uint64_t lower_bound = 0;
-    uint64_t upper_bound = byte_count_;
-    while (lower_bound < upper_bound) {
-      const uint64_t file_bytes = std::midpoint(upper_bound, lower_bound);
-      uint64_t copy_bytes = 0;
-      for (const auto& [domain, inner_domains] : domains_) {
-        copy_bytes += std::min(sum_usable_bytes(inner_domains, file_bytes),
-                               get_copy_limit(domains_.size()) * file_bytes);
-      }
-      if (copy_bytes >= get_copy_count() * file_bytes) {
-        lower_bound = file_bytes;
-      } else {
-        upper_bound = file_bytes - 1;
+  // Counts `byte_count` of the active disks of `storage_class`. Without `code`, they store copies.
+  DomainSpace(const ClusterMap& map, const TargetTable& targets, StorageClass storage_class,
+              uint64_t TargetStatus::* byte_count, std::optional<ErasureCode> code = std::nullopt) {
+    const std::vector<uint32_t> outer = number_failure_domains(map.nodes, DomainLevel::kOuter);
+    const std::vector<uint32_t> inner = number_failure_domains(map.nodes, DomainLevel::kInner);
+    std::map<NodeId, uint64_t> node_bytes;
+    for (const TargetStatus& status : targets.list_targets()) {
+      if (status.is_alive && status.state == NodeState::kActive &&
+          status.stores_class(storage_class)) {
+        node_bytes[status.target.node] += status.*byte_count;
       }
     }
-    return lower_bound;
+    uint64_t inner_domain_count = 0;
+    for (const auto& [node, bytes] : node_bytes) {
+      std::vector<uint64_t>& nodes = domains_[outer[node.value]][inner[node.value]];
+      if (nodes.empty()) ++inner_domain_count;
+      nodes.push_back(bytes);
+      byte_count_ += bytes;
+    }
+    if (domains_.empty()) return;
+    // With fewer nodes than replica_count, a majority of the copies is written.
+    member_count_ = code ? code->get_fragment_count()
+                         : std::min<uint64_t>(map.replica_count, node_bytes.size());
+    outer_limit_ = (member_count_ + domains_.size() - 1) / domains_.size();
+    inner_limit_ = (member_count_ + inner_domain_count - 1) / inner_domain_count;
+    if (!code) return;
+    data_member_count_ = code->data_count;
+    if (domains_.size() > 1) outer_limit_ = code->parity_count;
+    inner_limit_ = std::min<uint64_t>(inner_limit_, code->parity_count / (map.replica_count - 1));
+    node_limit_ = inner_limit_;
   }
 
-  // Returns the outer domains that cannot take their largest share of more than `file_bytes`.
-  [[nodiscard]] std::vector<uint32_t> list_limiting_domains(uint64_t file_bytes) const {
+  // Returns the largest size of files that fit.
+  [[nodiscard]] uint64_t find_storable_bytes() const {
+    return find_member_bytes() * data_member_count_;
+  }
+
+  // Returns the outer domains that cannot take their largest share of more than the storable bytes.
+  [[nodiscard]] std::vector<uint32_t> list_limiting_domains() const {
+    const uint64_t member_bytes = find_member_bytes() + 1;
     std::vector<uint32_t> limiting_domains;
     for (const auto& [domain, inner_domains] : domains_) {
-      if (sum_usable_bytes(inner_domains, file_bytes + 1) <
-          get_copy_limit(domains_.size()) * (file_bytes + 1)) {
+      if (sum_usable_bytes(inner_domains, member_bytes) < outer_limit_ * member_bytes)
         limiting_domains.push_back(domain);
-      }
     }
     return limiting_domains;
   }
@@ -61,55 +66,86 @@ class DomainSpace {
  private:
   using InnerDomains = std::map<uint32_t, std::vector<uint64_t>>;
 
-  // With fewer nodes than replica_count, a majority of the copies is written.
-  [[nodiscard]] uint64_t get_copy_count() const { return std::min(replica_count_, node_count_); }
-  [[nodiscard]] uint64_t get_copy_limit(uint64_t domain_count) const {
-    return (get_copy_count() + domain_count - 1) / domain_count;
+  // Returns the most bytes that fit for each member index.
+  [[nodiscard]] uint64_t find_member_bytes() const {
+    uint64_t lower_bound = 0;
+    uint64_t upper_bound = byte_count_ / member_count_;
+    while (lower_bound < upper_bound) {
+      const uint64_t member_bytes = std::midpoint(upper_bound, lower_bound);
+      uint64_t usable_bytes = 0;
+      for (const auto& [domain, inner_domains] : domains_) {
+        usable_bytes +=
+            std::min(sum_usable_bytes(inner_domains, member_bytes), outer_limit_ * member_bytes);
+      }
+      if (usable_bytes >= member_count_ * member_bytes) {
+        lower_bound = member_bytes;
+      } else {
+        upper_bound = member_bytes - 1;
+      }
+    }
+    return lower_bound;
   }
+
   [[nodiscard]] uint64_t sum_usable_bytes(const InnerDomains& inner_domains,
-                                          uint64_t file_bytes) const {
+                                          uint64_t member_bytes) const {
     uint64_t sum = 0;
     for (const auto& [domain, nodes] : inner_domains) {
       uint64_t domain_bytes = 0;
-      for (const uint64_t node_bytes : nodes) domain_bytes += std::min(node_bytes, file_bytes);
-      sum += std::min(domain_bytes, get_copy_limit(inner_domain_count_) * file_bytes);
+      for (const uint64_t node_bytes : nodes)
+        domain_bytes += std::min(node_bytes, node_limit_ * member_bytes);
+      sum += std::min(domain_bytes, inner_limit_ * member_bytes);
     }
     return sum;
   }
 
-  uint64_t replica_count_;
   std::map<uint32_t, InnerDomains> domains_;
-  uint64_t inner_domain_count_ = 0;
-  uint64_t node_count_ = 0;
   uint64_t byte_count_ = 0;
+  uint64_t member_count_ = 1;
+  uint64_t data_member_count_ = 1;
+  // The most members of one group in a domain and on a node.
+  uint64_t outer_limit_ = 1;
+  uint64_t inner_limit_ = 1;
+  uint64_t node_limit_ = 1;
 };
 
-}  // namespace
-
-uint64_t get_writable_bytes(const NodeStatus& status) {
-  const uint64_t byte_count = status.disk_usage.available_bytes;
-  return status.is_low_on_space || byte_count < kMinimumWritableBytes ? 0 : byte_count;
+// Returns the space of the layout that stores most. Writers use copies when no stripe fits.
+DomainSpace find_bulk_space(const ClusterMap& map, const TargetTable& targets,
+                            uint64_t TargetStatus::* byte_count) {
+  const bool has_bulk_disk = std::ranges::any_of(targets.list_targets(), [](const auto& status) {
+    return status.is_alive && status.state == NodeState::kActive && status.stores_bulk_data;
+  });
+  if (!has_bulk_disk) return {map, targets, StorageClass::kFlashReplicated, byte_count};
+  const DomainSpace copies(map, targets, StorageClass::kBulkReplicated, byte_count);
+  const DomainSpace stripes(map, targets, StorageClass::kBulkEncoded, byte_count,
+                            ErasurePolicy(map).get_code());
+  return std::ranges::max(copies, stripes, {}, &DomainSpace::find_storable_bytes);
 }
+
+}  // namespace
 
 bool is_nearly_full(const NodeStatus& status) {
   return get_writable_bytes(status) <= status.disk_usage.total_bytes / kNearlyFullDivisor;
 }
 
+bool has_space_for_copies(const ClusterMap& map, const TargetTable& targets,
+                          StorageClass storage_class) {
+  return DomainSpace(map, targets, storage_class, &TargetStatus::writable_bytes)
+             .find_storable_bytes() > 0;
+}
+
 ClusterCapacity compute_capacity(const ClusterMap& map,
                                  std::span<const NodeStatus* const> statuses) {
-  const std::vector<uint32_t> outer = number_failure_domains(map.nodes, DomainLevel::kOuter);
-  const std::vector<uint32_t> inner = number_failure_domains(map.nodes, DomainLevel::kInner);
-  DomainSpace total(map.replica_count);
-  DomainSpace available(map.replica_count);
-  for (size_t index = 0; index < map.nodes.size(); ++index) {
-    const NodeStatus* status = statuses[index];
-    if (status == nullptr || map.nodes[index].state != NodeState::kActive) continue;
-    total.add_node(outer[index], inner[index], status->disk_usage.total_bytes);
-    available.add_node(outer[index], inner[index], get_writable_bytes(*status));
-  }
-  ClusterCapacity capacity{total.find_storable_bytes(), available.find_storable_bytes()};
+  const TargetTable targets(map, statuses);
+  const DomainSpace flash(map, targets, StorageClass::kFlashReplicated,
+                          &TargetStatus::writable_bytes);
+  const DomainSpace available = flash.find_storable_bytes() == 0
+                                    ? flash
+                                    : find_bulk_space(map, targets, &TargetStatus::writable_bytes);
+  ClusterCapacity capacity{
+      find_bulk_space(map, targets, &TargetStatus::total_bytes).find_storable_bytes(),
+      available.find_storable_bytes()};
   // The number of a domain is the id of its first node.
-  for (const uint32_t domain : available.list_limiting_domains(capacity.available_bytes)) {
+  for (const uint32_t domain : available.list_limiting_domains()) {
     const std::string& name = map.nodes[domain].failure_domain;
     if (!name.empty())
       capacity.limiting_domains.push_back(name.substr(0, name.find(kDomainSeparator)));

@@ -5,12 +5,13 @@
 #include <string>
 #include <vector>
 
-#include "controller/node_status.h"
+#include "controller/target_table.h"
 
 namespace reelfs::controller {
 
 struct ClusterCapacity {
-  // Both are sizes of files, not of their copies.
+  // Both are sizes of large files, not of their copies or fragments. The metadata disk of a node
+  // with data disks adds nothing, but available_bytes is 0 if the metadata has no space.
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   // The named outer failure domains that writing available_bytes would fill, in ascending order.
@@ -20,10 +21,11 @@ struct ClusterCapacity {
 // A disk or a cluster is nearly full with less than its size divided by this available.
 inline constexpr uint64_t kNearlyFullDivisor = 20;
 
-// Returns the bytes of file data that the node accepts. 0 means that its disk is full.
-[[nodiscard]] uint64_t get_writable_bytes(const NodeStatus& status);
 [[nodiscard]] bool is_nearly_full(const NodeStatus& status);
 
+// True if the disks of `storage_class` that have space are in enough failure domains for copies.
+[[nodiscard]] bool has_space_for_copies(const ClusterMap& map, const TargetTable& targets,
+                                        StorageClass storage_class);
 // Counts the active nodes that have a status. `statuses` is indexed by NodeId.
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map,
                                                std::span<const NodeStatus* const> statuses);

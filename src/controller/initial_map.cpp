@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "controller/group_placement.h"
 #include "controller/placement.h"
 #include "controller/voter_count.h"
 
@@ -85,7 +86,7 @@ std::vector<NodeId> arrange_ring(const std::vector<NodeInfo>& nodes) {
 // Returns one copyset per node: the node, then its nearest successors in other failure domains.
 std::vector<std::vector<NodeId>> create_copysets(const ClusterMap& map) {
   const std::vector<NodeId> ring = arrange_ring(map.nodes);
-  const Placement placement(map.nodes, Placement::Layout::kCopysets);
+  const Placement placement(map.nodes);
   const size_t voter_count = choose_voter_count(map);
   std::vector<std::vector<NodeId>> copysets(ring.size());
   for (size_t first = 0; first < ring.size(); ++first) {
@@ -124,10 +125,15 @@ void place_shards(const HashKey& secret, ClusterMap& map) {
 }
 
 void place_chunk_groups(ClusterMap& map) {
-  Placement placement(map.nodes, Placement::Layout::kScattered);
-  for (uint32_t id = 0; id < map.nodes.size() * map.chunk_groups_per_node; ++id) {
-    map.chunk_groups.push_back(
-        {ChunkGroupId(id), placement.place_new_set(map.replica_count, 1).value()});
+  // The sizes of the disks are unknown until the nodes report them.
+  constexpr uint64_t kAssumedDiskBytes = uint64_t{1} << 40;
+  const NodeStatus status{.disk_usage = {kAssumedDiskBytes, kAssumedDiskBytes}};
+  const TargetTable targets(map, std::vector(map.nodes.size(), &status));
+  const ErasurePolicy policy(map);
+  for (const StorageClass storage_class :
+       {StorageClass::kFlashReplicated, StorageClass::kBulkEncoded}) {
+    GroupPlacement placement(map, targets, policy, storage_class, {});
+    for (size_t count = placement.count_missing_groups(); count > 0; --count) placement.add_group();
   }
 }
 
@@ -153,6 +159,7 @@ Result<ClusterMap> create_initial_map(const ClusterSpecification& specification)
   map.metadata_lane_count = specification.metadata_lane_count;
   map.data_lane_count = specification.data_lane_count;
   map.feature_version = specification.feature_version;
+  if (map.feature_version >= kFeatureVersion2) map.erasure_code = specification.erasure_code;
   map.replica_count = specification.replica_count;
   map.shards_per_node = specification.shards_per_node;
   map.chunk_groups_per_node = specification.chunk_groups_per_node;

@@ -30,11 +30,13 @@ struct ClusterSpecification {
   uint16_t data_lane_count = 1;
   // The number of shards that each node leads.
   uint32_t shards_per_node = 8;
-  // The cluster has this many chunk groups for each node.
+  // The cluster has this many chunk groups of a storage class for each disk of that class.
   uint32_t chunk_groups_per_node = 8;
   std::vector<Export> exports;
   // Tests start with a lower version, which the controller then raises.
   FeatureVersion feature_version = kNewestFeatureVersion;
+  // Tests use it for narrow codes on few nodes. It requires kFeatureVersion2.
+  std::optional<ErasureCode> erasure_code;
 };
 
 // Fails with kInvalidArgument unless `address` has the form host:port.

@@ -35,12 +35,18 @@ Duration get_report_lifetime(const ControllerOptions& options) {
 
 // True if `group` is as complete as it can become: only members that are given up are missing.
 bool is_copy_finished(const ClusterMap& map, const chunk::DegradedGroup& group) {
-  const NodeId destination = map.chunk_groups[group.group.value].members.back();
-  return group.incomplete_members.empty() &&
-         group.unreachable_members.size() + 1 < map.replica_count &&
-         std::ranges::all_of(group.unreachable_members, [&](NodeId node) {
-           return node != destination && map.nodes[node.value].state != NodeState::kActive;
-         });
+  const ChunkGroupInfo& info = map.chunk_groups[group.group.value];
+  size_t source_count = 0;
+  for (size_t index = 0; index < info.members.size(); ++index) {
+    const NodeId node = info.members[index];
+    if (std::ranges::count(group.unreachable_members, node) == 0) {
+      if (!info.is_member_receiving(index)) ++source_count;
+    } else if (info.is_member_receiving(index) ||
+               map.nodes[node.value].state == NodeState::kActive) {
+      return false;
+    }
+  }
+  return group.incomplete_members.empty() && source_count >= info.get_required_member_count();
 }
 
 }  // namespace
@@ -166,9 +172,13 @@ Task<Status> Leader::wait_for_map() {
 
 Task<Status> Leader::change_map(std::function<Status(ClusterMap&)> change) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire();
-  ClusterMap map = get_map();
+  ClusterMap map = unchanged_copy_ ? std::move(*unchanged_copy_) : ClusterMap(get_map());
+  unchanged_copy_.reset();
   CO_RETURN_IF_ERROR(change(map));
-  if (map == get_map()) co_return Status();
+  if (map == get_map()) {
+    unchanged_copy_ = std::move(map);
+    co_return Status();
+  }
   map.version = map.version.get_next();
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     view.put_row(kMapKey, map);
@@ -208,10 +218,13 @@ Task<> Leader::run_planning() {
     if (!has_awaited_node_reports()) continue;
     summarize_usage();
     co_await adopt_newer_map();
-    static_cast<void>(co_await change_map([&](ClusterMap& map) {
-      plan_map_changes(map, observe_cluster(), options_, round);
+    const Status status = co_await change_map([&](ClusterMap& map) {
+      Observation observation = observe_cluster();
+      observation.is_group_planning_due = group_schedule_.is_planning_due(map, observation);
+      plan_map_changes(map, observation, options_, round);
       return Status();
-    }));
+    });
+    if (!status) group_schedule_ = {};
     co_await direct_shard_leaders();
   }
 }

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "controller/group_schedule.h"
 #include "controller/observation.h"
 #include "controller/options.h"
 #include "controller/requests.h"
@@ -78,6 +79,9 @@ class Leader {
   DiskTable disks_;
   // Committed versions, the newest last.
   std::deque<std::shared_ptr<const ClusterMap>> recent_maps_;
+  // A copy of the newest version, which spares change_map another in each round.
+  std::optional<ClusterMap> unchanged_copy_;
+  GroupSchedule group_schedule_;
   // The updates to the newest version, by base version.
   std::map<MapVersion, MapUpdate> updates_;
   WaitList map_changed_;

@@ -24,6 +24,13 @@ struct Observation {
     return leader == leaders.end() ? nullptr : leader->second;
   }
   [[nodiscard]] bool is_alive(NodeId node) const { return nodes[node.value].status != nullptr; }
+  // Indexed by NodeId, with nullptr for a silent node.
+  [[nodiscard]] std::vector<const NodeStatus*> list_statuses() const {
+    std::vector<const NodeStatus*> statuses;
+    statuses.reserve(nodes.size());
+    for (const NodeObservation& node : nodes) statuses.push_back(node.status);
+    return statuses;
+  }
 
   // Appends the observation of the next node. `status` must outlive this object.
   void add_node(const NodeStatus* status, Duration silence) {
@@ -39,8 +46,10 @@ struct Observation {
   // Indexed by NodeId.
   std::vector<NodeObservation> nodes;
   std::map<ShardId, const ReplicaStatus*> leaders;
-  // The moving chunk groups whose new member has every chunk.
+  // The moving chunk groups whose new members have every chunk.
   std::set<ChunkGroupId> copied_groups;
+  // See GroupSchedule.
+  bool is_group_planning_due = true;
   RequestRates balanced_rates;
   std::set<NodeId> slow_nodes;
 };

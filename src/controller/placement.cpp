@@ -10,14 +10,20 @@ namespace {
 // More than the other members of the largest set, so that no rack conflict outweighs a shared host.
 constexpr size_t kInnerConflictWeight = 5;
 
+constexpr uint64_t kMinimumBaseWeight = uint64_t{256} << 20;
+
+}  // namespace
+
+uint64_t compute_base_weight(uint64_t total_bytes, size_t set_count) {
+  return std::max(kMinimumBaseWeight, total_bytes / std::max<size_t>(set_count, 1) / 4);
+}
+
 // Multiplicative hashing with the golden ratio, applied twice.
 uint64_t mix_bits(uint64_t value) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
   value *= kMultiplier;
   return (value ^ (value >> 32)) * kMultiplier;
 }
-
-}  // namespace
 
 std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
                                              DomainLevel level) {
@@ -33,7 +39,7 @@ std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
   return domains;
 }
 
-Placement::Placement(const std::vector<NodeInfo>& nodes, Layout layout) : layout_(layout) {
+Placement::Placement(const std::vector<NodeInfo>& nodes) {
   const std::vector<uint32_t> outer_domains = number_failure_domains(nodes, DomainLevel::kOuter);
   const std::vector<uint32_t> inner_domains = number_failure_domains(nodes, DomainLevel::kInner);
   for (size_t index = 0; index < nodes.size(); ++index) {
@@ -50,7 +56,6 @@ void Placement::add_set(std::span<const NodeId> members, uint64_t weight) {
 void Placement::add_last_member(std::span<const NodeId> members, uint64_t weight) {
   NodeLoad& node = nodes_[members.back().value];
   node.load += weight;
-  if (layout_ != Layout::kCopysets) return;
   for (const NodeId peer : members.first(members.size() - 1)) {
     node.peers.push_back(peer);
     nodes_[peer.value].peers.push_back(members.back());

@@ -12,20 +12,13 @@
 
 namespace reelfs::controller {
 
-// Chooses the nodes of one kind of replica set, shards or chunk groups, and tracks their load.
-// Different failure domains come first, then the layout, then the lowest load.
+// Chooses the nodes of shards, and tracks their load. Different failure domains come first. Then it
+// reuses combinations of nodes, so that few double failures cost any shard its majority and
+// messages batch per peer. The lowest load decides the rest.
 class Placement {
  public:
-  enum class Layout : uint8_t {
-    // Reuse combinations of nodes, so that few double failures cost any set its majority and
-    // messages batch per peer.
-    kCopysets,
-    // Vary the combinations, so that many nodes share the repair of one.
-    kScattered,
-  };
-
   // Every node starts as a candidate without load.
-  Placement(const std::vector<NodeInfo>& nodes, Layout layout);
+  explicit Placement(const std::vector<NodeInfo>& nodes);
 
   // Returns the previous value.
   bool set_candidate(NodeId node, bool is_candidate) {
@@ -62,16 +55,23 @@ class Placement {
     uint32_t inner_domain = 0;
     bool is_candidate = true;
     uint64_t load = 0;
-    // With Layout::kCopysets: the other members of the node's sets, once per set.
+    // The other members of the node's sets, once per set.
     std::vector<NodeId> peers;
   };
 
-  Layout layout_;
   std::vector<NodeLoad> nodes_;
   size_t outer_domain_count_ = 0;
   // Varies the order of otherwise equal candidates.
   uint64_t choice_count_ = 0;
 };
+
+// Loads that differ by less than the mean load divided by this are left alone.
+inline constexpr uint64_t kLoadToleranceDivisor = 10;
+
+// Returns the weight of an empty shard or group, if `set_count` of them have `total_bytes`.
+[[nodiscard]] uint64_t compute_base_weight(uint64_t total_bytes, size_t set_count);
+// Returns a hash that orders otherwise equal candidates.
+[[nodiscard]] uint64_t mix_bits(uint64_t value);
 
 // A failure domain is "outer" or "outer/inner", such as a rack and one of its hosts.
 inline constexpr char kDomainSeparator = '/';

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "controller/balancer.h"
+#include "controller/group_membership.h"
+#include "controller/group_planner.h"
 #include "controller/initial_map.h"
 #include "controller/leader_balancer.h"
 #include "controller/voter_count.h"
@@ -13,8 +15,6 @@ namespace {
 
 // Bounds the time of one round, and the size of one map update.
 constexpr size_t kMaximumNewSetsPerRound = 128;
-// Groups are never removed, so those that bypass full nodes are limited to this multiple.
-constexpr size_t kChunkGroupSurplusFactor = 3;
 
 std::vector<ShardInfo*> list_all_shards(ClusterMap& map) {
   std::vector<ShardInfo*> shards = {&map.controller};
@@ -145,7 +145,7 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
       if (follower.needs_snapshot) set.outdated_members.push_back(follower.member.node);
     }
   }
-  Balancer balancer(map, observation, std::move(sets), choose_voter_count(map), SetKind::kShard,
+  Balancer balancer(map, observation, std::move(sets), choose_voter_count(map),
                     options.maximum_moves_per_node);
   LeaderBalancer leader_balancer(map, request_weights, observation.slow_nodes);
   balance_leaders(map, observation, leader_balancer);
@@ -157,56 +157,45 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
   if (map.shards.size() == shard_count) balancer.rebalance_sets(round);
 }
 
-std::vector<ReplicaSet> list_chunk_sets(ClusterMap& map, const Observation& observation) {
-  std::vector<ReplicaSet> sets;
-  for (ChunkGroupInfo& group : map.chunk_groups) {
-    // Reads go only to members, so one that has the chunks must remain during a move.
-    const size_t settled_count = group.members.size() - (group.leaving_members.empty() ? 0 : 1);
-    const bool has_source =
-        std::ranges::any_of(std::span(group.members).first(settled_count),
-                            [&](NodeId node) { return observation.is_alive(node); });
-    sets.push_back(
-        {&group.members, &group.leaving_members, 0, has_source && map.replica_count > 1});
-  }
-  for (const NodeObservation& node : observation.nodes) {
-    if (node.status == nullptr) continue;
-    for (const auto& [group, byte_count] : node.status->chunk_groups) {
-      if (group.value >= sets.size()) continue;
-      sets[group.value].byte_count = std::max(sets[group.value].byte_count, byte_count);
-    }
-  }
-  return sets;
-}
-
+// New groups go to the least loaded disks without any copying, so rebalancing waits for them.
 void plan_chunk_groups(ClusterMap& map, const Observation& observation,
                        const ControllerOptions& options, uint64_t round) {
-  for (const ChunkGroupId group : observation.copied_groups) {
-    map.chunk_groups[group.value].leaving_members.clear();
-  }
+  for (const ChunkGroupId group : observation.copied_groups)
+    finish_handovers(map.chunk_groups[group.value]);
   const size_t group_count = map.chunk_groups.size();
-  // The balancer points into the vector.
-  map.chunk_groups.reserve(group_count + kMaximumNewSetsPerRound);
-  Balancer balancer(map, observation, list_chunk_sets(map, observation), map.replica_count,
-                    SetKind::kChunkGroup, options.maximum_moves_per_node);
-  size_t count = count_missing_sets(map, observation, map.chunk_groups_per_node, group_count);
-  for (; count > 0; --count) {
-    std::optional<std::vector<NodeId>> members = balancer.place_new_set();
-    if (!members) break;
-    map.chunk_groups.push_back({ChunkGroupId(map.chunk_groups.size()), std::move(*members)});
-  }
-  if (map.chunk_groups.size() == group_count) {
-    const size_t count_limit = count_missing_sets(
-        map, observation, kChunkGroupSurplusFactor * map.chunk_groups_per_node, group_count);
-    for (std::vector<NodeId>& members : balancer.place_writable_sets(count_limit)) {
-      map.chunk_groups.push_back({ChunkGroupId(map.chunk_groups.size()), std::move(members)});
-    }
-  }
-  balancer.evacuate_nodes();
-  balancer.move_sets_off_full_nodes();
-  if (map.chunk_groups.size() == group_count) balancer.rebalance_sets(round);
+  GroupPlanner planner(map, observation.list_statuses(), options.maximum_moves_per_node);
+  planner.cancel_repairs();
+  planner.add_groups();
+  planner.evacuate_disks();
+  planner.move_members_off_full_disks();
+  if (map.chunk_groups.size() == group_count) planner.rebalance_groups(round);
+  planner.update_closed_groups();
 }
 
-Status check_drain(const ClusterMap& map, NodeId node) {
+// Stripes must survive as many failures as the metadata does.
+Status check_stripes_after_drain(ClusterMap map, const Observation& observation, NodeId node) {
+  constexpr size_t kMachineFailureCount = 2;
+  // A node that is gone holds nothing that the drain could endanger.
+  if (map.nodes[node.value].state == NodeState::kDead) return {};
+  const std::vector<uint64_t> member_sizes =
+      list_member_sizes(TargetTable(map, observation.list_statuses()), map.chunk_groups.size());
+  map.nodes[node.value].state = NodeState::kDraining;
+  const ErasurePolicy policy(map);
+  for (const ChunkGroupInfo& group : map.chunk_groups) {
+    if (!group.is_encoded() || member_sizes[group.id.value] == 0 ||
+        policy.is_spread_possible(group, kMachineFailureCount)) {
+      continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "without node {} the data that is encoded as {}+{} would not survive the "
+                      "failure of {} machines or of a rack; add a node first",
+                      node, group.get_code().data_count, group.get_code().parity_count,
+                      kMachineFailureCount);
+  }
+  return {};
+}
+
+Status check_drain(const ClusterMap& map, const Observation& observation, NodeId node) {
   if (map.replica_count == 1) {
     return make_error(ErrorCode::kNotSupported,
                       "node {} cannot be drained, because replica_count is 1", node);
@@ -214,7 +203,7 @@ Status check_drain(const ClusterMap& map, NodeId node) {
   const auto other_count = std::ranges::count_if(map.nodes, [&](const NodeInfo& other) {
     return other.id != node && other.state == NodeState::kActive;
   });
-  if (other_count >= map.replica_count) return {};
+  if (other_count >= map.replica_count) return check_stripes_after_drain(map, observation, node);
   return make_error(
       ErrorCode::kInvalidArgument,
       "without node {} there are {} active nodes, but replica_count is {}; add a node first", node,
@@ -250,7 +239,7 @@ void plan_map_changes(ClusterMap& map, const Observation& observation,
   update_node_states(map, observation, options);
   update_shard_states(map, observation, options);
   plan_shards(map, observation, options, round);
-  plan_chunk_groups(map, observation, options, round);
+  if (observation.is_group_planning_due) plan_chunk_groups(map, observation, options, round);
 }
 
 Result<NodeId> add_node(ClusterMap& map, const std::string& address,
@@ -283,7 +272,7 @@ Status set_node_state(ClusterMap& map, const Observation& observation, NodeId no
     return make_error(ErrorCode::kInvalidArgument, "node {} has been removed", node);
   }
   if (state == NodeState::kDraining) {
-    RETURN_IF_ERROR(check_drain(map, node));
+    RETURN_IF_ERROR(check_drain(map, observation, node));
   } else if (state == NodeState::kRemoved) {
     RETURN_IF_ERROR(check_removal(map, observation, node));
   } else if (state != NodeState::kActive) {

@@ -1,33 +1,33 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "controller/observation.h"
 
 namespace reelfs::controller {
 
-enum class SetKind : uint8_t { kShard, kChunkGroup };
-
-// The space that the nodes will have after the unfinished moves of one kind of replica set.
+// The space that the nodes will have after the unfinished moves of shards.
 class SpaceBudget {
  public:
   // `observation` must outlive this object.
-  SpaceBudget(const ClusterMap& map, const Observation& observation, SetKind kind);
+  SpaceBudget(const ClusterMap& map, const Observation& observation);
 
   [[nodiscard]] bool is_cluster_full() const { return is_cluster_full_; }
-  // True if `node` answers and refuses new data of this kind. Shards may use the space that chunks
-  // leave to them.
+  // True if `node` answers and refuses new metadata, which may use the space that chunks leave to
+  // it.
   [[nodiscard]] bool is_full(NodeId node) const;
-  // True if sets should leave `node`.
-  [[nodiscard]] bool needs_space(NodeId node) const;
   [[nodiscard]] int64_t get_remaining_bytes(NodeId node) const {
     return remaining_bytes_[node.value];
   }
-  // True if `node` keeps more than `margin_bytes` after receiving `byte_count`.
-  [[nodiscard]] bool can_hold(NodeId node, uint64_t byte_count, int64_t margin_bytes = 0) const;
-  // Like can_hold, with a margin that keeps needs_space from undoing the move.
-  [[nodiscard]] bool can_hold_with_margin(NodeId node, uint64_t byte_count) const;
+  [[nodiscard]] bool can_hold(NodeId node, uint64_t byte_count) const {
+    return std::cmp_greater(get_remaining_bytes(node), byte_count);
+  }
+  // The size of a shard is only an estimate.
+  [[nodiscard]] bool can_hold_with_margin(NodeId node, uint64_t byte_count) const {
+    return can_hold(node, 2 * byte_count);
+  }
 
   void add_copy(NodeId node, uint64_t byte_count) {
     remaining_bytes_[node.value] -= static_cast<int64_t>(byte_count);
@@ -37,11 +37,7 @@ class SpaceBudget {
   }
 
  private:
-  // Returns 0 for a silent node.
-  [[nodiscard]] int64_t get_nearly_full_limit(NodeId node) const;
-
   const Observation& observation_;
-  SetKind kind_;
   bool is_cluster_full_ = false;
   // Indexed by NodeId.
   std::vector<int64_t> remaining_bytes_;

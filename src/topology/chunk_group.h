@@ -25,6 +25,15 @@ enum class StorageClass : uint8_t {
   kBulkEncoded,
 };
 
+struct ErasureCode {
+  uint8_t data_count = 0;
+  uint8_t parity_count = 0;
+
+  [[nodiscard]] size_t get_fragment_count() const { return size_t{data_count} + parity_count; }
+
+  friend bool operator==(const ErasureCode&, const ErasureCode&) = default;
+};
+
 struct ChunkGroupInfo {
   static constexpr size_t kMinimumEncodedFieldCount = 3;
 
@@ -44,11 +53,15 @@ struct ChunkGroupInfo {
   // For each leaving member, the index of its successor in `members`, which in an encoded group is
   // the fragment that both store. Empty if every successor is the last of `members`.
   std::vector<uint8_t> successor_indexes;
-  // True for an encoded group that must not get new stripes: the cluster has another code by now,
-  // or the members are in too few failure domains.
+  // True if the group must not get new chunks: its code is obsolete, its members are in too few
+  // failure domains for the code, or a node with data disks needs its flash for metadata.
   bool is_closed = false;
 
   [[nodiscard]] bool is_encoded() const { return storage_class == StorageClass::kBulkEncoded; }
+  // Requires is_encoded().
+  [[nodiscard]] ErasureCode get_code() const {
+    return {data_fragment_count, static_cast<uint8_t>(members.size() - data_fragment_count)};
+  }
   // The number of members that a read needs.
   [[nodiscard]] size_t get_required_member_count() const {
     return is_encoded() ? data_fragment_count : 1;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -97,6 +98,8 @@ struct ClusterMap {
   std::vector<Revocation> revocations;
   // Every node that has not been removed supports this version. It never decreases.
   FeatureVersion feature_version = kFeatureVersion1;
+  // Replaces the controller's choice of the code. From feature version 2.
+  std::optional<ErasureCode> erasure_code;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

@@ -105,9 +105,13 @@ void GroupSelector::refresh_group_lists() {
   if (listed_version_ == map.version) return;
   listed_version_ = map.version;
   local_groups_ = list_groups_of_node(map, peers_.get_own_node());
+  const auto is_unusable = [&](ChunkGroupId group) {
+    return map.chunk_groups[group.value].storage_class != StorageClass::kFlashReplicated;
+  };
+  std::erase_if(local_groups_, is_unusable);
   all_groups_.clear();
   for (const ChunkGroupInfo& group : map.chunk_groups) {
-    if (!group.members.empty()) all_groups_.push_back(group.id);
+    if (!group.members.empty() && !is_unusable(group.id)) all_groups_.push_back(group.id);
   }
 }
 

@@ -73,6 +73,7 @@ TEST(InitialMapTest, CopiesAreInDifferentRacksAndShardsUseFewCopysets) {
     EXPECT_THAT(NodeCounts(map).replicas, Each(40));
     std::set<NodeId> repair_peers;
     for (const ChunkGroupInfo& group : map.chunk_groups) {
+      if (group.is_encoded()) continue;
       EXPECT_EQ(count_domains(map, group.members), replica_count);
       if (std::ranges::count(group.members, NodeId(0)) > 0)
         repair_peers.insert(group.members.begin(), group.members.end());

@@ -24,6 +24,7 @@ struct NodeCounts {
       for (const NodeId node : shard.replicas) ++replicas[node.value];
     }
     for (const ChunkGroupInfo& group : map.chunk_groups) {
+      if (group.is_encoded()) continue;
       for (const NodeId node : group.members) ++chunk_groups[node.value];
     }
   }
@@ -31,6 +32,7 @@ struct NodeCounts {
   // Indexed by NodeId.
   std::vector<int> leaders;
   std::vector<int> replicas;
+  // Only the replicated ones.
   std::vector<int> chunk_groups;
 };
 

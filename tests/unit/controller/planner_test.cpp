@@ -17,6 +17,10 @@ using testing::Each;
 using testing::Ge;
 using testing::Le;
 
+NodeId get_first_successor(const ChunkGroupInfo& group) {
+  return group.members[group.get_successor_index(0)];
+}
+
 // Runs the planner against nodes that finish every move within one round.
 class PlannerTest : public testing::Test {
  protected:
@@ -203,8 +207,11 @@ TEST_F(PlannerTest, AddsAChunkGroupForTheLastNodesWithSpace) {
   EXPECT_EQ(map_.chunk_groups.size(), group_count + 1);
 }
 
-TEST_F(PlannerTest, LimitsTheMovesToOneNodeAndStartsWithTheMostDegradedGroups) {
-  create_map(8);
+TEST_F(PlannerTest, FeatureVersion1MovesOneMemberOfAGroupAndStartsWithTheMostDegraded) {
+  ClusterSpecification specification = make_specification(8);
+  specification.feature_version = kFeatureVersion1;
+  map_ = create_initial_map(specification).value();
+  plan_until_stable();
   options_.maximum_moves_per_node = 1;
   finishes_chunk_moves_ = false;
   silences_ = {{NodeId(0), options_.dead_node_timeout}, {NodeId(4), options_.dead_node_timeout}};
@@ -237,7 +244,7 @@ TEST_F(PlannerTest, RepairDoesNotWaitForRebalancing) {
   plan_until_stable();
   const auto count_moves_to_new_node = [&] {
     return std::ranges::count_if(map_.chunk_groups, [](const ChunkGroupInfo& group) {
-      return !group.leaving_members.empty() && group.members.back() == NodeId(4);
+      return !group.leaving_members.empty() && get_first_successor(group) == NodeId(4);
     });
   };
   ASSERT_EQ(count_moves_to_new_node(), options_.maximum_moves_per_node);
@@ -305,11 +312,11 @@ TEST_F(PlannerTest, ReplacesADestinationThatDiesDuringTheMove) {
   const ChunkGroupInfo moving = *std::ranges::find_if(
       map_.chunk_groups, [](const auto& group) { return !group.leaving_members.empty(); });
   options_.maximum_moves_per_node = 100;
-  silences_[moving.members.back()] = options_.dead_node_timeout;
+  silences_[get_first_successor(moving)] = options_.dead_node_timeout;
   plan_round();
   const ChunkGroupInfo& group = map_.chunk_groups[moving.id.value];
-  EXPECT_NE(group.members.back(), moving.members.back());
-  EXPECT_THAT(group.leaving_members, testing::ElementsAre(NodeId(0), moving.members.back()));
+  EXPECT_NE(get_first_successor(group), get_first_successor(moving));
+  EXPECT_THAT(group.leaving_members, testing::ElementsAre(NodeId(0), get_first_successor(moving)));
 }
 
 TEST_F(PlannerTest, GrowthAddsShardsAndEvensOutTheLoad) {
@@ -320,7 +327,7 @@ TEST_F(PlannerTest, GrowthAddsShardsAndEvensOutTheLoad) {
       plan_until_stable();
     }
     EXPECT_EQ(map_.shards.size(), 96);
-    EXPECT_EQ(map_.chunk_groups.size(), 96);
+    EXPECT_EQ(std::ranges::count(map_.chunk_groups, false, &ChunkGroupInfo::is_encoded), 96);
     EXPECT_EQ(std::ranges::count(map_.shards, true, &ShardInfo::accepts_directories), 96);
     const NodeCounts counts(map_);
     EXPECT_THAT(counts.replicas, Each(AllOf(Ge(34), Le(46))));

@@ -1,0 +1,90 @@
+#include "controller/erasure_policy.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+#include <set>
+
+#include "controller/placement.h"
+
+namespace reelfs::controller {
+namespace {
+
+struct CodeOption {
+  ErasureCode code;
+  // With one machine less, the code still survives two failures, so that any one can be drained.
+  size_t minimum_machine_count = 0;
+};
+
+// In the order of preference. The last two serve five replicas and two racks.
+constexpr std::array<CodeOption, 4> kCodeOptions{
+    {{{8, 4}, 12}, {{4, 2}, 7}, {{6, 4}, 10}, {{4, 4}, 8}}};
+
+}  // namespace
+
+ErasurePolicy::ErasurePolicy(const ClusterMap& map)
+    : racks_(number_failure_domains(map.nodes, DomainLevel::kOuter)),
+      machines_(number_failure_domains(map.nodes, DomainLevel::kInner)),
+      rack_sizes_(map.nodes.size()) {
+  std::set<uint32_t> machines;
+  for (const NodeInfo& node : map.nodes) {
+    if (node.state != NodeState::kActive && node.state != NodeState::kDead) continue;
+    if (!machines.insert(get_machine(node.id)).second) continue;
+    if (rack_sizes_[get_rack(node.id)]++ == 0) ++rack_count_;
+  }
+  machine_count_ = machines.size();
+  code_ = choose_code(map);
+}
+
+std::optional<ErasureCode> ErasurePolicy::choose_code(const ClusterMap& map) const {
+  if (map.feature_version < kFeatureVersion2 || map.replica_count == 1) return std::nullopt;
+  const auto is_usable = [&](ErasureCode code) {
+    return code.parity_count + 1 >= map.replica_count &&
+           count_placeable_fragments(code.parity_count, 1) >= code.get_fragment_count();
+  };
+  if (map.erasure_code) return is_usable(*map.erasure_code) ? map.erasure_code : std::nullopt;
+  for (const auto& [code, minimum_machine_count] : kCodeOptions) {
+    if (machine_count_ >= minimum_machine_count && is_usable(code)) return code;
+  }
+  return std::nullopt;
+}
+
+size_t ErasurePolicy::count_placeable_fragments(size_t parity_count, size_t machine_limit) const {
+  if (rack_count_ < 2) return machine_count_ * machine_limit;
+  size_t fragment_count = 0;
+  for (const size_t rack_size : rack_sizes_)
+    fragment_count += std::min(rack_size * machine_limit, parity_count);
+  return fragment_count;
+}
+
+bool ErasurePolicy::is_spread_sufficient(const ChunkGroupInfo& group,
+                                         size_t machine_failure_count) const {
+  const auto survives_failures = [&](const std::vector<uint32_t>& domains, size_t failure_count) {
+    // Each domain is counted at the index of its first member.
+    std::vector<size_t> member_counts(group.members.size());
+    const auto get_domain = [&](NodeId node) { return domains[node.value]; };
+    for (const NodeId node : group.members) {
+      ++member_counts[std::ranges::find(group.members, get_domain(node), get_domain) -
+                      group.members.begin()];
+    }
+    std::ranges::sort(member_counts);
+    member_counts.resize(member_counts.size() - std::min(member_counts.size(), failure_count));
+    return std::reduce(member_counts.begin(), member_counts.end()) >= group.data_fragment_count;
+  };
+  return survives_failures(machines_, machine_failure_count) &&
+         (rack_count_ < 2 || survives_failures(racks_, 1));
+}
+
+bool ErasurePolicy::is_spread_possible(const ChunkGroupInfo& group,
+                                       size_t machine_failure_count) const {
+  if (machine_count_ == 0) return false;
+  const size_t member_count = group.members.size();
+  const size_t parity_count = member_count - group.data_fragment_count;
+  const size_t lost_count = machine_failure_count * (member_count / machine_count_) +
+                            std::min(machine_failure_count, member_count % machine_count_);
+  return lost_count <= parity_count &&
+         count_placeable_fragments(parity_count, parity_count / machine_failure_count) >=
+             member_count;
+}
+
+}  // namespace reelfs::controller

@@ -1,0 +1,57 @@
+#include "controller/group_membership.h"
+
+namespace reelfs::controller {
+namespace {
+
+void append_target(std::vector<NodeId>& nodes, std::vector<DiskIndex>& disks,
+                   StorageTarget target) {
+  if (target.disk != kMetadataDisk || !disks.empty()) {
+    disks.resize(nodes.size(), kMetadataDisk);
+    disks.push_back(target.disk);
+  }
+  nodes.push_back(target.node);
+}
+
+void append_leaving_member(ChunkGroupInfo& group, StorageTarget target, size_t successor_index) {
+  append_target(group.leaving_members, group.leaving_member_disks, target);
+  group.successor_indexes.push_back(static_cast<uint8_t>(successor_index));
+}
+
+}  // namespace
+
+void append_member(ChunkGroupInfo& group, StorageTarget target) {
+  append_target(group.members, group.member_disks, target);
+}
+
+void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
+                    FeatureVersion feature_version) {
+  const ChunkGroupInfo previous = group;
+  finish_handovers(group);
+  for (size_t leaving_index = 0; leaving_index < previous.leaving_members.size(); ++leaving_index) {
+    const StorageTarget target = previous.get_leaving_target(leaving_index);
+    const size_t successor_index = previous.get_successor_index(leaving_index);
+    if (target != successor || successor_index != index)
+      append_leaving_member(group, target, successor_index);
+  }
+  append_leaving_member(group, previous.get_member_target(index), index);
+  if (feature_version < kFeatureVersion2) {
+    group.successor_indexes.clear();
+    std::erase(group.members, previous.members[index]);
+    group.members.push_back(successor.node);
+    return;
+  }
+  group.members.clear();
+  group.member_disks.clear();
+  for (size_t member_index = 0; member_index < previous.members.size(); ++member_index) {
+    append_member(group,
+                  member_index == index ? successor : previous.get_member_target(member_index));
+  }
+}
+
+void finish_handovers(ChunkGroupInfo& group) {
+  group.leaving_members.clear();
+  group.leaving_member_disks.clear();
+  group.successor_indexes.clear();
+}
+
+}  // namespace reelfs::controller

@@ -1,0 +1,15 @@
+// Changes of the members of a chunk group, which keep its vectors consistent and minimal.
+#pragma once
+
+#include "topology/cluster_map.h"
+
+namespace reelfs::controller {
+
+void append_member(ChunkGroupInfo& group, StorageTarget target);
+// Starts the handover of member `index` to `successor`. Before kFeatureVersion2 the successor
+// becomes the last member, and `index` must be the last if a handover is in progress.
+void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
+                    FeatureVersion feature_version);
+void finish_handovers(ChunkGroupInfo& group);
+
+}  // namespace reelfs::controller

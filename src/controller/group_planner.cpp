@@ -1,0 +1,326 @@
+#include "controller/group_planner.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <tuple>
+
+#include "runtime/test_hooks.h"
+
+namespace reelfs::controller {
+namespace {
+
+// Bounds the time of one round, and the size of one map update.
+constexpr size_t kMaximumNewGroupsPerRound = 128;
+// Groups are never removed, so those that bypass full disks are limited to this multiple.
+constexpr size_t kGroupSurplusFactor = 3;
+// A node with data disks leaves this part of its metadata disk to the metadata. The second value
+// applies to the reopening of a group.
+constexpr uint64_t kFlashReservePercent = 25;
+constexpr uint64_t kFlashReopeningPercent = 30;
+
+auto list_member_indexes(const ChunkGroupInfo& group) {
+  return std::views::iota(size_t{0}, group.members.size());
+}
+
+}  // namespace
+
+GroupPlanner::GroupPlanner(ClusterMap& map, std::span<const NodeStatus* const> statuses,
+                           uint32_t maximum_moves_per_disk)
+    : map_(map),
+      maximum_moves_per_disk_(maximum_moves_per_disk),
+      targets_(map, statuses),
+      policy_(map),
+      member_sizes_(list_member_sizes(targets_, map.chunk_groups.size())) {
+  for (const StorageClass storage_class :
+       {StorageClass::kFlashReplicated, StorageClass::kBulkReplicated,
+        StorageClass::kBulkEncoded}) {
+    placements_.emplace_back(map, targets_, policy_, storage_class, member_sizes_);
+  }
+  for (const TargetStatus& status : targets_.list_targets())
+    budgets_.push_back({static_cast<int64_t>(status.writable_bytes)});
+  for (const ChunkGroupInfo& group : map.chunk_groups) count_unfinished_moves(group);
+}
+
+void GroupPlanner::add_groups() {
+  for (GroupPlacement& placement : placements_) {
+    // The disks that have space would be in too few failure domains.
+    if (!has_space_for_copies(map_, targets_, placement.get_class())) continue;
+    const size_t group_count = map_.chunk_groups.size();
+    size_t count = std::min(placement.count_missing_groups(), kMaximumNewGroupsPerRound);
+    while (count > 0 && placement.add_group()) --count;
+    if (map_.chunk_groups.size() == group_count) add_writable_groups(placement);
+  }
+  member_sizes_.resize(map_.chunk_groups.size());
+}
+
+void GroupPlanner::add_writable_groups(GroupPlacement& placement) {
+  if (std::ranges::none_of(targets_.list_targets(), &TargetStatus::is_full)) return;
+  // The members of the groups that have no full member, and of the others.
+  std::vector<bool> is_writable(budgets_.size());
+  std::vector<bool> is_blocked(budgets_.size());
+  bool has_writable_group = false;
+  const auto record_members = [&](const ChunkGroupInfo& group) {
+    const bool has_full_member = count_members(group, &TargetStatus::is_full) > 0;
+    has_writable_group |= !has_full_member;
+    for (const size_t index : list_member_indexes(group)) {
+      (has_full_member ? is_blocked
+                       : is_writable)[targets_.get_index(group.get_member_target(index))] = true;
+    }
+  };
+  for (const ChunkGroupInfo& group : map_.chunk_groups) {
+    if (group.storage_class == placement.get_class()) record_members(group);
+  }
+  size_t new_group_count = 0;
+  const size_t count_limit =
+      std::min(placement.count_missing_groups(kGroupSurplusFactor), kMaximumNewGroupsPerRound);
+  for (const TargetStatus& status : targets_.list_targets()) {
+    if (new_group_count >= count_limit && has_writable_group) return;
+    const size_t index = targets_.get_index(status.target);
+    if (!is_blocked[index] || is_writable[index] || !status.is_candidate(placement.get_class()))
+      continue;
+    if (!placement.add_group(status.target)) return;
+    record_coverage("controller.add_writable_set");
+    record_members(map_.chunk_groups.back());
+    ++new_group_count;
+  }
+}
+
+void GroupPlanner::cancel_repairs() {
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    GroupPlacement& placement = get_placement(group);
+    // A cancellation removes its leaving member and appends another.
+    for (size_t leaving_index = group.leaving_members.size(); leaving_index-- > 0;) {
+      const TargetStatus& former = targets_.get_status(group.get_leaving_target(leaving_index));
+      const size_t index = group.get_successor_index(leaving_index);
+      const TargetStatus& successor = get_member_status(group, index);
+      const uint64_t member_size = member_sizes_[group.id.value];
+      // Each of the other reasons for a move fails one of these conditions.
+      if (!former.is_candidate(group.storage_class) ||
+          former.writable_bytes <= member_size + 2 * get_nearly_full_limit(former.target) ||
+          !placement.improves_balance(successor.target, former.target, member_size) ||
+          placement.count_conflicts(group, index, former.target) >
+              placement.count_conflicts(group, index, successor.target) ||
+          former.get_group_size(group.id) <= successor.get_group_size(group.id) ||
+          (!group.is_encoded() && former.target.node != successor.target.node &&
+           std::ranges::count(group.members, former.target.node) > 0) ||
+          !successor.is_alive) {
+        continue;
+      }
+      record_coverage("controller.cancel_repair");
+      placement.move_member(group, index, former.target, member_size);
+    }
+  }
+}
+
+void GroupPlanner::evacuate_disks() {
+  // Members that are silent, but not yet dead, decide among equal priorities.
+  std::vector<std::tuple<RepairPriority, size_t, ChunkGroupId>> queue;
+  for (const ChunkGroupInfo& group : map_.chunk_groups) {
+    const auto must_index_leave = [&](size_t index) { return must_leave(group, index); };
+    if (std::ranges::none_of(list_member_indexes(group), must_index_leave) || !is_movable(group))
+      continue;
+    const size_t alive_count = count_members(group, &TargetStatus::is_alive);
+    queue.emplace_back(compute_repair_priority(map_, group),
+                       alive_count - std::min(alive_count, group.get_required_member_count()),
+                       group.id);
+  }
+  std::ranges::sort(queue);
+  for (const auto& [priority, spare_count, id] : queue) {
+    ChunkGroupInfo& group = map_.chunk_groups[id.value];
+    for (const bool is_lost : {true, false}) {
+      for (const size_t index : list_member_indexes(group)) {
+        if (!must_leave(group, index) || get_member_status(group, index).is_lost() != is_lost ||
+            !can_start_handover(group, index)) {
+          continue;
+        }
+        try_move(group, index, [&](StorageTarget target) { return can_hold(target, group, 0); });
+      }
+    }
+  }
+}
+
+void GroupPlanner::move_members_off_full_disks() {
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    if (member_sizes_[group.id.value] > 0) move_member_off_full_disk(group);
+  }
+}
+
+void GroupPlanner::move_member_off_full_disk(ChunkGroupInfo& group) {
+  // The remaining bytes and the index of each member that should leave.
+  std::vector<std::pair<int64_t, size_t>> sources;
+  for (const size_t index : list_member_indexes(group)) {
+    const TargetStatus& status = get_member_status(group, index);
+    const int64_t remaining_bytes = get_budget(status.target).remaining_bytes;
+    // A move finishes before the next starts, unless its destination has become full.
+    const bool should_leave =
+        group.leaving_members.empty()
+            ? status.is_alive && remaining_bytes < get_nearly_full_limit(status.target)
+            : status.is_full() && group.is_member_receiving(index);
+    if (should_leave) sources.emplace_back(remaining_bytes, index);
+  }
+  if (sources.empty() || !is_movable(group)) return;
+  std::ranges::sort(sources);
+  const GroupPlacement& placement = get_placement(group);
+  for (const auto& source : sources) {
+    // The destination keeps more space than the source had, so the moves end.
+    const int64_t margin_bytes = std::max<int64_t>(source.first, 0);
+    const size_t index = source.second;
+    // Lack of space never puts more members into one failure domain.
+    const auto conflicts = placement.count_conflicts(group, index, group.get_member_target(index));
+    const auto is_allowed = [&](StorageTarget target) {
+      return can_hold(target, group, margin_bytes) &&
+             placement.count_conflicts(group, index, target) <= conflicts;
+    };
+    if (try_move(group, index, is_allowed)) {
+      record_coverage("controller.move_off_full_disk");
+      return;
+    }
+  }
+}
+
+void GroupPlanner::rebalance_groups(uint64_t round) {
+  const size_t group_count = map_.chunk_groups.size();
+  for (size_t step = 0; step < std::min(group_count, kGroupsPerRebalancingRound); ++step)
+    rebalance_group(map_.chunk_groups[(round * kGroupsPerRebalancingRound + step) % group_count]);
+}
+
+void GroupPlanner::rebalance_group(ChunkGroupInfo& group) {
+  if (!group.leaving_members.empty() || !is_movable(group) ||
+      count_members(group, &TargetStatus::is_alive) < group.members.size()) {
+    return;
+  }
+  const GroupPlacement& placement = get_placement(group);
+  const size_t index = std::ranges::max(list_member_indexes(group), {}, [&](size_t member_index) {
+    const StorageTarget member = group.get_member_target(member_index);
+    return std::pair(placement.count_conflicts(group, member_index, member),
+                     placement.get_relative_load(member));
+  });
+  const StorageTarget source = group.get_member_target(index);
+  const GroupPlacement::Conflicts conflicts = placement.count_conflicts(group, index, source);
+  // The margin keeps move_members_off_full_disks from undoing the move.
+  const auto has_space = [&](StorageTarget target) {
+    return can_hold(target, group, 2 * get_nearly_full_limit(target));
+  };
+  const auto widens_spread = [&](StorageTarget target) {
+    return has_space(target) && placement.count_conflicts(group, index, target) < conflicts;
+  };
+  if (conflicts != GroupPlacement::Conflicts() && try_move(group, index, widens_spread)) return;
+  if (get_budget(source).serves_repair) return;
+  try_move(group, index, [&](StorageTarget target) {
+    return placement.justifies_move(source, target, member_sizes_[group.id.value]) &&
+           has_space(target) && !get_budget(target).serves_repair &&
+           placement.count_conflicts(group, index, target) <= conflicts;
+  });
+}
+
+void GroupPlanner::update_closed_groups() {
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    if (group.is_encoded()) {
+      group.is_closed = group.get_code() != policy_.get_code() ||
+                        !policy_.is_spread_sufficient(group, map_.replica_count - 1U);
+      continue;
+    }
+    const uint64_t percent = group.is_closed ? kFlashReopeningPercent : kFlashReservePercent;
+    const auto is_in_reserve = [&](const TargetStatus& status) {
+      if (status.stores_bulk_data) return false;
+      return status.is_alive ? status.writable_bytes < status.total_bytes / 100 * percent
+                             : group.is_closed;
+    };
+    group.is_closed = count_members(group, is_in_reserve) > 0;
+  }
+}
+
+size_t GroupPlanner::count_members(const ChunkGroupInfo& group,
+                                   const std::function<bool(const TargetStatus&)>& matches) const {
+  return std::ranges::count_if(list_member_indexes(group), [&](size_t index) {
+    return matches(get_member_status(group, index));
+  });
+}
+
+int64_t GroupPlanner::get_nearly_full_limit(StorageTarget target) const {
+  return static_cast<int64_t>(targets_.get_status(target).total_bytes / kNearlyFullDivisor);
+}
+
+bool GroupPlanner::can_hold(StorageTarget target, const ChunkGroupInfo& group,
+                            int64_t margin_bytes) {
+  return get_budget(target).remaining_bytes - static_cast<int64_t>(member_sizes_[group.id.value]) >
+         margin_bytes;
+}
+
+bool GroupPlanner::is_movable(const ChunkGroupInfo& group) const {
+  const auto is_alive = [&](StorageTarget target) { return targets_.get_status(target).is_alive; };
+  return group.members.size() > 1 &&
+         count_source_members(group, is_alive) >= group.get_required_member_count();
+}
+
+bool GroupPlanner::can_start_handover(const ChunkGroupInfo& group, size_t index) const {
+  if (group.leaving_members.empty() || group.is_member_receiving(index)) return true;
+  if (map_.feature_version < kFeatureVersion2) return false;
+  // A reader with the previous map must find enough members that have kept their chunks.
+  return get_member_status(group, index).is_lost() ||
+         (group.is_encoded() && group.leaving_members.size() < group.get_code().parity_count);
+}
+
+bool GroupPlanner::must_leave(const ChunkGroupInfo& group, size_t index) const {
+  const TargetStatus& status = get_member_status(group, index);
+  if (status.state == NodeState::kActive && status.stores_class(group.storage_class)) return false;
+  return status.is_lost() || (status.is_alive && !group.is_member_receiving(index));
+}
+
+RepairPriority GroupPlanner::get_move_priority(const ChunkGroupInfo& group,
+                                               StorageTarget source) const {
+  const TargetStatus& status = targets_.get_status(source);
+  if (status.is_lost())
+    return std::min(compute_repair_priority(map_, group), RepairPriority::kLeastUrgentRepair);
+  const bool is_optional = status.state == NodeState::kActive && !status.is_full() &&
+                           status.stores_class(group.storage_class);
+  return is_optional ? RepairPriority::kRebalance : RepairPriority::kDrain;
+}
+
+bool GroupPlanner::try_move(ChunkGroupInfo& group, size_t index, const TargetFilter& is_allowed) {
+  const StorageTarget source = group.get_member_target(index);
+  const auto priority = static_cast<size_t>(get_move_priority(group, source));
+  const auto count_moves = [&](StorageTarget target) {
+    return get_budget(target).incoming_move_counts[priority];
+  };
+  GroupPlacement& placement = get_placement(group);
+  const std::optional<StorageTarget> destination =
+      placement.choose_target(group, index, [&](StorageTarget target) {
+        return is_allowed(target) ? std::optional(count_moves(target)) : std::nullopt;
+      });
+  if (!destination || count_moves(*destination) >= maximum_moves_per_disk_) return false;
+  record_coverage("controller.start_handover");
+  placement.move_member(group, index, *destination, member_sizes_[group.id.value]);
+  count_move(group, group.get_successor_index(group.leaving_members.size() - 1), source);
+  return true;
+}
+
+void GroupPlanner::count_unfinished_moves(const ChunkGroupInfo& group) {
+  std::set<size_t> counted_indexes;
+  for (size_t leaving_index = 0; leaving_index < group.leaving_members.size(); ++leaving_index) {
+    const size_t index = group.get_successor_index(leaving_index);
+    if (counted_indexes.insert(index).second)
+      count_move(group, index, group.get_leaving_target(leaving_index));
+  }
+}
+
+void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source) {
+  const RepairPriority priority = get_move_priority(group, source);
+  const TargetStatus& destination = get_member_status(group, index);
+  MoveBudget& budget = get_budget(destination.target);
+  for (uint32_t& count :
+       std::span(budget.incoming_move_counts).subspan(static_cast<size_t>(priority))) {
+    ++count;
+  }
+  // The reported space already reflects the part that has been copied.
+  budget.remaining_bytes -=
+      static_cast<int64_t>(member_sizes_[group.id.value] - destination.get_group_size(group.id));
+  get_budget(source).remaining_bytes +=
+      static_cast<int64_t>(targets_.get_status(source).get_group_size(group.id));
+  if (priority > RepairPriority::kLeastUrgentRepair) return;
+  for (const size_t member_index : list_member_indexes(group))
+    get_budget(group.get_member_target(member_index)).serves_repair = true;
+}
+
+}  // namespace reelfs::controller

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "controller/capacity.h"
+#include "controller/group_placement.h"
+#include "topology/repair_priority.h"
+
+namespace reelfs::controller {
+
+// One call of GroupPlanner::rebalance_groups examines this many groups.
+inline constexpr size_t kGroupsPerRebalancingRound = 256;
+
+// Adds chunk groups to a map and replaces their members, for one round of planning.
+class GroupPlanner {
+ public:
+  // `map` and the statuses must outlive this object. See TargetTable.
+  GroupPlanner(ClusterMap& map, std::span<const NodeStatus* const> statuses,
+               uint32_t maximum_moves_per_disk);
+  GroupPlanner(const GroupPlanner&) = delete;
+  GroupPlanner& operator=(const GroupPlanner&) = delete;
+
+  // Adds the groups that new disks need, or else groups for the disks that have space, but only
+  // groups with a full member.
+  void add_groups();
+  // Gives a member that has returned its index back, unless its successor has more of the data.
+  void cancel_repairs();
+  // Moves members off the disks that are not active or no longer store their class, in the order of
+  // RepairPriority.
+  void evacuate_disks();
+  void move_members_off_full_disks();
+  // Moves members to other failure domains or less loaded disks. Each `round` examines a bounded
+  // part of the groups.
+  void rebalance_groups(uint64_t round);
+  // Updates ChunkGroupInfo::is_closed.
+  void update_closed_groups();
+
+ private:
+  using TargetFilter = std::function<bool(StorageTarget)>;
+  static constexpr size_t kPriorityCount = static_cast<size_t>(RepairPriority::kRebalance) + 1;
+
+  // The effect of the unfinished moves on one disk.
+  struct MoveBudget {
+    int64_t remaining_bytes = 0;
+    // Indexed by priority. A count includes the more urgent moves, for which alone a move waits.
+    std::array<uint32_t, kPriorityCount> incoming_move_counts{};
+    // True for the members of a group that is being repaired.
+    bool serves_repair = false;
+  };
+
+  GroupPlacement& get_placement(const ChunkGroupInfo& group) {
+    return placements_[static_cast<size_t>(group.storage_class)];
+  }
+  MoveBudget& get_budget(StorageTarget target) { return budgets_[targets_.get_index(target)]; }
+  [[nodiscard]] const TargetStatus& get_member_status(const ChunkGroupInfo& group,
+                                                      size_t index) const {
+    return targets_.get_status(group.get_member_target(index));
+  }
+  [[nodiscard]] size_t count_members(const ChunkGroupInfo& group,
+                                     const std::function<bool(const TargetStatus&)>& matches) const;
+  [[nodiscard]] int64_t get_nearly_full_limit(StorageTarget target) const;
+  // True if `target` keeps more than `margin_bytes` after receiving a member of `group`.
+  bool can_hold(StorageTarget target, const ChunkGroupInfo& group, int64_t margin_bytes);
+  // False while the chunks of `group` could not be copied.
+  [[nodiscard]] bool is_movable(const ChunkGroupInfo& group) const;
+  // False if the handover of member `index` must wait for other handovers of `group`.
+  [[nodiscard]] bool can_start_handover(const ChunkGroupInfo& group, size_t index) const;
+  [[nodiscard]] bool must_leave(const ChunkGroupInfo& group, size_t index) const;
+  [[nodiscard]] RepairPriority get_move_priority(const ChunkGroupInfo& group,
+                                                 StorageTarget source) const;
+  void add_writable_groups(GroupPlacement& placement);
+  void move_member_off_full_disk(ChunkGroupInfo& group);
+  void rebalance_group(ChunkGroupInfo& group);
+  // Moves member `index` to the best target that `is_allowed` accepts. Returns false if there is
+  // none, or if it has no capacity for another move.
+  bool try_move(ChunkGroupInfo& group, size_t index, const TargetFilter& is_allowed);
+  void count_unfinished_moves(const ChunkGroupInfo& group);
+  void count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source);
+
+  ClusterMap& map_;
+  uint32_t maximum_moves_per_disk_;
+  TargetTable targets_;
+  ErasurePolicy policy_;
+  // Indexed by ChunkGroupId.
+  std::vector<uint64_t> member_sizes_;
+  // Indexed by StorageClass.
+  std::vector<GroupPlacement> placements_;
+  // Indexed like TargetTable::list_targets.
+  std::vector<MoveBudget> budgets_;
+};
+
+}  // namespace reelfs::controller

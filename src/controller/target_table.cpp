@@ -1,0 +1,65 @@
+#include "controller/target_table.h"
+
+#include <algorithm>
+
+#include "topology/repair_priority.h"
+
+namespace reelfs::controller {
+namespace {
+
+// Less than this does not hold a batch of chunks.
+constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
+
+// `targets` are the disks of the node that has sent `status`.
+void copy_reported_values(const NodeStatus& status, std::span<TargetStatus> targets) {
+  TargetStatus& metadata_disk = targets.front();
+  metadata_disk.is_alive = true;
+  metadata_disk.is_faulty = status.is_disk_stalled;
+  metadata_disk.total_bytes = status.disk_usage.total_bytes;
+  metadata_disk.writable_bytes = get_writable_bytes(status);
+  metadata_disk.chunk_groups = status.chunk_groups;
+}
+
+}  // namespace
+
+uint64_t get_writable_bytes(const chunk::ChunkUsage& usage) {
+  return usage.available_bytes < kMinimumWritableBytes ? 0 : usage.available_bytes;
+}
+
+uint64_t get_writable_bytes(const NodeStatus& status) {
+  return status.is_low_on_space ? 0 : get_writable_bytes(status.disk_usage);
+}
+
+uint64_t TargetStatus::get_group_size(ChunkGroupId group) const {
+  const auto entry = std::ranges::find(chunk_groups, group, &ChunkGroupSize::group);
+  return entry == chunk_groups.end() ? 0 : entry->byte_count;
+}
+
+TargetTable::TargetTable(const ClusterMap& map, std::span<const NodeStatus* const> statuses) {
+  for (const NodeInfo& node : map.nodes) {
+    first_indexes_.push_back(targets_.size());
+    // A dead disk counts, so that its chunks do not take the space of the metadata.
+    const bool has_data_disk = std::ranges::any_of(node.data_disks, [](const DataDiskInfo& disk) {
+      return disk.state == NodeState::kActive || disk.state == NodeState::kDead;
+    });
+    for (DiskIndex disk; disk.value <= node.data_disks.size(); disk = disk.get_next()) {
+      const StorageTarget target{node.id, disk};
+      targets_.push_back(
+          {target, get_target_state(map, target), disk != kMetadataDisk || !has_data_disk});
+    }
+    if (const NodeStatus* status = statuses[node.id.value])
+      copy_reported_values(*status, std::span(targets_).subspan(first_indexes_.back()));
+  }
+}
+
+std::vector<uint64_t> list_member_sizes(const TargetTable& targets, size_t group_count) {
+  std::vector<uint64_t> sizes(group_count);
+  for (const TargetStatus& target : targets.list_targets()) {
+    for (const auto& [group, byte_count] : target.chunk_groups) {
+      if (group.value < group_count) sizes[group.value] = std::max(sizes[group.value], byte_count);
+    }
+  }
+  return sizes;
+}
+
+}  // namespace reelfs::controller
