@@ -192,8 +192,8 @@ ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
   }
   for (const chunk::DegradedGroup& group : degraded_groups) {
     std::vector<NodeId>& copies = status.chunk_groups[group.group.value].complete_copies;
-    for (const NodeId node : group.unreachable_members) std::erase(copies, node);
-    for (const NodeId node : group.incomplete_members) std::erase(copies, node);
+    for (const StorageTarget member : group.unreachable_members) std::erase(copies, member.node);
+    for (const StorageTarget member : group.incomplete_members) std::erase(copies, member.node);
   }
 
   status.problems = diagnose_problems(status);

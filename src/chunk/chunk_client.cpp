@@ -90,9 +90,9 @@ Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offse
 }
 
 void ChunkClient::send_garbage_hints(std::span<const ChunkReference> chunks) {
-  for (const auto& [node, node_chunks] :
+  for (const auto& [member, member_chunks] :
        group_chunks_by_member(components_->peers.get_map(), chunks)) {
-    send_garbage_hints_to_node(components_->peers, node, node_chunks);
+    send_garbage_hints_to_target(components_->peers, member, member_chunks);
   }
 }
 

@@ -1,5 +1,8 @@
 #include "chunk/chunk_maintenance.h"
 
+#include <boost/pfr/core.hpp>
+#include <list>
+
 #include "chunk/maintenance/anti_entropy.h"
 #include "chunk/maintenance/compactor.h"
 #include "chunk/maintenance/garbage_collector.h"
@@ -7,45 +10,31 @@
 #include "chunk/validation.h"
 
 namespace reelfs::chunk {
+namespace {
 
-struct ChunkMaintenance::Components {
-  explicit Components(const MaintenanceContext& node_context)
-      : context(node_context),
+struct DiskMaintenance {
+  explicit DiskMaintenance(const MaintenanceContext& disk_context)
+      : context(disk_context),
         repairer(context),
         anti_entropy(context, repairer),
         collector(context) {}
 
-  void register_handlers(rpc::Endpoint& endpoint) {
-    endpoint.register_message_handler<GarbageHintMessage>(
-        PeerRole::kNode, [this](const GarbageHintMessage& message, rpc::CallContext) {
-          collector.add_hints(message.chunks);
-        });
-    endpoint.register_message_handler<RepairHintMessage>(
-        PeerRole::kNode, [this](RepairHintMessage message, rpc::CallContext) {
-          repairer.add_suspect(message.chunk);
-        });
-    endpoint.register_handler<ScheduleRepairRequest>(
-        PeerRole::kNode,
-        [this](ScheduleRepairRequest, rpc::CallContext) { return schedule_repair(); });
-    endpoint.register_handler<FindUndeletedChunksRequest>(
-        PeerRole::kNode, [this](FindUndeletedChunksRequest request, rpc::CallContext) {
-          return find_undeleted_chunks(std::move(request.chunks));
-        });
-    endpoint.register_handler<FindIncompleteGroupsRequest>(
-        PeerRole::kAdministrator, [this](FindIncompleteGroupsRequest request, rpc::CallContext) {
-          return anti_entropy.find_incomplete_groups(std::move(request));
-        });
-  }
+  void handle_message(const GarbageHintMessage& message) { collector.add_hints(message.chunks); }
+  void handle_message(const RepairHintMessage& message) { repairer.add_suspect(message.chunk); }
 
-  Task<Result<rpc::Empty>> schedule_repair() {
+  Task<Result<rpc::Empty>> handle_request(ScheduleRepairRequest /*request*/) {
     anti_entropy.schedule_round();
     co_return rpc::Empty();
   }
 
-  Task<Result<ChunkList>> find_undeleted_chunks(ChunkList chunks) {
-    CO_RETURN_IF_ERROR(check_list_length(chunks.size()));
+  Task<Result<std::vector<ChunkGroupId>>> handle_request(FindIncompleteGroupsRequest request) {
+    return anti_entropy.find_incomplete_groups(std::move(request));
+  }
+
+  Task<Result<ChunkList>> handle_request(FindUndeletedChunksRequest request) {
+    CO_RETURN_IF_ERROR(check_list_length(request.chunks.size()));
     CO_ASSIGN_OR_RETURN(UndeletedChunks found,
-                        co_await context.store.find_undeleted_chunks(std::move(chunks)));
+                        co_await context.store.find_undeleted_chunks(std::move(request.chunks)));
     collector.add_hints(found.stored_chunks);
     std::ranges::copy(found.unflushed_chunks, std::back_inserter(found.stored_chunks));
     co_return std::move(found.stored_chunks);
@@ -62,10 +51,11 @@ struct ChunkMaintenance::Components {
     tasks.spawn_task(measure_space_forever());
   }
 
-  // The log, the key-value store and other programs change the available space too.
+  // Other programs change the available space too, as do the log and the key-value store.
   Task<> measure_space_forever() const {
+    const Duration period = context.options.poll_period;
     while (true) {
-      co_await sleep_for(context.options.poll_period / 4);
+      co_await sleep_for(context.own_target.disk == kMetadataDisk ? period / 4 : period);
       static_cast<void>(co_await context.store.refresh_usage());
     }
   }
@@ -77,18 +67,90 @@ struct ChunkMaintenance::Components {
   TaskScope tasks;
 };
 
+}  // namespace
+
+struct ChunkMaintenance::Components {
+  Result<DiskMaintenance*> find_disk(DiskIndex disk) {
+    ASSIGN_OR_RETURN(ChunkStore* const store, stores.find_store(disk));
+    DiskMaintenance*& maintenance = active_disks[{disk, store}];
+    if (maintenance == nullptr) {
+      maintenance = &disks.emplace_back(
+          MaintenanceContext{router, peers, {peers.get_own_node(), disk}, *store, options});
+      maintenance->start_tasks();
+    }
+    return maintenance;
+  }
+
+  Task<> follow_stores_forever() {
+    while (true) {
+      for (auto entry = active_disks.begin(); entry != active_disks.end();) {
+        const bool is_serving = stores.find_store(entry->first.first) == entry->first.second;
+        if (!is_serving) entry->second->tasks.cancel_tasks();
+        entry = is_serving ? std::next(entry) : active_disks.erase(entry);
+      }
+      for (const auto& [disk, store] : stores.list_stores()) static_cast<void>(find_disk(disk));
+      co_await sleep_for(options.poll_period);
+    }
+  }
+
+  template <typename Message>
+  void register_message() {
+    router.get_endpoint().register_message_handler<Message>(
+        PeerRole::kNode, [this](const Message& message, rpc::CallContext) {
+          if (const auto disk = find_disk(message.disk)) (*disk)->handle_message(message);
+        });
+  }
+
+  template <typename Request>
+  void register_request(PeerRole minimum_role) {
+    router.get_endpoint().register_handler<Request>(
+        minimum_role,
+        [this](Request request, rpc::CallContext) { return dispatch_request(std::move(request)); });
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> dispatch_request(Request request) {
+    CO_ASSIGN_OR_RETURN(DiskMaintenance* const disk, find_disk(request.disk));
+    co_return co_await disk->handle_request(std::move(request));
+  }
+
+  ShardRouter& router;
+  Peers peers;
+  const ChunkStoreSet& stores;
+  MaintenanceOptions options;
+  // Those of closed stores stay, for their counters and the requests in progress.
+  std::list<DiskMaintenance> disks;
+  std::map<std::pair<DiskIndex, ChunkStore*>, DiskMaintenance*> active_disks;
+  TaskScope tasks;
+};
+
 ChunkMaintenance::ChunkMaintenance(ShardRouter& router, const ClusterMapHolder& map_holder,
-                                   NodeId own_node, ChunkStore& store,
-                                   const MaintenanceOptions& options) {
-  const Peers peers(router.get_endpoint(), map_holder, own_node,
-                    get_maintenance_lane(map_holder.get_map()));
-  components_ = std::make_unique<Components>(MaintenanceContext{router, peers, store, options});
-  components_->register_handlers(router.get_endpoint());
-  components_->start_tasks();
+                                   NodeId own_node, const ChunkStoreSet& stores,
+                                   const MaintenanceOptions& options)
+    : components_(new Components{router,
+                                 Peers(router.get_endpoint(), map_holder, own_node,
+                                       get_maintenance_lane(map_holder.get_map())),
+                                 stores, options}) {
+  components_->register_message<GarbageHintMessage>();
+  components_->register_message<RepairHintMessage>();
+  components_->register_request<ScheduleRepairRequest>(PeerRole::kNode);
+  components_->register_request<FindUndeletedChunksRequest>(PeerRole::kNode);
+  components_->register_request<FindIncompleteGroupsRequest>(PeerRole::kAdministrator);
+  components_->tasks.spawn_task(components_->follow_stores_forever());
 }
 
 ChunkMaintenance::~ChunkMaintenance() = default;
 
-MaintenanceCounters ChunkMaintenance::get_counters() const { return components_->context.counters; }
+MaintenanceCounters ChunkMaintenance::get_counters() const {
+  std::array<uint64_t, boost::pfr::tuple_size_v<MaintenanceCounters>> sums{};
+  for (const DiskMaintenance& disk : components_->disks) {
+    boost::pfr::for_each_field(disk.context.counters,
+                               [&](uint64_t value, size_t index) { sums.at(index) += value; });
+  }
+  MaintenanceCounters counters;
+  boost::pfr::for_each_field(counters,
+                             [&](uint64_t& value, size_t index) { value = sums.at(index); });
+  return counters;
+}
 
 }  // namespace reelfs::chunk

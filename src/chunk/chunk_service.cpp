@@ -21,8 +21,8 @@ void register_service_method(
 }  // namespace
 
 ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder,
-                           NodeId own_node, ChunkStore& store)
-    : map_holder_(map_holder), own_node_(own_node), store_(store) {
+                           NodeId own_node, const ChunkStoreSet& stores)
+    : map_holder_(map_holder), own_node_(own_node), stores_(stores) {
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::write_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::read_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
@@ -33,10 +33,15 @@ ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_
   register_service_method(endpoint, PeerRole::kAdministrator, this, &ChunkService::get_usage);
 }
 
-Status ChunkService::check_membership(ChunkGroupId group,
-                                      const std::vector<NodeId>& members) const {
+template <typename Request>
+Status ChunkService::check_membership(const Request& request) const {
   const ClusterMap& map = map_holder_.get_map();
-  if (members == get_group_members(map, group) && is_group_member(map, group, own_node_)) return {};
+  const ChunkGroupId group = request.chunk.group;
+  if (is_group_member(map, group, StorageTarget{own_node_, request.disk}) &&
+      request.members == map.chunk_groups[group.value].members &&
+      request.member_disks == map.chunk_groups[group.value].member_disks) {
+    return {};
+  }
   record_coverage("chunk.writer_fenced");
   return make_error(ErrorCode::kConflict,
                     "chunk group {} has other members in map version {} of node {}", group,
@@ -44,21 +49,25 @@ Status ChunkService::check_membership(ChunkGroupId group,
 }
 
 Task<Result<bool>> ChunkService::confirm_copy(ConfirmCopyRequest request) {
-  CO_RETURN_IF_ERROR(check_membership(request.chunk.group, request.members));
-  co_return co_await store_.verify_chunk(request.chunk) == CopyState::kIntact;
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  CO_RETURN_IF_ERROR(check_membership(request));
+  co_return co_await store->verify_chunk(request.chunk) == CopyState::kIntact;
 }
 
 Task<Result<uint64_t>> ChunkService::write_chunk(WriteChunkRequest request) {
-  CO_RETURN_IF_ERROR(check_membership(request.chunk.group, request.members));
-  CO_RETURN_IF_ERROR(co_await store_.write_chunk(request.chunk, std::move(request.data)));
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  CO_RETURN_IF_ERROR(check_membership(request));
+  CO_RETURN_IF_ERROR(co_await store->write_chunk(request.chunk, std::move(request.data)));
   reach_crash_point("chunk.stored_before_reply");
-  co_return store_.get_available_bytes();
+  co_return store->get_available_bytes();
 }
 
 Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
-  Result<Bytes> data = co_await store_.read_chunk(request.chunk, request.offset, request.length);
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  Result<Bytes> data = co_await store->read_chunk(request.chunk, request.offset, request.length);
   if (has_error(data, ErrorCode::kNotFound) &&
-      !is_group_member(map_holder_.get_map(), request.chunk.group, own_node_)) {
+      !is_group_member(map_holder_.get_map(), request.chunk.group,
+                       StorageTarget{own_node_, request.disk})) {
     co_return make_error(ErrorCode::kUnavailable, "node {} is not a member of chunk group {}",
                          own_node_, request.chunk.group);
   }
@@ -66,34 +75,39 @@ Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
 }
 
 Task<Result<std::vector<Digest>>> ChunkService::get_group_digests(GetGroupDigestsRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_RETURN_IF_ERROR(check_list_length(request.groups.size()));
   std::vector<Digest> digests;
   digests.reserve(request.groups.size());
-  for (const ChunkGroupId group : request.groups) digests.push_back(store_.get_group_digest(group));
+  for (const ChunkGroupId group : request.groups) digests.push_back(store->get_group_digest(group));
   co_return digests;
 }
 
 Task<Result<BucketDigests>> ChunkService::get_bucket_digests(GetBucketDigestsRequest request) {
-  co_return store_.get_bucket_digests(request.group);
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  co_return store->get_bucket_digests(request.group);
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkService::list_chunks(ListChunksRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_RETURN_IF_ERROR(check_list_length(request.limit));
-  co_return co_await store_.list_chunks(request.range, request.limit);
+  co_return co_await store->list_chunks(request.range, request.limit);
 }
 
 Task<Result<std::vector<CopyState>>> ChunkService::verify_chunks(VerifyChunksRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_RETURN_IF_ERROR(check_list_length(request.chunks.size()));
   std::vector<CopyState> states;
   states.reserve(request.chunks.size());
   for (const ChunkReference& chunk : request.chunks) {
-    states.push_back(co_await store_.verify_chunk(chunk));
+    states.push_back(co_await store->verify_chunk(chunk));
   }
   co_return states;
 }
 
-Task<Result<ChunkUsage>> ChunkService::get_usage(GetChunkUsageRequest /*request*/) {
-  co_return store_.get_usage();
+Task<Result<ChunkUsage>> ChunkService::get_usage(GetChunkUsageRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  co_return store->get_usage();
 }
 
 }  // namespace reelfs::chunk

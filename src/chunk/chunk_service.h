@@ -1,17 +1,17 @@
 #pragma once
 
-#include "chunk/chunk_store.h"
+#include "chunk/chunk_store_set.h"
 #include "chunk/messages.h"
 #include "rpc/endpoint.h"
 #include "topology/cluster_map.h"
 
 namespace reelfs::chunk {
 
-// Serves a node's chunk store on one data lane. The constructor registers the handlers.
+// Serves a node's chunk stores on one data lane. The constructor registers the handlers.
 class ChunkService {
  public:
   ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node,
-               ChunkStore& store);
+               const ChunkStoreSet& stores);
 
  private:
   Task<Result<uint64_t>> write_chunk(WriteChunkRequest request);
@@ -22,12 +22,12 @@ class ChunkService {
   Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
   Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);
   Task<Result<bool>> confirm_copy(ConfirmCopyRequest request);
-  [[nodiscard]] Status check_membership(ChunkGroupId group,
-                                        const std::vector<NodeId>& members) const;
+  template <typename Request>
+  [[nodiscard]] Status check_membership(const Request& request) const;
 
   const ClusterMapHolder& map_holder_;
   const NodeId own_node_;
-  ChunkStore& store_;
+  const ChunkStoreSet& stores_;
 };
 
 }  // namespace reelfs::chunk

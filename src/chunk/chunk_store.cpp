@@ -46,13 +46,25 @@ struct ChunkStore::Components {
     BlockChecksums checksums;
   };
 
-  Components(Process& process, storage::KeyValueStore& index_store, const StoreOptions& options)
-      : files(process.get_data_disk()),
-        disk_monitor(process.get_data_disk().get_monitor()),
+  Components(Process& process, Disk& disk, storage::KeyValueStore& index_store,
+             const StoreOptions& options)
+      : files(disk),
+        disk_monitor(disk.get_monitor()),
         index(index_store),
-        space(process.get_data_disk(), options.reserve_bytes),
-        read_pool(process.create_worker_pool("chunk-read", options.reader_count)),
-        maintenance_pool(process.create_worker_pool("chunk-reclaim", 1)) {}
+        space(disk, options.reserve_bytes),
+        read_pool(process.create_disk_pool(disk, "chunk-read", options.reader_count)),
+        maintenance_pool(process.create_disk_pool(disk, "chunk-reclaim", 1)) {}
+
+  Status recover_store(Process& process, Disk& disk, const StoreOptions& options,
+                       uint32_t skipped_segment_count, LogEntryCounter count_log_entries) {
+    ASSIGN_OR_RETURN(SegmentId next_segment, recover_segments(files, index));
+    next_segment.value += skipped_segment_count;
+    RETURN_IF_ERROR(space.refresh_usage());
+    writer = std::make_unique<BatchWriter>(process, disk, files, index, space, next_segment,
+                                           options, std::move(count_log_entries));
+    reclaimer = std::make_unique<SegmentReclaimer>(files, index, space, *writer, options);
+    return {};
+  }
 
   // Returns read_file(file, location) for the current location of `chunk`. Blocks.
   template <typename Reader>
@@ -110,14 +122,21 @@ Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(Process& process,
                                                            storage::KeyValueStore& index_store,
                                                            const StoreOptions& options,
                                                            LogEntryCounter count_log_entries) {
-  auto store = std::make_unique<Components>(process, index_store, options);
-  ASSIGN_OR_RETURN(const SegmentId next_segment, recover_segments(store->files, store->index));
-  RETURN_IF_ERROR(store->space.refresh_usage());
-  store->writer =
-      std::make_unique<BatchWriter>(process, store->files, store->index, store->space, next_segment,
-                                    options, std::move(count_log_entries));
-  store->reclaimer = std::make_unique<SegmentReclaimer>(store->files, store->index, store->space,
-                                                        *store->writer, options);
+  Disk& disk = process.get_data_disk();
+  auto store = std::make_unique<Components>(process, disk, index_store, options);
+  RETURN_IF_ERROR(store->recover_store(process, disk, options, 0, std::move(count_log_entries)));
+  return std::unique_ptr<ChunkStore>(new ChunkStore(std::move(store)));
+}
+
+Result<std::unique_ptr<ChunkStore>> ChunkStore::open_data_disk_store(
+    Process& process, Disk& disk, storage::KeyValueStore& index_store,
+    const StoreOptions& options) {
+  auto store = std::make_unique<Components>(process, disk, index_store, options);
+  // An older copy of the disk or the index may have segment ids that neither has now. After a
+  // random gap, no id ever names two different segments.
+  const auto skipped_segment_count =
+      static_cast<uint32_t>(compute_keyed_hash(process.generate_secret(), ""));
+  RETURN_IF_ERROR(store->recover_store(process, disk, options, skipped_segment_count, {}));
   return std::unique_ptr<ChunkStore>(new ChunkStore(std::move(store)));
 }
 
@@ -125,6 +144,13 @@ ChunkStore::ChunkStore(std::unique_ptr<Components> components)
     : components_(std::move(components)) {}
 
 ChunkStore::~ChunkStore() = default;
+
+void ChunkStore::close_files() {
+  components_->files.close_directory();
+  components_->writer->seal_idle_segments([](const SegmentSummary&) { return true; });
+}
+
+bool ChunkStore::has_failed() { return components_->writer->has_failed(); }
 
 Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
   ++components_->write_count;

@@ -14,7 +14,7 @@
 
 namespace reelfs::chunk {
 
-// The chunk copies of one node: segment files in the directory "chunks" of the data disk, and an
+// The chunk copies of one disk: segment files in its directory "chunks", and an
 // index in a key-value store. Every method may be called from any event loop of the process.
 class ChunkStore {
  public:
@@ -24,7 +24,16 @@ class ChunkStore {
                                                         storage::KeyValueStore& index_store,
                                                         const StoreOptions& options = {},
                                                         LogEntryCounter count_log_entries = {});
+  // The same for a data disk, whose index may be missing, or older or newer than the disk.
+  static Result<std::unique_ptr<ChunkStore>> open_data_disk_store(
+      Process& process, Disk& disk, storage::KeyValueStore& index_store,
+      const StoreOptions& options);
   ~ChunkStore();
+
+  // Closes the segment files for good; this blocks. Requires that `index_store` refuses writes.
+  void close_files();
+  // True after a failed fdatasync. The store then refuses writes until it is opened again.
+  [[nodiscard]] bool has_failed();
 
   // Stores `data` durably, in place of an existing copy. Fails with kNoSpace rather than use the
   // reserve, and with kUnavailable if the backlog is full.

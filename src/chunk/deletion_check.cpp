@@ -17,10 +17,10 @@ struct DeletionAnswers {
   std::set<ChunkReference> undeleted_chunks;
 };
 
-Task<> check_deletions_on_node(rpc::Channel& channel, std::vector<ChunkReference> chunks,
-                               DeletionAnswers& answers) {
+Task<> check_deletions_on_disk(rpc::Channel& channel, DiskIndex disk,
+                               std::vector<ChunkReference> chunks, DeletionAnswers& answers) {
   const auto undeleted_chunks = co_await call_with_one_retry(
-      channel, FindUndeletedChunksRequest{chunks}, kDeletionCheckTimeout);
+      channel, FindUndeletedChunksRequest{chunks, disk}, kDeletionCheckTimeout);
   if (!undeleted_chunks) co_return;
   answers.undeleted_chunks.insert(undeleted_chunks->begin(), undeleted_chunks->end());
   answers.answered_chunks.insert(chunks.begin(), chunks.end());
@@ -33,10 +33,10 @@ Task<std::vector<bool>> check_chunk_deletions(ShardRouter& router,
   const ClusterMap& map = router.get_map();
   DeletionAnswers answers;
   std::vector<Task<>> calls;
-  for (auto& [node, node_chunks] : group_chunks_by_member(map, chunks)) {
+  for (auto& [member, member_chunks] : group_chunks_by_member(map, chunks)) {
     calls.push_back(
-        check_deletions_on_node(get_maintenance_channel(router.get_endpoint(), map, node),
-                                std::move(node_chunks), answers));
+        check_deletions_on_disk(get_maintenance_channel(router.get_endpoint(), map, member.node),
+                                member.disk, std::move(member_chunks), answers));
   }
   co_await wait_for_all(std::move(calls));
   std::vector<bool> is_deleted;

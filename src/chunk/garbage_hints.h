@@ -7,13 +7,13 @@
 
 namespace reelfs::chunk {
 
-// Sends `chunks` to `node` in messages of bounded size.
-inline void send_garbage_hints_to_node(const Peers& peers, NodeId node,
-                                       std::span<const ChunkReference> chunks) {
+// Sends `chunks` to `target` in messages of bounded size.
+inline void send_garbage_hints_to_target(const Peers& peers, StorageTarget target,
+                                         std::span<const ChunkReference> chunks) {
   while (!chunks.empty()) {
     const auto page = chunks.first(std::min(chunks.size(), kMaximumListLength));
-    peers.get_maintenance_channel(node).send_message(
-        GarbageHintMessage{{page.begin(), page.end()}});
+    peers.get_maintenance_channel(target.node)
+        .send_message(GarbageHintMessage{{page.begin(), page.end()}, target.disk});
     chunks = chunks.subspan(page.size());
   }
 }

@@ -11,37 +11,44 @@
 namespace reelfs::chunk {
 namespace {
 
-// A node reads up to this many chunks for one request.
+// A target reads up to this many chunks for one request.
 constexpr size_t kVerificationPageSize = 128;
 
-struct NodeCheck {
+struct TargetCheck {
   std::vector<ChunkGroupId> groups;
   bool is_reachable = false;
   std::set<ChunkGroupId> incomplete_groups;
 };
 
-Task<> probe_node(rpc::Channel& channel, Duration timeout, NodeCheck& check) {
+Task<> probe_target(rpc::Channel& channel, DiskIndex disk, Duration timeout, TargetCheck& check) {
   check.is_reachable =
-      (co_await call_with_one_retry(channel, GetChunkUsageRequest(), timeout)).has_value();
+      (co_await call_with_one_retry(channel, GetChunkUsageRequest{disk}, timeout)).has_value();
 }
 
-Task<> check_node(rpc::Channel& channel, Duration timeout, std::vector<NodeId> unreachable_nodes,
-                  NodeCheck& check) {
-  const auto answer = co_await channel.call(
-      FindIncompleteGroupsRequest{check.groups, std::move(unreachable_nodes)}, timeout);
+Task<> check_target(rpc::Channel& channel, DiskIndex disk, Duration timeout,
+                    std::vector<StorageTarget> unreachable_targets, TargetCheck& check) {
+  FindIncompleteGroupsRequest request{.groups = check.groups, .disk = disk};
+  for (const StorageTarget peer : unreachable_targets) {
+    if (peer.disk == kMetadataDisk) {
+      request.unreachable_nodes.push_back(peer.node);
+    } else {
+      request.unreachable_data_disks.push_back(peer);
+    }
+  }
+  const auto answer = co_await channel.call(std::move(request), timeout);
   const std::vector<ChunkGroupId>& groups = answer ? *answer : check.groups;
   check.incomplete_groups.insert(groups.begin(), groups.end());
 }
 
-std::vector<DegradedGroup> list_degraded_groups(const ClusterMap& map,
-                                                const std::map<NodeId, NodeCheck>& checks) {
+std::vector<DegradedGroup> list_degraded_groups(
+    const ClusterMap& map, const std::map<StorageTarget, TargetCheck>& checks) {
   std::vector<DegradedGroup> degraded_groups;
   for (const ChunkGroupInfo& group : map.chunk_groups) {
     DegradedGroup entry{group.id};
-    for (const NodeId node : group.members) {
-      const NodeCheck& check = checks.at(node);
-      if (!check.is_reachable) entry.unreachable_members.push_back(node);
-      if (check.incomplete_groups.contains(group.id)) entry.incomplete_members.push_back(node);
+    for (const StorageTarget target : group.list_member_targets()) {
+      const TargetCheck& check = checks.at(target);
+      if (!check.is_reachable) entry.unreachable_members.push_back(target);
+      if (check.incomplete_groups.contains(group.id)) entry.incomplete_members.push_back(target);
     }
     if (!entry.unreachable_members.empty() || !entry.incomplete_members.empty()) {
       degraded_groups.push_back(std::move(entry));
@@ -55,11 +62,11 @@ struct CopyCheck {
   CopyReport* report = nullptr;
 };
 
-Task<> verify_copies_on_node(rpc::Channel& channel, Duration timeout,
-                             std::span<const CopyCheck> checks) {
+Task<> verify_copies_on_target(rpc::Channel& channel, DiskIndex disk, Duration timeout,
+                               std::span<const CopyCheck> checks) {
   while (!checks.empty()) {
     const auto page = checks.first(std::min(checks.size(), kVerificationPageSize));
-    VerifyChunksRequest request;
+    VerifyChunksRequest request{.disk = disk};
     for (const CopyCheck& check : page) request.chunks.push_back(check.chunk);
     const auto states = co_await call_with_one_retry(channel, std::move(request), timeout);
     if (!states || states->size() != page.size()) co_return;
@@ -73,28 +80,30 @@ Task<> verify_copies_on_node(rpc::Channel& channel, Duration timeout,
 
 Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
                                                       Duration timeout) {
-  std::map<NodeId, NodeCheck> checks;
+  std::map<StorageTarget, TargetCheck> checks;
   for (const ChunkGroupInfo& group : map.chunk_groups) {
-    for (const NodeId node : group.members) checks[node].groups.push_back(group.id);
+    for (const StorageTarget target : group.list_member_targets())
+      checks[target].groups.push_back(group.id);
     // The members compare themselves with a leaving member too, unless it is unreachable.
-    for (const NodeId node : group.leaving_members) checks.try_emplace(node);
+    for (const StorageTarget target : group.list_leaving_targets()) checks.try_emplace(target);
   }
   std::vector<Task<>> probes;
   probes.reserve(checks.size());
-  for (auto& [node, check] : checks) {
-    probes.push_back(probe_node(get_maintenance_channel(endpoint, map, node), timeout, check));
+  for (auto& [target, check] : checks) {
+    probes.push_back(probe_target(get_maintenance_channel(endpoint, map, target.node), target.disk,
+                                  timeout, check));
   }
   co_await wait_for_all_with_limit(std::move(probes), kNodeCallConcurrency);
 
-  std::vector<NodeId> unreachable_nodes;
-  for (const auto& [node, check] : checks) {
-    if (!check.is_reachable) unreachable_nodes.push_back(node);
+  std::vector<StorageTarget> unreachable_targets;
+  for (const auto& [target, check] : checks) {
+    if (!check.is_reachable) unreachable_targets.push_back(target);
   }
   std::vector<Task<>> comparisons;
-  for (auto& [node, check] : checks) {
+  for (auto& [target, check] : checks) {
     if (!check.is_reachable || check.groups.empty()) continue;
-    comparisons.push_back(check_node(get_maintenance_channel(endpoint, map, node), timeout,
-                                     unreachable_nodes, check));
+    comparisons.push_back(check_target(get_maintenance_channel(endpoint, map, target.node),
+                                       target.disk, timeout, unreachable_targets, check));
   }
   co_await wait_for_all_with_limit(std::move(comparisons), kNodeCallConcurrency);
   co_return list_degraded_groups(map, checks);
@@ -105,20 +114,20 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
                                                                std::vector<ChunkReference> chunks,
                                                                Duration timeout) {
   std::vector<std::vector<CopyReport>> reports(chunks.size());
-  std::map<NodeId, std::vector<CopyCheck>> checks_by_node;
+  std::map<StorageTarget, std::vector<CopyCheck>> checks_by_target;
   for (size_t index = 0; index < chunks.size(); ++index) {
-    for (const NodeId node : get_group_members(map, chunks[index].group)) {
-      reports[index].push_back({node});
+    for (const StorageTarget target : list_member_targets(map, chunks[index].group)) {
+      reports[index].push_back({target});
     }
     for (CopyReport& report : reports[index]) {
-      checks_by_node[report.node].push_back({chunks[index], &report});
+      checks_by_target[report.target].push_back({chunks[index], &report});
     }
   }
   std::vector<Task<>> calls;
-  calls.reserve(checks_by_node.size());
-  for (const auto& [node, checks] : checks_by_node) {
-    calls.push_back(
-        verify_copies_on_node(get_maintenance_channel(endpoint, map, node), timeout, checks));
+  calls.reserve(checks_by_target.size());
+  for (const auto& [target, checks] : checks_by_target) {
+    calls.push_back(verify_copies_on_target(get_maintenance_channel(endpoint, map, target.node),
+                                            target.disk, timeout, checks));
   }
   co_await wait_for_all(std::move(calls));
   co_return reports;

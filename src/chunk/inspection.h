@@ -14,9 +14,9 @@ inline constexpr Duration kDefaultInspectionTimeout = 20s;
 
 struct DegradedGroup {
   ChunkGroupId group;
-  std::vector<NodeId> unreachable_members;
+  std::vector<StorageTarget> unreachable_members;
   // Members that lack a referenced chunk, or could not compare themselves with a reachable member.
-  std::vector<NodeId> incomplete_members;
+  std::vector<StorageTarget> incomplete_members;
 };
 
 // Makes every node compare its chunks with those of its groups' members, and returns the groups
@@ -26,7 +26,7 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
                                                       Duration timeout = kDefaultInspectionTimeout);
 
 struct CopyReport {
-  NodeId node;
+  StorageTarget target;
   CopyState state = CopyState::kUnreachable;
 };
 

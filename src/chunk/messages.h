@@ -1,4 +1,6 @@
-// The RPC methods of chunk servers.
+// The RPC methods of chunk servers. `disk` selects the receiver's store; a request for a disk that
+// does not serve fails with kUnavailable. Disks other than kMetadataDisk are from feature
+// version 2.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +12,7 @@
 #include "chunk/chunk_usage.h"
 #include "chunk/digest.h"
 #include "rpc/method.h"
+#include "topology/chunk_group.h"
 
 namespace reelfs::chunk {
 
@@ -21,13 +24,15 @@ inline constexpr size_t kMaximumListLength = 16384;
 // Durable when answered. Safe to repeat.
 struct WriteChunkRequest {
   static constexpr MethodId kMethod{200};
-  // The node's available bytes.
+  // The disk's available bytes.
   using Response = uint64_t;
 
   ChunkReference chunk;
   // The group according to the writer. A server that knows other members returns kConflict.
   std::vector<NodeId> members;
   Bytes data;
+  DiskIndex disk;
+  std::vector<DiskIndex> member_disks;
 };
 
 // Fails with kNotFound for a missing copy and kCorruptData for a damaged one.
@@ -38,6 +43,7 @@ struct ReadChunkRequest {
   ChunkReference chunk;
   uint32_t offset = 0;
   uint32_t length = 0;
+  DiskIndex disk;
 };
 
 struct GetGroupDigestsRequest {
@@ -45,6 +51,7 @@ struct GetGroupDigestsRequest {
   using Response = std::vector<Digest>;
 
   std::vector<ChunkGroupId> groups;
+  DiskIndex disk;
 };
 
 struct GetBucketDigestsRequest {
@@ -52,6 +59,7 @@ struct GetBucketDigestsRequest {
   using Response = BucketDigests;
 
   ChunkGroupId group;
+  DiskIndex disk;
 };
 
 // Selects chunks of one group, in the order of (nonce, inode, epoch).
@@ -70,6 +78,7 @@ struct ListChunksRequest {
 
   ChunkRange range;
   uint32_t limit = 0;
+  DiskIndex disk;
 };
 
 enum class CopyState : uint8_t { kIntact, kMissing, kCorrupt, kUnreachable };
@@ -79,11 +88,14 @@ struct VerifyChunksRequest {
   using Response = std::vector<CopyState>;
 
   std::vector<ChunkReference> chunks;
+  DiskIndex disk;
 };
 
 struct GetChunkUsageRequest {
   static constexpr MethodId kMethod{206};
   using Response = ChunkUsage;
+
+  DiskIndex disk;
 };
 
 // Returns whether the receiver has an intact copy. `members` is checked as for a write, so two
@@ -94,6 +106,8 @@ struct ConfirmCopyRequest {
 
   ChunkReference chunk;
   std::vector<NodeId> members;
+  DiskIndex disk;
+  std::vector<DiskIndex> member_disks;
 };
 
 // Methods of the maintenance lane.
@@ -103,6 +117,7 @@ struct GarbageHintMessage {
   static constexpr MethodId kMethod{220};
 
   std::vector<ChunkReference> chunks;
+  DiskIndex disk;
 };
 
 // The receiver's copy is probably missing.
@@ -110,12 +125,15 @@ struct RepairHintMessage {
   static constexpr MethodId kMethod{221};
 
   ChunkReference chunk;
+  DiskIndex disk;
 };
 
 // The receiver has missed writes. Answered before the repair starts.
 struct ScheduleRepairRequest {
   static constexpr MethodId kMethod{222};
   using Response = rpc::Empty;
+
+  DiskIndex disk;
 };
 
 // Returns the receiver's groups in which it lacks a referenced chunk.
@@ -125,8 +143,11 @@ struct FindIncompleteGroupsRequest {
 
   // The groups of which the caller believes the receiver to be a member.
   std::vector<ChunkGroupId> groups;
-  // Nodes that the receiver does not compare itself with.
+  // The receiver compares itself neither with the metadata disks of these nodes nor with
+  // `unreachable_data_disks`.
   std::vector<NodeId> unreachable_nodes;
+  DiskIndex disk;
+  std::vector<StorageTarget> unreachable_data_disks;
 };
 
 // Returns those of `chunks` that the receiver stores, or would store again after a crash. Acts as a
@@ -136,6 +157,7 @@ struct FindUndeletedChunksRequest {
   using Response = std::vector<ChunkReference>;
 
   std::vector<ChunkReference> chunks;
+  DiskIndex disk;
 };
 
 }  // namespace reelfs::chunk

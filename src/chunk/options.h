@@ -79,6 +79,12 @@ struct MaintenanceOptions {
 
 struct ChunkOptions {
   StoreOptions store;
+  // A hard disk is fastest with one sequential writer, and has no log to leave time or space to.
+  StoreOptions data_disk_store = {.batch_bytes = size_t{16} << 20,
+                                  .writer_count = 1,
+                                  .normal_depth_bytes = uint64_t{64} << 20,
+                                  .reader_count = 3,
+                                  .queue_bytes = size_t{32} << 20};
   ClientOptions client;
   MaintenanceOptions maintenance;
   // The initial capacity. A server then resizes the cache to the memory that is left.

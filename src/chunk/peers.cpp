@@ -35,15 +35,46 @@ std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node
   return groups;
 }
 
-std::map<NodeId, std::vector<ChunkReference>> group_chunks_by_member(
+std::vector<StorageTarget> list_member_targets(const ClusterMap& map, ChunkGroupId group) {
+  if (group.value >= map.chunk_groups.size()) return {};
+  return map.chunk_groups[group.value].list_member_targets();
+}
+
+std::vector<StorageTarget> list_holder_targets(const ClusterMap& map, ChunkGroupId group) {
+  std::vector<StorageTarget> holders = list_member_targets(map, group);
+  if (holders.empty()) return holders;
+  const ChunkGroupInfo& info = map.chunk_groups[group.value];
+  for (size_t index = 0; index < info.leaving_members.size(); ++index)
+    holders.push_back(info.get_leaving_target(index));
+  return holders;
+}
+
+bool is_group_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target) {
+  if (group.value >= map.chunk_groups.size()) return false;
+  const ChunkGroupInfo& info = map.chunk_groups[group.value];
+  for (size_t index = 0; index < info.members.size(); ++index) {
+    if (info.get_member_target(index) == target) return true;
+  }
+  return false;
+}
+
+std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTarget target) {
+  std::vector<ChunkGroupId> groups;
+  for (const ChunkGroupInfo& group : map.chunk_groups) {
+    if (is_group_member(map, group.id, target)) groups.push_back(group.id);
+  }
+  return groups;
+}
+
+std::map<StorageTarget, std::vector<ChunkReference>> group_chunks_by_member(
     const ClusterMap& map, std::span<const ChunkReference> chunks) {
-  std::map<NodeId, std::vector<ChunkReference>> chunks_by_node;
+  std::map<StorageTarget, std::vector<ChunkReference>> chunks_by_member;
   for (const ChunkReference& chunk : chunks) {
-    for (const NodeId node : get_group_members(map, chunk.group)) {
-      chunks_by_node[node].push_back(chunk);
+    for (const StorageTarget member : list_member_targets(map, chunk.group)) {
+      chunks_by_member[member].push_back(chunk);
     }
   }
-  return chunks_by_node;
+  return chunks_by_member;
 }
 
 rpc::Channel& Peers::get_data_channel(NodeId node) const {

@@ -36,7 +36,14 @@ const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId
 std::vector<NodeId> list_group_holders(const ClusterMap& map, ChunkGroupId group);
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node);
 std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node);
-std::map<NodeId, std::vector<ChunkReference>> group_chunks_by_member(
+// Returns no members for a group that `map` lacks.
+std::vector<StorageTarget> list_member_targets(const ClusterMap& map, ChunkGroupId group);
+// Returns the members and then the leaving members. A leaving member has the only copy of a chunk
+// that was written to a majority, if the other copy has since been lost.
+std::vector<StorageTarget> list_holder_targets(const ClusterMap& map, ChunkGroupId group);
+bool is_group_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target);
+std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTarget target);
+std::map<StorageTarget, std::vector<ChunkReference>> group_chunks_by_member(
     const ClusterMap& map, std::span<const ChunkReference> chunks);
 
 // The channels from one lane to the chunk servers of the cluster.
@@ -49,7 +56,10 @@ class Peers {
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
   [[nodiscard]] NodeId get_own_node() const { return own_node_; }
   [[nodiscard]] DiskCondition get_disk_condition(NodeId node) const {
-    return map_holder_.get_disk_condition(node);
+    return map_holder_.get_disk_condition({node});
+  }
+  [[nodiscard]] DiskCondition get_disk_condition(StorageTarget target) const {
+    return map_holder_.get_disk_condition(target);
   }
 
   // A data lane talks to the lane of the same index, so that its local copy needs no encoding and

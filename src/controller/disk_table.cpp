@@ -5,39 +5,63 @@
 namespace reelfs::controller {
 namespace {
 
-Duration find_median_latency(std::vector<Duration> latencies) {
-  std::erase(latencies, Duration());
+Duration find_median_latency(const std::vector<DiskLatencies>& disks,
+                             Duration DiskLatencies::* kind) {
+  std::vector<Duration> latencies;
+  for (const DiskLatencies& disk : disks) {
+    if (disk.*kind != Duration()) latencies.push_back(disk.*kind);
+  }
   if (latencies.empty()) return {};
   const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
   std::ranges::nth_element(latencies, median);
   return *median;
 }
 
+DiskLatencies find_median_latencies(const std::vector<DiskLatencies>& disks) {
+  return {find_median_latency(disks, &DiskLatencies::read),
+          find_median_latency(disks, &DiskLatencies::write)};
+}
+
 }  // namespace
 
-bool DiskTable::record_report(NodeId node, const DiskReport& report, TimePoint now) {
-  if (node.value >= records_.size()) records_.resize(node.value + 1);
-  Record& record = records_[node.value];
-  const bool was_healthy = record.condition == DiskCondition::kHealthy;
-  record = {report.condition, report.latencies, now};
-  return was_healthy != (report.condition == DiskCondition::kHealthy);
+bool DiskTable::record_report(const NodeStatus& status, TimePoint now) {
+  Record record{.latencies = status.disk_report.latencies, .report_time = now};
+  const auto record_condition = [&](DiskIndex disk, DiskCondition condition) {
+    if (condition != DiskCondition::kHealthy)
+      record.unhealthy_disks[{status.node, disk}] = condition;
+  };
+  record_condition(kMetadataDisk, status.disk_report.condition);
+  for (const DataDiskStatus& disk : status.data_disks) {
+    if (disk.index == kMetadataDisk) continue;
+    record_condition(disk.index, disk.report.condition);
+    record.data_disk_latencies.push_back(disk.report.latencies);
+  }
+  if (status.node.value >= records_.size()) records_.resize(status.node.value + 1);
+  const auto get_target = &UnhealthyDisks::value_type::first;
+  const bool has_changed =
+      !std::ranges::equal(record.unhealthy_disks, records_[status.node.value].unhealthy_disks, {},
+                          get_target, get_target);
+  records_[status.node.value] = std::move(record);
+  return has_changed;
 }
 
 DiskSummary DiskTable::summarize_disks(NodeId recipient, TimePoint now) const {
+  const bool has_single_disk =
+      recipient.value >= records_.size() || records_[recipient.value].data_disk_latencies.empty();
   UnhealthyDisks unhealthy_disks;
-  std::vector<Duration> read_latencies;
-  std::vector<Duration> write_latencies;
+  std::vector<DiskLatencies> latencies;
+  std::vector<DiskLatencies> data_disk_latencies;
   for (NodeId node; node.value < records_.size(); node = node.get_next()) {
     const Record& record = records_[node.value];
     if (now - record.report_time >= report_lifetime_) continue;
-    if (record.condition != DiskCondition::kHealthy) unhealthy_disks[node] = record.condition;
+    unhealthy_disks.insert(record.unhealthy_disks.begin(), record.unhealthy_disks.end());
     if (node == recipient) continue;
-    read_latencies.push_back(record.latencies.read);
-    write_latencies.push_back(record.latencies.write);
+    if (record.data_disk_latencies.empty() == has_single_disk)
+      latencies.push_back(record.latencies);
+    std::ranges::copy(record.data_disk_latencies, std::back_inserter(data_disk_latencies));
   }
-  return {{find_median_latency(std::move(read_latencies)),
-           find_median_latency(std::move(write_latencies))},
-          std::move(unhealthy_disks)};
+  return {find_median_latencies(latencies), std::move(unhealthy_disks),
+          find_median_latencies(data_disk_latencies)};
 }
 
 }  // namespace reelfs::controller

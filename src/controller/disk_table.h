@@ -1,16 +1,18 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "topology/cluster_map.h"
+#include "controller/node_status.h"
 
 namespace reelfs::controller {
 
 // What a node needs to know about the disks of the cluster.
 struct DiskSummary {
-  // See DiskMonitor::set_peer_latencies.
+  // For the metadata disk. See DiskMonitor::set_peer_latencies.
   DiskLatencies peer_latencies;
   UnhealthyDisks unhealthy_disks;
+  DiskLatencies data_disk_peer_latencies;
 };
 
 // The recent disk reports of all nodes. Performs no I/O.
@@ -18,15 +20,17 @@ class DiskTable {
  public:
   explicit DiskTable(Duration report_lifetime) : report_lifetime_(report_lifetime) {}
 
-  // Returns true if the disk has become healthy or unhealthy.
-  bool record_report(NodeId node, const DiskReport& report, TimePoint now);
-  // The peer latencies are the lower medians of the other nodes that have had operations.
+  // Returns true if a disk has become healthy or unhealthy.
+  bool record_report(const NodeStatus& status, TimePoint now);
+  // The peer latencies are the lower medians of the other nodes' disks of the same kind that have
+  // had operations. The kinds are data disks, metadata disks beside data disks, and single disks.
   [[nodiscard]] DiskSummary summarize_disks(NodeId recipient, TimePoint now) const;
 
  private:
   struct Record {
-    DiskCondition condition = DiskCondition::kHealthy;
+    UnhealthyDisks unhealthy_disks;
     DiskLatencies latencies;
+    std::vector<DiskLatencies> data_disk_latencies;
     TimePoint report_time;
   };
 

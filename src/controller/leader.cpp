@@ -39,7 +39,7 @@ bool is_copy_finished(const ClusterMap& map, const chunk::DegradedGroup& group) 
   size_t source_count = 0;
   for (size_t index = 0; index < info.members.size(); ++index) {
     const NodeId node = info.members[index];
-    if (std::ranges::count(group.unreachable_members, node) == 0) {
+    if (std::ranges::count(group.unreachable_members, info.get_member_target(index)) == 0) {
       if (!info.is_member_receiving(index)) ++source_count;
     } else if (info.is_member_receiving(index) ||
                map.nodes[node.value].state == NodeState::kActive) {
@@ -83,8 +83,7 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   record.report_time = get_loop().get_time();
   silence_detector_.record_report(node, record.report_time);
   const bool has_disk_changed =
-      disks_.record_report(node, record.status->disk_report, record.report_time) ||
-      has_fullness_changed;
+      disks_.record_report(*record.status, record.report_time) || has_fullness_changed;
   if (has_fullness_changed && usage_) summarize_usage();
   if (has_disk_changed) held_reports_.notify_all();
   if (version >= get_map().version && record.silent_nodes_version == silent_nodes_version_ &&

@@ -4,6 +4,11 @@
 
 namespace reelfs::controller {
 
+const DataDiskStatus* NodeStatus::find_data_disk(DiskId id) const {
+  const auto data_disk = std::ranges::find(data_disks, id, &DataDiskStatus::id);
+  return data_disk == data_disks.end() ? nullptr : &*data_disk;
+}
+
 bool has_settled_on_nodes(const raft::GroupStatus& status, std::vector<NodeId> nodes) {
   const raft::Configuration& configuration = status.configuration;
   std::vector<NodeId> voter_nodes;

@@ -24,6 +24,31 @@ struct ChunkGroupSize {
   uint64_t byte_count = 0;
 };
 
+// The values are sent.
+enum class DataDiskPhase : uint8_t {
+  // Missing, broken or refused. DiskReport::cause says why.
+  kUnavailable,
+  // Its index is being read, or rebuilt from its segments.
+  kLoading,
+  kServing,
+};
+
+struct DataDiskStatus {
+  // Zero for a path that has no disk of this node.
+  DiskId id;
+  // kMetadataDisk until the node's map has `id`.
+  DiskIndex index;
+  // Empty for a disk of the map that the node has not found.
+  std::string path;
+  DataDiskPhase phase = DataDiskPhase::kUnavailable;
+  chunk::ChunkUsage usage;
+  // Faulty unless the disk is serving.
+  DiskReport report;
+  // Ordered by group.
+  std::vector<ChunkGroupSize> chunk_groups;
+};
+
+// The fields that speak of one disk describe kMetadataDisk.
 struct NodeStatus {
   NodeId node;
   DiskId disk;
@@ -49,7 +74,12 @@ struct NodeStatus {
   DiskReport disk_report;
   // See raft::SpaceReserve::is_out_of_space. From feature version 2.
   bool is_out_of_space = false;
+  // The configured paths, and the other disks of the map that are not removed. From feature
+  // version 2.
+  std::vector<DataDiskStatus> data_disks;
 
+  // Returns nullptr if the disk is not reported.
+  [[nodiscard]] const DataDiskStatus* find_data_disk(DiskId id) const;
   [[nodiscard]] DiskCondition get_disk_condition() const {
     const bool lacks_report = is_disk_stalled && disk_report.condition == DiskCondition::kHealthy;
     return lacks_report ? DiskCondition::kStalled : disk_report.condition;

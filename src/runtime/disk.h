@@ -64,6 +64,11 @@ class Disk {
   // Returns the sorted names in the directory.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<DiskUsage> get_usage() = 0;
+  // Binds this object to the directory that is its root now, whatever is mounted there later. Fails
+  // with kConflict if another object or process has locked it. No other call may be in progress.
+  virtual Status lock_root() { return {}; }
+  // Allows the file system to be unmounted. No file can be opened or removed afterwards.
+  virtual void unlock_root() {}
   // Receives the durations and errors of the reads, writes and syncs. Does not block.
   virtual DiskMonitor& get_monitor() = 0;
 };

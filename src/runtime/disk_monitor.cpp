@@ -144,7 +144,7 @@ DiskReport DiskMonitor::evaluate_report() const {
 
 void DiskMonitor::update_condition() { condition_ = evaluate_report().condition; }
 
-Task<> run_disk_monitor(DiskMonitor& monitor) {
+Task<> run_disk_monitor(DiskMonitor& monitor, std::string disk_name) {
   DiskCondition logged_condition = DiskCondition::kHealthy;
   while (true) {
     co_await sleep_for(DiskMonitor::kTickInterval);
@@ -155,7 +155,7 @@ Task<> run_disk_monitor(DiskMonitor& monitor) {
       continue;
     }
     if (std::exchange(logged_condition, report.condition) == report.condition) continue;
-    spdlog::warn("the data disk is {}{}{}", get_condition_name(report.condition),
+    spdlog::warn("{} is {}{}{}", disk_name, get_condition_name(report.condition),
                  report.cause.empty() ? "" : ": ", report.cause);
   }
 }

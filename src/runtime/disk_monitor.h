@@ -85,6 +85,7 @@ class DiskMonitor {
 };
 
 // Calls advance_tick on the current event loop, and logs each change of the condition.
-Task<> run_disk_monitor(DiskMonitor& monitor);
+Task<> run_disk_monitor(DiskMonitor& monitor,
+                        std::string disk_name = "the disk of the data directory");
 
 }  // namespace reelfs

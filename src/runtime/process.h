@@ -20,6 +20,11 @@ class Process {
   // Returns a running loop. Use post_from_any_thread to run the first callback on it.
   virtual EventLoop& create_loop(const std::string& name) = 0;
   virtual WorkerPool& create_worker_pool(const std::string& name, size_t thread_count) = 0;
+  // A pool for the calls to `disk`, which has threads only while it has work.
+  virtual WorkerPool& create_disk_pool(Disk& disk, const std::string& name,
+                                       size_t thread_count) = 0;
+  // The directory `path` of a data disk, which need not exist. Does not block.
+  virtual std::shared_ptr<Disk> create_disk(const std::string& path) = 0;
   virtual Network& get_network() = 0;
   // The server's data directory.
   virtual Disk& get_data_disk() = 0;

@@ -14,15 +14,37 @@ constexpr const char* kNewManifestPath = "manifest.new";
 // The manifest starts with this text, the map's feature version and a newline, in every version.
 constexpr std::string_view kManifestPrefix = "reelfs data directory, format ";
 
+constexpr const char* kDiskLabelPath = "label";
+constexpr const char* kNewDiskLabelPath = "label.new";
+constexpr std::string_view kDiskLabelHeader = "reelfs data disk, format 1\n";
+
 struct ManifestEnvelope {
   uint32_t checksum = 0;
   std::string content;
 };
 
+std::string add_envelope(const std::string& content) {
+  return encode_value(ManifestEnvelope{compute_crc32c(content), content});
+}
+
+// Returns nullopt if `input` is damaged.
+std::optional<std::string> remove_envelope(std::string_view input) {
+  auto envelope = decode_value<ManifestEnvelope>(input);
+  if (!envelope || compute_crc32c(envelope->content) != envelope->checksum) return std::nullopt;
+  return std::move(envelope->content);
+}
+
+Result<Bytes> read_whole_file(Disk& disk, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  return file->read_at(0, size);
+}
+
 // Returns the name of something that an empty data directory would not contain.
 Result<std::optional<std::string>> find_content(Disk& disk) {
   ASSIGN_OR_RETURN(std::vector<std::string> names, disk.list_directory(""));
   std::erase(names, kNewManifestPath);
+  std::erase(names, kNewDiskLabelPath);
   std::erase(names, "lost+found");
   return names.empty() ? std::nullopt : std::optional(names.front());
 }
@@ -43,10 +65,9 @@ Result<Manifest> decode_manifest(std::string_view input) {
                       "install a newer release",
                       version, kNewestFeatureVersion);
   }
-  const auto envelope = decode_value<ManifestEnvelope>(input.substr(line_end + 1));
-  if (version == 0 || !envelope || compute_crc32c(envelope->content) != envelope->checksum)
-    return damage;
-  return decode_value<Manifest>(envelope->content);
+  const std::optional<std::string> content = remove_envelope(input.substr(line_end + 1));
+  if (version == 0 || !content) return damage;
+  return decode_value<Manifest>(*content);
 }
 
 DiskId find_initial_disk(const ClusterMap& map, NodeId node) {
@@ -74,8 +95,8 @@ Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId n
 }
 
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, NodeId node) {
-  const auto file = disk.open_file(kManifestPath, OpenMode::kExisting);
-  if (has_error(file, ErrorCode::kNotFound)) {
+  const Result<Bytes> content = read_whole_file(disk, kManifestPath);
+  if (has_error(content, ErrorCode::kNotFound)) {
     ASSIGN_OR_RETURN(const std::optional<std::string> name, find_content(disk));
     if (!name) return std::nullopt;
     return make_error(ErrorCode::kInvalidArgument,
@@ -83,10 +104,8 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, Nod
                       "belong to reelfs",
                       *name, kManifestPath);
   }
-  RETURN_IF_ERROR(file);
-  ASSIGN_OR_RETURN(const uint64_t size, (*file)->get_size());
-  ASSIGN_OR_RETURN(const Bytes content, (*file)->read_at(0, size));
-  ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(content.get_view()));
+  RETURN_IF_ERROR(content);
+  ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(content->get_view()));
   if (manifest.map.cluster_id != cluster) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -102,11 +121,45 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, Nod
 }
 
 Status store_manifest(Disk& disk, const Manifest& manifest) {
-  ManifestEnvelope envelope{.content = encode_value(manifest)};
-  envelope.checksum = compute_crc32c(envelope.content);
   const std::string content = fmt::format("{}{}\n{}", kManifestPrefix, manifest.map.feature_version,
-                                          encode_value(envelope));
+                                          add_envelope(encode_value(manifest)));
   RETURN_IF_ERROR(replace_file(disk, kManifestPath, kNewManifestPath, content));
+  return disk.sync_directory("");
+}
+
+Status format_data_disk(Disk& disk, const DiskLabel& label) {
+  ASSIGN_OR_RETURN(const std::optional<std::string> name, find_content(disk));
+  if (name)
+    return make_error(ErrorCode::kAlreadyExists, "it is not empty: it contains '{}'", *name);
+  return store_disk_label(disk, label);
+}
+
+Result<DiskId> load_disk_label(Disk& disk, ClusterId cluster, NodeId node) {
+  const Result<Bytes> file_content = read_whole_file(disk, kDiskLabelPath);
+  if (has_error(file_content, ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kNotFound,
+                      "it has no file '{}', so it is not mounted or not formatted", kDiskLabelPath);
+  }
+  RETURN_IF_ERROR(file_content);
+  const std::string_view input = file_content->get_view();
+  const std::optional<std::string> content =
+      input.starts_with(kDiskLabelHeader) ? remove_envelope(input.substr(kDiskLabelHeader.size()))
+                                          : std::nullopt;
+  if (!content) {
+    return make_error(ErrorCode::kCorruptData, "its file '{}' is damaged, or from a newer release",
+                      kDiskLabelPath);
+  }
+  ASSIGN_OR_RETURN(const DiskLabel label, decode_value<DiskLabel>(*content));
+  if (label.cluster != cluster)
+    return make_error(ErrorCode::kInvalidArgument, "it belongs to cluster {:016x}", label.cluster);
+  if (label.node != node)
+    return make_error(ErrorCode::kInvalidArgument, "it belongs to node {}", label.node);
+  return label.disk;
+}
+
+Status store_disk_label(Disk& disk, const DiskLabel& label) {
+  const std::string content = std::string(kDiskLabelHeader) + add_envelope(encode_value(label));
+  RETURN_IF_ERROR(replace_file(disk, kDiskLabelPath, kNewDiskLabelPath, content));
   return disk.sync_directory("");
 }
 

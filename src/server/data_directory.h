@@ -1,4 +1,5 @@
-// The manifest of a data directory: its format version, its owner and the newest cluster map.
+// The files that identify a node's directories. The manifest of the data directory has its format
+// version, its owner and the newest cluster map; the label of a data disk has its owner and its id.
 #pragma once
 
 #include <optional>
@@ -26,5 +27,19 @@ Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId n
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, NodeId node);
 // Replaces the manifest atomically and durably.
 Status store_manifest(Disk& disk, const Manifest& manifest);
+
+struct DiskLabel {
+  ClusterId cluster;
+  NodeId node;
+  DiskId disk;
+};
+
+// Makes `disk` a data disk. Fails with kAlreadyExists unless it is empty. A node never formats a
+// directory itself, because an empty one may be the mount point of a disk that is not mounted.
+Status format_data_disk(Disk& disk, const DiskLabel& label);
+// Fails with kNotFound if there is no label, and with kInvalidArgument for a label of another
+// `cluster` or `node`.
+Result<DiskId> load_disk_label(Disk& disk, ClusterId cluster, NodeId node);
+Status store_disk_label(Disk& disk, const DiskLabel& label);
 
 }  // namespace reelfs::server

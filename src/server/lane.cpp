@@ -136,9 +136,9 @@ void Lane::start_metadata_services() {
 
 void Lane::start_data_services() {
   const NodeOptions& options = context_.options;
-  chunk_service_.emplace(endpoint_, map_holder_, options.node, *context_.chunk_store);
+  chunk_service_.emplace(endpoint_, map_holder_, options.node, *context_.chunk_stores);
   if (index_.value == map_holder_.get_map().metadata_lane_count) {
-    chunk_maintenance_.emplace(router_, map_holder_, options.node, *context_.chunk_store,
+    chunk_maintenance_.emplace(router_, map_holder_, options.node, *context_.chunk_stores,
                                options.chunks.maintenance);
   }
 }

@@ -79,6 +79,12 @@ class AssembledNode final : public Node {
       tasks_.spawn_task(collect_and_notify(std::move(on_result)));
     });
   }
+  void set_data_disks(std::vector<std::string> paths) override {
+    first_loop_.post_from_any_thread([this, paths = std::move(paths)] {
+      data_disk_paths_ = paths;
+      if (data_disks_) data_disks_->set_paths(paths);
+    });
+  }
   void hand_over_leaderships(Callback on_finished) override {
     first_loop_.post_from_any_thread([this, on_finished = std::move(on_finished)]() mutable {
       tasks_.spawn_task(hand_over_and_notify(std::move(on_finished)));
@@ -114,8 +120,11 @@ class AssembledNode final : public Node {
       memory_limiter_->start_adjustments(process.create_loop("memory-limit"));
     }
     if (!options.nfs_addresses.empty()) context_.record_network = options.create_record_network();
+    context_.chunk_stores.emplace(*context_.chunk_store);
+    data_disks_.emplace(context_).set_paths(data_disk_paths_);
+    co_await data_disks_->wait_for_disks();
     co_await start_lanes(manifest->map);
-    agent_.emplace(context_, lanes_);
+    agent_.emplace(context_, lanes_, *data_disks_);
     CO_RETURN_IF_ERROR(process.get_network().listen_on(context_.options.address));
     for (const std::string& address : options.nfs_addresses) {
       if (const Status status = context_.record_network->listen_on(address); !status) {
@@ -197,6 +206,8 @@ class AssembledNode final : public Node {
   NodeContext context_;
   EventLoop& first_loop_;
   std::optional<MemoryLimiter> memory_limiter_;
+  std::vector<std::string> data_disk_paths_ = context_.options.data_disks;
+  std::optional<DataDiskSet> data_disks_;
   std::vector<LaneSlot> lanes_;
   std::optional<NodeAgent> agent_;
   std::optional<NfsSupervisor> nfs_supervisor_;

@@ -36,6 +36,8 @@ class Node {
   // Reads the counters of every lane, and calls `on_result` from one of the node's loops. Requires
   // is_listening.
   virtual void collect_activity(std::function<void(NodeActivity)> on_result) = 0;
+  // Replaces NodeOptions::data_disks, and opens the disks again that have failed repeatedly.
+  virtual void set_data_disks(std::vector<std::string> paths) = 0;
   // Passes the node's leaderships to other replicas, so that stopping it stalls no request. Calls
   // `on_finished` from one of the node's loops when none is left, or after two seconds.
   virtual void hand_over_leaderships(Callback on_finished) = 0;

@@ -29,9 +29,10 @@ Task<Result<NodeActivity>> omit_method_call_counts(Task<Result<NodeActivity>> co
 }
 
 }  // namespace
-NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes)
+NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSet& data_disks)
     : context_(context),
       lanes_(lanes),
+      data_disks_(data_disks),
       router_(lanes.front().lane->get_router()),
       manifest_pool_(context.process.create_worker_pool("manifest", 1)),
       start_time_(get_loop().get_time()) {
@@ -107,6 +108,7 @@ Task<NodeStatus> NodeAgent::collect_status() {
   if (router_.get_map().feature_version >= kFeatureVersion2) {
     status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
     status.is_out_of_space = context_.storage->is_out_of_space();
+    status.data_disks = data_disks_.get_statuses();
   }
   status.disk_report = disk_report;
   context_.statistics.set_value(status);
@@ -198,6 +200,7 @@ Task<Result<controller::ClusterSummary>> NodeAgent::call_controller(controller::
 
 Task<> NodeAgent::install_disk_summary(controller::DiskSummary summary) {
   context_.get_disk_monitor().set_peer_latencies(summary.peer_latencies);
+  data_disks_.set_peer_latencies(summary.data_disk_peer_latencies);
   if (summary.unhealthy_disks == unhealthy_disks_) co_return;
   unhealthy_disks_ = std::move(summary.unhealthy_disks);
   co_await call_on_lanes(lanes_, [disks = unhealthy_disks_](Lane& lane) {
@@ -239,6 +242,7 @@ Task<> NodeAgent::install_map(ClusterMap map) {
     co_await manifest_written_.wait_for(kManifestTimeout);
   }
   context_.map.set_value(shared_map);
+  data_disks_.apply_map();
   co_await call_on_lanes(lanes_, [shared_map](Lane& lane) {
     lane.install_map(shared_map);
     return true;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "controller/requests.h"
+#include "server/data_disk_set.h"
 #include "server/lane.h"
 
 namespace reelfs::server {
@@ -13,7 +14,7 @@ namespace reelfs::server {
 class NodeAgent {
  public:
   // The constructor registers the handlers and starts to report.
-  NodeAgent(NodeContext& context, std::span<LaneSlot> lanes);
+  NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSet& data_disks);
   ~NodeAgent() { router_.get_endpoint().cancel_handlers(); }
 
   // See Node::hand_over_leaderships.
@@ -40,6 +41,7 @@ class NodeAgent {
 
   NodeContext& context_;
   std::span<LaneSlot> lanes_;
+  DataDiskSet& data_disks_;
   ShardRouter& router_;
   WorkerPool& manifest_pool_;
   TimePoint start_time_;

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "chunk/chunk_cache.h"
-#include "chunk/chunk_store.h"
+#include "chunk/chunk_store_set.h"
 #include "controller/node_status.h"
 #include "protocol/inode_operations.h"
 #include "server/node_options.h"
@@ -44,7 +44,11 @@ struct NodeContext {
   Process& process;
   const NodeOptions options;
   std::unique_ptr<storage::NodeStorage> storage;
+  // That of kMetadataDisk.
   std::unique_ptr<chunk::ChunkStore> chunk_store;
+  std::optional<chunk::ChunkStoreSet> chunk_stores;
+  // The paths of the data disks whose indexes are in use. Only for lane 0.
+  std::map<DiskId, std::string> open_data_disks;
   chunk::ChunkCache chunk_cache;
   // Null if the node does not serve NFS.
   std::unique_ptr<RecordNetwork> record_network;

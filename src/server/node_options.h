@@ -30,6 +30,8 @@ struct NodeOptions {
   // or storage::open_simulated_store.
   std::function<Result<std::unique_ptr<storage::KeyValueStore>>(DiskMonitor&)> open_store;
 
+  // The directories of the data disks; see format_data_disk.
+  std::vector<std::string> data_disks;
   // The node's memory. Pass the same value to open_rocksdb_store.
   size_t cache_bytes = storage::kDefaultCacheBytes;
   // If set, the caches are resized to keep the whole process within cache_bytes. That requires a

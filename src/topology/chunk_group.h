@@ -83,6 +83,18 @@ struct ChunkGroupInfo {
     return {leaving_members[index],
             leaving_member_disks.empty() ? kMetadataDisk : leaving_member_disks[index]};
   }
+  [[nodiscard]] std::vector<StorageTarget> list_member_targets() const {
+    std::vector<StorageTarget> targets(members.size());
+    for (size_t index = 0; index < targets.size(); ++index)
+      targets[index] = get_member_target(index);
+    return targets;
+  }
+  [[nodiscard]] std::vector<StorageTarget> list_leaving_targets() const {
+    std::vector<StorageTarget> targets(leaving_members.size());
+    for (size_t index = 0; index < targets.size(); ++index)
+      targets[index] = get_leaving_target(index);
+    return targets;
+  }
 
   friend bool operator==(const ChunkGroupInfo&, const ChunkGroupInfo&) = default;
 };

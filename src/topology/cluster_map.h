@@ -119,8 +119,7 @@ struct ClusterMap {
   friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
 };
 
-// The nodes whose disk is not healthy.
-using UnhealthyDisks = std::map<NodeId, DiskCondition>;
+using UnhealthyDisks = std::map<StorageTarget, DiskCondition>;
 
 // One lane's current map. Do not keep the reference across a suspension.
 class ClusterMapHolder {
@@ -131,8 +130,8 @@ class ClusterMapHolder {
   [[nodiscard]] std::shared_ptr<const ClusterMap> share_map() const { return map_; }
   void set_map(std::shared_ptr<const ClusterMap> map) { map_ = std::move(map); }
   // A hint from the controller, which is up to two report intervals old.
-  [[nodiscard]] DiskCondition get_disk_condition(NodeId node) const {
-    const auto disk = unhealthy_disks_.find(node);
+  [[nodiscard]] DiskCondition get_disk_condition(StorageTarget target) const {
+    const auto disk = unhealthy_disks_.find(target);
     return disk == unhealthy_disks_.end() ? DiskCondition::kHealthy : disk->second;
   }
   void set_unhealthy_disks(UnhealthyDisks disks) { unhealthy_disks_ = std::move(disks); }

@@ -27,6 +27,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
     const Status status =
         server::format_data_directory(get_host(node.id).get_data_disk(), *map, node.id);
     REELFS_CHECK(status.has_value(), "{}", describe_error(status.error()));
+    while (get_data_disk_count(node.id) < options_.data_disk_count) add_data_disk(node.id);
     start_node(node.id);
   }
 }
@@ -36,6 +37,7 @@ void SimulatedCluster::start_node(NodeId node) {
   server::NodeOptions options = options_.node;
   options.node = node;
   options.address = get_address(node);
+  options.data_disks = data_disk_paths_[node];
   options.nfs_addresses = {options.address};
   options.create_record_network = [&process] {
     return std::make_unique<SimulatedRecordNetwork>(process.get_network());
@@ -48,7 +50,7 @@ void SimulatedCluster::start_node(NodeId node) {
   process.get_main_loop().call_function([&] {
     auto started = server::Node::start_node(process, std::move(options));
     if (started.has_value()) {
-      process.adopt_object(std::move(*started));
+      nodes_[node] = &process.adopt_object(std::move(*started));
     } else {
       process.exit_with_error(describe_error(started.error()));
     }
@@ -62,8 +64,24 @@ Result<NodeId> SimulatedCluster::add_node() {
                    simulator_.run_task(admin::add_node(*admin_connection_, address, "")));
   hosts_.push_back(&simulator_.create_host(name));
   addresses_.push_back(address);
+  while (get_data_disk_count(node) < options_.data_disk_count) add_data_disk(node);
   start_node(node);
   return node;
+}
+
+void SimulatedCluster::add_data_disk(NodeId node) {
+  std::vector<std::string>& paths = data_disk_paths_[node];
+  paths.push_back(fmt::format("/disk{}", paths.size()));
+  replace_data_disk(node, paths.size() - 1);
+  if (get_host(node).get_process() != nullptr) nodes_.at(node)->set_data_disks(paths);
+}
+
+void SimulatedCluster::replace_data_disk(NodeId node, size_t position) {
+  SimulatedDisk& disk = get_data_disk(node, position);
+  disk.wipe_content();
+  const DiskId id(compute_keyed_hash(simulator_.get_test_process().generate_secret(), ""));
+  const Status status = server::format_data_disk(disk, {options_.node.cluster_id, node, id});
+  REELFS_CHECK(status.has_value(), "{}", describe_error(status.error()));
 }
 
 SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, PeerRole role) {

@@ -23,6 +23,8 @@ struct ClusterOptions {
                                                     .chunk_groups_per_node = 2};
   // The cluster assigns the required fields.
   server::NodeOptions node;
+  // Of each node, beside its metadata disk.
+  size_t data_disk_count = 0;
 };
 
 struct SimulatedClient {
@@ -49,6 +51,15 @@ class SimulatedCluster {
   void start_node(NodeId node);
   // Adds a node to the map and starts it on a new host. Requires an earlier collect_status.
   Result<NodeId> add_node();
+  // `position` counts a node's configured paths from 0. It is not the DiskIndex.
+  [[nodiscard]] SimulatedDisk& get_data_disk(NodeId node, size_t position) const {
+    return get_host(node).get_disk(data_disk_paths_.at(node).at(position));
+  }
+  [[nodiscard]] size_t get_data_disk_count(NodeId node) { return data_disk_paths_[node].size(); }
+  // Formats a disk at a new path, and reloads the node if it is up.
+  void add_data_disk(NodeId node);
+  // Puts an empty, formatted disk at the path.
+  void replace_data_disk(NodeId node, size_t position);
   // Requires that the node is up and has opened its store.
   storage::KeyValueStore& get_store(NodeId node) { return *stores_.at(node); }
   // Starts a client on a new host. Assigns options.addresses.
@@ -72,6 +83,8 @@ class SimulatedCluster {
   std::vector<SimulatedHost*> hosts_;
   std::vector<std::string> addresses_;
   std::map<NodeId, storage::KeyValueStore*> stores_;
+  std::map<NodeId, server::Node*> nodes_;
+  std::map<NodeId, std::vector<std::string>> data_disk_paths_;
   size_t client_count_ = 0;
   std::unique_ptr<admin::ClusterConnection> admin_connection_;
 };

@@ -26,7 +26,8 @@ std::optional<Finding> check_copies(const ChunkUse& use,
   bool is_damaged = copies.empty();
   std::optional<NodeId> unreachable_node;
   std::string details;
-  for (const auto& [node, state] : copies) {
+  for (const auto& [target, state] : copies) {
+    const NodeId node = target.node;
     is_damaged |= state == chunk::CopyState::kMissing || state == chunk::CopyState::kCorrupt;
     if (state == chunk::CopyState::kUnreachable) unreachable_node = node;
     details += fmt::format("; {} on node {}", kStateNames.at(static_cast<size_t>(state)), node);

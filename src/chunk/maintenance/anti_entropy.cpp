@@ -10,12 +10,15 @@ namespace {
 
 constexpr Duration kFaultyPeerComparisonTimeout = 1s;
 
-std::vector<NodeId> list_nodes_by_disk(const Peers& peers, bool is_faulty) {
-  std::vector<NodeId> nodes;
+std::vector<StorageTarget> list_targets_by_condition(const Peers& peers, bool is_faulty) {
+  std::vector<StorageTarget> targets;
   for (const NodeInfo& node : peers.get_map().nodes) {
-    if (is_disk_faulty(peers.get_disk_condition(node.id)) == is_faulty) nodes.push_back(node.id);
+    for (StorageTarget target{node.id}; target.disk.value <= node.data_disks.size();
+         ++target.disk.value) {
+      if (is_disk_faulty(peers.get_disk_condition(target)) == is_faulty) targets.push_back(target);
+    }
   }
-  return nodes;
+  return targets;
 }
 
 Task<Status> reject_missing_chunks(ChunkList /*chunks*/) {
@@ -23,8 +26,8 @@ Task<Status> reject_missing_chunks(ChunkList /*chunks*/) {
 }
 
 Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId> groups,
-                          std::vector<NodeId> ignored_nodes, Future<bool> completion) {
-  co_await comparison.compare_groups(std::move(groups), std::move(ignored_nodes));
+                          std::vector<StorageTarget> ignored_targets, Future<bool> completion) {
+  co_await comparison.compare_groups(std::move(groups), std::move(ignored_targets));
   completion.set_value(true);
 }
 
@@ -32,7 +35,7 @@ Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId>
 // in time counts as unreachable; otherwise its node could be neither stopped nor drained.
 Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext& context,
                                                        std::vector<ChunkGroupId> groups,
-                                                       std::vector<NodeId> ignored_nodes) {
+                                                       std::vector<StorageTarget> ignored_targets) {
   std::set<ChunkGroupId> incomplete_groups;
   GroupComparison comparison(context, [&](ChunkList chunks) {
     incomplete_groups.insert(chunks.front().group);
@@ -41,7 +44,7 @@ Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext&
   const Future<bool> completion;
   TaskScope scope;
   scope.spawn_task(
-      compare_and_notify(comparison, std::move(groups), std::move(ignored_nodes), completion));
+      compare_and_notify(comparison, std::move(groups), std::move(ignored_targets), completion));
   co_await completion.wait_for(kFaultyPeerComparisonTimeout);
   co_return incomplete_groups;
 }
@@ -68,7 +71,7 @@ Task<> AntiEntropy::run_rounds_forever() {
 Task<bool> AntiEntropy::run_round() {
   GroupComparison comparison(context_, std::bind_front(&AntiEntropy::restore_chunks, this));
   const std::set<ChunkGroupId> failed_groups = co_await comparison.compare_groups(
-      list_groups_of_node(context_.peers.get_map(), context_.peers.get_own_node()), {});
+      list_groups_of_target(context_.peers.get_map(), context_.own_target), {});
   const bool is_handed_over = co_await handover_.hand_over_groups();
   co_return failed_groups.empty() && is_handed_over;
 }
@@ -80,21 +83,22 @@ Task<Status> AntiEntropy::restore_chunks(ChunkList chunks) {
 Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
     FindIncompleteGroupsRequest request) {
   CO_RETURN_IF_ERROR(check_list_length(request.groups.size()));
-  const auto list_ignored_nodes = [&](bool is_faulty) {
-    std::vector<NodeId> nodes = list_nodes_by_disk(context_.peers, is_faulty);
-    nodes.insert(nodes.end(), request.unreachable_nodes.begin(), request.unreachable_nodes.end());
-    return nodes;
+  const auto list_ignored_targets = [&](bool is_faulty) {
+    std::vector<StorageTarget> targets = list_targets_by_condition(context_.peers, is_faulty);
+    for (const NodeId node : request.unreachable_nodes) targets.push_back({node});
+    std::ranges::copy(request.unreachable_data_disks, std::back_inserter(targets));
+    return targets;
   };
-  std::vector<NodeId> working_nodes = list_ignored_nodes(/*is_faulty=*/false);
+  std::vector<StorageTarget> working_targets = list_ignored_targets(/*is_faulty=*/false);
   GroupComparison comparison(context_, reject_missing_chunks);
   std::set<ChunkGroupId> groups =
-      co_await comparison.compare_groups(request.groups, list_ignored_nodes(/*is_faulty=*/true));
+      co_await comparison.compare_groups(request.groups, list_ignored_targets(/*is_faulty=*/true));
   groups.merge(
-      co_await compare_with_faulty_peers(context_, request.groups, std::move(working_nodes)));
+      co_await compare_with_faulty_peers(context_, request.groups, std::move(working_targets)));
   if (!groups.empty()) schedule_round();
   for (const ChunkGroupId group : request.groups) {
     // With a stale map this node has compared itself with the wrong nodes.
-    if (!is_group_member(context_.peers.get_map(), group, context_.peers.get_own_node()) ||
+    if (!is_group_member(context_.peers.get_map(), group, context_.own_target) ||
         repairer_.has_unrepaired_copy(group)) {
       groups.insert(group);
     }

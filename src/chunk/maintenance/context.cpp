@@ -41,11 +41,13 @@ Task<std::vector<std::optional<ChunkVerdict>>> MaintenanceContext::query_verdict
 }
 
 Task<Status> MaintenanceContext::visit_chunks(
-    NodeId node, ChunkRange range, std::function<Task<Status>(ChunkList)> visit_page) const {
+    StorageTarget target, ChunkRange range,
+    std::function<Task<Status>(ChunkList)> visit_page) const {
   const auto limit = static_cast<uint32_t>(options.page_chunk_count);
   while (true) {
-    CO_ASSIGN_OR_RETURN(ChunkList page, co_await peers.get_maintenance_channel(node).call(
-                                            ListChunksRequest{range, limit}, options.call_timeout));
+    CO_ASSIGN_OR_RETURN(ChunkList page, co_await peers.get_maintenance_channel(target.node)
+                                            .call(ListChunksRequest{range, limit, target.disk},
+                                                  options.call_timeout));
     if (page.empty()) co_return Status();
     const bool is_last = page.size() < limit;
     range.cursor = page.back().id;
@@ -60,7 +62,7 @@ Task<> MaintenanceContext::visit_local_chunks(
   const size_t start = static_cast<uint32_t>(get_loop().generate_random());
   for (size_t index = 0; index < groups.size(); ++index) {
     const ChunkGroupId group = groups[(start + index) % groups.size()];
-    static_cast<void>(co_await visit_chunks(peers.get_own_node(), {group}, visit_page));
+    static_cast<void>(co_await visit_chunks(own_target, {group}, visit_page));
   }
 }
 

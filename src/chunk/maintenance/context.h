@@ -15,16 +15,16 @@ namespace reelfs::chunk {
 
 using ChunkList = std::vector<ChunkReference>;
 
-// What the background tasks of a node share. Their functions take references and callbacks that
+// What the background tasks of a disk share. Their functions take references and callbacks that
 // must stay valid until the returned task completes.
 struct MaintenanceContext {
   // Returns one verdict per chunk; none for a chunk whose shard does not answer.
   Task<std::vector<std::optional<ChunkVerdict>>> query_verdicts(
       std::span<const ChunkReference> chunks, bool fences_writers) const;
 
-  // Passes the chunks that `node` holds in `range` to `visit_page`, in pages that are not empty.
+  // Passes the chunks that `target` holds in `range` to `visit_page`, in pages that are not empty.
   // Stops at the first error.
-  Task<Status> visit_chunks(NodeId node, ChunkRange range,
+  Task<Status> visit_chunks(StorageTarget target, ChunkRange range,
                             std::function<Task<Status>(ChunkList)> visit_page) const;
   // Visits all local chunks; an error skips the rest of one group. Starts at a random group, so
   // that a node that restarts often still covers all of them.
@@ -32,6 +32,7 @@ struct MaintenanceContext {
 
   ShardRouter& router;
   Peers peers;
+  StorageTarget own_target;
   ChunkStore& store;
   MaintenanceOptions options;
   mutable MaintenanceCounters counters;

@@ -86,7 +86,7 @@ Task<bool> CopyRepairer::repair_suspect(ChunkReference chunk) {
   if (state == CopyState::kIntact) co_return true;
   if (state == CopyState::kMissing) {
     // Anti-entropy retries a missing copy. It cannot see a damaged one.
-    if (is_group_member(context_.peers.get_map(), chunk.group, context_.peers.get_own_node())) {
+    if (is_group_member(context_.peers.get_map(), chunk.group, context_.own_target)) {
       const auto verdicts = co_await context_.query_verdicts({&chunk, 1}, false);
       if (verdicts.front() != ChunkVerdict::kUnreferenced) {
         static_cast<void>(co_await restore_chunk(chunk));

@@ -8,15 +8,15 @@
 
 namespace reelfs::chunk {
 
-Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(std::vector<ChunkGroupId> groups,
-                                                             std::vector<NodeId> ignored_nodes) {
-  ignored_nodes.push_back(context_.peers.get_own_node());
+Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(
+    std::vector<ChunkGroupId> groups, std::vector<StorageTarget> ignored_targets) {
+  ignored_targets.push_back(context_.own_target);
   // The key puts the peers with a faulty disk last.
-  std::map<std::pair<bool, NodeId>, std::vector<ChunkGroupId>> groups_by_peer;
+  std::map<std::pair<bool, StorageTarget>, std::vector<ChunkGroupId>> groups_by_peer;
   for (const ChunkGroupId group : groups) {
-    for (const NodeId node : list_group_holders(context_.peers.get_map(), group)) {
-      if (std::ranges::count(ignored_nodes, node) > 0) continue;
-      groups_by_peer[{is_disk_faulty(context_.peers.get_disk_condition(node)), node}].push_back(
+    for (const StorageTarget holder : list_holder_targets(context_.peers.get_map(), group)) {
+      if (std::ranges::count(ignored_targets, holder) > 0) continue;
+      groups_by_peer[{is_disk_faulty(context_.peers.get_disk_condition(holder)), holder}].push_back(
           group);
     }
   }
@@ -30,10 +30,10 @@ Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(std::vector<ChunkGr
 }
 
 Task<std::vector<ChunkGroupId>> GroupComparison::compare_with_peer(
-    NodeId peer, std::vector<ChunkGroupId> groups) {
-  const auto digests =
-      co_await call_with_one_retry(context_.peers.get_maintenance_channel(peer),
-                                   GetGroupDigestsRequest{groups}, context_.options.call_timeout);
+    StorageTarget peer, std::vector<ChunkGroupId> groups) {
+  const auto digests = co_await call_with_one_retry(
+      context_.peers.get_maintenance_channel(peer.node), GetGroupDigestsRequest{groups, peer.disk},
+      context_.options.call_timeout);
   if (!digests || digests->size() != groups.size()) co_return groups;
 
   std::vector<ChunkGroupId> failed_groups;
@@ -45,10 +45,11 @@ Task<std::vector<ChunkGroupId>> GroupComparison::compare_with_peer(
   co_return failed_groups;
 }
 
-Task<Status> GroupComparison::compare_buckets(NodeId peer, ChunkGroupId group) {
-  CO_ASSIGN_OR_RETURN(const BucketDigests peer_digests,
-                      co_await context_.peers.get_maintenance_channel(peer).call(
-                          GetBucketDigestsRequest{group}, context_.options.call_timeout));
+Task<Status> GroupComparison::compare_buckets(StorageTarget peer, ChunkGroupId group) {
+  CO_ASSIGN_OR_RETURN(
+      const BucketDigests peer_digests,
+      co_await context_.peers.get_maintenance_channel(peer.node).call(
+          GetBucketDigestsRequest{group, peer.disk}, context_.options.call_timeout));
   const BucketDigests own_digests = context_.store.get_bucket_digests(group);
   const auto is_empty_at_peer = [&](size_t bucket) { return peer_digests[bucket] == 0; };
   const auto is_equal = [&](size_t bucket) { return peer_digests[bucket] == own_digests[bucket]; };
@@ -65,7 +66,7 @@ Task<Status> GroupComparison::compare_buckets(NodeId peer, ChunkGroupId group) {
   co_return Status();
 }
 
-Task<Status> GroupComparison::compare_page(NodeId peer, ChunkList peer_chunks) {
+Task<Status> GroupComparison::compare_page(StorageTarget peer, ChunkList peer_chunks) {
   CO_ASSIGN_OR_RETURN(const ChunkList missing_chunks,
                       co_await context_.store.find_missing_chunks(std::move(peer_chunks)));
   const auto verdicts = co_await context_.query_verdicts(missing_chunks, false);
@@ -79,7 +80,7 @@ Task<Status> GroupComparison::compare_page(NodeId peer, ChunkList peer_chunks) {
       required_chunks.push_back(missing_chunks[index]);
     }
   }
-  send_garbage_hints_to_node(context_.peers, peer, garbage);
+  send_garbage_hints_to_target(context_.peers, peer, garbage);
   if (required_chunks.empty()) co_return Status();
 
   // A write that was in progress during the first lookup may have been committed since.

@@ -21,12 +21,13 @@ class GroupComparison {
 
   // Returns those of `groups` for which a call or the handler failed.
   Task<std::set<ChunkGroupId>> compare_groups(std::vector<ChunkGroupId> groups,
-                                              std::vector<NodeId> ignored_nodes);
+                                              std::vector<StorageTarget> ignored_targets);
 
  private:
-  Task<std::vector<ChunkGroupId>> compare_with_peer(NodeId peer, std::vector<ChunkGroupId> groups);
-  Task<Status> compare_buckets(NodeId peer, ChunkGroupId group);
-  Task<Status> compare_page(NodeId peer, ChunkList peer_chunks);
+  Task<std::vector<ChunkGroupId>> compare_with_peer(StorageTarget peer,
+                                                    std::vector<ChunkGroupId> groups);
+  Task<Status> compare_buckets(StorageTarget peer, ChunkGroupId group);
+  Task<Status> compare_page(StorageTarget peer, ChunkList peer_chunks);
 
   const MaintenanceContext& context_;
   MissingChunkHandler handle_missing_chunks_;

@@ -9,12 +9,12 @@ Task<bool> GroupHandover::hand_over_groups() {
   bool is_complete = true;
   for (const ChunkGroupId group : context_.store.list_groups()) {
     // A group that the map lacks is newer than the map.
-    if (get_group_members(peers.get_map(), group).empty() ||
-        is_group_member(peers.get_map(), group, peers.get_own_node())) {
+    if (list_member_targets(peers.get_map(), group).empty() ||
+        is_group_member(peers.get_map(), group, context_.own_target)) {
       continue;
     }
     const Status status = co_await context_.visit_chunks(
-        peers.get_own_node(), {group}, std::bind_front(&GroupHandover::hand_over_page, this));
+        context_.own_target, {group}, std::bind_front(&GroupHandover::hand_over_page, this));
     is_complete &= status.has_value() && context_.store.get_group_digest(group) == 0;
   }
   co_return is_complete;
@@ -34,14 +34,14 @@ Task<Status> GroupHandover::hand_over_page(ChunkList chunks) {
 }
 
 Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
-  const std::vector<NodeId> members = get_group_members(context_.peers.get_map(), chunk.group);
-  if (std::ranges::count(members, context_.peers.get_own_node()) > 0) {
-    co_return make_error(ErrorCode::kConflict, "the node has rejoined chunk group {}", chunk.group);
+  const ChunkGroupInfo group = context_.peers.get_map().chunk_groups.at(chunk.group.value);
+  if (is_group_member(context_.peers.get_map(), chunk.group, context_.own_target)) {
+    co_return make_error(ErrorCode::kConflict, "the disk has rejoined chunk group {}", chunk.group);
   }
   // This may be the only reachable copy, so one failed member does not deprive the others.
   bool is_on_all_members = true;
-  for (const NodeId node : members) {
-    const Status status = co_await ensure_copy(node, chunk, members);
+  for (const StorageTarget member : group.list_member_targets()) {
+    const Status status = co_await ensure_copy(member, chunk, group);
     if (has_error(status, ErrorCode::kConflict)) co_return status;
     is_on_all_members &= status.has_value();
   }
@@ -51,16 +51,19 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
   co_return Status();
 }
 
-Task<Status> GroupHandover::ensure_copy(NodeId node, ChunkReference chunk,
-                                        std::vector<NodeId> members) {
-  rpc::Channel& channel = context_.peers.get_maintenance_channel(node);
+Task<Status> GroupHandover::ensure_copy(StorageTarget member, ChunkReference chunk,
+                                        const ChunkGroupInfo& group) {
+  rpc::Channel& channel = context_.peers.get_maintenance_channel(member.node);
   const Duration timeout = context_.options.call_timeout;
-  CO_ASSIGN_OR_RETURN(const bool has_copy,
-                      co_await channel.call(ConfirmCopyRequest{chunk, members}, timeout));
+  CO_ASSIGN_OR_RETURN(
+      const bool has_copy,
+      co_await channel.call(
+          ConfirmCopyRequest{chunk, group.members, member.disk, group.member_disks}, timeout));
   if (has_copy) co_return Status();
   CO_ASSIGN_OR_RETURN(Bytes data, co_await context_.store.read_chunk(chunk, 0, chunk.size));
-  CO_RETURN_IF_ERROR(
-      co_await channel.call(WriteChunkRequest{chunk, members, std::move(data)}, timeout));
+  CO_RETURN_IF_ERROR(co_await channel.call(
+      WriteChunkRequest{chunk, group.members, std::move(data), member.disk, group.member_disks},
+      timeout));
   co_return Status();
 }
 

@@ -18,7 +18,7 @@ class GroupHandover {
  private:
   Task<Status> hand_over_page(ChunkList chunks);
   Task<Status> hand_over_chunk(ChunkReference chunk);
-  Task<Status> ensure_copy(NodeId node, ChunkReference chunk, std::vector<NodeId> members);
+  Task<Status> ensure_copy(StorageTarget member, ChunkReference chunk, const ChunkGroupInfo& group);
 
   const MaintenanceContext& context_;
   Throttle throttle_;

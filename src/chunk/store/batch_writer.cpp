@@ -6,15 +6,16 @@
 
 namespace reelfs::chunk {
 
-BatchWriter::BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
-                         SegmentId next_segment, const StoreOptions& options,
+BatchWriter::BatchWriter(Process& process, Disk& disk, SegmentFiles& files, ChunkIndex& index,
+                         DiskSpace& space, SegmentId next_segment, const StoreOptions& options,
                          LogEntryCounter count_log_entries)
     : process_(process),
+      disk_(disk),
       files_(files),
       index_(index),
       space_(space),
       options_(options),
-      pool_(process.create_worker_pool("chunk-write", options.writer_count)),
+      pool_(process.create_disk_pool(disk, "chunk-write", options.writer_count)),
       limiter_(options, std::move(count_log_entries)),
       next_segment_(next_segment) {}
 
@@ -83,8 +84,7 @@ std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Reques
   const Result<uint64_t> usage = space_.refresh_usage();
   uint64_t free_bytes = usage.value_or(0);
   // The free bytes then include what the log has released from its own reserve.
-  const bool is_metadata_low_on_space =
-      process_.get_data_disk().get_monitor().get_condition() == DiskCondition::kFull;
+  const bool is_metadata_low_on_space = disk_.get_monitor().get_condition() == DiskCondition::kFull;
   std::vector<Request> admitted_requests;
   admitted_requests.reserve(requests.size());
   for (Request& request : requests) {
@@ -143,8 +143,10 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
     if (status) status = segment.file->sync_data();
     if (!status) {
       has_failed_ = true;
-      process_.exit_with_error(fmt::format("fdatasync of chunk segment {} failed: {}", segment.id,
-                                           describe_error(status.error())));
+      const std::string message = fmt::format("fdatasync of chunk segment {} failed: {}",
+                                              segment.id, describe_error(status.error()));
+      disk_.get_monitor().record_error(message);
+      if (&disk_ == &process_.get_data_disk()) process_.exit_with_error(message);
       return status;
     }
   }

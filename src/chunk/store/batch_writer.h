@@ -23,8 +23,8 @@ using ChunksBySegment = std::map<SegmentId, std::vector<ChunkReference>>;
 // them. One writer's write overlaps another's sync. Thread-safe.
 class BatchWriter {
  public:
-  BatchWriter(Process& process, SegmentFiles& files, ChunkIndex& index, DiskSpace& space,
-              SegmentId next_segment, const StoreOptions& options,
+  BatchWriter(Process& process, Disk& disk, SegmentFiles& files, ChunkIndex& index,
+              DiskSpace& space, SegmentId next_segment, const StoreOptions& options,
               LogEntryCounter count_log_entries);
 
   // `relocated_checksums` is set if compaction is moving the chunk. It keeps its checksums, so that
@@ -36,6 +36,7 @@ class BatchWriter {
   void seal_idle_segments(const std::function<bool(const SegmentSummary&)>& should_seal);
   // See ChunkStore.
   ChunksBySegment take_new_chunks();
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
   struct Request {
@@ -70,6 +71,7 @@ class BatchWriter {
   void seal_segment(SegmentId segment);
 
   Process& process_;
+  Disk& disk_;
   SegmentFiles& files_;
   ChunkIndex& index_;
   DiskSpace& space_;
@@ -84,7 +86,7 @@ class BatchWriter {
   std::vector<OpenSegment> idle_segments_;
   ChunksBySegment new_chunks_;
   SegmentId next_segment_;
-  // Set by a failed fdatasync, after which the process is ending.
+  // Set by a failed fdatasync. On the metadata disk, that also ends the process.
   std::atomic<bool> has_failed_ = false;
 };
 

@@ -65,22 +65,43 @@ Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, Chu
   return index.erase_segments(missing_segments);
 }
 
-}  // namespace
+// An older copy of a data disk has only a prefix of the segments that were open at the time. Those
+// are among its newest.
+Result<std::vector<SegmentId>> omit_truncated_segments(std::vector<SegmentId> segments,
+                                                       SegmentFiles& files, ChunkIndex& index) {
+  constexpr size_t kCheckedSegmentCount = 64;
+  std::set<SegmentId> truncated_segments;
+  for (const SegmentId segment :
+       std::span(segments).last(std::min(segments.size(), kCheckedSegmentCount))) {
+    const SegmentSummary summary = index.get_segment(segment);
+    if (summary.chunk_count == 0) continue;
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
+    ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+    if (size < summary.size) truncated_segments.insert(segment);
+  }
+  std::erase_if(segments, [&](SegmentId segment) { return truncated_segments.contains(segment); });
+  return segments;
+}
 
+}  // namespace
 Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
   RETURN_IF_ERROR(index.load_summaries());
   ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, files.open_directory());
+  // The ids of forgotten segments are not reused, because a crash can bring their rows back.
+  std::set<SegmentId> used_ids = index.list_unchecked_segments();
+  const std::map<SegmentId, SegmentSummary> summaries = index.get_segments();
+  if (!summaries.empty()) used_ids.insert(summaries.rbegin()->first);
+  if (!segments.empty()) used_ids.insert(segments.back());
+
+  ASSIGN_OR_RETURN(const auto whole_segments, omit_truncated_segments(segments, files, index));
+  if (!is_bug_planted("chunk.trust_index_of_older_disk"))
+    RETURN_IF_ERROR(forget_lost_segments(whole_segments, index));
   for (const SegmentId segment : segments) {
     if (index.get_segment(segment).is_sealed) continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
     RETURN_IF_ERROR(replay_segment(*file, segment, index));
     RETURN_IF_ERROR(index.seal_segment(segment));
   }
-  // The ids of forgotten segments are not reused, because a crash can bring their rows back.
-  std::set<SegmentId> used_ids = index.list_unchecked_segments();
-  const std::map<SegmentId, SegmentSummary> summaries = index.get_segments();
-  if (!summaries.empty()) used_ids.insert(summaries.rbegin()->first);
-  RETURN_IF_ERROR(forget_lost_segments(segments, index));
   return used_ids.empty() ? SegmentId(1) : used_ids.rbegin()->get_next();
 }
 

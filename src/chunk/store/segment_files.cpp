@@ -33,6 +33,7 @@ Result<std::vector<SegmentId>> SegmentFiles::open_directory() {
 }
 
 Result<std::shared_ptr<File>> SegmentFiles::create_segment(SegmentId segment) {
+  RETURN_IF_ERROR(check_open());
   ASSIGN_OR_RETURN(std::shared_ptr<File> file,
                    disk_.open_file(format_segment_path(segment), OpenMode::kCreateIfMissing));
   RETURN_IF_ERROR(disk_.sync_directory(kSegmentDirectory));
@@ -42,6 +43,7 @@ Result<std::shared_ptr<File>> SegmentFiles::create_segment(SegmentId segment) {
 Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
   // Opening under the mutex keeps a file that is being removed from staying in the cache.
   const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_open());
   auto position = open_files_.find(segment);
   if (position == open_files_.end()) {
     ASSIGN_OR_RETURN(std::shared_ptr<File> file,
@@ -58,7 +60,19 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
   return position->second.file;
 }
 
+void SegmentFiles::close_directory() {
+  is_closed_ = true;
+  const std::lock_guard lock(mutex_);
+  open_files_.clear();
+}
+
+Status SegmentFiles::check_open() const {
+  if (is_closed_) return make_error(ErrorCode::kUnavailable, "the chunk store is closed");
+  return {};
+}
+
 Status SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
+  RETURN_IF_ERROR(check_open());
   for (const SegmentId segment : segments) {
     Status status = disk_.remove_file(format_segment_path(segment));
     if (!status && !has_error(status, ErrorCode::kNotFound)) return status;

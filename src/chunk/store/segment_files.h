@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -24,14 +25,18 @@ class SegmentFiles {
   Result<std::shared_ptr<File>> open_segment(SegmentId segment);
   // Durable on return. Ignores files that are missing.
   Status remove_segments(const std::vector<SegmentId>& segments);
+  // Afterwards no segment can be created, opened or removed.
+  void close_directory();
 
  private:
+  [[nodiscard]] Status check_open() const;
   struct CachedFile {
     std::shared_ptr<File> file;
     uint64_t last_use = 0;
   };
 
   Disk& disk_;
+  std::atomic<bool> is_closed_ = false;
   std::mutex mutex_;
   std::map<SegmentId, CachedFile> open_files_;
   uint64_t use_count_ = 0;

@@ -1,7 +1,9 @@
 #include "runtime/real/posix_disk.h"
 
 #include <absl/container/inlined_vector.h>
+#include <dirent.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -33,6 +35,8 @@ Status check_disk_call(int result, std::string_view action, std::string_view pat
   if (result < 0) return make_disk_error(action, path);
   return {};
 }
+
+constexpr int kDirectoryOpenFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 
 // O_DIRECT requires aligned offsets, lengths and addresses. Whole pages also keep direct and cached
 // writes from sharing one.
@@ -219,7 +223,8 @@ Result<std::shared_ptr<File>> PosixDisk::open_file(const std::string& path, Open
   const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kCreateIfMissing ? O_CREAT : 0);
   return monitor_disk_call(
       *monitor_, DiskOperationKind::kRead, [&]() -> Result<std::shared_ptr<File>> {
-        FileDescriptor descriptor(open(full_path.c_str(), flags, S_IRUSR | S_IWUSR));
+        FileDescriptor descriptor(openat(get_base_descriptor(), get_relative_path(path).c_str(),
+                                         flags, S_IRUSR | S_IWUSR));
         if (!descriptor.is_open()) return make_disk_error("open", full_path);
         return std::make_shared<MonitoredFile>(std::move(descriptor), std::move(full_path),
                                                monitor_);
@@ -228,25 +233,30 @@ Result<std::shared_ptr<File>> PosixDisk::open_file(const std::string& path, Open
 
 Status PosixDisk::remove_file(const std::string& path) {
   const std::string full_path = resolve_path(path);
-  return check_disk_call(unlink(full_path.c_str()), "remove", full_path);
+  return check_disk_call(unlinkat(get_base_descriptor(), get_relative_path(path).c_str(), 0),
+                         "remove", full_path);
 }
 
 Status PosixDisk::rename_file(const std::string& source, const std::string& destination) {
   const std::string source_path = resolve_path(source);
-  const std::string destination_path = resolve_path(destination);
-  return check_disk_call(rename(source_path.c_str(), destination_path.c_str()), "rename",
-                         source_path);
+  const int base = get_base_descriptor();
+  return check_disk_call(renameat(base, get_relative_path(source).c_str(), base,
+                                  get_relative_path(destination).c_str()),
+                         "rename", source_path);
 }
 
 Status PosixDisk::create_directory(const std::string& path) {
   const std::string full_path = resolve_path(path);
-  if (mkdir(full_path.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
+  const std::string relative_path = get_relative_path(path);
+  if (mkdirat(get_base_descriptor(), relative_path.c_str(), S_IRWXU) == 0 || errno == EEXIST)
+    return {};
   return make_disk_error("create directory", full_path);
 }
 
 Status PosixDisk::sync_directory(const std::string& path) {
   const std::string full_path = resolve_path(path);
-  const FileDescriptor descriptor(open(full_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor descriptor(
+      openat(get_base_descriptor(), get_relative_path(path).c_str(), kDirectoryOpenFlags));
   if (!descriptor.is_open()) return make_disk_error("open directory", full_path);
   return monitor_disk_call(*monitor_, DiskOperationKind::kWrite, [&] {
     return check_disk_call(fsync(descriptor.get_value()), "sync directory", full_path);
@@ -255,23 +265,55 @@ Status PosixDisk::sync_directory(const std::string& path) {
 
 Result<std::vector<std::string>> PosixDisk::list_directory(const std::string& path) {
   const std::string full_path = resolve_path(path);
+  dirent** entries = nullptr;
+  const std::string relative_path = get_relative_path(path);
+  const int count =
+      scandirat(get_base_descriptor(), relative_path.c_str(), &entries, nullptr, nullptr);
+  RETURN_IF_ERROR(check_disk_call(count, "list directory", full_path));
+  using Allocation = std::unique_ptr<void, decltype(&std::free)>;
+  const Allocation list_allocation(static_cast<void*>(entries), std::free);
   std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(full_path, error), end; !error && entry != end;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
+  for (dirent* entry : std::span(entries, count)) {
+    const Allocation entry_allocation(entry, std::free);
+    const std::string_view name = static_cast<const char*>(entry->d_name);
+    if (name != "." && name != "..") names.emplace_back(name);
   }
-  if (error) return make_disk_error("list directory", full_path, error.value());
   std::ranges::sort(names);
   return names;
 }
 
 Result<DiskUsage> PosixDisk::get_usage() {
   struct statvfs usage{};
-  RETURN_IF_ERROR(
-      check_disk_call(statvfs(root_.c_str(), &usage), "read the usage of", root_.native()));
+  const int result = root_descriptor_.is_open() ? fstatvfs(root_descriptor_.get_value(), &usage)
+                                                : statvfs(root_.c_str(), &usage);
+  RETURN_IF_ERROR(check_disk_call(result, "read the usage of", root_.native()));
   return DiskUsage{.total_bytes = usage.f_blocks * usage.f_frsize,
                    .available_bytes = usage.f_bavail * usage.f_frsize};
+}
+
+Status PosixDisk::lock_root() {
+  FileDescriptor descriptor(open(root_.c_str(), kDirectoryOpenFlags));
+  if (!descriptor.is_open()) return make_disk_error("open directory", root_.native());
+  if (flock(descriptor.get_value(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_disk_error("lock", root_.native());
+    return make_error(ErrorCode::kConflict, "{} is already in use", root_.native());
+  }
+  root_descriptor_ = std::move(descriptor);
+  return {};
+}
+
+// Other threads may be using the descriptor, so its number must not be reused.
+void PosixDisk::unlock_root() {
+  const FileDescriptor placeholder(open("/dev/null", O_PATH | O_CLOEXEC));
+  dup3(placeholder.get_value(), root_descriptor_.get_value(), O_CLOEXEC);
+}
+
+int PosixDisk::get_base_descriptor() const {
+  return root_descriptor_.is_open() ? root_descriptor_.get_value() : AT_FDCWD;
+}
+
+std::string PosixDisk::get_relative_path(const std::string& path) const {
+  return root_descriptor_.is_open() ? "./" + path : resolve_path(path);
 }
 
 }  // namespace reelfs

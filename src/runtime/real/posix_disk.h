@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "runtime/disk.h"
+#include "runtime/real/file_descriptor.h"
 
 namespace reelfs {
 
@@ -18,12 +19,19 @@ class PosixDisk final : public Disk {
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskUsage> get_usage() override;
+  Status lock_root() override;
+  void unlock_root() override;
   DiskMonitor& get_monitor() override { return *monitor_; }
 
  private:
   [[nodiscard]] std::string resolve_path(const std::string& path) const { return root_ / path; }
+  // The arguments of openat and similar calls.
+  [[nodiscard]] int get_base_descriptor() const;
+  [[nodiscard]] std::string get_relative_path(const std::string& path) const;
 
   std::filesystem::path root_;
+  // Open after lock_root.
+  FileDescriptor root_descriptor_;
   // Shared with the open files.
   std::shared_ptr<DiskMonitor> monitor_ = std::make_shared<DiskMonitor>();
 };

@@ -83,6 +83,19 @@ WorkerPool& RealProcess::create_worker_pool(const std::string& name, size_t thre
   return *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count));
 }
 
+WorkerPool& RealProcess::create_disk_pool(Disk& disk, const std::string& name,
+                                          size_t thread_count) {
+  // Starting a thread is negligible only in comparison with the latency of a hard disk.
+  if (&disk == data_disk_.get()) return create_worker_pool(name, thread_count);
+  constexpr Duration kThreadIdleTimeout = 200ms;
+  const std::scoped_lock lock(mutex_);
+  return *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count, kThreadIdleTimeout));
+}
+
+std::shared_ptr<Disk> RealProcess::create_disk(const std::string& path) {
+  return std::make_shared<PosixDisk>(path);
+}
+
 Network& RealProcess::get_network() {
   REELFS_CHECK(network_ != nullptr, "RealProcessOptions::credentials is not set");
   return *network_;

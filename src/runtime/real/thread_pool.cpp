@@ -6,17 +6,28 @@
 
 namespace reelfs {
 
-ThreadPool::ThreadPool(const std::string& name, size_t thread_count) {
-  threads_.reserve(thread_count);
+ThreadPool::ThreadPool(std::string name, size_t thread_count, std::optional<Duration> idle_timeout)
+    : name_(std::move(name)), idle_timeout_(idle_timeout), threads_(thread_count) {
+  const std::scoped_lock lock(mutex_);
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(start_named_thread(name, [this] { run_jobs(); }));
+    unused_thread_indexes_.push_back(index);
+    if (!idle_timeout) start_thread();
   }
+}
+
+void ThreadPool::start_thread() {
+  const size_t index = unused_thread_indexes_.back();
+  unused_thread_indexes_.pop_back();
+  if (threads_[index].joinable()) threads_[index].join();
+  threads_[index] = start_named_thread(name_, [this, index] { run_jobs(index); });
 }
 
 void ThreadPool::submit_work(Callback work, Callback completion) {
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back({std::move(work), std::move(completion), current_event_loop});
+    if (jobs_.size() > waiting_thread_count_ && !unused_thread_indexes_.empty() && !is_stopping_)
+      start_thread();
   }
   state_changed_.notify_one();
 }
@@ -27,23 +38,35 @@ void ThreadPool::stop_threads() {
     is_stopping_ = true;
   }
   state_changed_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (std::thread& thread : threads_) {
+    if (thread.joinable()) thread.join();
+  }
   threads_.clear();
 }
 
 bool ThreadPool::discard_jobs() { return !std::exchange(jobs_, {}).empty(); }
 
-std::optional<ThreadPool::Job> ThreadPool::wait_for_job() {
+std::optional<ThreadPool::Job> ThreadPool::wait_for_job(size_t thread_index) {
   std::unique_lock lock(mutex_);
-  state_changed_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
-  if (is_stopping_) return std::nullopt;
+  const auto should_wake = [this] { return is_stopping_ || !jobs_.empty(); };
+  ++waiting_thread_count_;
+  if (idle_timeout_) {
+    state_changed_.wait_for(lock, *idle_timeout_, should_wake);
+  } else {
+    state_changed_.wait(lock, should_wake);
+  }
+  --waiting_thread_count_;
+  if (is_stopping_ || jobs_.empty()) {
+    unused_thread_indexes_.push_back(thread_index);
+    return std::nullopt;
+  }
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   return job;
 }
 
-void ThreadPool::run_jobs() {
-  while (std::optional<Job> job = wait_for_job()) {
+void ThreadPool::run_jobs(size_t thread_index) {
+  while (std::optional<Job> job = wait_for_job(thread_index)) {
     job->work();
     EventLoop& loop = *job->loop;
     loop.post_from_any_thread([job = std::move(*job)]() mutable { job.completion(); });

@@ -14,7 +14,10 @@ namespace reelfs {
 
 class ThreadPool final : public WorkerPool {
  public:
-  ThreadPool(const std::string& name, size_t thread_count);
+  // With `idle_timeout`, a thread starts when there is work for it, and ends after that time
+  // without work.
+  ThreadPool(std::string name, size_t thread_count,
+             std::optional<Duration> idle_timeout = std::nullopt);
   ~ThreadPool() override { stop_threads(); }
 
   void submit_work(Callback work, Callback completion) override;
@@ -30,14 +33,21 @@ class ThreadPool final : public WorkerPool {
     EventLoop* loop = nullptr;
   };
 
-  // Returns nullopt when the pool stops.
-  std::optional<Job> wait_for_job();
-  void run_jobs();
+  // Requires mutex_.
+  void start_thread();
+  // Returns nullopt when the thread has to end.
+  std::optional<Job> wait_for_job(size_t thread_index);
+  void run_jobs(size_t thread_index);
 
+  const std::string name_;
+  const std::optional<Duration> idle_timeout_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::deque<Job> jobs_;
   bool is_stopping_ = false;
+  size_t waiting_thread_count_ = 0;
+  // The elements of threads_ that have not started, or have ended.
+  std::vector<size_t> unused_thread_indexes_;
   std::vector<std::thread> threads_;
 };
 

@@ -34,6 +34,11 @@ class SimulatedDisk final : public Disk {
   // Called when a process starts.
   void reset_monitor() { monitor_ = std::make_unique<DiskMonitor>(); }
 
+  // The maximum delay before a work item, and again after one that syncs.
+  void set_latency(Duration latency) { latency_ = latency; }
+  [[nodiscard]] Duration get_latency() const { return latency_; }
+  // See SimulatedHost::set_disk_stalled.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // Growth beyond `total_bytes` fails with kNoSpace.
   void set_capacity(uint64_t total_bytes) { capacity_ = total_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
@@ -60,6 +65,7 @@ class SimulatedDisk final : public Disk {
   void wipe_content() { restore_image({}); }
 
  private:
+  friend class SimulatedHost;
   class OpenFile;
   // Directories map to nullptr.
   using Entries = std::map<std::string, std::shared_ptr<FileContent>>;
@@ -94,6 +100,8 @@ class SimulatedDisk final : public Disk {
   std::optional<ErrorCode> read_error_;
   std::string unreadable_path_prefix_;
   bool is_offline_ = false;
+  Duration latency_ = 300us;
+  bool is_stalled_ = false;
   Callback before_next_sync_;
 };
 

@@ -25,6 +25,7 @@ SimulatedProcess& SimulatedHost::start_process(PeerIdentity identity) {
   finish_ending_process();
   is_powered_ = true;
   data_disk_.reset_monitor();
+  for (auto& [path, disk] : disks_by_path_) disk.reset_monitor();
   if (identity.name.empty()) identity.name = name_;
   return processes_.emplace_back(network_, *this, std::move(identity));
 }
@@ -39,6 +40,7 @@ void SimulatedHost::cut_power(std::optional<UnsyncedDataFate> fate) {
   is_powered_ = false;
   end_process(/*is_power_loss=*/true);
   data_disk_.discard_unsynced_data(fate);
+  for (auto& [path, disk] : disks_by_path_) disk.discard_unsynced_data(fate);
   volatile_disk_.wipe_content();
 }
 
@@ -47,8 +49,12 @@ void SimulatedHost::set_clock_rate(double rate) {
   if (SimulatedProcess* process = get_process()) process->schedule_pending_work();
 }
 
-void SimulatedHost::set_disk_stalled(bool is_stalled) {
-  is_disk_stalled_ = is_stalled;
+SimulatedDisk& SimulatedHost::get_disk(const std::string& path) {
+  return disks_by_path_.try_emplace(path, network_.get_scheduler().get_random()).first->second;
+}
+
+void SimulatedHost::set_disk_stalled(SimulatedDisk& disk, bool is_stalled) {
+  disk.is_stalled_ = is_stalled;
   if (SimulatedProcess* process = get_process()) process->schedule_pending_work();
 }
 
@@ -58,6 +64,7 @@ void SimulatedHost::end_process(bool is_power_loss) {
   process->stop_execution(is_power_loss);
   is_process_ending_ = true;
   data_disk_.set_offline(true);
+  for (auto& [path, disk] : disks_by_path_) disk.set_offline(true);
   volatile_disk_.set_offline(true);
   if (&get_simulated_loop().get_process() == process) {
     network_.get_scheduler().schedule_event({}, [this] { finish_ending_process(); });
@@ -70,6 +77,7 @@ void SimulatedHost::finish_ending_process() {
   if (!std::exchange(is_process_ending_, false)) return;
   processes_.back().destroy_objects();
   data_disk_.set_offline(false);
+  for (auto& [path, disk] : disks_by_path_) disk.set_offline(false);
   volatile_disk_.set_offline(false);
 }
 

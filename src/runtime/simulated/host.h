@@ -11,7 +11,7 @@
 
 namespace reelfs {
 
-// A machine with a clock, two disks and at most one live process. Addresses of the form
+// A machine with a clock, disks and at most one live process. Addresses of the form
 // "<name>:<port>" belong to it, as does any other address that its process listens on.
 class SimulatedHost {
  public:
@@ -20,6 +20,8 @@ class SimulatedHost {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   SimulatedDisk& get_data_disk() { return data_disk_; }
   SimulatedDisk& get_volatile_disk() { return volatile_disk_; }
+  // The disk that Process::create_disk(path) returns. It is empty at first.
+  SimulatedDisk& get_disk(const std::string& path);
   PacketQueue& get_packet_queue() { return packet_queue_; }
   [[nodiscard]] const SimulatedClock& get_clock() const { return clock_; }
   // For logs and checkers. Simulated programs use the clock of their loop.
@@ -47,12 +49,10 @@ class SimulatedHost {
   // 1 is true time, and 0 stops the clock and the timers.
   void set_clock_rate(double rate);
   void shift_wall_clock(Duration offset) { clock_.shift_wall_time(offset); }
-  // The maximum delay before a work item, and again after one that syncs.
-  void set_disk_latency(Duration latency) { disk_latency_ = latency; }
-  [[nodiscard]] Duration get_disk_latency() const { return disk_latency_; }
-  // While the disk is stalled, no work item of the host's process runs or completes.
-  void set_disk_stalled(bool is_stalled);
-  [[nodiscard]] bool is_disk_stalled() const { return is_disk_stalled_; }
+  void set_disk_latency(Duration latency) { data_disk_.set_latency(latency); }
+  // While `disk` is stalled, no work item of its pools runs or completes.
+  void set_disk_stalled(SimulatedDisk& disk, bool is_stalled);
+  void set_disk_stalled(bool is_stalled) { set_disk_stalled(data_disk_, is_stalled); }
 
  private:
   friend class Simulator;
@@ -66,9 +66,8 @@ class SimulatedHost {
   SimulatedClock clock_;
   SimulatedDisk data_disk_;
   SimulatedDisk volatile_disk_;
+  std::map<std::string, SimulatedDisk> disks_by_path_;
   PacketQueue packet_queue_;
-  Duration disk_latency_ = 300us;
-  bool is_disk_stalled_ = false;
   bool is_powered_ = true;
   bool is_process_ending_ = false;
   std::deque<SimulatedProcess> processes_;

@@ -16,8 +16,19 @@ SimulatedLoop& SimulatedProcess::create_loop(const std::string& /*name*/) {
   return loops_.emplace_back(network_.get_scheduler(), host_.get_clock(), *this);
 }
 
-WorkerPool& SimulatedProcess::create_worker_pool(const std::string& /*name*/, size_t thread_count) {
-  return pools_.emplace_back(network_.get_scheduler(), *this, thread_count);
+WorkerPool& SimulatedProcess::create_worker_pool(const std::string& name, size_t thread_count) {
+  return create_disk_pool(host_.get_data_disk(), name, thread_count);
+}
+
+WorkerPool& SimulatedProcess::create_disk_pool(Disk& disk, const std::string& /*name*/,
+                                               size_t thread_count) {
+  return pools_.emplace_back(network_.get_scheduler(), *this, static_cast<SimulatedDisk&>(disk),
+                             thread_count);
+}
+
+std::shared_ptr<Disk> SimulatedProcess::create_disk(const std::string& path) {
+  // The host owns the disk.
+  return {std::shared_ptr<void>(), &host_.get_disk(path)};
 }
 
 Disk& SimulatedProcess::get_data_disk() { return host_.get_data_disk(); }

@@ -29,6 +29,8 @@ class SimulatedProcess final : public Process, private Network {
 
   SimulatedLoop& create_loop(const std::string& name) override;
   WorkerPool& create_worker_pool(const std::string& name, size_t thread_count) override;
+  WorkerPool& create_disk_pool(Disk& disk, const std::string& name, size_t thread_count) override;
+  std::shared_ptr<Disk> create_disk(const std::string& path) override;
   Network& get_network() override { return *this; }
   Disk& get_data_disk() override;
   Disk& get_volatile_disk() override;

@@ -13,11 +13,11 @@ void SimulatedWorkerPool::resume_threads() {
   for (Thread& thread : threads_) {
     if (!thread.item && !queue_.empty()) {
       thread = {.item = std::move(queue_.front()),
-                .start_tick = process_.get_data_disk().get_monitor().begin_operation()};
+                .start_tick = disk_.get_monitor().begin_operation()};
       queue_.pop_front();
     }
     if (thread.item && !thread.is_scheduled) {
-      schedule_step(thread, process_.get_host().get_disk_latency());
+      schedule_step(thread, disk_.get_latency());
     }
   }
 }
@@ -36,27 +36,25 @@ void SimulatedWorkerPool::schedule_step(Thread& thread, Duration maximum_delay) 
 }
 
 void SimulatedWorkerPool::run_step(Thread& thread) {
-  SimulatedHost& host = process_.get_host();
-  if (!thread.item || !process_.is_running() || host.is_disk_stalled()) {
+  if (!thread.item || !process_.is_running() || disk_.is_stalled()) {
     thread.is_scheduled = false;
     return;
   }
   Item& item = *thread.item;
   if (!std::exchange(thread.has_run_work, true)) {
-    const uint64_t sync_count = host.get_data_disk().get_sync_count();
+    const uint64_t sync_count = disk_.get_sync_count();
     // Test hooks find the calling process through the current loop.
     item.loop->call_function(item.work);
-    if (host.get_data_disk().get_sync_count() != sync_count) {
+    if (disk_.get_sync_count() != sync_count) {
       thread.kind = DiskOperationKind::kWrite;
-      schedule_step(thread, host.get_disk_latency());
+      schedule_step(thread, disk_.get_latency());
       return;
     }
   }
   item.loop->post([work = std::move(item.work), done = std::move(item.completion)]() mutable {
     if (done) done();
   });
-  host.get_data_disk().get_monitor().finish_operation(thread.start_tick, thread.kind,
-                                                      thread.duration);
+  disk_.get_monitor().finish_operation(thread.start_tick, thread.kind, thread.duration);
   thread = {};
   resume_threads();
 }

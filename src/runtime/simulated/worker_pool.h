@@ -4,19 +4,20 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/disk_monitor.h"
+#include "runtime/simulated/disk.h"
 #include "runtime/simulated/loop.h"
 #include "runtime/worker_pool.h"
 
 namespace reelfs {
 
 // Each work item runs at one instant, a random delay after it reaches a thread. If it synced the
-// data disk, its thread stays busy, and its completion waits, for the host's sync latency. The
-// monitor of the data disk sees each item as one operation.
+// pool's disk, its thread stays busy, and its completion waits, for the disk's latency. The
+// monitor of that disk sees each item as one operation.
 class SimulatedWorkerPool final : public WorkerPool {
  public:
-  SimulatedWorkerPool(Scheduler& scheduler, SimulatedProcess& process, size_t thread_count)
-      : scheduler_(scheduler), process_(process), threads_(thread_count) {}
+  SimulatedWorkerPool(Scheduler& scheduler, SimulatedProcess& process, SimulatedDisk& disk,
+                      size_t thread_count)
+      : scheduler_(scheduler), process_(process), disk_(disk), threads_(thread_count) {}
 
   void submit_work(Callback work, Callback completion) override;
   // Continues after a pause of the process or a stall of the disk.
@@ -44,6 +45,7 @@ class SimulatedWorkerPool final : public WorkerPool {
 
   Scheduler& scheduler_;
   SimulatedProcess& process_;
+  SimulatedDisk& disk_;
   std::vector<Thread> threads_;
   std::deque<Item> queue_;
 };

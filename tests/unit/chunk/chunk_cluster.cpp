@@ -64,8 +64,8 @@ ChunkNode::ChunkNode(Process& process, NodeId id, const std::shared_ptr<const Cl
       router(endpoint, map_holder, id),
       cache(options.cache_bytes),
       client(endpoint, map_holder, id, kDataLane, cache, options.client),
-      service(endpoint, map_holder, id, *store),
-      maintenance(router, map_holder, id, *store, options.maintenance) {
+      service(endpoint, map_holder, id, stores),
+      maintenance(router, map_holder, id, stores, options.maintenance) {
   EXPECT_TRUE(is_ok(process.get_network().listen_on(format_node_address(id.value))));
 }
 

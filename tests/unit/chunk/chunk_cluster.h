@@ -44,6 +44,7 @@ struct ChunkNode {
 
   std::unique_ptr<storage::KeyValueStore> index_store;
   std::unique_ptr<ChunkStore> store;
+  ChunkStoreSet stores{*store};
   ClusterMapHolder map_holder;
   rpc::Endpoint endpoint;
   ShardRouter router;

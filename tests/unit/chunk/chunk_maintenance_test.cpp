@@ -29,7 +29,7 @@ TEST_F(ChunkMaintenanceTest, EmptyDiskIsRefilledAtTheConfiguredRate) {
   simulator_.run_for(2s);
   const std::vector<DegradedGroup> groups = get_degraded_groups();
   ASSERT_FALSE(groups.empty());
-  EXPECT_EQ(groups.front().incomplete_members, std::vector{NodeId(1)});
+  EXPECT_EQ(groups.front().incomplete_members, std::vector{StorageTarget{NodeId(1)}});
   simulator_.run_for(5s);
   EXPECT_TRUE(get_degraded_groups().empty());
   EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 300);
@@ -94,7 +94,7 @@ TEST_F(ChunkMaintenanceTest, StatusNamesUnreachableMembersAndIgnoresUncommittedC
   const std::vector<DegradedGroup> groups = get_degraded_groups();
   EXPECT_EQ(groups.size(), 3);
   for (const DegradedGroup& group : groups) {
-    EXPECT_EQ(group.unreachable_members, std::vector{NodeId(4)});
+    EXPECT_EQ(group.unreachable_members, std::vector{StorageTarget{NodeId(4)}});
     EXPECT_TRUE(group.incomplete_members.empty());
   }
 }

@@ -1,0 +1,182 @@
+#include "server/data_disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "runtime/test_hooks.h"
+#include "server/disk_prober.h"
+
+namespace reelfs::server {
+namespace {
+
+constexpr Duration kDataDiskPollInterval = 1s;
+// A disk that has failed this often stays closed, so that its chunks are rebuilt elsewhere.
+constexpr int kDataDiskFailureLimit = 3;
+// What a busy hard disk takes, even if its peers are idle and read from their caches.
+constexpr DiskLatencies kHardDiskLatencies{.read = 60ms, .write = 250ms};
+
+}  // namespace
+
+std::string make_index_prefix(DiskId disk) {
+  std::string prefix(1 + sizeof(disk.value), '\xfd');
+  boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&prefix[1]), disk.value);
+  return prefix;
+}
+
+DataDisk::DataDisk(NodeContext& context, std::string path, std::function<void()> on_store_changed)
+    : context_(context),
+      path_(std::move(path)),
+      on_store_changed_(std::move(on_store_changed)),
+      pool_(context.process.create_disk_pool(*context.process.create_disk(path_), "data-disk", 1)),
+      peer_latencies_(kHardDiskLatencies) {
+  tasks_.spawn_task(run_forever());
+}
+
+controller::DataDiskStatus DataDisk::get_status() const {
+  controller::DataDiskStatus status{
+      .id = id_, .path = path_, .report = {.condition = DiskCondition::kFailing, .cause = error_}};
+  if (store_ != nullptr) {
+    status.phase = controller::DataDiskPhase::kServing;
+    status.usage = store_->get_usage();
+    status.report = store_->get_disk_monitor().get_report();
+    if (status.usage.available_bytes == 0)
+      status.report.condition = std::max(status.report.condition, DiskCondition::kFull);
+    for (const ChunkGroupId group : store_->list_groups())
+      status.chunk_groups.push_back({group, store_->get_group_byte_count(group)});
+  } else if (is_loading_) {
+    // The controller waits for a disk that is loading without a time limit, so not for a hung one.
+    status.report = attachments_.back().disk->get_monitor().get_report();
+    if (status.report.condition == DiskCondition::kStalled) return status;
+    status.phase = controller::DataDiskPhase::kLoading;
+    status.report = {.condition = DiskCondition::kStalled, .cause = "its index is being loaded"};
+  } else if (error_.empty()) {
+    status.report.cause = "its label has not been read yet";
+  }
+  return status;
+}
+
+void DataDisk::set_configured(bool is_configured) {
+  is_configured_ = is_configured;
+  failure_count_ = 0;
+  // wait_for_failure may be waiting for a hung disk.
+  if (!is_configured) set_store(nullptr);
+}
+
+void DataDisk::set_peer_latencies(DiskLatencies latencies) {
+  peer_latencies_ = {std::max(latencies.read, kHardDiskLatencies.read),
+                     std::max(latencies.write, kHardDiskLatencies.write)};
+  if (store_ != nullptr) store_->get_disk_monitor().set_peer_latencies(peer_latencies_);
+}
+
+Task<> DataDisk::run_forever() {
+  while (true) {
+    if (is_configured_) set_error((co_await attach_and_serve()).error());
+    co_await sleep_for(kDataDiskPollInterval);
+  }
+}
+
+Task<Status> DataDisk::attach_and_serve() {
+  if (context_.map.get_value()->feature_version < kFeatureVersion2)
+    co_return make_error(ErrorCode::kUnavailable,
+                         "data disks are used once every node is upgraded");
+  const std::shared_ptr<Disk> disk = context_.process.create_disk(path_);
+  CO_RETURN_IF_ERROR(co_await run_blocking(pool_, [disk] { return disk->lock_root(); }));
+  CO_ASSIGN_OR_RETURN(const DiskId id, co_await identify_disk(disk));
+  if (context_.open_data_disks.contains(id))
+    co_return make_error(ErrorCode::kConflict, "a disk with the same label is open at {}",
+                         context_.open_data_disks.at(id));
+  if (std::exchange(id_, id) != id) failure_count_ = 0;
+  CO_RETURN_IF_ERROR(check_usable(id));
+
+  context_.open_data_disks[id] = path_;
+  Attachment& attachment = attachments_.emplace_back(disk, context_.storage->get_store(), id);
+  const Status status = co_await open_and_serve(attachment);
+  set_store(nullptr);
+  set_error(status.error());
+  if (has_error(status, ErrorCode::kIoError) || has_error(status, ErrorCode::kCorruptData) ||
+      has_error(status, ErrorCode::kNotSupported)) {
+    ++failure_count_;
+    last_failure_ = error_;
+  }
+  record_coverage("server.data_disk_closed");
+  co_await run_blocking(pool_, [&attachment] {
+    attachment.index.refuse_writes();
+    if (attachment.store) attachment.store->close_files();
+    attachment.disk->unlock_root();
+    return true;
+  });
+  context_.open_data_disks.erase(id);
+  co_return status;
+}
+
+Task<Status> DataDisk::open_and_serve(Attachment& attachment) {
+  Disk& disk = *attachment.disk;
+  disk.get_monitor().set_peer_latencies(peer_latencies_);
+  TaskScope monitoring_tasks;
+  monitoring_tasks.spawn_task(run_disk_monitor(disk.get_monitor(), "the data disk " + path_));
+  is_loading_ = true;
+  const Status status = co_await run_blocking(pool_, [this, &attachment]() -> Status {
+    ASSIGN_OR_RETURN(attachment.store, chunk::ChunkStore::open_data_disk_store(
+                                           context_.process, *attachment.disk, attachment.index,
+                                           context_.options.chunks.data_disk_store));
+    return {};
+  });
+  is_loading_ = false;
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(check_usable(id_));
+  spdlog::info("the data disk {} serves {} chunks", path_,
+               attachment.store->get_usage().chunk_count);
+  error_.clear();
+  set_store(attachment.store.get());
+  monitoring_tasks.spawn_task(probe_faulty_disk_forever(disk, pool_));
+  co_return co_await wait_for_failure();
+}
+
+Task<Status> DataDisk::wait_for_failure() {
+  while (true) {
+    co_await sleep_for(kDataDiskPollInterval);
+    CO_RETURN_IF_ERROR(check_usable(id_));
+    if (store_ == nullptr) co_return make_error(ErrorCode::kUnavailable, "data_disks has changed");
+    if (store_->has_failed())
+      co_return make_error({ErrorCode::kIoError, store_->get_disk_monitor().get_report().cause});
+    // The locked directory would stay accessible after a lazy unmount, so the path is resolved
+    // again.
+    CO_ASSIGN_OR_RETURN(const DiskId id,
+                        co_await identify_disk(context_.process.create_disk(path_)));
+    if (id != id_) co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
+  }
+}
+
+Task<Result<DiskId>> DataDisk::identify_disk(std::shared_ptr<Disk> disk) {
+  return run_blocking(pool_, [disk = std::move(disk), &options = context_.options] {
+    return load_disk_label(*disk, options.cluster_id, options.node);
+  });
+}
+
+Status DataDisk::check_usable(DiskId id) const {
+  if (!is_configured_) return make_error(ErrorCode::kUnavailable, "it is no longer in data_disks");
+  if (failure_count_ >= kDataDiskFailureLimit) {
+    return make_error(ErrorCode::kUnavailable,
+                      "it has failed {} times, and stays closed until the server is reloaded: {}",
+                      failure_count_, last_failure_);
+  }
+  const std::shared_ptr<const ClusterMap> map = context_.map.get_value();
+  for (const DataDiskInfo& disk : map->nodes[context_.options.node.value].data_disks) {
+    if (disk.id == id && disk.state == NodeState::kRemoved)
+      return make_error(ErrorCode::kUnavailable, "it has been removed from the cluster");
+  }
+  return {};
+}
+
+void DataDisk::set_store(chunk::ChunkStore* store) {
+  if (std::exchange(store_, store) != store) on_store_changed_();
+}
+
+void DataDisk::set_error(const Error& error) {
+  const std::string message = describe_error(error);
+  if (std::exchange(error_, message) != message)
+    spdlog::warn("the data disk {} is not in use: {}", path_, message);
+}
+
+}  // namespace reelfs::server

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "server/data_directory.h"
+#include "server/node_context.h"
+#include "storage/prefixed_store.h"
+
+namespace reelfs::server {
+
+// The prefix of a data disk's chunk index in the node's key-value store.
+std::string make_index_prefix(DiskId disk);
+
+// One path of NodeOptions::data_disks. It opens the disk that appears there, and closes it when it
+// disappears, fails or is removed from the map. Used on one event loop, which it never blocks.
+class DataDisk {
+ public:
+  // `on_store_changed` is called after each change of get_store.
+  DataDisk(NodeContext& context, std::string path, std::function<void()> on_store_changed);
+
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+  // The disk that is open at the path, or was last. Zero if there was none.
+  [[nodiscard]] DiskId get_id() const { return id_; }
+  // Returns nullptr unless the disk serves.
+  [[nodiscard]] chunk::ChunkStore* get_store() const { return store_; }
+  [[nodiscard]] bool is_configured() const { return is_configured_; }
+  // False until the first attempt to open the disk has ended.
+  [[nodiscard]] bool was_examined() const { return store_ != nullptr || !error_.empty(); }
+  // Leaves the index unset.
+  [[nodiscard]] controller::DataDiskStatus get_status() const;
+
+  // Also allows further attempts to open a disk that has failed repeatedly.
+  void set_configured(bool is_configured);
+  void set_peer_latencies(DiskLatencies latencies);
+
+ private:
+  // One period for which a disk is open. Blocking calls may use it at any later time.
+  struct Attachment {
+    Attachment(std::shared_ptr<Disk> locked_disk, storage::KeyValueStore& node_store, DiskId id)
+        : disk(std::move(locked_disk)), index(node_store, make_index_prefix(id)) {}
+
+    std::shared_ptr<Disk> disk;
+    storage::PrefixedStore index;
+    std::unique_ptr<chunk::ChunkStore> store;
+  };
+
+  Task<> run_forever();
+  // These three return the reason for which the disk does not serve, or no longer does.
+  Task<Status> attach_and_serve();
+  Task<Status> open_and_serve(Attachment& attachment);
+  Task<Status> wait_for_failure();
+  Task<Result<DiskId>> identify_disk(std::shared_ptr<Disk> disk);
+  [[nodiscard]] Status check_usable(DiskId id) const;
+  void set_store(chunk::ChunkStore* store);
+  void set_error(const Error& error);
+
+  NodeContext& context_;
+  const std::string path_;
+  const std::function<void()> on_store_changed_;
+  WorkerPool& pool_;
+  bool is_configured_ = true;
+  DiskId id_;
+  int failure_count_ = 0;
+  std::string last_failure_;
+  std::string error_;
+  DiskLatencies peer_latencies_;
+  std::list<Attachment> attachments_;
+  bool is_loading_ = false;
+  chunk::ChunkStore* store_ = nullptr;
+  TaskScope tasks_;
+};
+
+}  // namespace reelfs::server

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <mutex>
+
+#include "storage/key_value_store.h"
+
+namespace reelfs::storage {
+
+// The rows of `store` whose keys start with `prefix`, without that prefix. The keys that are passed
+// to it must not start with the byte 0xff.
+class PrefixedStore final : public KeyValueStore {
+ public:
+  PrefixedStore(KeyValueStore& store, std::string prefix)
+      : store_(store), prefix_(std::move(prefix)) {}
+
+  Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override;
+  Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override;
+  std::shared_ptr<KeyValueSnapshot> create_snapshot() override;
+  std::unique_ptr<KeyValueBatch> create_batch() override;
+  Status flush_to_disk() override { return store_.flush_to_disk(); }
+  uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override;
+
+  Status erase_all_rows();
+  // No batch commits after this has returned.
+  void refuse_writes();
+
+ private:
+  class Batch;
+
+  KeyValueStore& store_;
+  const std::string prefix_;
+  std::mutex commit_mutex_;
+  bool refuses_writes_ = false;
+};
+
+}  // namespace reelfs::storage
