@@ -4,6 +4,7 @@
 
 #include "chunk/inspection.h"
 #include "controller/capacity.h"
+#include "controller/disk_states.h"
 #include "controller/planner.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -81,6 +82,7 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
                                                          (get_writable_bytes(status) == 0);
   record.status = std::move(status);
   record.report_time = get_loop().get_time();
+  record_disk_failures(*record.status, record.report_time, record.disk_failure_times);
   silence_detector_.record_report(node, record.report_time);
   const bool has_disk_changed =
       disks_.record_report(*record.status, record.report_time) || has_fullness_changed;
@@ -334,6 +336,8 @@ Observation Leader::observe_cluster() const {
     const Duration silence = get_loop().get_time() - node.report_time;
     const bool is_recent = node.status && silence < get_report_lifetime(options_);
     observation.add_node(is_recent ? &*node.status : nullptr, silence);
+    for (const auto& [disk, failure_time] : node.disk_failure_times)
+      observation.nodes.back().disk_failure_durations[disk] = get_loop().get_time() - failure_time;
   }
   for (const ChunkGroupInfo& group : copied_groups_) {
     if (get_map().chunk_groups[group.id.value] == group) observation.copied_groups.insert(group.id);

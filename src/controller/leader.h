@@ -47,6 +47,8 @@ class Leader {
     TimePoint report_time;
     // The value of silent_nodes_version_ at the last answer to the node.
     uint64_t silent_nodes_version = 0;
+    // See record_disk_failures.
+    std::map<DiskId, TimePoint> disk_failure_times;
   };
 
   [[nodiscard]] const ClusterMap& get_map() const { return *recent_maps_.back(); }

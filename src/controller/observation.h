@@ -14,6 +14,8 @@ struct NodeObservation {
   const NodeStatus* status = nullptr;
   // The time since its last report to the present leader of the controller shard.
   Duration silence{};
+  // For how long each failed data disk has been reported as such.
+  std::map<DiskId, Duration> disk_failure_durations;
 };
 
 // What the controller knows about the cluster when it plans.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/balancer.h"
+#include "controller/disk_states.h"
 #include "controller/group_membership.h"
 #include "controller/group_planner.h"
 #include "controller/initial_map.h"
@@ -237,6 +238,7 @@ Status check_removal(ClusterMap& map, const Observation& observation, NodeId nod
 void plan_map_changes(ClusterMap& map, const Observation& observation,
                       const ControllerOptions& options, uint64_t round) {
   update_node_states(map, observation, options);
+  update_disk_states(map, observation, options.dead_node_timeout);
   update_shard_states(map, observation, options);
   plan_shards(map, observation, options, round);
   if (observation.is_group_planning_due) plan_chunk_groups(map, observation, options, round);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chunk/chunk_reference.h"
 #include "topology/repair_priority.h"
 
 namespace reelfs::controller {
@@ -10,14 +11,25 @@ namespace {
 // Less than this does not hold a batch of chunks.
 constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
 
-// `targets` are the disks of the node that has sent `status`.
-void copy_reported_values(const NodeStatus& status, std::span<TargetStatus> targets) {
+// `targets` are the disks of `node`.
+void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
+                          std::span<TargetStatus> targets) {
   TargetStatus& metadata_disk = targets.front();
   metadata_disk.is_alive = true;
   metadata_disk.is_faulty = status.is_disk_stalled;
   metadata_disk.total_bytes = status.disk_usage.total_bytes;
   metadata_disk.writable_bytes = get_writable_bytes(status);
   metadata_disk.chunk_groups = status.chunk_groups;
+  for (TargetStatus& target : targets.subspan(1)) {
+    const DataDiskStatus* disk =
+        status.find_data_disk(node.data_disks[target.target.disk.value - 1].id);
+    if (disk == nullptr || disk->phase != DataDiskPhase::kServing) continue;
+    target.is_alive = true;
+    target.is_faulty = is_disk_faulty(disk->report.condition);
+    target.total_bytes = disk->usage.total_bytes;
+    target.writable_bytes = get_writable_bytes(disk->usage);
+    target.chunk_groups = disk->chunk_groups;
+  }
 }
 
 }  // namespace
@@ -31,7 +43,9 @@ uint64_t get_writable_bytes(const NodeStatus& status) {
 }
 
 uint64_t TargetStatus::get_group_size(ChunkGroupId group) const {
-  const auto entry = std::ranges::find(chunk_groups, group, &ChunkGroupSize::group);
+  const auto entry = std::ranges::find(chunk_groups, group, [](const ChunkGroupSize& size) {
+    return chunk::get_map_group(size.group);
+  });
   return entry == chunk_groups.end() ? 0 : entry->byte_count;
 }
 
@@ -48,7 +62,7 @@ TargetTable::TargetTable(const ClusterMap& map, std::span<const NodeStatus* cons
           {target, get_target_state(map, target), disk != kMetadataDisk || !has_data_disk});
     }
     if (const NodeStatus* status = statuses[node.id.value])
-      copy_reported_values(*status, std::span(targets_).subspan(first_indexes_.back()));
+      copy_reported_values(node, *status, std::span(targets_).subspan(first_indexes_.back()));
   }
 }
 
@@ -56,7 +70,8 @@ std::vector<uint64_t> list_member_sizes(const TargetTable& targets, size_t group
   std::vector<uint64_t> sizes(group_count);
   for (const TargetStatus& target : targets.list_targets()) {
     for (const auto& [group, byte_count] : target.chunk_groups) {
-      if (group.value < group_count) sizes[group.value] = std::max(sizes[group.value], byte_count);
+      const size_t index = chunk::get_map_group(group).value;
+      if (index < group_count) sizes[index] = std::max(sizes[index], byte_count);
     }
   }
   return sizes;

@@ -1,0 +1,20 @@
+// The controller's decisions about the data disks in the map.
+#pragma once
+
+#include <map>
+
+#include "controller/observation.h"
+
+namespace reelfs::controller {
+
+// Updates `failure_times`, which has the time since which each data disk of a node has been
+// unavailable, stalled or failing without interruption.
+void record_disk_failures(const NodeStatus& status, TimePoint now,
+                          std::map<DiskId, TimePoint>& failure_times);
+
+// Registers the data disks that nodes report, marks those dead that have failed for
+// `dead_disk_timeout`, and those active that work again.
+void update_disk_states(ClusterMap& map, const Observation& observation,
+                        Duration dead_disk_timeout);
+
+}  // namespace reelfs::controller
