@@ -273,7 +273,7 @@ void MetadataCache::handle_recalls(std::span<const LeaseKey> keys) {
   for (const LeaseKey& key : keys) {
     if (key.scope == LeaseScope::kContent) prefetches_.forget_lease(key.directory);
   }
-  if (recall_handler_) recall_handler_(keys);
+  for (const RecallHandler& handler : recall_handlers_) handler(keys);
 }
 
 }  // namespace reelfs::client

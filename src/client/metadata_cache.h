@@ -45,7 +45,9 @@ class MetadataCache {
 
   // `handler` gets each key that is recalled or evicted. A cached value does not change before the
   // handler has finished for its key, or before get_lease_expiry(), whichever is first.
-  void set_recall_handler(RecallHandler handler) { recall_handler_ = std::move(handler); }
+  void add_recall_handler(RecallHandler handler) { recall_handlers_.push_back(std::move(handler)); }
+  // See SessionLease::acquire_lease.
+  Task<bool> acquire_lease() { return lease_.acquire_lease(); }
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_.get_expiry(); }
   [[nodiscard]] const LeasedValues& get_values() const { return values_; }
 
@@ -88,7 +90,7 @@ class MetadataCache {
   absl::flat_hash_set<std::pair<InodeId, uint64_t>> recent_reads_;
   // After a refusal, reads request no keys, and so need not pass through the lease's gateway.
   absl::flat_hash_map<RefusalSubject, Refusal> refusals_;
-  RecallHandler recall_handler_;
+  std::vector<RecallHandler> recall_handlers_;
   SessionLease lease_;
 };
 

@@ -2,8 +2,8 @@
 
 namespace reelfs::client {
 
-void ProofTable::enable_eviction(std::function<bool(InodeId)> is_in_use, size_t generation_size) {
-  is_in_use_ = std::move(is_in_use);
+void ProofTable::enable_eviction(InodeLister list_used_inodes, size_t generation_size) {
+  list_used_inodes_ = std::move(list_used_inodes);
   generation_size_ = generation_size;
 }
 
@@ -18,13 +18,15 @@ Proof ProofTable::find_inode(InodeId inode) const {
 }
 
 void ProofTable::record_inode(const Attributes& attributes) {
-  const InodeEntry added{attributes.proof, attributes.type == FileType::kDirectory};
-  const bool is_new = inodes_.insert_or_assign(attributes.inode, added).second;
-  if (!is_new || !is_in_use_ || ++insertion_count_ < generation_size_) return;
+  const bool is_new =
+      inodes_.insert_or_assign(attributes.inode, InodeEntry{attributes.proof}).second;
+  if (!is_new || !list_used_inodes_ || ++insertion_count_ < generation_size_) return;
   insertion_count_ = 0;
-  absl::erase_if(inodes_, [this](const auto& entry) {
-    return !entry.second.is_recent && !entry.second.is_directory && !is_in_use_(entry.first);
-  });
+  for (const InodeId inode : list_used_inodes_()) {
+    if (const auto entry = inodes_.find(inode); entry != inodes_.end())
+      entry->second.is_recent = true;
+  }
+  absl::erase_if(inodes_, [](const auto& entry) { return !entry.second.is_recent; });
   for (auto& [inode, entry] : inodes_) entry.is_recent = false;
 }
 

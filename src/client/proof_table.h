@@ -12,9 +12,11 @@ namespace reelfs::client {
 // Collects the proofs in responses, and attaches them to requests. See protocol/proofs.h.
 class ProofTable {
  public:
-  // Allows the table to drop the proofs of files that were not seen for `generation_size`
-  // insertions and for which `is_in_use` returns false. By default it keeps every proof.
-  void enable_eviction(std::function<bool(InodeId)> is_in_use, size_t generation_size = 1 << 18);
+  using InodeLister = std::function<std::vector<InodeId>()>;
+
+  // Allows the table to drop the proofs of inodes that were not seen for `generation_size`
+  // insertions and that `list_used_inodes` does not return. By default it keeps every proof.
+  void enable_eviction(InodeLister list_used_inodes, size_t generation_size = 1 << 18);
 
   template <typename Response>
   void record_proofs(const Response& response) {
@@ -44,7 +46,6 @@ class ProofTable {
  private:
   struct InodeEntry {
     Proof proof;
-    bool is_directory = false;
     bool is_recent = true;
   };
 
@@ -52,7 +53,7 @@ class ProofTable {
 
   absl::flat_hash_map<SessionId, Proof> sessions_;
   absl::flat_hash_map<InodeId, InodeEntry> inodes_;
-  std::function<bool(InodeId)> is_in_use_;
+  InodeLister list_used_inodes_;
   size_t generation_size_ = 0;
   size_t insertion_count_ = 0;
 };

@@ -91,6 +91,7 @@ class Session {
                                                      Duration timeout);
 
   [[nodiscard]] SessionId get_id() const { return id_; }
+  [[nodiscard]] bool squashes_root() const { return squashes_root_; }
   // True once the session is known to have expired, or was closed.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   // When the last successful keep-alive was sent.

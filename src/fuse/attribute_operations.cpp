@@ -7,6 +7,7 @@
 #include "fuse/file_growth.h"
 #include "fuse/moved_directory.h"
 #include "fuse/size_refresh.h"
+#include "fuse/squashed_access.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -40,11 +41,14 @@ std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId
 
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
+  AttributeCache& cache = request.get_state().attribute_cache;
+  if (!has_handle) CO_RETURN_IF_ERROR(co_await check_squashed_access(request, node));
   if (request.get_state().nodes.get_node(node).directory) {
     CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, node, ""));
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await read_directory_attributes(request, node));
-    request.reply_with_attributes(attributes);
+    request.reply_with_attributes(attributes,
+                                  cache.record_getattr_reply(request, node, attributes));
     co_return Status();
   }
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
@@ -60,7 +64,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   co_await announce_file_size(request.get_state(), attributes);
   if (has_handle)
     request.get_state().nodes.get_node(node).file_size.add_reader(request.get_thread_id());
-  request.reply_with_attributes(attributes);
+  request.reply_with_attributes(attributes, cache.record_getattr_reply(request, node, attributes));
   co_return Status();
 }
 

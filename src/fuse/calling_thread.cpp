@@ -140,6 +140,12 @@ Task<std::string> read_system_call(pid_t thread_id) {
   co_return std::string();
 }
 
+std::string read_blocked_system_call(pid_t thread_id) {
+  std::string description;
+  std::getline(open_thread_file(thread_id, "syscall"), description);
+  return description == "running" ? std::string() : description;
+}
+
 std::string read_kernel_stack(pid_t thread_id) {
   thread_local ThreadFileReader stack_files("stack");
   return std::string(stack_files.read_file(thread_id));

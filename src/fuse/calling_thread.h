@@ -26,6 +26,10 @@ Task<std::string> read_line_unless_blocked(std::string path);
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
 
+// Like read_system_call, but also returns an empty string for a running thread. It can wait for a
+// reply of this mount, so the event loop must not call it.
+std::string read_blocked_system_call(pid_t thread_id);
+
 // Returns the text of /proc/<thread_id>/stack, which only root may read. It needs the same lock as
 // read_system_call, which must have succeeded during the thread's current request.
 std::string read_kernel_stack(pid_t thread_id);

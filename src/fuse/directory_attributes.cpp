@@ -52,7 +52,7 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   const pid_t thread_id = request.get_thread_id();
   LookupHistory& lookups = request.get_state().lookups;
   const SystemCall call = co_await lookups.obtain_system_call(thread_id);
-  request.get_state().attribute_cache.validate_ancestors(request, node, call);
+  co_await request.get_state().cache_barrier.pass_barrier(request, node, call);
   if (const auto permissions = lookups.take_rename_permissions(thread_id, call, inode)) {
     set_permissions(known_attributes, *permissions);
     co_return known_attributes;

@@ -251,7 +251,8 @@ Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name)
     }
   }
   if (!attributes || attributes->type != FileType::kDirectory ||
-      nodes.find_node(name.parent) == nullptr) {
+      nodes.find_node(name.parent) == nullptr ||
+      request.get_state().entry_cache.follow_directory(name, attributes->inode)) {
     co_return abort_walk(request);
   }
   if (const auto id = nodes.expect_location(attributes->inode, name)) {

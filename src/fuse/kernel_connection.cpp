@@ -23,6 +23,7 @@ namespace {
 
 constexpr size_t kRelocationThreadCount = 4;
 constexpr size_t kLookupThreadCount = 4;
+constexpr size_t kExpiryThreadCount = 4;
 constexpr size_t kInvalidationThreadCount = 4;
 constexpr size_t kReplyThreadCount = 2;
 constexpr size_t kRequestHeaderCapacity = 4096;
@@ -37,6 +38,8 @@ constexpr uint32_t kAddedInitializationFlags =
     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6 permits MAP_SHARED of an O_APPEND descriptor.
 constexpr uint64_t kDirectIoAllowMmapFlag = uint64_t{1} << 36;
+// FUSE_HAS_EXPIRE_ONLY of Linux 6.5, which the stable releases of 6.1 have too.
+constexpr uint64_t kHasExpireOnlyFlag = uint64_t{1} << 35;
 
 ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
   return read(descriptor, buffer, size);
@@ -88,6 +91,7 @@ KernelConnection::KernelConnection(MountState& state, Process& process)
     : state_(state),
       relocation_pool_(process.create_worker_pool("relocate", kRelocationThreadCount)),
       lookup_pool_(process.create_worker_pool("size-lookup", kLookupThreadCount)),
+      expiry_pool_(process.create_worker_pool("expire", kExpiryThreadCount)),
       invalidation_pool_(process.create_worker_pool("invalidate", kInvalidationThreadCount)),
       reply_pool_(process.create_worker_pool("read-reply", kReplyThreadCount)) {}
 
@@ -100,8 +104,9 @@ KernelConnection::~KernelConnection() {
   fuse_session_destroy(session_);
 }
 
-Status KernelConnection::mount_device(const std::string& mount_point, fuse_lowlevel_ops operations,
-                                      Callback on_unmount) {
+Status KernelConnection::mount_device(const std::string& mount_point,
+                                      const std::vector<std::string>& flags,
+                                      fuse_lowlevel_ops operations, Callback on_unmount) {
   operations.retrieve_reply = [](fuse_req_t handle, void* connection, fuse_ino_t /*node*/,
                                  off_t /*offset*/, fuse_bufvec* /*data*/) {
     ++static_cast<KernelConnection*>(connection)->received_marker_count_;
@@ -111,7 +116,7 @@ Status KernelConnection::mount_device(const std::string& mount_point, fuse_lowle
   std::string program_name = "reelfs";
   std::string mount_options = "-ofsname=reelfs,subtype=reelfs,noatime,default_permissions";
   if (geteuid() == 0) mount_options += ",allow_other";
-  for (const std::string& flag : state_.options.kernel_flags) mount_options += "," + flag;
+  for (const std::string& flag : flags) mount_options += "," + flag;
   std::array argument_values = {program_name.data(), mount_options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
@@ -134,6 +139,19 @@ Status KernelConnection::mount_device(const std::string& mount_point, fuse_lowle
   watcher_.emplace(RealEventLoop::get_current().get_poller(), descriptor);
   watch_device();
   return {};
+}
+
+bool KernelConnection::can_expire_names() const {
+  return (offered_flags_ & kHasExpireOnlyFlag) != 0;
+}
+
+Future<bool> KernelConnection::expire_names(KernelNodeId parent, std::vector<std::string> names) {
+  return start_work(expiry_pool_, [session = session_, parent, names = std::move(names)] {
+    for (const std::string& name : names) {
+      fuse_lowlevel_notify_expire_entry(session, parent.value, name.c_str(), name.size(),
+                                        FUSE_LL_EXPIRE_ONLY);
+    }
+  });
 }
 
 Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {

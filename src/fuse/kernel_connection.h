@@ -38,8 +38,8 @@ class KernelConnection {
   ~KernelConnection();
 
   // `on_unmount` is called when the kernel ends the connection.
-  Status mount_device(const std::string& mount_point, fuse_lowlevel_ops operations,
-                      Callback on_unmount);
+  Status mount_device(const std::string& mount_point, const std::vector<std::string>& flags,
+                      fuse_lowlevel_ops operations, Callback on_unmount);
   // Keeps the destructor from unmounting whatever is at the mount point now.
   void disown_mount_point() { owns_mount_point_ = false; }
 
@@ -57,6 +57,10 @@ class KernelConnection {
   bool invalidate_attributes(KernelNodeId node) {
     return fuse_lowlevel_notify_inval_inode(session_, node.value, /*off=*/-1, 0) == 0;
   }
+  // False for a kernel that can only remove a name, which would detach the mounts below it.
+  [[nodiscard]] bool can_expire_names() const;
+  // Makes the kernel look `names` up at their next use. It waits for the lock of `parent`.
+  Future<bool> expire_names(KernelNodeId parent, std::vector<std::string> names);
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
@@ -93,6 +97,7 @@ class KernelConnection {
   // Each pool's work can wait in the kernel for that of the next one.
   WorkerPool& relocation_pool_;
   WorkerPool& lookup_pool_;
+  WorkerPool& expiry_pool_;
   WorkerPool& invalidation_pool_;
   WorkerPool& reply_pool_;
   fuse_session* session_ = nullptr;

@@ -18,14 +18,19 @@ class KernelStack {
   [[nodiscard]] bool is_permission_check() const {
     return absl::StrContains(frames_, " fuse_permission+");
   }
+  // A thread in a path walk holds no lock, except that of a directory whose name it looks up.
+  [[nodiscard]] bool is_path_walk() const { return absl::StrContains(frames_, " link_path_walk"); }
+  [[nodiscard]] bool is_getattr_outside_walk() const {
+    return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+")) &&
+           !is_path_walk();
+  }
   // True for the lookup of the last component of an open, if that has no dentry.
   [[nodiscard]] bool is_atomic_open() const {
     return absl::StrContains(frames_, " fuse_atomic_open+");
   }
   // True for a lookup of a name without a dentry that is no step of a path walk.
   [[nodiscard]] bool is_lookup_outside_walk() const {
-    return absl::StrContains(frames_, " fuse_lookup+") &&
-           !absl::StrContains(frames_, " link_path_walk");
+    return absl::StrContains(frames_, " fuse_lookup+") && !is_path_walk();
   }
 
  private:

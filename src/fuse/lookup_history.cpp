@@ -118,7 +118,9 @@ std::optional<Permissions> LookupHistory::take_rename_permissions(pid_t thread_i
 Task<SystemCall> LookupHistory::obtain_system_call(pid_t thread_id) {
   if (const std::optional<SystemCall>& call = obtain_thread(thread_id).system_call) co_return *call;
   SystemCall call(co_await read_system_call(thread_id));
-  obtain_thread(thread_id).system_call = call;
+  ThreadState& thread = obtain_thread(thread_id);
+  thread.system_call = call;
+  if (call.is_known() && thread.retry && thread.retry->system_call != call) thread.retry.reset();
   co_return call;
 }
 

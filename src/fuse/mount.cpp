@@ -51,7 +51,11 @@ Task<Status> start_serving(MountState& state, pthread_t main_thread) {
     co_return make_error(session.error().code, "cannot start a session in the cluster: {}",
                          describe_error(session.error()));
   }
-  co_return state.kernel.mount_device(state.options.mount_point, build_operation_table(),
+  // The kernel decides access(2), so it must know about a read-only export.
+  const Status write_access = co_await (*session)->check_access({}, kRootInode, kAccessWrite);
+  std::vector<std::string> flags = state.options.kernel_flags;
+  if (has_error(write_access, ErrorCode::kReadOnly)) flags.emplace_back("ro");
+  co_return state.kernel.mount_device(state.options.mount_point, flags, build_operation_table(),
                                       [main_thread] { pthread_kill(main_thread, SIGHUP); });
 }
 

@@ -8,8 +8,10 @@
 #include "client/directory_reader.h"
 #include "fuse/attribute_cache.h"
 #include "fuse/background_requests.h"
+#include "fuse/cache_barrier.h"
 #include "fuse/calling_thread.h"
 #include "fuse/directory_relocator.h"
+#include "fuse/entry_cache.h"
 #include "fuse/group_reader.h"
 #include "fuse/invisible_rename_guard.h"
 #include "fuse/kernel_connection.h"
@@ -73,8 +75,7 @@ struct MountState {
         sessions(client),
         kernel(*this, process),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
-    client.get_proofs().enable_eviction(
-        [this](InodeId inode) { return nodes.find_file(inode).has_value(); });
+    client.get_proofs().enable_eviction([this] { return nodes.list_inodes(); });
   }
 
   const MountOptions options;
@@ -83,8 +84,9 @@ struct MountState {
   KernelConnection kernel;
   BackgroundRequests background_requests{kernel};
   NodeTable nodes;
+  // Part of each handle of name_to_handle_at. Node ids start again in the next mount.
+  const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   LookupHistory lookups;
-  AttributeCache attribute_cache{*this};
   DirectoryRelocator relocator{*this};
   MoveWatcher move_watcher{*this};
   // Of the mounted file system; 0 until that is known.
@@ -98,6 +100,9 @@ struct MountState {
   // Reads /proc; see calling_thread.h.
   WorkerPool& inspection_pool;
   KilledCallerMonitor killed_callers{inspection_pool};
+  AttributeCache attribute_cache{*this, inspection_pool};
+  EntryCache entry_cache{*this};
+  CacheBarrier cache_barrier{*this};
   bool has_reported_invisible_caller = false;
   // The requests that are being served.
   size_t request_count = 0;

@@ -62,7 +62,7 @@ std::vector<KernelNodeId> MoveWatcher::list_watched_nodes() const {
 
 void MoveWatcher::attach_session(client::Session& session) {
   if (std::exchange(attached_session_, session.get_id()) == session.get_id()) return;
-  session.get_cache().set_recall_handler(std::bind_front(&MoveWatcher::handle_recalls, this));
+  session.get_cache().add_recall_handler(std::bind_front(&MoveWatcher::handle_recalls, this));
   for (const KernelNodeId id : list_watched_nodes()) start_checks(id);
 }
 

@@ -108,7 +108,7 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name) {
     co_return make_error(ErrorCode::kAccessDenied);
   state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kRefusedNode);
   // The kernel must not cache the node, because its getattr is refused.
-  request.set_validation({.may_keep_reference = true});
+  request.get_validation().needs_every_getattr = true;
   request.reply_with_unlisted_entry(name, *attributes);
   co_return Status();
 }

@@ -150,6 +150,13 @@ std::optional<KernelPath> NodeTable::find_path(KernelNodeId id) const {
   return path;
 }
 
+std::vector<InodeId> NodeTable::list_inodes() const {
+  std::vector<InodeId> inodes;
+  inodes.reserve(nodes_.size());
+  for (const auto& [id, node] : nodes_) inodes.push_back(node.inode);
+  return inodes;
+}
+
 KernelNode& NodeTable::get_node(KernelNodeId id) {
   KernelNode* node = find_node(id);
   REELFS_CHECK(node != nullptr, "the kernel used the forgotten node id {}", id);

@@ -71,28 +71,29 @@ struct KernelDirectory {
   // The current series of getattrs for permission checks; see directory_attributes.h.
   uint64_t permission_check_count = 0;
   TimePoint permission_check_time;
+  // The mount must see each step that a walk takes from here, because the call may keep a
+  // reference.
+  bool is_observed = false;
+  // fanotify may report handles of its children, with which open_by_handle_at needs no lookup.
+  bool may_report_handles = false;
+  bool has_local_create = false;
 };
-
-// Counts the lookups that AttributeCache has validated.
-using ValidationCount = StrongId<struct ValidationCountTag, uint64_t>;
 
 // A reply with an attribute timeout.
 struct CachedReply {
   size_t attribute_hash = 0;
-  ValidationCount validation;
   pid_t thread_id = 0;
 };
 
 struct KernelNode {
-  [[nodiscard]] bool may_be_in_use() const { return was_opened || may_have_hidden_reference; }
-
   InodeId inode;
   uint64_t lookup_count = 0;
   // The thread whose next request is the permission check that follows its create, or 0.
   pid_t creating_thread = 0;
-  bool was_opened = false;
-  // It may be a working directory, a mount point or the target of an O_PATH descriptor.
-  bool may_have_hidden_reference = false;
+  // It may be a working directory, a mount point or the target of a descriptor.
+  bool may_be_in_use = false;
+  // The kernel may move its dentry, with the timeout, so its name is not cached.
+  bool may_be_moved = false;
   // The last one since the node's last invalidation.
   std::optional<CachedReply> cached_reply;
   // Null for other types.
@@ -146,6 +147,8 @@ class NodeTable {
   [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
   [[nodiscard]] const KernelDirectory* find_directory_state(KernelNodeId id) const;
   [[nodiscard]] bool is_alias(KernelNodeId id) { return find_inode(get_node(id).inode) != id; }
+  // Includes the inodes of aliases.
+  [[nodiscard]] std::vector<InodeId> list_inodes() const;
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:

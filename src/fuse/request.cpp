@@ -7,6 +7,14 @@
 #include "fuse/kernel_request.h"
 
 namespace reelfs::fuse {
+namespace {
+
+double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+}  // namespace
+
 Request::~Request() {
   --state_.request_count;
   if (!is_answered()) fuse_reply_err(handle_, ENOTCONN);
@@ -89,10 +97,14 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
   const KernelNodeId id = state_.nodes.add_lookup(name, attributes);
+  const Duration name_timeout = state_.entry_cache.record_reply(*this, name, id);
   const fuse_entry_param entry{
       .ino = id.value,
+      .generation = state_.node_generation,
       .attr = convert_to_stat(attributes),
-      .attr_timeout = state_.attribute_cache.record_entry_reply(*this, id, attributes)};
+      .attr_timeout =
+          convert_to_seconds(state_.attribute_cache.record_entry_reply(*this, id, attributes)),
+      .entry_timeout = convert_to_seconds(name_timeout)};
   KernelNode& node = state_.nodes.get_node(id);
   if (node.lookup_count == 1) node.file_size.raise_size(attributes.size);
   auto& observation = node.link_observation;
@@ -117,8 +129,9 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
               .attr = convert_to_stat(attributes)});
 }
 
-void Request::send_entry(const fuse_entry_param& entry) {
-  if (validation_.may_keep_reference)
+void Request::send_entry(fuse_entry_param entry) {
+  entry.generation = state_.node_generation;
+  if (validation_.needs_every_getattr)
     state_.attribute_cache.mark_referenced(*this, KernelNodeId(entry.ino));
   if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
     state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
@@ -127,16 +140,22 @@ void Request::send_entry(const fuse_entry_param& entry) {
   }
 }
 
-void Request::reply_with_attributes(const Attributes& attributes) {
+void Request::reply_with_attributes(const Attributes& attributes, Duration timeout) {
   const struct stat converted = convert_to_stat(attributes);
-  fuse_reply_attr(take_handle(), &converted, /*attr_timeout=*/0);
+  fuse_reply_attr(take_handle(), &converted, convert_to_seconds(timeout));
+}
+
+const LeasedValues* Request::find_leased_values() const {
+  const client::MetadataCache& cache = session_->get_cache();
+  const bool is_current = session_->get_id() == state_.cache_barrier.get_session() &&
+                          get_loop().get_time() < cache.get_lease_expiry();
+  return is_current ? &cache.get_values() : nullptr;
 }
 
 const Attributes* Request::find_leased_attributes(InodeId inode) const {
-  const client::MetadataCache& cache = session_->get_cache();
-  if (session_->is_inode_open(inode) || get_loop().get_time() >= cache.get_lease_expiry())
-    return nullptr;
-  const CachedInode* cached = cache.get_values().find_inode(inode, LeaseScope::kContent);
+  const LeasedValues* values = find_leased_values();
+  if (values == nullptr || session_->is_inode_open(inode)) return nullptr;
+  const CachedInode* cached = values->find_inode(inode, LeaseScope::kContent);
   return cached != nullptr && !cached->attributes.has_partial_times ? &cached->attributes : nullptr;
 }
 

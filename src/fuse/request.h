@@ -45,10 +45,12 @@ class Request {
   // has lost nothing, and fails otherwise.
   Task<Result<std::shared_ptr<SessionFile>>> obtain_file(HandleId id);
 
+  // Returns nullptr unless the session's values are current, and the kernel may cache them.
+  [[nodiscard]] const LeasedValues* find_leased_values() const;
   // Returns the current attributes if the session has cached them.
   [[nodiscard]] const Attributes* find_leased_attributes(InodeId inode) const;
   [[nodiscard]] const LookupValidation& get_validation() const { return validation_; }
-  void set_validation(const LookupValidation& validation) { validation_ = validation; }
+  [[nodiscard]] LookupValidation& get_validation() { return validation_; }
 
   // Counts a lookup of an entry whose existence this request has observed. The caller must pass it
   // to the kernel or forget it.
@@ -64,11 +66,11 @@ class Request {
   void reply_with_alias(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, but the kernel may not cache it, and `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
-  void reply_with_attributes(const Attributes& attributes);
+  void reply_with_attributes(const Attributes& attributes, Duration timeout = {});
   void reply_with_data(std::string_view data);
 
  private:
-  void send_entry(const fuse_entry_param& entry);
+  void send_entry(fuse_entry_param entry);
 
   MountState& state_;
   fuse_req_t handle_;

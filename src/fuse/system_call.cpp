@@ -32,11 +32,16 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
   if (number_ == SYS_openat) open_flags_ = arguments[2];
   if (number_ == SYS_unlinkat) flags_ = arguments[2];
   if (number_ == SYS_renameat2) flags_ = arguments[4];
+  if (is_one_of(number_, {SYS_access, SYS_faccessat, SYS_faccessat2}) &&
+      stack_pointer_ > UINT32_MAX)
+    access_mask_ = arguments[number_ == SYS_access ? 1 : 2] & (R_OK | W_OK | X_OK);
 }
 
 bool SystemCall::is_rename() const {
   return is_one_of(number_, {SYS_rename, SYS_renameat, SYS_renameat2});
 }
+
+bool SystemCall::is_fanotify_mark() const { return number_ == SYS_fanotify_mark; }
 
 bool SystemCall::is_removal() const {
   return is_one_of(number_, {SYS_unlink, SYS_unlinkat, SYS_rmdir});

@@ -21,6 +21,7 @@ class SystemCall {
   [[nodiscard]] bool creates_name() const;
   // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
   [[nodiscard]] bool may_keep_hidden_reference() const;
+  [[nodiscard]] bool is_fanotify_mark() const;
   [[nodiscard]] bool is_removal() const;
   // True for an rmdir, and for a rename that replaces its destination.
   [[nodiscard]] bool may_delete_directory() const;
@@ -33,6 +34,10 @@ class SystemCall {
   // True if the call is known to release its locks after a lookup that finds a directory.
   [[nodiscard]] bool unlocks_after_lookup() const;
 
+  // Returns the rights that an access or faccessat checks, and 0 for other calls.
+  [[nodiscard]] uint8_t get_access_mask() const { return access_mask_; }
+
+  [[nodiscard]] size_t compute_hash() const { return std::hash<std::string>()(description_); }
   // Compares the arguments and the stack pointer too.
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
@@ -45,6 +50,7 @@ class SystemCall {
   uint64_t flags_ = 0;
   uint64_t open_flags_ = 0;
   uint64_t stack_pointer_ = 0;
+  uint8_t access_mask_ = 0;
 };
 
 }  // namespace reelfs::fuse

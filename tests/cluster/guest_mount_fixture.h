@@ -31,11 +31,26 @@ class GuestMountTest : public LinuxGuestFixture {
     )sh" << script;
     const std::string address = get_node(0).address;
     return run_script(fmt::format(R"sh(
-      "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --forward {0} \
+      "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --forward {0} {1} \
         bash -euxo pipefail guest-script {0}
     )sh",
-                                  address.substr(address.rfind(':') + 1)));
+                                  address.substr(address.rfind(':') + 1), get_guest_options()));
   }
+
+  [[nodiscard]] virtual std::string get_guest_options() const { return {}; }
+};
+
+// User-Mode Linux has no /proc/ID/syscall, so its mounts let the kernel cache nothing.
+class InspectableGuestMountTest : public GuestMountTest {
+ protected:
+  static void SetUpTestSuite() {
+    ASSERT_TRUE(has_outcome(
+        run_shell("/",
+                  R"("$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --backend qemu true)"),
+        0, ""));
+  }
+
+  [[nodiscard]] std::string get_guest_options() const override { return "--backend qemu"; }
 };
 
 }  // namespace reelfs::cluster_test

@@ -91,6 +91,35 @@ TEST_F(MountPermissionsTest, StatAfterAPermissionCheckHasTheCurrentTimes) {
   )sh"));
 }
 
+TEST_F(MountPermissionsTest, AccessAppliesRootSquashingAndReadOnlyExports) {
+  EXPECT_TRUE(run_script(R"sh(
+    set -x
+    install -d -o 4001 -m 700 a/show/private
+    mkdir -m 777 a/show/{,private/}shared
+    install -m 600 /dev/null a/show/secret
+    install -m 666 /dev/null a/show/public
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
+    reelfs issue-credentials --directory cluster --name worker --output-directory worker
+    reelfs issue-credentials --directory cluster --name viewer --export /show --output-directory viewer
+    mkdir squashed read-only
+    chmod 755 .
+    trap 'umount squashed read-only' EXIT
+    reelfs mount --config worker/client.toml squashed
+    until reelfs mount --config viewer/client.toml read-only; do ((SECONDS < 30)); sleep 0.2; done
+    for _ in {1..15}; do
+      setpriv --reuid 4001 stat squashed/show/{private/shared,secret,public} >/dev/null
+      sleep 0.1
+    done
+    test ! -e squashed/show/private/shared
+    for _ in 1 2; do
+      test ! -r squashed/show/secret -a ! -w squashed/show/secret -a -w squashed/show/public
+      test ! -x squashed/show/private -a ! -w squashed/show -a -w squashed/show/shared
+      test -r read-only/public -a ! -w read-only/public -a ! -w read-only/shared
+    done
+    setpriv --reuid 4001 test ! -w read-only/public
+  )sh"));
+}
+
 TEST_F(GuestMountTest, SquashedRootIsRefusedWithoutInvalidatingADirectory) {
   ASSERT_TRUE(run_script(
       "reelfs issue-credentials --directory cluster --name worker --output-directory worker"));

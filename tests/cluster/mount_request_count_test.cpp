@@ -1,62 +1,16 @@
 // The requests that a call costs, and the correctness of the calls for which the mount saves some.
-#include <absl/functional/function_ref.h>
 #include <sys/stat.h>
 
-#include <fstream>
 #include <thread>
 
+#include "cluster/counted_mount_fixture.h"
 #include "cluster/guest_mount_fixture.h"
-#include "cluster/mount_semantics_fixture.h"
 
 namespace reelfs::cluster_test {
 namespace {
 
-class MountRequestCountTest : public MountSemanticsTest {
+class MountRequestCountTest : public CountedMountFixture {
  protected:
-  void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(MountSemanticsTest::SetUp());
-    ASSERT_TRUE(run_script(fmt::format(R"sh(
-      mkdir -p b/1/2/3/4/5/6/7/8; touch b/1/2/3/4/5/6/7/8/file
-      umount a
-      reelfs mount --foreground --config cluster/client.toml --server {} a &>/dev/null &
-      until mountpoint -q a; do kill -0 $!; sleep 0.05; done
-      ln -s /proc/$! daemon
-    )sh",
-                                       get_node(0).address)));
-  }
-
-  // The daemon makes one write per FUSE reply or notification.
-  [[nodiscard]] uint64_t read_reply_count() const {
-    std::ifstream counters(get_path("daemon/io"));
-    uint64_t count = 0;
-    for (std::string name; name != "syscw:" && counters >> name >> count;) {
-    }
-    return count;
-  }
-
-  [[nodiscard]] uint64_t count_replies(absl::FunctionRef<void()> call) const {
-    const uint64_t start_count = read_reply_count();
-    call();
-    return read_reply_count() - start_count;
-  }
-
-  // Repeats a stat until the kernel sends no getattr except for the root.
-  [[nodiscard]] bool wait_until_cached(const std::string& path) const {
-    const uint64_t component_count = std::ranges::count(path, '/');
-    for (int attempt = 0; attempt < 3000; ++attempt) {
-      if (count_replies([&] { read_mode(AT_FDCWD, get_path(path)); }) == component_count + 1)
-        return true;
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
-    return false;
-  }
-
-  static mode_t read_mode(int directory, const std::string& path) {
-    struct stat attributes = {};
-    EXPECT_EQ(fstatat(directory, path.c_str(), &attributes, AT_EMPTY_PATH), 0);
-    return attributes.st_mode & ALLPERMS;
-  }
-
   // Succeeds if 40 runs of `command` cost `expected_count` requests each, rounded down for those of
   // the leases. `command` can use $directory and $run.
   [[nodiscard]] Outcome expect_server_requests(int expected_count,
@@ -79,8 +33,21 @@ class MountRequestCountTest : public MountSemanticsTest {
   }
 };
 
-TEST_F(MountRequestCountTest, StatSendsOneFuseRequestPerComponentAndOneForTheRoot) {
-  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
+TEST_F(MountRequestCountTest, WarmStatSendsOneFuseRequest) {
+  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file", 1));
+}
+
+TEST_F(MountRequestCountTest, PublishSendsNoFuseRequestForAncestors) {
+  constexpr uint64_t kExpectedCount = 19;
+  uint64_t request_count = UINT64_MAX;
+  for (int index = 0; index < 3000 && request_count > kExpectedCount; ++index) {
+    const std::string name = fmt::format("a/1/2/3/4/5/6/7/8/{}", index);
+    request_count = count_replies([&] {
+      EXPECT_TRUE(write_file_text(open_file(name + ".tmp", O_WRONLY | O_CREAT | O_EXCL), "frame"));
+      EXPECT_EQ(rename(get_path(name + ".tmp").c_str(), get_path(name).c_str()), 0);
+    });
+  }
+  EXPECT_LE(request_count, kExpectedCount);
 }
 
 TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
@@ -106,12 +73,7 @@ TEST_F(MountRequestCountTest, StatDoesNotReadTheTimesOfAChangingParent) {
 TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
   const auto expect_request = [&](const std::string& path, int descriptor) {
     for (int round = 0; round < 10; ++round) {
-      EXPECT_GE(count_replies([&] {
-                  read_mode(descriptor, "");
-                  read_mode(descriptor, "");
-                }),
-                1)
-          << path;
+      EXPECT_TRUE(does_stat_send_request(descriptor)) << path;
       read_mode(AT_FDCWD, get_path(path));
     }
   };
@@ -119,18 +81,18 @@ TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
   for (const int flags : {O_RDONLY, O_PATH}) {
     for (const char* type : {"directory", "file"}) {
       const std::string path = fmt::format("a/{}{:d}", type, flags == O_PATH);
-      ASSERT_TRUE(wait_until_cached(path));
+      ASSERT_TRUE(wait_until_cached(path, 2));
       expect_request(path, open_file(path, flags).get_value());
     }
   }
   for (const char* path : {"a/directory2", "a/file2"}) {
-    ASSERT_TRUE(wait_until_cached(path));
+    ASSERT_TRUE(wait_until_cached(path, 2));
     const FileDescriptor reopened(
         open(fmt::format("/proc/self/fd/{}", open_file(path, O_RDONLY).get_value()).c_str(),
              O_PATH | O_CLOEXEC));
     expect_request(path, reopened.get_value());
   }
-  ASSERT_TRUE(wait_until_cached("a/chdir") && wait_until_cached("a/fchdir"));
+  ASSERT_TRUE(wait_until_cached("a/chdir", 2) && wait_until_cached("a/fchdir", 2));
   std::jthread([&] {
     ASSERT_EQ(unshare(CLONE_FS), 0);
     ASSERT_EQ(chdir(get_path("a/chdir").c_str()), 0);
@@ -148,7 +110,7 @@ TEST_F(MountRequestCountTest, RemoteChangeIsVisibleBesideThreadsThatFillTheKerne
   for (int round = 1; round <= kRoundCount; ++round) {
     const std::string parent = fmt::format("/1/round{}", round);
     const std::string file = parent + "/child/file";
-    ASSERT_TRUE(wait_until_cached("a" + file));
+    ASSERT_TRUE(wait_until_cached("a" + file, 1));
     const FileDescriptor child = open_file("a" + parent + "/child", O_RDONLY);
     const std::jthread reader([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) read_mode(AT_FDCWD, get_path("a" + file));

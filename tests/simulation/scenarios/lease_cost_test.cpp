@@ -91,7 +91,7 @@ TEST_F(PathLeaseTest, MoveOfASiblingNeitherRecallsNorWaitsForThePath) {
 
 TEST_F(PathLeaseTest, IdleHolderIsToldOfAMoveAndDoesNotDelayIt) {
   std::vector<LeaseKey> keys;
-  reader_.get_session().get_cache().set_recall_handler(
+  reader_.get_session().get_cache().add_recall_handler(
       [&keys](auto recalled) { keys.insert(keys.end(), recalled.begin(), recalled.end()); });
   simulator_.run_for(30s);
   const Duration start = simulator_.get_time();
@@ -100,7 +100,7 @@ TEST_F(PathLeaseTest, IdleHolderIsToldOfAMoveAndDoesNotDelayIt) {
   EXPECT_LT(simulator_.get_time() - start, kLeaseDuration / 10);
   simulator_.run_for(10ms);
   EXPECT_EQ(keys, (std::vector<LeaseKey>{{directory_, LeaseScope::kPath, "shot"}}));
-  reader_.get_session().get_cache().set_recall_handler(nullptr);
+  reader_.get_session().get_cache().add_recall_handler(nullptr);
 }
 
 TEST_F(PathLeaseTest, RenewalDeliversTheRecallOfAClosedConnection) {

@@ -1,0 +1,14 @@
+// The kernel decides access(2) from the mode, and grants root every right. If the cluster squashes
+// root, the mount refuses the getattr of the call's last permission check instead.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace reelfs::fuse {
+
+[[nodiscard]] bool is_squashed_access(const Request& request, const SystemCall& call);
+
+// Must precede the reply to a getattr of the node `id`.
+Task<Status> check_squashed_access(Request& request, KernelNodeId id);
+
+}  // namespace reelfs::fuse

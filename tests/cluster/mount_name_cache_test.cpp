@@ -1,0 +1,151 @@
+// Names and attributes that the kernel has cached never give an old answer.
+#include <sys/stat.h>
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "cluster/counted_mount_fixture.h"
+#include "cluster/guest_mount_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using MountNameCacheTest = CountedMountFixture;
+
+// Needs the id of the daemon of mount `a` in $daemon.
+constexpr auto kCachedNameScript = R"sh(
+  names=(moved removed replaced private local empty stopped entered sequence)
+  for name in "${names[@]}"; do mkdir -p b/show/$name/shot; echo old >b/show/$name/shot/frame; done
+  rm b/show/empty/shot/frame
+  for _ in {1..20}; do
+    for name in "${names[@]}"; do test -e a/show/$name/shot/frame || true; done
+    sleep 0.1
+  done
+
+  mv b/show/moved/shot b/show/moved/final
+  test ! -e a/show/moved/shot/frame
+  test -e a/show/moved/final/frame
+  rm b/show/removed/shot/frame
+  test ! -e a/show/removed/shot/frame
+  touch b/empty; mv b/empty b/show/replaced/shot/frame
+  test ! -s a/show/replaced/shot/frame
+  chmod 700 b/show/private
+  if setpriv --reuid 4001 stat a/show/private/shot/frame; then exit 1; fi
+
+  perl -e 'rename("a/show/local/shot/frame", "a/show/local/shot/second") &&
+           rename("a/show/local/shot", "a/show/local/second") or die $!'
+  rm b/show/local/second/second
+  test ! -e a/show/local/second/second
+  mv b/show/local/second b/show/local/third
+  test ! -e a/show/local/second
+  rmdir a/show/empty/shot
+  test ! -e b/show/empty/shot
+
+  # The open passes the sequence, and leaves its old times in the kernel.
+  for index in 1 2 3; do
+    touch b/show/sequence/$index
+    : <a/show/sequence/shot/frame
+    test ! a/show/sequence -ot b/show/sequence
+  done
+
+  change_while_stopped() {
+    kill -STOP $daemon
+    "$@"
+    { sleep 0.3; kill -CONT $daemon; } &
+  }
+  change_while_stopped mv b/show/stopped/shot b/show/stopped/final
+  test ! -e a/show/stopped/shot/frame
+  cd a/show/entered
+  for _ in {1..5}; do test -e shot/frame; done
+  change_while_stopped mv "$OLDPWD"/b/show/entered/{shot,final}
+  test ! -e shot/frame
+)sh";
+
+TEST_F(MountNameCacheTest, ChangesAreVisibleAtOnce) {
+  EXPECT_TRUE(run_script(std::string("daemon=$(basename $(readlink daemon)); chmod 755 .; set -x") +
+                         kCachedNameScript));
+}
+
+TEST_F(InspectableGuestMountTest, ChangesOfCachedNamesAreVisibleAtOnce) {
+  EXPECT_TRUE(run_in_guest(std::string(R"sh(
+    set +x
+    trap 'echo "failed: $BASH_COMMAND"' ERR
+    daemon=$(pgrep -of /mnt/a$)
+    mkdir -p b/1/2/3
+    count_replies() { awk '/syscw/ { print $2 }' /proc/$daemon/io; }
+    until count=$(count_replies); test -e a/1/2/3; (($(count_replies) == count + 1)); do
+      ((SECONDS < 100))
+    done
+  )sh") + kCachedNameScript));
+}
+
+// The local creates hold the lock that the expiry of a name needs.
+TEST_F(MountNameCacheTest, RemoteMoveIsVisibleBesideLookupsAndCreates) {
+  constexpr int kRoundCount = 40;
+  ASSERT_TRUE(run_script(fmt::format("mkdir -p b/1/round{{1..{}}}/shot", kRoundCount)));
+  for (int round = 1; round <= kRoundCount; ++round) {
+    const std::string shot = fmt::format("/1/round{}/shot", round);
+    ASSERT_TRUE(wait_until_cached("a" + shot, 1));
+    const auto check_shot = [&] {
+      return get_error_number(access(get_path("a" + shot).c_str(), F_OK));
+    };
+    std::atomic<bool> is_moved = false;
+    const std::jthread reader([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const bool was_moved = is_moved;
+        const int error_number = check_shot();
+        ASSERT_TRUE(error_number == ENOENT || (error_number == 0 && !was_moved)) << error_number;
+      }
+    });
+    const std::jthread creator([&](const std::stop_token& stop) {
+      for (int index = 0; !stop.stop_requested(); ++index)
+        ASSERT_TRUE(open_file(fmt::format("a{}{}", shot, index)).is_open());
+    });
+    ASSERT_EQ(rename(get_path("b" + shot).c_str(), get_path("b" + shot + "-final").c_str()), 0);
+    is_moved = true;
+    EXPECT_EQ(check_shot(), ENOENT);
+  }
+}
+
+TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
+  constexpr int kRenameCount = 120;
+  ASSERT_TRUE(
+      run_script("cd b/1; mkdir claim{0..119}; touch claim{0..59}/job; mkdir claim{60..119}/job"));
+  const auto get_source = [](const char* mount, int index) {
+    return fmt::format("{}/1/claim{}/job", mount, index);
+  };
+  const auto claim_job = [&](const char* mount, int index) {
+    const std::string source = get_path(get_source(mount, index));
+    return get_error_number(rename(source.c_str(), (source + "-claimed").c_str()));
+  };
+  for (int index = 0; index < kRenameCount; ++index) {
+    ASSERT_TRUE(wait_until_cached(get_source("a", index), 1));
+    auto remote_result = std::async(std::launch::async, claim_job, "b", index);
+    usleep(index % 20 * 100);
+    const int local_result = claim_job("a", index);
+    EXPECT_EQ(local_result + remote_result.get(), ENOENT) << "index=" << index;
+  }
+}
+
+TEST_F(MountNameCacheTest, DescriptorFromAFileHandleSendsARequestPerStat) {
+  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file", 1));
+  const FileDescriptor root = open_file("a", O_RDONLY);
+  const FileDescriptor other_root = open_file("b", O_RDONLY);
+  for (const char* path : {"a/1/2", "a/1/2/3/4/5/6/7/8/file"}) {
+    alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer = {};
+    auto* handle = new (buffer.data()) file_handle{.handle_bytes = MAX_HANDLE_SZ};
+    int mount_id = 0;
+    ASSERT_EQ(name_to_handle_at(AT_FDCWD, get_path(path).c_str(), handle, &mount_id, 0), 0);
+    const FileDescriptor file(open_by_handle_at(root.get_value(), handle, O_PATH | O_CLOEXEC));
+    for (int round = 0; round < 10; ++round) {
+      read_mode(AT_FDCWD, get_path(path));
+      EXPECT_TRUE(does_stat_send_request(file.get_value())) << path;
+    }
+    // Mount `b` has a node with the same id.
+    EXPECT_EQ(get_error_number(open_by_handle_at(other_root.get_value(), handle, O_PATH)), ESTALE);
+  }
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
