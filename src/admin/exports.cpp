@@ -66,6 +66,10 @@ Task<Status> change_exports(ClusterConnection& connection,
 }  // namespace
 
 Task<Status> add_export(ClusterConnection& connection, Export added) {
+  if (added.resolves_groups && connection.get_map().feature_version < kFeatureVersion2) {
+    co_return make_error(ErrorCode::kNotSupported,
+                         "resolving groups requires feature version 2; upgrade every node first");
+  }
   CO_ASSIGN_OR_RETURN(added.root, co_await resolve_export_root(connection, added.path));
   co_return co_await change_exports(connection, {.added = std::move(added)});
 }

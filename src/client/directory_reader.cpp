@@ -7,18 +7,9 @@
 namespace reelfs::client {
 namespace {
 
-constexpr uint64_t kInodesPerBlock = 64;
 constexpr uint32_t kForcedEntryLimit = 2;
 
 }  // namespace
-
-bool LinkSet::insert_link(InodeId inode, LinkId link) {
-  const std::pair key(inode.value / kInodesPerBlock, link);
-  if (blocks_.size() >= block_limit_ && !blocks_.contains(key)) return true;
-  const uint64_t bit = uint64_t{1} << (inode.value % kInodesPerBlock);
-  uint64_t& bitmap = blocks_[key];
-  return (std::exchange(bitmap, bitmap | bit) & bit) == 0;
-}
 
 DirectoryReader::DirectoryReader(Session& session, Credentials credentials, InodeId directory,
                                  bool with_attributes)
@@ -70,8 +61,7 @@ Task<Status> DirectoryReader::fetch_page(DirectoryCookie cookie) {
   end_cookie_ = page.entries.empty() ? cookie : page.entries.back().cookie;
   entries_.clear();
   for (DirectoryEntry& entry : page.entries) {
-    if (returned_links_.insert_link(entry.inode, assign_replacement_flag(entry.link, false)) ||
-        has_replacement_flag(entry.link)) {
+    if (returned_links_.insert_link(entry.inode, entry.link) || has_replacement_flag(entry.link)) {
       entries_.push_back(std::move(entry));
     } else {
       record_coverage("client.renamed_entry_listed_again");

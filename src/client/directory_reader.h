@@ -1,32 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "client/session.h"
+#include "protocol/link_set.h"
 
 namespace reelfs::client {
-
-// A set of (inode, link) pairs, as one bitmap per block of 64 consecutive inode numbers.
-class LinkSet {
- public:
-  // The table then has 2^21 slots, which occupy 50 MiB.
-  static constexpr size_t kDefaultBlockLimit = 1'800'000;
-
-  explicit LinkSet(size_t block_limit = kDefaultBlockLimit) : block_limit_(block_limit) {}
-
-  // Returns false if the pair is in the set. A pair that needs a block beyond the limit is not
-  // stored, so it is never mistaken for a duplicate.
-  bool insert_link(InodeId inode, LinkId link);
-  void clear_links() { blocks_.clear(); }
-
- private:
-  size_t block_limit_;
-  absl::flat_hash_map<std::pair<uint64_t, LinkId>, uint64_t> blocks_;
-};
 
 // One listing of a directory, in bounded memory. Calls must not overlap.
 //

@@ -91,7 +91,8 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
 
 // Returns false, and writes nothing, if `attribute` is not a property of the file system.
 bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
-                                  const FileSystemUsage& usage) {
+                                  const AttributeSource& source) {
+  const FileSystemUsage& usage = source.usage;
   const auto write = [&](const auto& value) {
     encoder.write_values(value);
     return true;
@@ -99,7 +100,7 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
   const uint64_t free_inode_count = usage.available_bytes / kBytesPerFreeInode;
   switch (attribute) {
     case Attribute::kSupportedAttributes:
-      return write(get_supported_attributes());
+      return write(get_supported_attributes(source.minor_version));
     case Attribute::kExclusiveCreateAttributes:
       return write(kExclusiveCreateAttributes);
     case Attribute::kLinkSupport:
@@ -110,8 +111,10 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kHomogeneous:
     case Attribute::kNoTruncation:
     case Attribute::kUniqueHandles:
+    case Attribute::kExtendedAttributeSupport:
       return write(true);
-    // FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
+    // NFS4_CHANGE_TYPE_IS_MONOTONIC_INCR, FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
+    case Attribute::kChangeType:
     case Attribute::kHandleExpiryType:
     case Attribute::kReadError:
     case Attribute::kAclSupport:
@@ -187,7 +190,7 @@ Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
 
 }  // namespace
 
-Bitmap get_supported_attributes() {
+Bitmap get_supported_attributes(uint32_t minor_version) {
   using enum Attribute;
   static constexpr Bitmap kSupported{kSupportedAttributes,
                                      kType,
@@ -234,24 +237,28 @@ Bitmap get_supported_attributes() {
                                      kModificationTime,
                                      kSetModificationTime,
                                      kMountedOnFileId,
-                                     Attribute::kExclusiveCreateAttributes};
-  return kSupported;
+                                     Attribute::kExclusiveCreateAttributes,
+                                     kChangeType,
+                                     kExtendedAttributeSupport};
+  return minor_version == kExtendedMinorVersion
+             ? kSupported
+             : kSupported & ~Bitmap{kChangeType, kExtendedAttributeSupport};
 }
 
 void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source) {
-  const Bitmap encoded = requested & get_supported_attributes();
+  const Bitmap encoded = requested & get_supported_attributes(source.minor_version);
   encoder.write_values(encoded);
   const size_t length_offset = encoder.reserve_integer();
   encoded.visit_attributes([&](Attribute attribute) {
     REELFS_CHECK(encode_inode_attribute(encoder, attribute, source) ||
-                     encode_file_system_attribute(encoder, attribute, source.usage),
+                     encode_file_system_attribute(encoder, attribute, source),
                  "attribute {} has no value", static_cast<int>(attribute));
   });
   encoder.finish_opaque(length_offset);
 }
 
 Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list) {
-  if (list.attributes.has_any_of(~get_supported_attributes())) {
+  if (list.attributes.has_any_of(~get_supported_attributes(kExtendedMinorVersion))) {
     return make_error(NfsStatus::kAttributeNotSupported);
   }
   if (list.attributes.has_any_of(~kWritableAttributes)) {

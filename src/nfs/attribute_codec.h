@@ -3,7 +3,7 @@
 
 #include "nfs/file_handle.h"
 #include "nfs/wire/attribute_types.h"
-#include "nfs/wire/xdr.h"
+#include "nfs/wire/onc_rpc.h"
 #include "protocol/inode_operations.h"
 #include "topology/cluster_map.h"
 
@@ -23,9 +23,10 @@ struct AttributeSource {
   FileHandle handle;
   const Attributes& attributes;
   FileSystemUsage usage;
+  uint32_t minor_version = kNfsMinorVersion;
 };
 
-[[nodiscard]] Bitmap get_supported_attributes();
+[[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version);
 // Writes a fattr4 with those of `requested` that are supported. None of them is write-only.
 void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source);
 // Returns a request of which only the new values are set.

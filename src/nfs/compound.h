@@ -7,6 +7,8 @@
 
 #include "nfs/directory_changes.h"
 #include "nfs/export_view.h"
+#include "nfs/lock_waiters.h"
+#include "nfs/node_services.h"
 #include "nfs/retry.h"
 #include "nfs/session_cache.h"
 #include "nfs/wire/call.h"
@@ -20,6 +22,10 @@ struct LaneServices {
   gateway::Gateway& gateway;
   ShardRouter& router;
   UsageReader read_usage;
+  NodeServices& node;
+  BackChannels back_channels;
+  LockWaiters lock_waiters{gateway, node.back_channels};
+  GroupResolver groups{node.group_lookup_pool, node.look_up_groups};
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};
 };
@@ -48,6 +54,8 @@ class Compound {
   [[nodiscard]] LaneServices& get_services() const { return services_; }
   [[nodiscard]] const ClusterMap& get_map() const { return services_.router.get_map(); }
   [[nodiscard]] const ExportView& get_exports() const { return *exports_; }
+  [[nodiscard]] uint32_t get_minor_version() const { return call_.minor_version; }
+  [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   // An operation appends its result. If it fails, that is discarded, except for a LockConflict.
   [[nodiscard]] XdrEncoder& get_output() { return output_; }
   // Returns `part` of the call's record without a copy.
@@ -61,6 +69,10 @@ class Compound {
   [[nodiscard]] SessionId get_client() const { return get_session().get_record().id.client; }
   [[nodiscard]] bool may_be_resend() const { return claim_->may_be_resend; }
   [[nodiscard]] bool follows_other_lane() const { return claim_->follows_other_lane; }
+  // Makes the client bind a connection to the back channel.
+  void report_missing_back_channel() {
+    output_.replace_integer(sequence_flags_offset_, SequenceOperation::kBackChannelIsDown);
+  }
   // The bytes that the reply may still grow by.
   [[nodiscard]] size_t get_remaining_reply_size() const;
   // Is the same in every execution of the compound. Several mutations of one step have rising
@@ -74,10 +86,10 @@ class Compound {
   [[nodiscard]] bool has_later_mutation() const { return index_ < last_mutation_index_; }
   // Returns the `result` of the first execution of the compound that came this far.
   template <typename T>
-  Task<Result<T>> pin_result(Result<T> result) {
+  Task<Result<T>> pin_result(Result<T> result, Step step = Step::kPrepare) {
     if (metadata::has_transient_error(result)) co_return result;
     co_return metadata::decode_reply<T>(co_await call_home(
-        home::PinResultRequest{make_request_id(Step::kPrepare), metadata::encode_reply(result)}));
+        home::PinResultRequest{make_request_id(step), metadata::encode_reply(result)}));
   }
 
   template <typename Request>
@@ -127,6 +139,9 @@ class Compound {
   uint32_t last_mutation_index_ = 0;
   std::optional<SlotClaim> claim_;
   bool should_cache_reply_ = false;
+  size_t sequence_flags_offset_ = 0;
+  // Those of the caller according to the server, if an export needs them.
+  std::optional<std::vector<GroupId>> resolved_groups_;
   std::string reply_;
   XdrEncoder output_{reply_};
 };

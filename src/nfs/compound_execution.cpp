@@ -19,7 +19,8 @@ bool is_one_of(Opcode opcode, std::initializer_list<Opcode> opcodes) {
 bool is_mutation(Opcode opcode) {
   using enum Opcode;
   return is_one_of(opcode, {kOpen, kClose, kWrite, kRename, kRemove, kCreate, kLink, kSetAttributes,
-                            kLock, kUnlock, kDowngradeOpen, kFreeStateId});
+                            kLock, kUnlock, kDowngradeOpen, kFreeStateId, kAllocate, kDeallocate,
+                            kCopy, kSetExtendedAttribute, kRemoveExtendedAttribute});
 }
 
 // The outcome of these decides whether, and on which file, the later operations run.
@@ -65,7 +66,9 @@ Task<Result<std::string>> Compound::execute_operations() {
   output_.write_values(call_.tag);
   const size_t count_offset = output_.reserve_integer();
   Status status;
-  if (call_.minor_version != kNfsMinorVersion) {
+  // A client that has mounted with 4.2 must not fail over to a node that lacks it.
+  if (call_.minor_version != kNfsMinorVersion && (call_.minor_version != kExtendedMinorVersion ||
+                                                  get_map().feature_version < kFeatureVersion2)) {
     status = make_error(NfsStatus::kMinorVersionMismatch);
   }
   for (; status && index_ < call_.operations.size(); ++index_) {
@@ -97,6 +100,12 @@ Task<Status> Compound::execute_next_operation() {
   output_.write_values(opcode);
   const size_t status_offset = output_.reserve_integer();
   StartedOperation started = check_position(opcode);
+  // Not in SEQUENCE, whose failure must leave the slot unchanged.
+  if (claim_ && index_ == 1 && exports_->has_group_resolution()) {
+    auto groups = co_await services_.groups.resolve_groups(call_.credentials.user);
+    if (!groups) started = Status(make_error(groups.error()));
+    resolved_groups_ = std::move(groups).value_or(std::nullopt);
+  }
   if (std::get<Status>(started)) {
     started = std::visit(
         [this](const auto& arguments) -> StartedOperation {
@@ -167,6 +176,7 @@ Task<Status> Compound::enter_session(SequenceOperation operation) {
   const uint32_t highest_slot = get_session().get_record().fore_channel.slot_count - 1;
   output_.write_values(SequenceOperation::Response{operation.session, operation.sequence,
                                                    operation.slot, highest_slot, highest_slot});
+  sequence_flags_offset_ = output_.get_size() - kXdrUnitSize;
   co_return Status();
 }
 

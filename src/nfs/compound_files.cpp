@@ -62,7 +62,10 @@ ExportRules Compound::get_export_rules() const {
 
 Credentials Compound::get_credentials() const {
   Credentials credentials = call_.credentials;
-  if (get_export_rules().squashes_root) squash_root(credentials);
+  const ExportRules rules = get_export_rules();
+  if (rules.resolves_groups && resolved_groups_)
+    credentials.supplementary_groups.assign(resolved_groups_->begin(), resolved_groups_->end());
+  if (rules.squashes_root) squash_root(credentials);
   return credentials;
 }
 
@@ -122,6 +125,7 @@ NfsStatus convert_to_nfs_status(const Error& error) {
     case ErrorCode::kTooManyLinks:
       return NfsStatus::kTooManyLinks;
     case ErrorCode::kNameTooLong:
+    case ErrorCode::kOutOfRange:
       return NfsStatus::kNameTooLong;
     case ErrorCode::kNotEmpty:
       return NfsStatus::kNotEmpty;
@@ -129,6 +133,12 @@ NfsStatus convert_to_nfs_status(const Error& error) {
       return NfsStatus::kStale;
     case ErrorCode::kNotSupported:
       return NfsStatus::kNotSupported;
+    case ErrorCode::kNoAttribute:
+      return NfsStatus::kNoExtendedAttribute;
+    case ErrorCode::kValueTooLarge:
+      return NfsStatus::kExtendedAttributeTooBig;
+    case ErrorCode::kBeyondEndOfFile:
+      return NfsStatus::kNoSuchDevice;
     default:
       return find_nfs_status(error).value_or(NfsStatus::kIoError);
   }

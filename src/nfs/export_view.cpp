@@ -44,7 +44,9 @@ ExportView::ExportView(const ClusterMap& map, std::string_view peer_address)
   std::map<std::string_view, const Export*> exports_by_path;
   for (const ExportMatch& match : match_exports(map, peer_address)) {
     const Export& entry = *match.entry;
-    rules_.try_emplace(entry.root, ExportRules{entry.is_read_only, entry.squashes_root});
+    rules_.try_emplace(entry.root,
+                       ExportRules{entry.is_read_only, entry.squashes_root, entry.resolves_groups});
+    has_group_resolution_ |= entry.resolves_groups;
     exports_by_path.try_emplace(entry.path, &entry);
   }
   for (const auto& [path, entry] : exports_by_path) add_path(*entry);

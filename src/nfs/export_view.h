@@ -12,6 +12,7 @@ namespace reelfs::nfs {
 struct ExportRules {
   bool is_read_only = true;
   bool squashes_root = true;
+  bool resolves_groups = false;
 };
 
 struct PseudoDirectory {
@@ -28,6 +29,7 @@ class ExportView {
 
   [[nodiscard]] MapVersion get_map_version() const { return map_version_; }
   [[nodiscard]] bool is_empty() const { return rules_.empty(); }
+  [[nodiscard]] bool has_group_resolution() const { return has_group_resolution_; }
   [[nodiscard]] const FileHandle& get_root() const { return root_; }
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   // Both return nullptr for what the peer may not use.
@@ -43,6 +45,7 @@ class ExportView {
   MapVersion map_version_;
   std::string peer_address_;
   FileHandle root_;
+  bool has_group_resolution_ = false;
   std::map<InodeId, ExportRules> rules_;
   std::map<InodeId, PseudoDirectory> pseudo_directories_;
 };

@@ -40,6 +40,12 @@ class Server::ClientConnection {
          .on_close = [this](const Error& /*cause*/) { close_connection(); }});
   }
 
+  ~ClientConnection() { server_.services_->back_channels.unbind_connection(ConnectionId(id_)); }
+
+  void send_record(std::string record) {
+    if (connection_) connection_->send_frame(std::move(record));
+  }
+
   [[nodiscard]] const ConnectionAddresses& get_addresses() const { return addresses_; }
 
   const ExportView& refresh_exports() {
@@ -52,6 +58,10 @@ class Server::ClientConnection {
 
  private:
   Task<> serve_record(Bytes record) {
+    if (is_rpc_reply(record.get_view())) {
+      server_.services_->back_channels.accept_reply(ConnectionId(id_), record.get_view());
+      co_return;
+    }
     ++server_.call_count_;
     auto call = decode_call(record.get_view());
     const size_t memory_size =
@@ -71,7 +81,7 @@ class Server::ClientConnection {
       record_coverage("nfs.connection_dropped");
       close_connection();
     }
-    if (connection_) connection_->send_frame(std::move(reply));
+    send_record(std::move(reply));
     while (connection_ && connection_->get_unsent_byte_count() > kUnsentByteLimit) {
       co_await sleep_for(kDrainPollInterval);
     }
@@ -100,9 +110,14 @@ class Server::ClientConnection {
   TaskScope tasks_;
 };
 
-Server::Server(RecordNetwork& network, gateway::Gateway& gateway, ShardRouter& router,
-               std::function<Task<Result<FileSystemUsage>>()> read_usage)
-    : services_(new LaneServices{gateway, router, std::move(read_usage)}) {
+Server::Server(RecordNetwork& network, NodeServices& node_services, gateway::Gateway& gateway,
+               ShardRouter& router, std::function<Task<Result<FileSystemUsage>>()> read_usage)
+    : services_(new LaneServices{gateway, router, std::move(read_usage), node_services,
+                                 BackChannels(router, node_services.back_channels,
+                                              [this](ConnectionId id, std::string record) {
+                                                connections_.at(id.value)->send_record(
+                                                    std::move(record));
+                                              })}) {
   network.accept_connections([this](std::unique_ptr<Connection> connection, std::string address) {
     add_connection(std::move(connection), std::move(address));
   });

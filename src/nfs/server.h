@@ -13,6 +13,7 @@
 namespace reelfs::nfs {
 
 struct LaneServices;
+struct NodeServices;
 
 struct ConnectionAddresses {
   // Both are "host:port".
@@ -20,13 +21,13 @@ struct ConnectionAddresses {
   std::string peer_address;
 };
 
-// The NFSv4.1 front end of one lane. It has no durable state, so closing a connection at any
+// The NFS front end of one lane. It has no durable state, so closing a connection at any
 // instant is safe: the client resends its requests to any node.
 class Server {
  public:
   // Accepts the calling lane's share of the connections of `network`.
-  Server(RecordNetwork& network, gateway::Gateway& gateway, ShardRouter& router,
-         std::function<Task<Result<FileSystemUsage>>()> read_usage);
+  Server(RecordNetwork& network, NodeServices& node_services, gateway::Gateway& gateway,
+         ShardRouter& router, std::function<Task<Result<FileSystemUsage>>()> read_usage);
   ~Server();
 
   [[nodiscard]] std::vector<ConnectionAddresses> list_connections() const;

@@ -10,6 +10,8 @@
 
 namespace reelfs {
 
+inline constexpr std::string_view kUserAttributePrefix = "user.";
+
 struct GetAttributesRequest {
   static constexpr MethodId kMethod{310};
   using Response = Attributes;

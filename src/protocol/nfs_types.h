@@ -1,5 +1,5 @@
-// The NFSv4.1 values (RFC 8881) that both the NFS front end and the home shards use. The fields of
-// each aggregate are in the order of its XDR encoding.
+// The NFSv4 values (RFC 8881, 7862, 8276) that both the NFS front end and the home shards use. The
+// fields of each aggregate are in the order of its XDR encoding.
 #pragma once
 
 #include <compare>
@@ -70,12 +70,17 @@ enum class NfsStatus : uint32_t {
   kRequestTooBig = 10065,
   kReplyTooBig = 10066,
   kReplyTooBigToCache = 10067,
+  kUncachedReply = 10068,
   kTooManyOperations = 10070,
   kOperationNotInSession = 10071,
   kClientIdBusy = 10074,
+  kFalseRetry = 10076,
   kEncryptionNotSupported = 10079,
   kNotOnlyOperation = 10081,
   kWrongType = 10083,
+  kUnionNotSupported = 10090,
+  kNoExtendedAttribute = 10095,
+  kExtendedAttributeTooBig = 10096,
 };
 
 // Returns a final error that carries `status`.

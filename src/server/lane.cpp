@@ -45,7 +45,8 @@ Lane::Lane(NodeContext& context, LaneIndex index)
   refuse_revoked_peers();
   gateway::register_native_front_end(router_, gateway_);
   if (context.record_network) {
-    nfs_server_.emplace(*context.record_network, gateway_, router_, [this] { return get_usage(); });
+    nfs_server_.emplace(*context.record_network, *context.nfs_services, gateway_, router_,
+                        [this] { return get_usage(); });
   }
   endpoint_.register_handler<GetUsageRequest>(
       PeerRole::kClient, [this](GetUsageRequest, rpc::CallContext) { return get_usage(); });

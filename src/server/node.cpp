@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "nfs/node_services.h"
 #include "server/call_on_loop.h"
 #include "server/data_directory.h"
 #include "server/disk_prober.h"
@@ -119,7 +120,11 @@ class AssembledNode final : public Node {
                               context_.chunk_cache);
       memory_limiter_->start_adjustments(process.create_loop("memory-limit"));
     }
-    if (!options.nfs_addresses.empty()) context_.record_network = options.create_record_network();
+    if (!options.nfs_addresses.empty()) {
+      context_.nfs_services =
+          std::make_shared<nfs::NodeServices>(context_.process, options.look_up_groups);
+      context_.record_network = options.create_record_network();
+    }
     context_.chunk_stores.emplace(*context_.chunk_store);
     data_disks_.emplace(context_).set_paths(data_disk_paths_);
     co_await data_disks_->wait_for_disks();

@@ -10,6 +10,10 @@
 #include "protocol/inode_operations.h"
 #include "server/node_options.h"
 
+namespace reelfs::nfs {
+struct NodeServices;
+}
+
 namespace reelfs::server {
 
 // A value that any thread may read or replace.
@@ -50,7 +54,8 @@ struct NodeContext {
   // The paths of the data disks whose indexes are in use. Only for lane 0.
   std::map<DiskId, std::string> open_data_disks;
   chunk::ChunkCache chunk_cache;
-  // Null if the node does not serve NFS.
+  // Both are null if the node does not serve NFS.
+  std::shared_ptr<nfs::NodeServices> nfs_services;
   std::unique_ptr<RecordNetwork> record_network;
   SharedValue<std::shared_ptr<const ClusterMap>> map;
   SharedValue<controller::NodeStatus> statistics;

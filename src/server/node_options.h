@@ -9,6 +9,7 @@
 #include "controller/options.h"
 #include "failover/options.h"
 #include "metadata/options.h"
+#include "nfs/group_resolver.h"
 #include "rpc/endpoint.h"
 #include "runtime/process_memory.h"
 #include "runtime/record_network.h"
@@ -51,6 +52,7 @@ struct NodeOptions {
   // Where the node listens for NFS clients. Unless it is empty, create_record_network is required.
   std::vector<std::string> nfs_addresses;
   std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
+  nfs::GroupLookup look_up_groups = nfs::look_up_system_groups;
   failover::Options failover;
 };
 

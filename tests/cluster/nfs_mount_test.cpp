@@ -21,7 +21,7 @@ class NfsMountTest : public LinuxGuestFixture {
     const std::string address = get_node(0).nfs_address;
     return run_script(fmt::format(R"sh(
 cat >guest-script <<'END'
-mount -t nfs4 -o vers=4.1,nconnect=2,addr=10.0.2.2,port={0} 10.0.2.2:{1} /mnt
+mount -t nfs4 -o vers=4.2,nconnect=2,addr=10.0.2.2,port={0} 10.0.2.2:{1} /mnt
 {2}
 umount /mnt
 END
@@ -119,6 +119,54 @@ TEST_F(NfsMountTest, FlockOfBothProtocolsProtectsACounter) {
     test ! -e is-granted-twice
     test "$(<native/counter)" = $((20 + $(wc -l <native-increments)))
   )sh"));
+}
+
+TEST_F(NfsMountTest, HolesCopiesAndExtendedAttributesUseTheServer) {
+  ASSERT_TRUE(run_script(R"sh(
+    head -c 20000000 /dev/urandom >plate
+    cp plate native/plate
+    setfattr -n user.shot -v 010 native/plate
+    fallocate --punch-hole --offset 1MiB --length 2MiB plate
+  )sh"));
+  ASSERT_TRUE(run_in_guest("/", R"sh(
+    cp --preserve=xattr /mnt/plate /mnt/copy
+    fallocate --punch-hole --offset 1MiB --length 2MiB /mnt/copy
+    fallocate --length 5000 /mnt/allocated
+    cp /mnt/copy sparse-copy
+    setfattr -x user.shot /mnt/plate
+    for operation in COPY SEEK ALLOCATE DEALLOCATE; do
+      grep -E "\s$operation: [1-9]" /proc/self/mountstats
+    done
+    grep -E '\sWRITE: 0 ' /proc/self/mountstats
+  )sh"));
+  EXPECT_TRUE(run_script(R"sh(
+    cmp plate native/copy
+    cmp plate sparse-copy
+    test "$(stat -c %s native/allocated)" = 5000
+    test "$(du -B1 native/copy | cut -f1)" -lt 19000000
+    test "$(getfattr --only-values -n user.shot native/copy)" = 010
+    test -z "$(getfattr -d native/plate)"
+  )sh"));
+}
+
+// The kernel polls every 30 s if it expects a notification, and otherwise more than once in 2 s.
+TEST_F(NfsMountTest, WaitingLockIsNotified) {
+  ASSERT_TRUE(run_script("touch native/file"));
+  const FileDescriptor file(open(get_path("native/file").c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_TRUE(set_posix_lock(file, F_WRLCK));
+  auto guest = std::async(std::launch::async, [this] {
+    return run_in_guest("/", R"sh(
+      flock --timeout 28 /mnt/file true &
+      until grep -qE '\sLOCK: [1-9]' /proc/self/mountstats; do sleep 0.1; done
+      sleep 2
+      touch is-denied
+      wait $!
+      grep -E '\sLOCK: 2 ' /proc/self/mountstats
+    )sh");
+  });
+  EXPECT_TRUE(wait_for_file("is-denied"));
+  EXPECT_TRUE(set_posix_lock(file, F_UNLCK));
+  EXPECT_TRUE(guest.get());
 }
 
 TEST_F(NfsMountTest, ExportsAreReadOnlyAndSquashRootByDefault) {

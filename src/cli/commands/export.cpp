@@ -14,6 +14,7 @@ struct ExportArguments {
   bool is_writable = false;
   bool trusts_root = false;
   bool allows_unprivileged_ports = false;
+  bool resolves_groups = false;
 };
 
 void print_exports(const ClusterMap& map) {
@@ -21,10 +22,11 @@ void print_exports(const ClusterMap& map) {
   for (const Export& entry : map.exports) {
     std::vector<std::string> networks;
     std::ranges::transform(entry.networks, std::back_inserter(networks), format_ip_network);
-    fmt::print("{}  {}  {}, {}, {}\n", entry.path, fmt::join(networks, ","),
+    fmt::print("{}  {}  {}, {}, {}{}\n", entry.path, fmt::join(networks, ","),
                entry.is_read_only ? "read-only" : "read-write",
                entry.squashes_root ? "root squashed" : "root not squashed",
-               entry.allows_unprivileged_ports ? "any port" : "privileged ports");
+               entry.allows_unprivileged_ports ? "any port" : "privileged ports",
+               entry.resolves_groups ? ", groups resolved by the server" : "");
   }
 }
 
@@ -32,7 +34,8 @@ Status request_export_addition(AdminClient& client, const ExportArguments& argum
   Export added{.path = arguments.path,
                .is_read_only = !arguments.is_writable,
                .squashes_root = !arguments.trusts_root,
-               .allows_unprivileged_ports = arguments.allows_unprivileged_ports};
+               .allows_unprivileged_ports = arguments.allows_unprivileged_ports,
+               .resolves_groups = arguments.resolves_groups};
   for (const std::string& network : arguments.networks) {
     ASSIGN_OR_RETURN(added.networks.emplace_back(), parse_ip_network(network));
   }
@@ -79,6 +82,9 @@ void add_export_command(CLI::App& app) {
                     "Let a client's root act as root, not as user 65534");
   addition.add_flag("--any-port", arguments->allows_unprivileged_ports,
                     "Accept connections from ports above 1023, such as a load balancer's");
+  addition.add_flag(
+      "--resolve-groups", arguments->resolves_groups,
+      "Look up the groups of NFS users on the nodes, because a client sends at most 16");
   add_export_action(command, "remove", "Remove every export of a path.", arguments,
                     request_export_removal);
   add_export_action(command, "list", "Print the exports.", arguments, nullptr);

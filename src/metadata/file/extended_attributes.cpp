@@ -6,12 +6,10 @@
 namespace reelfs::metadata::file {
 namespace {
 
-constexpr std::string_view kUserNamespace = "user.";
-
 Status check_attribute_name(std::string_view name) {
   if (name.empty() || name.size() > kMaximumNameLength) return make_error(ErrorCode::kOutOfRange);
-  if (!name.starts_with(kUserNamespace)) return make_error(ErrorCode::kNotSupported);
-  if (name == kUserNamespace || name.find('\0') != std::string_view::npos) {
+  if (!name.starts_with(kUserAttributePrefix)) return make_error(ErrorCode::kNotSupported);
+  if (name == kUserAttributePrefix || name.find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "an attribute name is empty or contains NUL");
   }
   return {};

@@ -172,6 +172,7 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
   row.sessions.push_back(
       {{request.client, generation, nonce}, *bank, request.fore_channel, request.back_channel});
   if (!ended_clients.empty()) row.sessions.back().previous_boot = ended_clients.front();
+  if (request.callback_target) row.sessions.back().callbacks = {*request.callback_target};
   row.creation_sequence = request.sequence;
   row.last_created_session = row.sessions.back();
   registry_.record_contact(view, request.client);
@@ -224,6 +225,21 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CheckpointSlotRequest reque
         checkpoints[request.slot] = std::max(checkpoints[request.slot], request.sequence);
         store_client(view, request.session.client);
         return rpc::Empty();
+      });
+}
+
+Task<Result<CallbackState>> ClientTable::handle_request(UpdateCallbackStateRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<CallbackState> {
+        ASSIGN_OR_RETURN(SessionRecord* const session, find_session(view, request.session));
+        if (!session->callbacks && !request.target) return make_error(NfsStatus::kInvalidArgument);
+        CallbackState& state =
+            session->callbacks ? *session->callbacks : session->callbacks.emplace();
+        const bool advances = request.used_sequence == state.used_sequence + 1;
+        if (advances) ++state.used_sequence;
+        if (request.target) state.target = *request.target;
+        if (advances || request.target) store_client(view, request.session.client);
+        return state;
       });
 }
 

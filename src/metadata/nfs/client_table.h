@@ -43,6 +43,7 @@ class ClientTable {
   Task<Result<LoadSessionResponse>> handle_request(LoadSessionRequest request);
   Task<Result<std::vector<NfsSessionId>>> handle_request(RenewSessionsRequest request);
   Task<Result<rpc::Empty>> handle_request(CheckpointSlotRequest request);
+  Task<Result<CallbackState>> handle_request(UpdateCallbackStateRequest request);
   Task<Result<rpc::Empty>> handle_request(DestroyNfsSessionRequest request);
   Task<Result<rpc::Empty>> handle_request(DestroyClientRequest request);
   Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);

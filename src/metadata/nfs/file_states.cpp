@@ -120,7 +120,7 @@ Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) c
   if (request.new_owner) {
     RETURN_IF_ERROR(find_valid_state(opens, request.state));
     if (lock_states.size() >= kMaximumLockStatesPerFile) return make_error(NfsStatus::kNoSpace);
-    target = {request.state.number, *request.new_owner};
+    target = {request.state.number, *request.new_owner, request.new_owner_name};
   } else {
     ASSIGN_OR_RETURN(const LockState* const state, find_valid_state(lock_states, request.state));
     target = state->target;
@@ -140,8 +140,9 @@ Result<NfsStateId> FileStates::record_lock(const RecordLockRequest& request) {
   LockState* state = find_by_lock_owner(lock_states, request.lock.owner);
   if (state == nullptr) {
     if (lock_states.size() >= kMaximumLockStatesPerFile) return make_error(NfsStatus::kNoSpace);
-    state = &lock_states.emplace_back(generate_state_id(*this, request.inode),
-                                      LockTarget{request.open_number, request.lock.owner});
+    state = &lock_states.emplace_back(
+        generate_state_id(*this, request.inode),
+        LockTarget{request.open_number, request.lock.owner, request.owner_name});
   }
   file::apply_lock(state->locks, request.lock);
   return advance_sequence(state->id);

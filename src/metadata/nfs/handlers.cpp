@@ -26,8 +26,8 @@ Task<Result<Bytes>> pin_result(ShardLeader& leader, PinResultRequest request) {
 void register_handlers(MetadataService& service) {
   register_table_handlers<&LeaderState::get_clients, ExchangeIdRequest, CreateNfsSessionRequest,
                           LoadSessionRequest, RenewSessionsRequest, CheckpointSlotRequest,
-                          DestroyNfsSessionRequest, DestroyClientRequest, CompleteReclaimRequest>(
-      service);
+                          UpdateCallbackStateRequest, DestroyNfsSessionRequest,
+                          DestroyClientRequest, CompleteReclaimRequest>(service);
   register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
                           CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,

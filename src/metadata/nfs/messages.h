@@ -25,6 +25,20 @@ inline constexpr uint32_t kSlotBankCount = 4;
 inline constexpr int kGenerationBits = 14;
 inline constexpr int kLockStateIndexBits = 10;
 
+// How a client wants to be called.
+struct CallbackTarget {
+  uint32_t program = 0;
+  uint32_t minor_version = 0;
+  // An encoded AUTH_SYS credential, or empty for AUTH_NONE.
+  std::string credential;
+};
+
+struct CallbackState {
+  CallbackTarget target;
+  // The last sequence of slot 0 that the client is known to have received.
+  uint32_t used_sequence = 0;
+};
+
 // What a front end needs to serve a session on any node.
 struct SessionRecord {
   NfsSessionId id;
@@ -35,6 +49,8 @@ struct SessionRecord {
   std::vector<uint64_t> slot_checkpoints;
   // The client that this session's creation ended, or SessionId().
   SessionId previous_boot;
+  // From feature version 2.
+  std::optional<CallbackState> callbacks;
 };
 
 struct ExchangeIdResponse {
@@ -65,6 +81,8 @@ struct CreateNfsSessionRequest {
   UserId principal;
   NfsChannelAttributes fore_channel;
   NfsChannelAttributes back_channel;
+  // From feature version 2.
+  std::optional<CallbackTarget> callback_target;
 };
 
 struct LoadSessionResponse {
@@ -99,6 +117,17 @@ struct CheckpointSlotRequest {
   NfsSessionId session;
   uint32_t slot = 0;
   uint64_t sequence = 0;
+};
+
+// Returns the state after the changes, if any. From feature version 2.
+struct UpdateCallbackStateRequest {
+  static constexpr MethodId kMethod{520};
+  using Response = CallbackState;
+
+  NfsSessionId session;
+  // Ignored unless it follows the logged one.
+  std::optional<uint32_t> used_sequence;
+  std::optional<CallbackTarget> target;
 };
 
 struct DestroyNfsSessionRequest {
@@ -235,6 +264,8 @@ struct LockTarget {
   // The number of the open's state.
   uint32_t open_number = 0;
   LockOwnerId owner;
+  // For callbacks. From feature version 2.
+  std::string owner_name;
 };
 
 // Validates the state id of a LOCK or LOCKU.
@@ -247,6 +278,8 @@ struct PrepareLockRequest {
   NfsStateId state;
   std::optional<LockOwnerId> new_owner;
   LockType type = LockType::kUnlock;
+  // See LockTarget.
+  std::string new_owner_name;
 };
 
 // Records a change that the inode's shard has made, and returns the next lock state id.
@@ -258,6 +291,8 @@ struct RecordLockRequest {
   InodeId inode;
   uint32_t open_number = 0;
   FileLock lock;
+  // See LockTarget.
+  std::string owner_name;
 };
 
 struct FreeStateRequest {

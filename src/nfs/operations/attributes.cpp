@@ -10,7 +10,8 @@ Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, Xdr
   if (requested.has_any_of(kWriteOnlyAttributes)) co_return make_error(NfsStatus::kInvalidArgument);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await read_usage_for(compound, requested));
-  encode_attributes(encoder, requested, {compound.get_map(), handle, attributes, usage});
+  encode_attributes(encoder, requested,
+                    {compound.get_map(), handle, attributes, usage, compound.get_minor_version()});
   co_return Status();
 }
 
@@ -18,7 +19,7 @@ Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, Xdr
 Task<Status> compare_attributes(Compound& compound, const AttributeList& list, bool expects_equal,
                                 NfsStatus failure) {
   CO_RETURN_IF_ERROR(compound.get_current_handle());
-  if (list.attributes.has_any_of(~get_supported_attributes())) {
+  if (list.attributes.has_any_of(~get_supported_attributes(compound.get_minor_version()))) {
     co_return make_error(NfsStatus::kAttributeNotSupported);
   }
   if (list.attributes.has_attribute(Attribute::kReadError)) {
@@ -56,6 +57,12 @@ Task<Status> execute_operation(Compound& compound, const AccessOperation& operat
   };
   constexpr uint32_t kWriteRights = AccessOperation::kModify | AccessOperation::kExtend;
   evaluate_rights(AccessOperation::kRead, kAccessRead);
+  if (compound.get_minor_version() == kExtendedMinorVersion) {
+    evaluate_rights(
+        AccessOperation::kReadExtendedAttribute | AccessOperation::kListExtendedAttributes,
+        kAccessRead);
+    evaluate_rights(AccessOperation::kWriteExtendedAttribute, kAccessWrite);
+  }
   if (is_directory) {
     evaluate_rights(AccessOperation::kLookup, kAccessExecute);
     evaluate_rights(kWriteRights | AccessOperation::kDelete, kAccessWrite | kAccessExecute);

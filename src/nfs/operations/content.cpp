@@ -22,12 +22,13 @@ Task<Result<uint32_t>> fetch_share_access(Compound& compound, NfsStateId state) 
 }  // namespace
 
 Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
-                                                       uint32_t share_access) {
+                                                       uint32_t share_access, Step pin_step) {
   if (state == kAnonymousStateId || state == kBypassStateId) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(state, compound.resolve_file_state(state));
   Result<uint32_t> access = co_await fetch_share_access(compound, state);
   // The compound may go on to close the state.
-  if (compound.has_later_mutation()) access = co_await compound.pin_result(std::move(access));
+  if (compound.has_later_mutation())
+    access = co_await compound.pin_result(std::move(access), pin_step);
   CO_RETURN_IF_ERROR(access);
   if (!allows_access(*access, share_access)) co_return make_error(NfsStatus::kOpenMode);
   if ((*access & share_access) == 0) co_return std::nullopt;

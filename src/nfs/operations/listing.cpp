@@ -1,4 +1,4 @@
-// READDIR. Cookies stay valid for ever, so the cookie verifier is always 0.
+// READDIR. Cookies stay valid for ever, so the cookie verifier only identifies a listing.
 #include "nfs/attribute_codec.h"
 #include "nfs/operations/operations.h"
 
@@ -29,15 +29,22 @@ ReadDirectoryResponse list_pseudo_directory(const ExportView& exports, InodeId i
 }
 
 Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
-                                              const ReadDirectoryOperation& operation) {
+                                              const ReadDirectoryOperation& operation,
+                                              Listing& listing) {
   if (directory.is_pseudo_directory()) {
     co_return list_pseudo_directory(compound.get_exports(), directory.inode, operation.cookie);
   }
   const bool needs_inodes = operation.attributes.has_any_of(~kEntryAttributes);
   const uint32_t entry_size = needs_inodes ? kTypicalEntrySizeWithInode : kTypicalEntrySize;
-  co_return co_await compound.call_gateway(ReadDirectoryRequest{
-      compound.get_credentials(), directory.inode, DirectoryCookie(operation.cookie),
-      (operation.maximum_size / entry_size) + 1, needs_inodes});
+  ReadDirectoryRequest request{compound.get_credentials(), directory.inode,
+                               DirectoryCookie(operation.cookie),
+                               (operation.maximum_size / entry_size) + 1, needs_inodes};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await compound.call_gateway(request));
+    if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
+    listing.remove_repeated_links(DirectoryCookie(operation.cookie), page.entries);
+    if (page.is_last_page || !page.entries.empty()) co_return page;
+  }
 }
 
 // An entry without complete attributes has only kEntryAttributes, and the client looks it up.
@@ -65,8 +72,14 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
       operation.cookie > INT64_MAX) {
     co_return make_error(NfsStatus::kBadCookie);
   }
+  // A new verifier makes Linux discard the pages that it has cached from an earlier listing.
+  const CookieVerifier verifier(operation.cookie == 0 ? get_loop().generate_random()
+                                                      : operation.cookie_verifier);
+  const ListingKey key{compound.get_client(), directory.inode, verifier};
+  ListingTable& listings = compound.get_services().node.listings;
+  Listing listing = listings.take_listing(key);
   CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,
-                      co_await read_page(compound, directory, operation));
+                      co_await read_page(compound, directory, operation, listing));
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
                       co_await read_usage_for(compound, operation.attributes));
 
@@ -74,7 +87,7 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   const size_t size_limit =
       output.get_size() +
       std::min<size_t>(operation.maximum_size, compound.get_remaining_reply_size());
-  output.write_values(uint64_t{0});
+  output.write_values(verifier);
   size_t entry_count = 0;
   for (; entry_count < page.entries.size(); ++entry_count) {
     const size_t entry_offset = output.get_size();
@@ -88,6 +101,8 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   if (output.get_size() > size_limit || (entry_count == 0 && !page.is_last_page)) {
     co_return make_error(NfsStatus::kTooSmall);
   }
+  if (!page.is_last_page && verifier != CookieVerifier())
+    listings.store_listing(key, std::move(listing));
   co_return Status();
 }
 

@@ -1,13 +1,16 @@
 // Byte-range locks. The inode's shard holds them, together with those of native clients, and the
 // client's home shard holds their state ids.
 #include "nfs/operations/operations.h"
+#include "nfs/wire/callback_operations.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::nfs {
 namespace {
 
-// Without callbacks a blocked client polls at intervals of seconds, so a short wait saves one.
+// While it waits here, a client competes for a released lock as quickly as a native one.
 constexpr Duration kBlockingLockWait = 1s;
+// The name is stored with each lock state. That of Linux has 20 bytes.
+constexpr size_t kMaximumNotifiedOwnerLength = 128;
 
 Result<FileLock> make_file_lock(const Compound& compound, RangeLockType type, uint64_t offset,
                                 uint64_t length) {
@@ -35,6 +38,17 @@ Status report_conflict(Compound& compound, const FileLock& held) {
   return make_error(NfsStatus::kDenied);
 }
 
+void request_notification(Compound& compound, const FileLock& lock, const StateOwner& owner) {
+  const NfsSessionId& session = compound.get_session().get_record().id;
+  const FileHandle& file = compound.current_file->handle;
+  const std::string handle = encode_file_handle(compound.get_map().token_key, file);
+  LaneServices& services = compound.get_services();
+  services.lock_waiters.add_waiter(
+      session, file.inode, lock,
+      encode_xdr(NotifyLockOperation{.file_handle = handle, .owner = owner}));
+  if (!services.node.back_channels.find_sender(session)) compound.report_missing_back_channel();
+}
+
 // Each of the three steps is recorded, so a resend continues where the last execution stopped.
 Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
                          bool should_wait) {
@@ -51,10 +65,12 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                       co_await compound.call_gateway(
                           SetLockRequest{compound.make_request_id(Step::kExecute), inode, lock}));
+  if (conflict && should_wait && !target.owner_name.empty())
+    request_notification(compound, lock, {lock.session, target.owner_name});
   if (conflict) co_return report_conflict(compound, *conflict);
   reach_crash_point("nfs.lock_changed");
   const Result<NfsStateId> state = co_await compound.call_home(home::RecordLockRequest{
-      compound.make_request_id(Step::kSettle), inode, target.open_number, lock});
+      compound.make_request_id(Step::kSettle), inode, target.open_number, lock, target.owner_name});
   // The open was closed meanwhile, so no state id remains with which the client could unlock.
   if (!state && find_nfs_status(state.error())) {
     lock.type = LockType::kUnlock;
@@ -75,6 +91,10 @@ Task<Status> execute_operation(Compound& compound, const LockOperation& operatio
   home::PrepareLockRequest preparation{.state = operation.state};
   if (operation.is_new_owner) {
     preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);
+    if (compound.get_session().get_record().callbacks &&
+        operation.owner.name.size() <= kMaximumNotifiedOwnerLength) {
+      preparation.new_owner_name = operation.owner.name;
+    }
   }
   co_return co_await change_lock(compound, preparation, lock,
                                  operation.type >= RangeLockType::kBlockingRead);

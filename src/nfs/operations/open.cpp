@@ -84,9 +84,12 @@ class OpenExecution {
       CO_ASSIGN_OR_RETURN(file.attributes, co_await apply_changes(state.inode));
     }
     compound_.current_file = file;
+    const uint32_t flags =
+        OpenOperation::kHasPosixLocks |
+        (compound_.get_session().get_record().callbacks ? OpenOperation::kMayNotifyLock : 0);
     compound_.get_output().write_values(
-        OpenOperation::Response{state, co_await change.take_value(), OpenOperation::kHasPosixLocks,
-                                set_attributes_, refuse_delegation(operation_.share_access)});
+        OpenOperation::Response{state, co_await change.take_value(), flags, set_attributes_,
+                                refuse_delegation(operation_.share_access)});
     co_return Status();
   }
 

@@ -18,7 +18,7 @@ Task<Status> execute_operation(Compound& compound, const DestroySessionOperation
 Task<Status> execute_operation(Compound& compound, const DestroyClientIdOperation& operation);
 Task<Status> execute_operation(Compound& compound, const BindConnectionOperation& operation);
 Task<Status> execute_operation(Compound& compound, const ReclaimCompleteOperation& operation);
-Status execute_operation(Compound& compound, const ControlBackChannelOperation& operation);
+Task<Status> execute_operation(Compound& compound, const ControlBackChannelOperation& operation);
 
 // navigation.cpp
 Status execute_operation(Compound& compound, const PutHandleOperation& operation);
@@ -62,7 +62,22 @@ Task<Status> execute_operation(Compound& compound, const ReadLinkOperation& oper
 // Checks that `state` allows `share_access` to the current file. Returns the gateway's proof of
 // that, or nothing for a special state id, with which the file's mode decides.
 Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
-                                                       uint32_t share_access);
+                                                       uint32_t share_access,
+                                                       Step pin_step = Step::kPrepare);
+
+// ranges.cpp
+Task<Status> execute_operation(Compound& compound, const AllocateOperation& operation);
+Task<Status> execute_operation(Compound& compound, const DeallocateOperation& operation);
+Task<Status> execute_operation(Compound& compound, const SeekOperation& operation);
+Task<Status> execute_operation(Compound& compound, const CopyOperation& operation);
+
+// extended_attributes.cpp
+Task<Status> execute_operation(Compound& compound, const GetExtendedAttributeOperation& operation);
+Task<Status> execute_operation(Compound& compound, const SetExtendedAttributeOperation& operation);
+Task<Status> execute_operation(Compound& compound,
+                               const ListExtendedAttributesOperation& operation);
+Task<Status> execute_operation(Compound& compound,
+                               const RemoveExtendedAttributeOperation& operation);
 
 // open.cpp
 Task<Status> execute_operation(Compound& compound, const OpenOperation& operation);

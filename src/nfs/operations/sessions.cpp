@@ -50,6 +50,19 @@ Result<NfsChannelAttributes> negotiate_channel(const NfsChannelAttributes& asked
       .slot_count = std::min(asked.slot_count, kMaximumSessionSlotCount)};
 }
 
+// Returns nothing if the client offers no supported security flavor.
+std::optional<home::CallbackTarget> choose_callback_target(
+    const Compound& compound, uint32_t program, const std::vector<CallbackSecurity>& offers) {
+  if (compound.get_map().feature_version < kFeatureVersion2) return std::nullopt;
+  for (const CallbackSecurity& offer : offers) {
+    home::CallbackTarget target{program, compound.get_minor_version()};
+    if (offer.flavor == AuthFlavor::kSystem) target.credential = encode_xdr(offer.credential);
+    if (offer.flavor != AuthFlavor::kGss && target.credential.size() <= kMaximumAuthenticatorSize)
+      return target;
+  }
+  return std::nullopt;
+}
+
 // Sends `request` to the home shard of `client`, which need not be the compound's own.
 template <typename Request>
 Task<Result<typename Request::Response>> call_home_of(Compound& compound, SessionId client,
@@ -92,17 +105,22 @@ Task<Status> execute_operation(Compound& compound, const CreateSessionOperation&
   home::CreateNfsSessionRequest request{operation.client, operation.sequence,
                                         compound.get_principal().user};
   CO_ASSIGN_OR_RETURN(request.fore_channel, negotiate_channel(operation.fore_channel));
-  // The back channel is never used, so its attributes only have to be valid.
+  // Callbacks are small and use one slot, so these attributes only have to be valid.
   CO_RETURN_IF_ERROR(negotiate_channel(operation.back_channel));
   request.back_channel = operation.back_channel;
   request.back_channel.rdma_read_depth.reset();
+  request.callback_target =
+      choose_callback_target(compound, operation.callback_program, operation.callback_security);
   CO_ASSIGN_OR_RETURN(
       const home::SessionRecord session,
       co_await call_home_of(compound, operation.client, request, NfsStatus::kStaleClientId));
   compound.get_services().sessions.forget_client(session.previous_boot);
+  const uint32_t flags =
+      operation.flags & (kSessionPersistent | (session.callbacks ? kSessionBackChannel : 0));
+  if ((flags & kSessionBackChannel) != 0)
+    compound.get_services().back_channels.bind_connection(session.id, compound.get_connection());
   compound.get_output().write_values(CreateSessionOperation::Response{
-      session.id, operation.sequence, operation.flags & kSessionPersistent, session.fore_channel,
-      session.back_channel});
+      session.id, operation.sequence, flags, session.fore_channel, session.back_channel});
   co_return Status();
 }
 
@@ -124,11 +142,20 @@ Task<Status> execute_operation(Compound& compound, const DestroyClientIdOperatio
 // Without state protection, any connection is bound to the fore channel of any session.
 Task<Status> execute_operation(Compound& compound, const BindConnectionOperation& operation) {
   using Direction = BindConnectionOperation::Direction;
-  CO_RETURN_IF_ERROR(co_await compound.get_services().sessions.load_session(operation.session));
-  if (operation.direction != Direction::kFore && operation.direction != Direction::kForeOrBoth) {
-    co_return make_error(NfsStatus::kInvalidArgument);
+  CO_ASSIGN_OR_RETURN(const auto session,
+                      co_await compound.get_services().sessions.load_session(operation.session));
+  const bool has_callbacks = session->get_record().callbacks.has_value();
+  Direction direction = operation.direction;
+  if (direction == Direction::kForeOrBoth && !has_callbacks) direction = Direction::kFore;
+  if (direction == Direction::kBackOrBoth) direction = Direction::kForeOrBoth;
+  if (direction != Direction::kFore) {
+    if (!has_callbacks || (direction != Direction::kBack && direction != Direction::kForeOrBoth))
+      co_return make_error(NfsStatus::kInvalidArgument);
+    compound.get_services().back_channels.bind_connection(operation.session,
+                                                          compound.get_connection());
   }
-  compound.get_output().write_values(BindConnectionOperation::Response{operation.session});
+  compound.get_output().write_values(
+      BindConnectionOperation::Response{operation.session, direction});
   co_return Status();
 }
 
@@ -143,8 +170,13 @@ Task<Status> execute_operation(Compound& compound, const ReclaimCompleteOperatio
   co_return Status();
 }
 
-Status execute_operation(Compound& /*compound*/, const ControlBackChannelOperation& /*operation*/) {
-  return {};
+Task<Status> execute_operation(Compound& compound, const ControlBackChannelOperation& operation) {
+  const home::UpdateCallbackStateRequest request{
+      .session = compound.get_session().get_record().id,
+      .target = choose_callback_target(compound, operation.callback_program,
+                                       operation.callback_security)};
+  if (request.target) CO_RETURN_IF_ERROR(co_await compound.call_home(request));
+  co_return Status();
 }
 
 }  // namespace reelfs::nfs

@@ -56,6 +56,9 @@ enum class Attribute : uint8_t {
   kSetModificationTime = 54,
   kMountedOnFileId = 55,
   kExclusiveCreateAttributes = 75,
+  // Of NFSv4.2.
+  kChangeType = 79,
+  kExtendedAttributeSupport = 82,
 };
 
 // bitmap4. Bits beyond the stored words are merged into the last bit, which names no attribute.

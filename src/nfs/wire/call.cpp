@@ -5,7 +5,6 @@
 namespace reelfs::nfs {
 namespace {
 
-constexpr size_t kMaximumAuthenticatorSize = 400;
 constexpr size_t kMaximumTagLength = 1024;
 
 std::optional<Credentials> decode_credentials(const Authenticator& authenticator) {
@@ -45,8 +44,7 @@ std::optional<std::string> answer_other_call(const CallHeader& header) {
 template <size_t kIndex = 1>
 void decode_arguments(Opcode opcode, XdrDecoder& decoder, Operation& operation) {
   if constexpr (kIndex == std::variant_size_v<Operation>) {
-    const bool is_defined = opcode >= Opcode::kAccess && opcode <= Opcode::kReclaimComplete;
-    if (is_defined) operation = RefusedOperation{opcode, NfsStatus::kNotSupported};
+    operation = RefusedOperation{opcode, NfsStatus::kNotSupported};
   } else if (opcode == std::variant_alternative_t<kIndex, Operation>::kOpcode) {
     decoder.transfer_values(operation.emplace<kIndex>());
     if (!decoder.is_valid()) operation = RefusedOperation{opcode, NfsStatus::kBadXdr};
@@ -59,14 +57,20 @@ void decode_arguments(Opcode opcode, XdrDecoder& decoder, Operation& operation) 
 bool decode_compound(XdrDecoder& decoder, CompoundCall& call) {
   decoder.transfer_values(call.tag, call.minor_version, call.operation_count);
   if (!decoder.is_valid() || call.tag.size() > kMaximumTagLength) return false;
-  if (call.minor_version != kNfsMinorVersion) return true;
+  if (call.minor_version != kNfsMinorVersion && call.minor_version != kExtendedMinorVersion)
+    return true;
+  const Opcode last_opcode = call.minor_version == kNfsMinorVersion
+                                 ? Opcode::kReclaimComplete
+                                 : Opcode::kRemoveExtendedAttribute;
   const uint32_t count = std::min(call.operation_count, kMaximumOperationCount);
   call.operations.reserve(count);
   while (call.operations.size() < count) {
     const auto opcode = decoder.read_value<Opcode>();
     if (!decoder.is_valid()) return false;
-    decode_arguments(opcode, decoder, call.operations.emplace_back());
-    if (std::holds_alternative<RefusedOperation>(call.operations.back())) break;
+    Operation& operation = call.operations.emplace_back();
+    if (opcode >= Opcode::kAccess && opcode <= last_opcode)
+      decode_arguments(opcode, decoder, operation);
+    if (std::holds_alternative<RefusedOperation>(operation)) break;
   }
   return true;
 }
@@ -83,6 +87,12 @@ Opcode get_opcode(const Operation& operation) {
         }
       },
       operation);
+}
+
+bool is_rpc_reply(std::string_view record) {
+  XdrDecoder decoder(record);
+  decoder.read_value<uint32_t>();
+  return decoder.read_value<MessageType>() == MessageType::kReply;
 }
 
 tl::expected<CompoundCall, std::string> decode_call(std::string_view record) {

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "nfs/wire/extension_operations.h"
 #include "nfs/wire/session_operations.h"
 #include "nfs/wire/state_operations.h"
 #include "protocol/permissions.h"
@@ -31,7 +32,10 @@ using Operation = std::variant<
     PutRootHandleOperation, PutPublicHandleOperation, SecurityInfoOperation,
     SecurityInfoNoNameOperation, VerifyOperation, VerifyDifferentOperation, ExchangeIdOperation,
     CreateSessionOperation, DestroySessionOperation, DestroyClientIdOperation,
-    BindConnectionOperation, ControlBackChannelOperation, ReclaimCompleteOperation>;
+    BindConnectionOperation, ControlBackChannelOperation, ReclaimCompleteOperation,
+    AllocateOperation, DeallocateOperation, SeekOperation, CopyOperation,
+    GetExtendedAttributeOperation, SetExtendedAttributeOperation, ListExtendedAttributesOperation,
+    RemoveExtendedAttributeOperation>;
 
 // Its views point into the record.
 struct CompoundCall {
@@ -45,6 +49,7 @@ struct CompoundCall {
 };
 
 [[nodiscard]] Opcode get_opcode(const Operation& operation);
+[[nodiscard]] bool is_rpc_reply(std::string_view record);
 
 // Returns the COMPOUND call in `record`. For any other record it returns the complete reply, or an
 // empty string if the record is not an RPC call and the connection must be closed.

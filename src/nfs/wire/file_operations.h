@@ -74,6 +74,9 @@ struct AccessOperation {
   static constexpr uint32_t kExtend = 0x08;
   static constexpr uint32_t kDelete = 0x10;
   static constexpr uint32_t kExecute = 0x20;
+  static constexpr uint32_t kReadExtendedAttribute = 0x40;
+  static constexpr uint32_t kWriteExtendedAttribute = 0x80;
+  static constexpr uint32_t kListExtendedAttributes = 0x100;
   struct Response {
     uint32_t supported_rights = 0;
     uint32_t granted_rights = 0;

@@ -14,6 +14,8 @@ inline constexpr uint32_t kRpcVersion = 2;
 inline constexpr uint32_t kNfsProgram = 100003;
 inline constexpr uint32_t kNfsVersion = 4;
 inline constexpr uint32_t kNfsMinorVersion = 1;
+inline constexpr uint32_t kExtendedMinorVersion = 2;
+inline constexpr size_t kMaximumAuthenticatorSize = 400;
 
 enum class MessageType : uint32_t { kCall, kReply };
 enum class Procedure : uint32_t { kNull, kCompound };

@@ -4,8 +4,8 @@
 
 namespace reelfs::nfs {
 
-// nfs_opnum4. The values from kAccess to kReclaimComplete are the operations of NFSv4.1; those that
-// are not listed are answered with NFS4ERR_NOTSUPP.
+// nfs_opnum4. The values from kAccess to kReclaimComplete are the operations of NFSv4.1, and
+// NFSv4.2 adds the next ones. Those that are not listed are answered with NFS4ERR_NOTSUPP.
 enum class Opcode : uint32_t {
   kAccess = 3,
   kClose = 4,
@@ -47,6 +47,14 @@ enum class Opcode : uint32_t {
   kTestStateIds = 55,
   kDestroyClientId = 57,
   kReclaimComplete = 58,
+  kAllocate = 59,
+  kCopy = 60,
+  kDeallocate = 62,
+  kSeek = 69,
+  kGetExtendedAttribute = 72,
+  kSetExtendedAttribute = 73,
+  kListExtendedAttributes = 74,
+  kRemoveExtendedAttribute = 75,
   kIllegal = 10044,
 };
 

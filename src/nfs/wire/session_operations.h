@@ -24,6 +24,7 @@ inline constexpr uint32_t kExchangeConfirmed = 0x80000000;
 inline constexpr uint32_t kExchangeRequestFlags = 0x40070103;
 
 inline constexpr uint32_t kSessionPersistent = 1;
+inline constexpr uint32_t kSessionBackChannel = 2;
 inline constexpr uint32_t kSessionRequestFlags = 7;
 
 // state_protect4_a. The parameters are skipped, because only kNone is supported.
@@ -71,15 +72,15 @@ struct ExchangeIdOperation {
   std::optional<ImplementationId> implementation;
 };
 
-// callback_sec_parms4. The parameters are skipped, because the server makes no callbacks.
+// callback_sec_parms4. Those of RPCSEC_GSS are skipped.
 struct CallbackSecurity {
   AuthFlavor flavor = AuthFlavor::kNone;
+  SystemCredential credential;
 
   template <typename Coder>
   void transfer_fields(Coder& coder) {
     coder.transfer_values(flavor);
     if (flavor == AuthFlavor::kSystem) {
-      SystemCredential credential;
       coder.transfer_values(credential);
     } else if (flavor == AuthFlavor::kGss) {
       uint32_t service = 0;
@@ -112,6 +113,8 @@ struct CreateSessionOperation {
 
 struct SequenceOperation {
   static constexpr Opcode kOpcode = Opcode::kSequence;
+  // A bit of status_flags.
+  static constexpr uint32_t kBackChannelIsDown = 0x200;
   struct Response {
     NfsSessionId session;
     uint32_t sequence = 0;
@@ -131,6 +134,7 @@ struct SequenceOperation {
 struct BindConnectionOperation {
   static constexpr Opcode kOpcode = Opcode::kBindConnection;
   using Response = BindConnectionOperation;
+  // In a response, kForeOrBoth means both.
   enum class Direction : uint32_t { kFore = 1, kBack = 2, kForeOrBoth = 3, kBackOrBoth = 7 };
 
   NfsSessionId session;

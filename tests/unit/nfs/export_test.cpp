@@ -50,9 +50,10 @@ class NfsExport : public NfsTest {
     native_.create_directory(kRootInode, "secret");
   }
 
-  void export_shots(bool is_read_only) {
+  void export_shots(bool is_read_only, bool resolves_groups = false) {
     Export added = make_export("/show/shots", "10.0.0.0/8");
     added.is_read_only = is_read_only;
+    added.resolves_groups = resolves_groups;
     ASSERT_TRUE(is_ok(
         simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), std::move(added)))));
     remote_client_.connect_to(NodeId(1));
@@ -153,6 +154,42 @@ TEST_F(NfsExport, HandlesDoNotLeadOutOfTheExport) {
   EXPECT_EQ(look_up_parent(), NfsStatus::kOk);
   rename_natively({shots_, "shot"}, {kRootInode, "shot"});
   EXPECT_EQ(look_up_parent(), NfsStatus::kStale);
+}
+
+TEST_F(NfsExport, ResolvedGroupsDecideAndOutlastAShortOutageOfTheNameService) {
+  const GroupId show_group(5017);
+  ASSERT_TRUE(is_ok(native_.run_task(
+      session_.call(SetAttributesRequest{.inode = shots_, .mode = 0070, .group = show_group}))));
+  remote_client_.user = 1000;
+  name_service_answer_ = std::vector<GroupId>(40, GroupId(100));
+  name_service_answer_->push_back(show_group);
+  const auto list_shots = [&] {
+    return remote_client_
+        .run_compound(PutHandleOperation{shots_handle_},
+                      ReadDirectoryOperation{.maximum_size = 4096})
+        .status;
+  };
+  const auto list_shots_after = [&](Duration delay) {
+    for (; delay > Duration(); delay -= 30s) {
+      list_shots();
+      simulator_.run_for(30s);
+    }
+    return list_shots();
+  };
+  export_shots(true);
+  EXPECT_EQ(list_shots(), NfsStatus::kAccessDenied);
+  export_shots(true, /*resolves_groups=*/true);
+  EXPECT_EQ(list_shots(), NfsStatus::kOk);
+  name_service_answer_ = make_error(ErrorCode::kUnavailable);
+  EXPECT_EQ(list_shots_after(2min), NfsStatus::kOk);
+  EXPECT_EQ(list_shots_after(9min), NfsStatus::kDelay);
+  name_service_answer_ = std::vector<GroupId>();
+  EXPECT_EQ(list_shots_after(30s), NfsStatus::kAccessDenied);
+}
+
+TEST(SystemGroups, RootHasGroupZeroAndAnUnknownUserIsNotFound) {
+  EXPECT_THAT(look_up_system_groups(kRootUser).value(), testing::Contains(GroupId(0)));
+  EXPECT_TRUE(has_error(look_up_system_groups(UserId(4'000'000'017)), ErrorCode::kNotFound));
 }
 
 TEST_F(NfsExport, RemovalTakesEffectOnOpenConnections) {

@@ -37,10 +37,15 @@ void NfsClient::start_session(uint64_t boot_verifier) {
 }
 
 void NfsClient::create_session() {
-  const auto reply = send_call(make_raw_call(CreateSessionOperation{
-      client, creation_sequence_++, kSessionPersistent, kTestChannel, kTestChannel}));
+  const auto reply = send_call(make_raw_call(CreateSessionOperation{client,
+                                                                    creation_sequence_++,
+                                                                    session_flags,
+                                                                    kTestChannel,
+                                                                    kTestChannel,
+                                                                    kCallbackProgram,
+                                                                    {CallbackSecurity()}}));
   ASSERT_EQ(reply.status, NfsStatus::kOk);
-  EXPECT_EQ(reply.get_result().flags, kSessionPersistent);
+  EXPECT_EQ(reply.get_result().flags, session_flags);
   session = reply.get_result().session;
   sequence = 0;
 }

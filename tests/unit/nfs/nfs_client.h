@@ -51,6 +51,8 @@ struct OpenedFile {
 
 class NfsClient {
  public:
+  static constexpr uint32_t kCallbackProgram = 0x40000000;
+
   // `host` is an IP address. Connects to node 0.
   NfsClient(simulation::SimulatedCluster& cluster, const std::string& host);
 
@@ -65,7 +67,7 @@ class NfsClient {
     const std::string credential = encode_xdr(SystemCredential{.user = user, .group = user});
     Call<Operations...> call{encode_xdr(CallHeader{.transaction_id = ++call_count_,
                                                    .credential = {AuthFlavor::kSystem, credential}},
-                                        std::string_view(), kNfsMinorVersion,
+                                        std::string_view(), minor_version,
                                         uint32_t{sizeof...(Operations)})};
     XdrEncoder encoder(call.record);
     (encoder.write_values(Operations::kOpcode, operations), ...);
@@ -117,6 +119,8 @@ class NfsClient {
   void close_file(const OpenedFile& file);
 
   uint32_t user = 0;
+  uint32_t minor_version = kNfsMinorVersion;
+  uint32_t session_flags = kSessionPersistent;
   SessionId client;
   NfsSessionId session;
   uint32_t sequence = 0;

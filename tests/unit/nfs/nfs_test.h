@@ -1,6 +1,8 @@
 // A simulated cluster with one NFS client and one native client.
 #pragma once
 
+#include <gmock/gmock.h>
+
 #include "client/open_file.h"
 #include "client/path.h"
 #include "simulation/scenarios/file_system_test.h"
@@ -59,12 +61,14 @@ class NfsTest : public SimulatedTest {
     return simulator_.get_hooks().get_coverage_count(name);
   }
 
-  static simulation::ClusterOptions make_cluster_options() {
+  simulation::ClusterOptions make_cluster_options() {
     simulation::ClusterOptions options;
+    options.node.look_up_groups = [this](UserId /*user*/) { return name_service_answer_; };
     options.specification.exports = {make_loopback_export()};
     return options;
   }
 
+  Result<std::vector<GroupId>> name_service_answer_;
   simulation::SimulatedCluster cluster_;
   simulation::TestClient native_{cluster_, {.metadata_cache_bytes = 0}};
   client::Session& session_ = native_.get_session();

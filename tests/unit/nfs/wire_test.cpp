@@ -78,7 +78,7 @@ TEST(NfsAttributes, EverySupportedAttributeHasAValue) {
   encode_attributes(encoder, ~kWriteOnlyAttributes, {ClusterMap(), {}, Attributes()});
   XdrDecoder decoder(output);
   EXPECT_EQ(decoder.read_value<AttributeList>().attributes,
-            get_supported_attributes() & ~kWriteOnlyAttributes);
+            get_supported_attributes(kNfsMinorVersion) & ~kWriteOnlyAttributes);
   EXPECT_TRUE(decoder.is_valid() && decoder.get_remaining_input().empty());
 }
 

@@ -1,0 +1,76 @@
+#include "nfs/wire/callback_operations.h"
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+class NfsCallback : public NfsTest {
+ protected:
+  NfsCallback() { nfs_.session_flags |= kSessionBackChannel; }
+
+  // Returns the flags of SEQUENCE in the reply that denies the lock.
+  uint32_t wait_behind_native_lock() {
+    file_ = nfs_.open_file("file");
+    holder_ = open_natively("/file").get();
+    set_native_lock(LockType::kExclusive);
+    LockOperation lock = NfsClient::make_first_lock(file_, 0, 1);
+    lock.type = RangeLockType::kBlockingWrite;
+    const auto reply = nfs_.run_compound(PutHandleOperation{file_.handle}, lock);
+    EXPECT_EQ(reply.status, NfsStatus::kDenied);
+    return reply.get_result<2>().status_flags;
+  }
+  void set_native_lock(LockType type) {
+    EXPECT_FALSE(native_.run_task(holder_->set_lock({.type = type})).value());
+  }
+
+  // Returns the sequence of the callback. Answers it if `status` is set.
+  uint32_t receive_notification(std::optional<NfsStatus> status) {
+    const Bytes record = nfs_.receive_record().value_or(Bytes());
+    XdrDecoder decoder(record.get_view());
+    const auto header = decoder.read_value<CallHeader>();
+    const auto prefix = decoder.read_value<CallbackPrefix>();
+    const auto notification = decoder.read_value<NotifyLockOperation>();
+    EXPECT_EQ(header.program, NfsClient::kCallbackProgram);
+    EXPECT_EQ(prefix.sequence.session, nfs_.session);
+    EXPECT_EQ(notification.file_handle, file_.handle);
+    EXPECT_EQ(notification.owner.name, NfsClient::make_first_lock(file_, 0, 1).owner.name);
+    if (status)
+      nfs_.send_record(encode_xdr(CallbackReply{
+          .header = {header.transaction_id}, .status = *status, .sequence_status = *status}));
+    return prefix.sequence.sequence;
+  }
+
+  OpenedFile file_;
+  client::OpenFile* holder_ = nullptr;
+};
+
+TEST_F(NfsCallback, EachReleaseIsNotifiedWithTheNextSequence) {
+  for (uint32_t sequence = 1; sequence <= 3; ++sequence) {
+    EXPECT_EQ(wait_behind_native_lock(), 0);
+    simulator_.run_for(10s);
+    // An early callback would arrive in place of this reply.
+    EXPECT_EQ(nfs_.run_compound().get_result().session, nfs_.session);
+    set_native_lock(LockType::kUnlock);
+    EXPECT_EQ(receive_notification(NfsStatus::kOk), sequence);
+  }
+}
+
+TEST_F(NfsCallback, AnotherNodeAsksForAChannelAndFindsTheUnloggedSequence) {
+  wait_behind_native_lock();
+  set_native_lock(LockType::kUnlock);
+  EXPECT_EQ(receive_notification(std::nullopt), 1);
+
+  nfs_.connect_to(NodeId(1));
+  EXPECT_EQ(wait_behind_native_lock(), SequenceOperation::kBackChannelIsDown);
+  constexpr auto kBoth = BindConnectionOperation::Direction::kForeOrBoth;
+  EXPECT_EQ(nfs_.send_call(nfs_.make_raw_call(BindConnectionOperation{nfs_.session, kBoth}))
+                .get_result()
+                .direction,
+            kBoth);
+  set_native_lock(LockType::kUnlock);
+  EXPECT_EQ(receive_notification(NfsStatus::kUncachedReply), 1);
+  EXPECT_EQ(receive_notification(NfsStatus::kOk), 2);
+}
+
+}  // namespace
+}  // namespace reelfs::nfs

@@ -1,0 +1,72 @@
+#include "nfs/listing_table.h"
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+class NfsListing : public NfsTest {
+ protected:
+  static constexpr size_t kFileCount = 40;
+
+  // Renames each entry after it was listed, and sends each page on a new connection.
+  size_t count_entries_during_renames() {
+    for (size_t index = 0; index < kFileCount; ++index)
+      native_.create_file(kRootInode, fmt::format("frame{}", index));
+    ReadDirectoryOperation request{.maximum_size = 256};
+    size_t entry_count = 0;
+    for (bool is_last_page = false; !is_last_page;) {
+      nfs_.connect_to(NodeId(0));
+      const auto reply = nfs_.run_compound(PutRootHandleOperation(), request);
+      for (const auto& entry : reply.get_result().entries) {
+        rename_natively({kRootInode, std::string(entry.name)},
+                        {kRootInode, fmt::format("final{}", ++entry_count)});
+        request.cookie = entry.cookie;
+      }
+      request.cookie_verifier = reply.get_result().cookie_verifier;
+      is_last_page = reply.status != NfsStatus::kOk || reply.get_result().is_last_page;
+    }
+    return entry_count;
+  }
+};
+
+TEST_F(NfsListing, RenamedEntryIsListedOnce) {
+  EXPECT_EQ(count_entries_during_renames(), kFileCount);
+}
+
+TEST_F(NfsListing, PlantedBugListsItAgain) {
+  simulator_.get_hooks().plant_bug("nfs.list_renamed_entry_again");
+  EXPECT_GT(count_entries_during_renames(), kFileCount);
+}
+
+bool is_link_listed(Listing& listing, uint64_t start_cookie, uint64_t cookie) {
+  std::vector<DirectoryEntry> entries{{.inode = InodeId(7), .cookie = DirectoryCookie(cookie)}};
+  listing.remove_repeated_links(DirectoryCookie(start_cookie), entries);
+  return !entries.empty();
+}
+
+TEST(Listing, OmitsOnlyWhatTheClientHasPassed) {
+  Listing listing;
+  EXPECT_TRUE(is_link_listed(listing, 5, 10));
+  EXPECT_TRUE(is_link_listed(listing, 5, 20));
+  EXPECT_FALSE(is_link_listed(listing, 20, 30));
+  EXPECT_TRUE(is_link_listed(listing, 5, 30));
+}
+
+TEST(ListingTable, EvictsTheOldestListing) {
+  ListingTable table(1000);
+  const auto make_key = [](uint64_t verifier) {
+    return ListingKey{{}, {}, CookieVerifier(verifier)};
+  };
+  for (uint64_t verifier = 1; verifier <= 10; ++verifier) {
+    Listing listing;
+    ASSERT_TRUE(is_link_listed(listing, 0, 10));
+    table.store_listing(make_key(verifier), std::move(listing));
+  }
+  Listing oldest_listing = table.take_listing(make_key(1));
+  Listing newest_listing = table.take_listing(make_key(10));
+  EXPECT_TRUE(is_link_listed(oldest_listing, 10, 20));
+  EXPECT_FALSE(is_link_listed(newest_listing, 10, 20));
+}
+
+}  // namespace
+}  // namespace reelfs::nfs
