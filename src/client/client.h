@@ -33,15 +33,9 @@ class Client {
   template <typename Request>
   Task<Result<typename Request::Response>> call_node(const std::string& address, Request request,
                                                      Duration timeout) {
-    return call_node(address, own_route_, std::move(request), timeout);
-  }
-  // Uses the lane of `route`.
-  template <typename Request>
-  Task<Result<typename Request::Response>> call_node(const std::string& address, const Route& route,
-                                                     Request request, Duration timeout) {
     const CallTraits traits = get_call_traits(request);
     proofs_->attach_proofs(request);
-    return nodes_.get_channel(address, route, traits).call(std::move(request), timeout);
+    return nodes_.get_channel(address, own_route_, traits).call(std::move(request), timeout);
   }
 
   // Learns the nodes and lanes of the cluster, unless they are known, and keeps them current.
@@ -56,6 +50,7 @@ class Client {
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] const ClusterFeatures& get_features() const { return features_; }
+  [[nodiscard]] NodePool& get_nodes() { return nodes_; }
   [[nodiscard]] RequestRouter& get_router() { return router_; }
   [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }

@@ -58,7 +58,7 @@ std::optional<size_t> FailoverCall::select_next_node() {
 }
 
 rpc::Channel& FailoverCall::get_channel(size_t node_index) {
-  return nodes_.get_channel(nodes_.get_selector().get_address(node_index), route_, traits_);
+  return nodes_.get_channel(node_index, route_, traits_);
 }
 
 Duration FailoverCall::get_minimum_hedge_delay() const {

@@ -81,8 +81,8 @@ Task<> NodePool::restore_node(size_t node_index, Route route, Duration delay, bo
     // The probe is a read that needs a quorum, so a node in a minority fails it.
     CheckAccessRequest request{.inode = kRootInode};
     proofs_.attach_proofs(request);
-    const auto reply = co_await get_channel(selector_.get_address(node_index), route, {})
-                           .call(std::move(request), kProbeTimeout);
+    const auto reply =
+        co_await get_channel(node_index, route).call(std::move(request), kProbeTimeout);
     if (reply || !is_transient(reply.error().code)) break;
     co_await sleep_for(add_jitter(kProbeInterval));
   }

@@ -22,6 +22,9 @@ class NodePool {
   [[nodiscard]] bool uses_all_lanes() const { return uses_all_lanes_; }
   rpc::Endpoint& get_metadata_endpoint() { return endpoint_; }
   rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
+  rpc::Channel& get_channel(size_t node_index, const Route& route, CallTraits traits = {}) {
+    return get_channel(selector_.get_address(node_index), route, traits);
+  }
   bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
 
   // Avoids a node at which a request of `route` has failed.

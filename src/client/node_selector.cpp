@@ -39,6 +39,12 @@ void NodeSelector::set_members(std::span<const std::string> addresses) {
 }
 
 size_t NodeSelector::select_first_node(Route& route) const {
+  if (route.lease_node_index && !is_suspected(*route.lease_node_index))
+    return *route.lease_node_index;
+  return select_best_node(route);
+}
+
+size_t NodeSelector::select_best_node(Route& route) const {
   if (route.selector_version != version_) {
     route.node_index = select_node(route, {}).value_or(0);
     route.selector_version = version_;

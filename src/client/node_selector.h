@@ -18,6 +18,8 @@ struct Route {
   // The first choice, valid while selector_version is current.
   size_t node_index = 0;
   uint64_t selector_version = 0;
+  // The gateway of the session's lease. Unless it is suspected, requests go there first.
+  std::optional<size_t> lease_node_index;
 };
 
 // Chooses nodes by rendezvous hashing: the sessions of a suspected node spread evenly over the
@@ -31,6 +33,8 @@ class NodeSelector {
   void set_members(std::span<const std::string> addresses);
 
   [[nodiscard]] size_t select_first_node(Route& route) const;
+  // Like select_first_node, but ignores Route::lease_node_index.
+  [[nodiscard]] size_t select_best_node(Route& route) const;
   // Returns nothing if every node is in `excluded_indexes`.
   [[nodiscard]] std::optional<size_t> select_node(const Route& route,
                                                   std::span<const size_t> excluded_indexes) const;

@@ -10,12 +10,14 @@ namespace {
 constexpr Duration kRenewalMargin = kLeaseDuration / 2;
 constexpr Duration kRenewalTimeout = 2s;
 constexpr Duration kRenewalRetryDelay = 100ms;
-// Calls wait for a renewal, so it must not delay their failover much. The wait grows with the
-// latency of renewals, because uncached reads would add to an overload.
-constexpr Duration kMinimumRenewalWait = 250ms;
+// An uncached path costs a request per component. So calls wait for a renewal through an election
+// or a change of the gateway, and longer while renewals are slow.
+constexpr Duration kMinimumRenewalWait = 900ms;
 constexpr int kRenewalWaitFactor = 4;
-// A change of the gateway empties the cache, so a route that changes briefly is not followed.
+// A change of the gateway empties the cache. So a route that changes briefly is not followed, and
+// the sessions of a restored node return to it at random times.
 constexpr Duration kFollowRouteDelay = 3s;
+constexpr Duration kFollowRouteJitter = 30s;
 constexpr Duration kReleaseTimeout = 250ms;
 
 }  // namespace
@@ -54,11 +56,37 @@ bool SessionLease::is_grant_current(LeaseHolder holder, const LeaseGrant& grant)
 
 Task<> SessionLease::release_lease() {
   is_enabled_ = false;
-  if (address_.empty()) co_return;
+  if (!route_.lease_node_index) co_return;
   erase_all_values();
-  static_cast<void>(co_await client_.call_node(
-      address_, route_, AcknowledgeRecallsRequest{.holder = holder_, .is_final = true},
-      kReleaseTimeout));
+  static_cast<void>(co_await get_gateway_channel().call(
+      AcknowledgeRecallsRequest{.holder = holder_, .is_final = true}, kReleaseTimeout));
+}
+
+rpc::Channel& SessionLease::get_gateway_channel() {
+  return client_.get_nodes().get_channel(route_.lease_node_index.value_or(0), route_);
+}
+
+Task<Result<RecallBatch>> SessionLease::send_renewal() {
+  NodePool& nodes = client_.get_nodes();
+  while (true) {
+    const TimePoint now = get_loop().get_time();
+    if (const size_t best_index = nodes.get_selector().select_best_node(route_);
+        best_index == route_.lease_node_index || now >= follow_route_time_) {
+      route_.lease_node_index = best_index;
+      follow_route_time_ = now + kFollowRouteDelay +
+                           Duration(get_loop().generate_random() % kFollowRouteJitter.count());
+    }
+    const size_t gateway_index = route_.lease_node_index.value_or(0);
+    Result<RecallBatch> batch = co_await get_gateway_channel().call(
+        RenewLeaseRequest{holder_, applied_count_}, std::max(kRenewalTimeout, renewal_wait_));
+    if (batch) co_return batch;
+    follow_route_time_ = TimePoint::min();
+    if (get_gateway_channel().has_failed() || has_error(batch, ErrorCode::kTimeout))
+      nodes.suspect_node(gateway_index, route_);
+    const size_t next_index = nodes.get_selector().select_best_node(route_);
+    if (next_index == gateway_index || nodes.get_selector().is_suspected(next_index))
+      co_return batch;
+  }
 }
 
 void SessionLease::start_renewal() {
@@ -70,14 +98,8 @@ void SessionLease::start_renewal() {
 
 Task<> SessionLease::renew_lease() {
   const TimePoint send_time = get_loop().get_time();
-  if (const std::string& address = client_.get_current_address(route_);
-      address == address_ || send_time >= follow_route_time_) {
-    address_ = address;
-    follow_route_time_ = send_time + kFollowRouteDelay;
-  }
   renewal_wait_end_ = send_time + renewal_wait_;
-  const Result<RecallBatch> batch = co_await client_.call_node(
-      address_, route_, RenewLeaseRequest{holder_, applied_count_}, kRenewalTimeout);
+  const Result<RecallBatch> batch = co_await send_renewal();
   const TimePoint now = get_loop().get_time();
   if (batch) {
     if (batch->epoch != holder_.epoch) {
@@ -123,7 +145,7 @@ Task<> SessionLease::acknowledge_recalls() {
   // The recalls of one packet share an acknowledgment.
   co_await sleep_for(Duration());
   if (request.acknowledged_count == applied_count_)
-    static_cast<void>(co_await client_.call_node(address_, route_, request, kLeaseDuration));
+    static_cast<void>(co_await get_gateway_channel().call(request, kLeaseDuration));
 }
 
 }  // namespace reelfs::client

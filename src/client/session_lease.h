@@ -37,6 +37,9 @@ class SessionLease {
  private:
   void start_renewal();
   Task<> renew_lease();
+  // Tries further gateways while they are unreachable.
+  Task<Result<RecallBatch>> send_renewal();
+  rpc::Channel& get_gateway_channel();
   void apply_recalls(const RecallBatch& batch);
   void erase_keys(std::span<const LeaseKey> keys);
   Task<> acknowledge_recalls();
@@ -48,8 +51,7 @@ class SessionLease {
   bool is_enabled_;
   LeaseHolder holder_;
   TimePoint expiry_ = TimePoint::min();
-  // Of the gateway. From follow_route_time_ on, a renewal goes to the route's node instead.
-  std::string address_;
+  // From this time on, a renewal goes to the route's best node instead of the current gateway.
   TimePoint follow_route_time_ = TimePoint::min();
 
   bool is_renewing_ = false;

@@ -30,6 +30,10 @@ LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
       PeerRole::kNode, [this](metadata::RecallKeyRequest request, rpc::CallContext) {
         return serve_recall(std::move(request));
       });
+  router_.get_endpoint().register_handler<metadata::ListHeldKeysRequest>(
+      PeerRole::kNode, [this](metadata::ListHeldKeysRequest request, rpc::CallContext) {
+        return list_held_keys(request);
+      });
   tasks_.spawn_task(run_confirmations());
 }
 
@@ -179,33 +183,48 @@ ShardId LeaseBroker::choose_registry_shard() const {
 
 Task<Result<rpc::Empty>> LeaseBroker::serve_recall(metadata::RecallKeyRequest request) {
   if (request.incarnation != id_.incarnation) {
-    const auto ended = ended_incarnations_.find(request.incarnation);
-    if (ended == ended_incarnations_.end()) {
-      co_return make_error(ErrorCode::kUnavailable, "broker incarnation {} has ended",
-                           request.incarnation);
-    }
-    // The caller cannot fence it if it ended because its registry shard has no majority.
-    co_await sleep_for(std::max(ended->second - get_loop().get_time(), Duration()));
+    CO_RETURN_IF_ERROR(co_await wait_for_ended_incarnation(request.incarnation));
     co_return rpc::Empty();
   }
-  const uint32_t hash = request.key ? hash_lease_key(*request.key) : request.shard.value;
-  last_recall_counts_[hash % kRecallBucketCount] = ++recall_count_;
+  last_recall_counts_[hash_lease_key(request.key) % kRecallBucketCount] = ++recall_count_;
+  revoke_key(request.key);
+  co_await wait_for_revocations(&request.key);
+  co_return rpc::Empty();
+}
+
+Task<Result<std::vector<LeaseKey>>> LeaseBroker::list_held_keys(
+    metadata::ListHeldKeysRequest request) {
   std::vector<LeaseKey> keys;
-  if (request.key) {
-    keys.push_back(*request.key);
-  } else if (!is_bug_planted("lease.keys_outlast_leader")) {
-    for (const auto& [key, state] : keys_) {
-      if (std::ranges::count(state.shards, request.shard) > 0) keys.push_back(key);
-    }
+  if (request.incarnation != id_.incarnation) {
+    CO_RETURN_IF_ERROR(co_await wait_for_ended_incarnation(request.incarnation));
+    co_return keys;
   }
-  for (LeaseKey& key : keys) revoke_key(std::move(key));
-  // Includes those of evictions, of other partitions and of earlier leaders.
-  auto [revocation, end] = request.key ? revocations_.equal_range(*request.key)
-                                       : std::pair(revocations_.begin(), revocations_.end());
+  // Discards the grants of earlier leaders that are still in flight.
+  last_recall_counts_[request.shard.value % kRecallBucketCount] = ++recall_count_;
+  for (const auto& [key, state] : keys_) {
+    if (std::ranges::count(state.shards, request.shard) > 0) keys.push_back(key);
+  }
+  co_await wait_for_revocations(nullptr);
+  if (is_bug_planted("lease.keys_outlast_leader")) keys.clear();
+  co_return keys;
+}
+
+// The caller cannot fence the incarnation if it ended because its registry shard has no majority.
+Task<Status> LeaseBroker::wait_for_ended_incarnation(metadata::BrokerIncarnation incarnation) {
+  const auto ended = ended_incarnations_.find(incarnation);
+  if (ended == ended_incarnations_.end())
+    co_return make_error(ErrorCode::kNotFound, "broker incarnation {} has ended", incarnation);
+  co_await sleep_for(std::max(ended->second - get_loop().get_time(), Duration()));
+  co_return Status();
+}
+
+// Includes those of evictions, of other partitions and of earlier leaders.
+Task<> LeaseBroker::wait_for_revocations(const LeaseKey* key) {
+  auto [revocation, end] = key != nullptr ? revocations_.equal_range(*key)
+                                          : std::pair(revocations_.begin(), revocations_.end());
   std::vector<Future<rpc::Empty>> completions;
   for (; revocation != end; ++revocation) completions.push_back(revocation->second);
   for (const Future<rpc::Empty>& completion : completions) co_await completion.get_value();
-  co_return rpc::Empty();
 }
 
 void LeaseBroker::revoke_key(LeaseKey key) {

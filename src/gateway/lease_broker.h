@@ -32,7 +32,7 @@ class LeaseBroker {
     uint64_t recall_count = 0;
   };
 
-  // Registers its handler for recalls with the router's endpoint.
+  // Registers its handlers for the shards' requests with the router's endpoint.
   LeaseBroker(ShardRouter& router, const metadata::Options& options);
 
   // Fails with kUnavailable at the limit of holders; the client then reads without its cache.
@@ -85,6 +85,10 @@ class LeaseBroker {
   Task<> run_confirmations();
   [[nodiscard]] ShardId choose_registry_shard() const;
   Task<Result<rpc::Empty>> serve_recall(metadata::RecallKeyRequest request);
+  Task<Result<std::vector<LeaseKey>>> list_held_keys(metadata::ListHeldKeysRequest request);
+  Task<Status> wait_for_ended_incarnation(metadata::BrokerIncarnation incarnation);
+  // Waits for the revocations of `key` that are in progress, or for all if it is null.
+  Task<> wait_for_revocations(const LeaseKey* key);
   void revoke_key(LeaseKey key);
   Task<> wait_for_acknowledgments(LeaseKey key, std::vector<ExpectedAcknowledgment> expected);
   void evict_keys();

@@ -85,6 +85,10 @@ class ShardRouter {
   [[nodiscard]] NodeId get_own_node() const { return own_node_; }
   // False if the recent calls to `shard` found no leader. A hint for placement.
   [[nodiscard]] bool is_shard_reachable(ShardId shard) const;
+  // False if the last call to that lane has failed, or the controller lists its node as silent.
+  bool is_lane_reachable(NodeId node, LaneIndex lane) {
+    return find_path(node, lane).check_health();
+  }
   // Directs the following and the waiting calls for `shard` to `leader`.
   void set_leader(ShardId shard, NodeId leader);
   // Avoids `nodes`, which is sorted, until they answer a probe or a later call omits them.

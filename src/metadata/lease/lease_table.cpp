@@ -40,11 +40,15 @@ LeaseKey parse_mark_row_key(std::string_view row_key) {
   return mark;
 }
 
-Task<> send_recall(ShardRouter& router, BrokerId broker, RecallKeyRequest recall,
-                   Future<bool> has_succeeded) {
-  has_succeeded.set_value(
-      router.get_map().find_node(broker.node) != nullptr &&
-      co_await router.call_node(broker.node, broker.lane, std::move(recall), kRecallTimeout));
+template <typename Request>
+Task<> call_broker(ShardRouter& router, BrokerId broker, Request request,
+                   Future<Result<typename Request::Response>> outcome) {
+  if (router.get_map().find_node(broker.node) == nullptr) {
+    outcome.set_value(make_error(ErrorCode::kUnavailable));
+  } else {
+    outcome.set_value(
+        co_await router.call_node(broker.node, broker.lane, std::move(request), kRecallTimeout));
+  }
 }
 
 }  // namespace
@@ -77,7 +81,7 @@ Task<Status> LeaseTable::recover_state() {
   brokers.reserve(broker_rows.size());
   for (const storage::Row& row : broker_rows)
     brokers.push_back(storage::decode_row<BrokerId>(row.value));
-  leader_.spawn_task(recall_inherited_keys(std::move(brokers), minimum_duration));
+  leader_.spawn_task(adopt_inherited_keys(std::move(brokers), minimum_duration));
   co_return {};
 }
 
@@ -198,10 +202,10 @@ bool LeaseTable::start_recall(const LeaseKey& key, GrantedKey& state) {
 Task<> LeaseTable::run_recall(LeaseKey key) {
   // Leaves the step that called start_recall.
   co_await sleep_for(Duration());
-  std::vector<Task<>> recalls;
+  std::vector<Task<rpc::Empty>> recalls;
   for (const BrokerIncarnation incarnation : granted_keys_.at(key).brokers) {
     if (const auto broker = brokers_.find(incarnation); broker != brokers_.end())
-      recalls.push_back(recall_from_broker(broker->second, key));
+      recalls.push_back(call_or_fence_broker(broker->second, RecallKeyRequest{incarnation, key}));
   }
   co_await wait_for_all(std::move(recalls));
   static_cast<void>(
@@ -213,41 +217,66 @@ Task<> LeaseTable::run_recall(LeaseKey key) {
   wake_waiters();
 }
 
-Task<> LeaseTable::recall_from_broker(BrokerId broker, std::optional<LeaseKey> key) {
+template <typename Request>
+Task<typename Request::Response> LeaseTable::call_or_fence_broker(BrokerId broker,
+                                                                  Request request) {
+  using Response = typename Request::Response;
   ShardRouter& router = leader_.get_router();
-  const RecallKeyRequest recall{broker.incarnation, leader_.get_shard_id(), std::move(key)};
   const TimePoint fencing_time = get_loop().get_time() + kFencingDelay;
-  Future<bool> outcome;
+  Future<Result<Response>> outcome;
   TaskScope calls;
-  calls.spawn_task(send_recall(router, broker, recall, outcome));
-  co_await outcome.wait_for(kFencingDelay);
+  calls.spawn_task(call_broker(router, broker, request, outcome));
+  // A move recalls from several shards in turn, whose waits for a silent broker would add up.
+  co_await outcome.wait_for(router.is_lane_reachable(broker.node, broker.lane) ? kFencingDelay
+                                                                               : kRecallRetryDelay);
   std::optional<Duration> remaining_time;
   while (!remaining_time) {
-    const bool has_returned = outcome.is_ready();
-    if (has_returned && outcome.take_ready_value()) {
-      record_coverage("lease.recalled");
-      co_return;
-    }
     // The leases of a silent broker can expire before the call fails.
-    const FenceBrokerRequest fence{broker, has_returned && get_loop().get_time() >= fencing_time};
+    FenceBrokerRequest fence{broker};
+    const bool has_returned = outcome.is_ready();
+    if (has_returned) {
+      Result<Response> response = outcome.take_ready_value();
+      if (response) {
+        record_coverage("lease.recalled");
+        co_return std::move(*response);
+      }
+      fence.is_forced =
+          has_error(response, ErrorCode::kNotFound) || get_loop().get_time() >= fencing_time;
+    }
     remaining_time = (co_await router.call_leader(broker.registry_shard, fence, kLeaseDuration))
                          .value_or(std::nullopt);
     if (is_bug_planted("lease.fence_skips_wait")) remaining_time = Duration();
     if (has_returned && !remaining_time)
-      calls.spawn_task(send_recall(router, broker, recall, outcome = {}));
+      calls.spawn_task(call_broker(router, broker, request, outcome = {}));
     co_await sleep_for(remaining_time.value_or(kRecallRetryDelay));
   }
   record_coverage("lease.broker_fenced");
   brokers_.erase(broker.incarnation);
   co_await erase_unused_broker_row(broker.incarnation);
+  co_return Response();
 }
 
-Task<> LeaseTable::recall_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration) {
+Task<> LeaseTable::adopt_keys_of_broker(BrokerId broker) {
+  const std::vector<LeaseKey> keys = co_await call_or_fence_broker(
+      broker, ListHeldKeysRequest{broker.incarnation, leader_.get_shard_id()});
+  for (const LeaseKey& key : keys) {
+    record_coverage("lease.key_adopted");
+    brokers_.try_emplace(broker.incarnation, broker);
+    if (GrantedKey& state = granted_keys_[key]; !state.is_recalling) {
+      state.brokers.insert(broker.incarnation);
+    } else {
+      // That recall may not include this broker.
+      co_await call_or_fence_broker(broker, RecallKeyRequest{broker.incarnation, key});
+    }
+  }
+}
+
+Task<> LeaseTable::adopt_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration) {
   const TimePoint end_time = get_loop().get_time() + minimum_duration;
-  std::vector<Task<>> recalls;
-  recalls.reserve(brokers.size());
-  for (const BrokerId& broker : brokers) recalls.push_back(recall_from_broker(broker, {}));
-  co_await wait_for_all(std::move(recalls));
+  std::vector<Task<>> adoptions;
+  adoptions.reserve(brokers.size());
+  for (const BrokerId& broker : brokers) adoptions.push_back(adopt_keys_of_broker(broker));
+  co_await wait_for_all(std::move(adoptions));
   co_await sleep_for(std::max(end_time - get_loop().get_time(), Duration()));
   const absl::btree_set<LeaseKey> marks = std::exchange(inherited_marks_, {});
   wake_waiters();

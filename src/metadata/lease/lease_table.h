@@ -13,8 +13,8 @@
 namespace reelfs::metadata {
 
 // The keys that one shard leader has granted. Which broker has which key is volatile. Logged rows
-// list the brokers, from which a new leader recalls everything, and mark the directories whose
-// changes have to wait for that.
+// list the brokers, which a new leader asks for their keys, and mark the directories whose changes
+// have to wait for the answers.
 //
 // A change of a path key without a name also changes every other path key of its directory.
 class LeaseTable {
@@ -70,16 +70,19 @@ class LeaseTable {
   // Returns false if the recall has already started.
   bool start_recall(const LeaseKey& key, GrantedKey& state);
   Task<> run_recall(LeaseKey key);
-  Task<> recall_from_broker(BrokerId broker, std::optional<LeaseKey> key);
-  Task<> recall_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration);
+  // Returns an empty response if the broker was fenced instead, and its leases have expired.
+  template <typename Request>
+  Task<typename Request::Response> call_or_fence_broker(BrokerId broker, Request request);
+  Task<> adopt_keys_of_broker(BrokerId broker);
+  Task<> adopt_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration);
   Task<> erase_unused_broker_row(BrokerIncarnation broker);
 
   LeaderContext& leader_;
   absl::btree_map<LeaseKey, GrantedKey> granted_keys_;
   LeaseKey last_evicted_key_;
-  // Those that have received a key in this term, and were not fenced since.
+  // Those that have held a key in this term, and were not fenced since.
   absl::flat_hash_map<BrokerIncarnation, BrokerId> brokers_;
-  // The marks of earlier leaders, until their keys are recalled. A mark is a key without its name.
+  // The marks of earlier leaders, until their keys are adopted. A mark is a key without its name.
   absl::btree_set<LeaseKey> inherited_marks_;
   absl::flat_hash_map<LeaseKey, Penalty> penalties_;
   absl::flat_hash_map<LeaseKey, uint32_t> pending_change_counts_;

@@ -47,9 +47,17 @@ struct RecallKeyRequest {
   using Response = rpc::Empty;
 
   BrokerIncarnation incarnation;
+  LeaseKey key;
+};
+
+// Sent by a new leader of `shard`. Returns the only keys from its predecessors that the broker and
+// its clients may still use.
+struct ListHeldKeysRequest {
+  static constexpr MethodId kMethod{428};
+  using Response = std::vector<LeaseKey>;
+
+  BrokerIncarnation incarnation;
   ShardId shard;
-  // Absent for all keys that `shard` has granted.
-  std::optional<LeaseKey> key;
 };
 
 // The part of a read that requests the keys of its result.

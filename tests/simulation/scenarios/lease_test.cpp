@@ -68,6 +68,21 @@ TEST_F(LeaseTest, LeaseOutlivesRestartOfEveryNode) {
   EXPECT_GT(get_coverage("lease.inherited_lease_awaited"), 0);
 }
 
+TEST_F(LeaseTest, NewLeaderAdoptsTheKeysAndRecallsThemBeforeAChange) {
+  const std::vector<NodeId> replicas =
+      cluster_.collect_status().value().map->find_shard(get_home_shard(directory_))->replicas;
+  TestClient reader(cluster_, {.preferred_address = cluster_.get_address(replicas.back())});
+  simulator_.run_for(2s);
+  EXPECT_EQ(reader.find_inode(directory_, "texture"), texture_);
+  cluster_.get_host(replicas.front()).kill_process();
+  simulator_.run_for(3s);
+  const uint64_t hit_count = get_coverage("lease.lookup_from_cache");
+  EXPECT_EQ(reader.find_inode(directory_, "texture"), texture_);
+  EXPECT_EQ(get_coverage("lease.lookup_from_cache"), hit_count + 1);
+  ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, "texture"}))));
+  EXPECT_EQ(reader.find_inode(directory_, "texture"), InodeId());
+}
+
 // Such a mark names no broker from which the lease could be recalled.
 TEST_F(LeaseTest, NewLeaderWaitsForTheLeaseOfAnOlderRelease) {
   const ShardId shard = get_home_shard(directory_);

@@ -10,12 +10,14 @@
 
 namespace reelfs::simulation {
 
-// Runs a workload of `reelfs bench` without a client cache, and expects no errors. Calls
+// Runs a workload of `reelfs bench`, and expects no errors. Only `farm` has client caches. Calls
 // `on_start`, which may run the simulation, when the measurement starts.
 inline bench::Measurements run_workload(
     SimulatedCluster& cluster, const bench::Options& options, size_t sessions_per_client,
     const std::function<void()>& on_start = [] {}) {
-  const SimulatedClient client = cluster.start_client({.metadata_cache_bytes = 0});
+  client::ClientOptions client_options;
+  if (options.workload != "farm") client_options.metadata_cache_bytes = 0;
+  const SimulatedClient client = cluster.start_client(client_options);
   SimulatedLoop& loop = client.process.get_main_loop();
   bool has_started = false;
   const bench::Environment environment{
