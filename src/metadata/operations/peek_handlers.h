@@ -5,6 +5,8 @@
 
 namespace reelfs::metadata {
 
+class ShardLeader;
+
 Task<Result<rpc::Empty>> probe_shard(ShardLeader& leader, ProbeShardRequest request);
 Task<Result<EntryState>> peek_entry(ShardLeader& leader, PeekEntryRequest request);
 Task<Result<InodeSnapshot>> peek_inode(ShardLeader& leader, PeekInodeRequest request);
