@@ -2,22 +2,33 @@
 
 #include <map>
 
-#include "chunk/client/replica_reader.h"
-#include "chunk/client/replica_writer.h"
+#include "chunk/client/chunk_rewriter.h"
 #include "chunk/garbage_hints.h"
 #include "chunk/validation.h"
 #include "runtime/future.h"
 #include "runtime/test_hooks.h"
-#include "runtime/wait_for_all.h"
 
 namespace reelfs::chunk {
 
 struct ChunkClient::Components {
-  Components(Peers lane_peers, ChunkCache& node_cache, const ClientOptions& options)
+  Components(Peers lane_peers, ChunkCache& node_cache, const ClientOptions& client_options)
       : peers(std::move(lane_peers)),
         cache(node_cache),
-        reader(peers, options, ReplicaReader::RepairHints::kSend),
+        options(client_options),
+        reader(peers, options, ChunkReader::RepairHints::kSend),
         writer(peers, options) {}
+
+  Task<Result<Bytes>> read_through_cache(ChunkReference chunk, uint32_t offset, uint32_t length) {
+    const ChunkCache::Lookup lookup = cache.look_up_chunk(chunk, offset, length);
+    if (lookup.content) co_return lookup.content->get_slice(offset, length);
+    if (lookup.should_insert) {
+      const Result<Bytes> content = co_await load_into_cache(chunk);
+      if (content) co_return content->get_slice(offset, length);
+      // Damage in another block does not affect this range.
+      if (!has_error(content, ErrorCode::kCorruptData)) co_return content;
+    }
+    co_return co_await reader.read_range(chunk, offset, length);
+  }
 
   // Concurrent callers share one read, which continues if they are cancelled.
   Task<Result<Bytes>> load_into_cache(const ChunkReference& chunk) {
@@ -32,7 +43,7 @@ struct ChunkClient::Components {
   }
 
   Task<> complete_load(ChunkReference chunk, Future<Result<Bytes>> future) {
-    Result<Bytes> content = co_await reader.read_range(chunk, 0, chunk.size);
+    Result<Bytes> content = co_await reader.read_range(chunk, 0, get_payload_size(chunk));
     if (content) cache.insert_chunk(chunk, *content);
     pending_loads.erase(chunk.id);
     future.set_value(std::move(content));
@@ -40,8 +51,10 @@ struct ChunkClient::Components {
 
   Peers peers;
   ChunkCache& cache;
-  ReplicaReader reader;
-  ReplicaWriter writer;
+  const ClientOptions options;
+  ChunkReader reader;
+  ChunkWriter writer;
+  ChunkRewriter rewriter{reader, writer};
   std::map<ChunkId, Future<Result<Bytes>>> pending_loads;
   TaskScope loads;
 };
@@ -50,7 +63,13 @@ ChunkClient::ChunkClient(rpc::Endpoint& endpoint, const ClusterMapHolder& map_ho
                          NodeId own_node, LaneIndex own_lane, ChunkCache& cache,
                          const ClientOptions& options)
     : components_(std::make_unique<Components>(Peers(endpoint, map_holder, own_node, own_lane),
-                                               cache, options)) {}
+                                               cache, options)) {
+  if (own_lane != get_rewrite_lane(map_holder.get_map())) return;
+  endpoint.register_handler<RewriteChunksRequest>(
+      PeerRole::kNode, [this](RewriteChunksRequest request, rpc::CallContext) {
+        return components_->rewriter.rewrite_chunks(std::move(request));
+      });
+}
 
 ChunkClient::~ChunkClient() = default;
 
@@ -59,35 +78,22 @@ Task<Result<ChunkReference>> ChunkClient::write_chunk(InodeId inode, WriteEpoch 
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkClient::write_data(
-    InodeId inode, WriteEpoch epoch, std::optional<uint64_t> /*file_offset*/, Bytes data) {
-  CO_RETURN_IF_ERROR(check_chunk_size(data.size(), kMaximumStripeSize));
-  std::vector<Task<Result<ChunkReference>>> writes;
-  for (size_t offset = 0; offset < data.size(); offset += kMaximumChunkSize) {
-    writes.push_back(write_chunk(inode, epoch, data.get_slice(offset, kMaximumChunkSize)));
-  }
-  const auto results = co_await wait_for_all(std::move(writes));
-  std::vector<ChunkReference> chunks;
-  for (const Result<ChunkReference>& chunk : results) {
-    if (!chunk) co_return make_error(chunk.error());
-    chunks.push_back(*chunk);
-  }
-  co_return chunks;
+    InodeId inode, WriteEpoch epoch, std::optional<uint64_t> file_offset, Bytes data) {
+  return components_->writer.write_data(inode, epoch, file_offset, std::move(data));
 }
 
 Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offset,
                                             uint32_t length) {
   CO_RETURN_IF_ERROR(check_chunk_range(chunk, offset, length));
   if (length == 0) co_return Bytes();
-  const ChunkCache::Lookup lookup = components_->cache.look_up_chunk(chunk, offset, length);
-  if (lookup.content) co_return lookup.content->get_slice(offset, length);
-  if (lookup.should_insert) {
-    const Result<Bytes> content = co_await components_->load_into_cache(chunk);
-    if (content) co_return content->get_slice(offset, length);
-    // Damage in another block does not affect this range.
-    if (!has_error(content, ErrorCode::kCorruptData)) co_return content;
+  std::vector<Task<Result<Bytes>>> reads;
+  for (const ChunkSlice& slice : list_stored_slices({chunk, offset, length})) {
+    reads.push_back(components_->read_through_cache(slice.chunk, slice.offset, slice.length));
   }
-  co_return co_await components_->reader.read_range(chunk, offset, length);
+  co_return co_await concatenate_reads(std::move(reads));
 }
+
+const ClientOptions& ChunkClient::get_options() const { return components_->options; }
 
 void ChunkClient::send_garbage_hints(std::span<const ChunkReference> chunks) {
   for (const auto& [member, member_chunks] :

@@ -14,7 +14,8 @@
 
 namespace reelfs::chunk {
 
-// Writes and reads replicated chunks from one lane, metadata or data. Calls are safe to cancel.
+// Writes and reads chunks and stripes from one lane, metadata or data. Calls are safe to cancel. On
+// the rewrite lane it also serves RewriteChunksRequest.
 class ChunkClient {
  public:
   // `cache` is shared by the lanes of the node.
@@ -33,13 +34,16 @@ class ChunkClient {
                                                        Bytes data);
 
   // Returns exactly `length` bytes. Requires offset + length <= chunk.size. Fails with kNotFound
-  // if no member has the chunk, so that the caller refetches the extents; with kCorruptData if
-  // every copy is damaged; and with kUnavailable if a member that may have it does not answer.
+  // if too few members have the chunk; with kCorruptData if too few have it undamaged; and with
+  // kUnavailable if members that may have it do not answer. After any of these the chunk may have
+  // been replaced and collected, so the caller refetches the extents.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
 
   // Tells the holders of `chunks` that they have probably become unreferenced. Best effort; a wrong
   // hint is harmless, because the holders ask the shard before they delete.
   void send_garbage_hints(std::span<const ChunkReference> chunks);
+
+  [[nodiscard]] const ClientOptions& get_options() const;
 
  private:
   struct Components;

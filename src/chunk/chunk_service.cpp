@@ -38,8 +38,8 @@ Status ChunkService::check_membership(const Request& request) const {
   const ClusterMap& map = map_holder_.get_map();
   const ChunkGroupId group = request.chunk.group;
   if (is_group_member(map, group, StorageTarget{own_node_, request.disk}) &&
-      request.members == map.chunk_groups[group.value].members &&
-      request.member_disks == map.chunk_groups[group.value].member_disks) {
+      request.members == find_chunk_group(map, group)->members &&
+      request.member_disks == find_chunk_group(map, group)->member_disks) {
     return {};
   }
   record_coverage("chunk.writer_fenced");

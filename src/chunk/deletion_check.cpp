@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kDeletionCheckTimeout = 2s;
 
 struct DeletionAnswers {
-  std::set<ChunkReference> answered_chunks;
-  std::set<ChunkReference> undeleted_chunks;
+  std::set<ChunkId> answered_chunks;
+  std::set<ChunkId> undeleted_chunks;
 };
 
 Task<> check_deletions_on_disk(rpc::Channel& channel, DiskIndex disk,
@@ -22,8 +22,8 @@ Task<> check_deletions_on_disk(rpc::Channel& channel, DiskIndex disk,
   const auto undeleted_chunks = co_await call_with_one_retry(
       channel, FindUndeletedChunksRequest{chunks, disk}, kDeletionCheckTimeout);
   if (!undeleted_chunks) co_return;
-  answers.undeleted_chunks.insert(undeleted_chunks->begin(), undeleted_chunks->end());
-  answers.answered_chunks.insert(chunks.begin(), chunks.end());
+  for (const ChunkReference& chunk : *undeleted_chunks) answers.undeleted_chunks.insert(chunk.id);
+  for (const ChunkReference& chunk : chunks) answers.answered_chunks.insert(chunk.id);
 }
 
 }  // namespace
@@ -42,8 +42,8 @@ Task<std::vector<bool>> check_chunk_deletions(ShardRouter& router,
   std::vector<bool> is_deleted;
   is_deleted.reserve(chunks.size());
   for (const ChunkReference& chunk : chunks) {
-    is_deleted.push_back(answers.answered_chunks.contains(chunk) &&
-                         !answers.undeleted_chunks.contains(chunk));
+    is_deleted.push_back(answers.answered_chunks.contains(chunk.id) &&
+                         !answers.undeleted_chunks.contains(chunk.id));
   }
   co_return is_deleted;
 }

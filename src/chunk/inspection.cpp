@@ -116,11 +116,10 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
   std::vector<std::vector<CopyReport>> reports(chunks.size());
   std::map<StorageTarget, std::vector<CopyCheck>> checks_by_target;
   for (size_t index = 0; index < chunks.size(); ++index) {
-    for (const StorageTarget target : list_member_targets(map, chunks[index].group)) {
-      reports[index].push_back({target});
-    }
-    for (CopyReport& report : reports[index]) {
-      checks_by_target[report.target].push_back({chunks[index], &report});
+    const std::vector<StoredChunk> parts = list_stored_chunks(map, chunks[index]);
+    reports[index].reserve(parts.size());
+    for (const auto& [chunk, target] : parts) {
+      checks_by_target[target].push_back({chunk, &reports[index].emplace_back(CopyReport{target})});
     }
   }
   std::vector<Task<>> calls;

@@ -30,8 +30,8 @@ struct CopyReport {
   CopyState state = CopyState::kUnreachable;
 };
 
-// Reads every copy of `chunks` at its node and verifies its checksums. Returns, for each chunk in
-// order, one report per member of its group; none if the group does not exist.
+// Reads every copy or fragment of `chunks` at its node and verifies its checksums. Returns, for
+// each chunk in order, one report per member of its group; none if the group does not exist.
 Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(
     rpc::Endpoint& endpoint, ClusterMap map, std::vector<ChunkReference> chunks,
     Duration timeout = kDefaultInspectionTimeout);

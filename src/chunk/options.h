@@ -41,10 +41,14 @@ struct ClientOptions {
   Duration straggler_timeout = 200ms;
   // How long a node that was slow or full is avoided.
   Duration avoidance_period = 1s;
-  // The wait for one copy before the next is read as well.
+  // The wait for one copy or fragment before another is read as well.
   Duration hedge_delay = 100ms;
   // Further writes of the lane wait.
   size_t outstanding_write_bytes = size_t{16} << 20;
+  // Smaller chunks go to flash, because a hard disk would spend most of their time seeking.
+  size_t minimum_bulk_bytes = size_t{256} << 10;
+  // A smaller write is stored as copies, and a smaller file is never encoded.
+  size_t minimum_stripe_bytes = size_t{2} << 20;
 };
 
 struct MaintenanceOptions {

@@ -2,58 +2,52 @@
 
 #include <algorithm>
 
+#include "chunk/erasure/stripe.h"
+
 namespace reelfs::chunk {
+namespace {
+
+bool includes_member(ChunkGroupId group, size_t member_index) {
+  return get_fragment_index(group).value_or(member_index) == member_index;
+}
+
+}  // namespace
 
 rpc::Channel& get_maintenance_channel(rpc::Endpoint& endpoint, const ClusterMap& map, NodeId node) {
   return endpoint.get_channel(map.nodes.at(node.value).address, get_maintenance_lane(map),
                               rpc::TrafficClass::kBulk);
 }
 
-const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId group) {
-  static const std::vector<NodeId> kNoMembers;
-  return group.value < map.chunk_groups.size() ? map.chunk_groups[group.value].members : kNoMembers;
-}
-
-std::vector<NodeId> list_group_holders(const ClusterMap& map, ChunkGroupId group) {
-  std::vector<NodeId> holders = get_group_members(map, group);
-  if (holders.empty()) return holders;
-  const std::vector<NodeId>& leaving_members = map.chunk_groups[group.value].leaving_members;
-  holders.insert(holders.end(), leaving_members.begin(), leaving_members.end());
-  return holders;
-}
-
-bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node) {
-  const std::vector<NodeId>& members = get_group_members(map, group);
-  return std::ranges::find(members, node) != members.end();
-}
-
-std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node) {
-  std::vector<ChunkGroupId> groups;
-  for (const ChunkGroupInfo& group : map.chunk_groups) {
-    if (is_group_member(map, group.id, node)) groups.push_back(group.id);
-  }
-  return groups;
+const ChunkGroupInfo* find_chunk_group(const ClusterMap& map, ChunkGroupId group) {
+  const size_t index = get_map_group(group).value;
+  return index < map.chunk_groups.size() ? &map.chunk_groups[index] : nullptr;
 }
 
 std::vector<StorageTarget> list_member_targets(const ClusterMap& map, ChunkGroupId group) {
-  if (group.value >= map.chunk_groups.size()) return {};
-  return map.chunk_groups[group.value].list_member_targets();
+  const ChunkGroupInfo* info = find_chunk_group(map, group);
+  if (info == nullptr) return {};
+  const std::optional<FragmentIndex> index = get_fragment_index(group);
+  if (!index) return info->list_member_targets();
+  if (*index >= info->members.size()) return {};
+  return {info->get_member_target(*index)};
 }
 
 std::vector<StorageTarget> list_holder_targets(const ClusterMap& map, ChunkGroupId group) {
   std::vector<StorageTarget> holders = list_member_targets(map, group);
   if (holders.empty()) return holders;
-  const ChunkGroupInfo& info = map.chunk_groups[group.value];
-  for (size_t index = 0; index < info.leaving_members.size(); ++index)
-    holders.push_back(info.get_leaving_target(index));
+  const ChunkGroupInfo& info = *find_chunk_group(map, group);
+  for (size_t index = 0; index < info.leaving_members.size(); ++index) {
+    if (includes_member(group, info.get_successor_index(index))) {
+      holders.push_back(info.get_leaving_target(index));
+    }
+  }
   return holders;
 }
 
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target) {
-  if (group.value >= map.chunk_groups.size()) return false;
-  const ChunkGroupInfo& info = map.chunk_groups[group.value];
-  for (size_t index = 0; index < info.members.size(); ++index) {
-    if (info.get_member_target(index) == target) return true;
+  const ChunkGroupInfo* info = find_chunk_group(map, group);
+  for (size_t index = 0; info != nullptr && index < info->members.size(); ++index) {
+    if (info->get_member_target(index) == target && includes_member(group, index)) return true;
   }
   return false;
 }
@@ -66,12 +60,20 @@ std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTa
   return groups;
 }
 
+std::vector<StoredChunk> list_stored_chunks(const ClusterMap& map, const ChunkReference& chunk) {
+  std::vector<StoredChunk> parts;
+  for (const StorageTarget member : list_member_targets(map, chunk.group)) {
+    parts.push_back({is_stripe(chunk) ? get_fragment(chunk, parts.size()) : chunk, member});
+  }
+  return parts;
+}
+
 std::map<StorageTarget, std::vector<ChunkReference>> group_chunks_by_member(
     const ClusterMap& map, std::span<const ChunkReference> chunks) {
   std::map<StorageTarget, std::vector<ChunkReference>> chunks_by_member;
   for (const ChunkReference& chunk : chunks) {
-    for (const StorageTarget member : list_member_targets(map, chunk.group)) {
-      chunks_by_member[member].push_back(chunk);
+    for (const StoredChunk& part : list_stored_chunks(map, chunk)) {
+      chunks_by_member[part.target].push_back(part.chunk);
     }
   }
   return chunks_by_member;

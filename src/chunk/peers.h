@@ -29,13 +29,16 @@ Task<Result<typename Request::Response>> call_with_one_retry(rpc::Channel& chann
   co_return co_await channel.call(std::move(request), timeout);
 }
 
-// Returns no members for a group that `map` lacks.
-const std::vector<NodeId>& get_group_members(const ClusterMap& map, ChunkGroupId group);
-// Returns the members and then the leaving members. A leaving member has the only copy of a chunk
-// that was written to a majority, if the other copy has since been lost.
-std::vector<NodeId> list_group_holders(const ClusterMap& map, ChunkGroupId group);
-bool is_group_member(const ClusterMap& map, ChunkGroupId group, NodeId node);
-std::vector<ChunkGroupId> list_groups_of_node(const ClusterMap& map, NodeId node);
+// A copy or a fragment on one disk.
+struct StoredChunk {
+  ChunkReference chunk;
+  StorageTarget target;
+};
+
+// In the following functions `group` may be a fragment group, which has one member.
+
+// Returns nullptr for a group that `map` lacks.
+const ChunkGroupInfo* find_chunk_group(const ClusterMap& map, ChunkGroupId group);
 // Returns no members for a group that `map` lacks.
 std::vector<StorageTarget> list_member_targets(const ClusterMap& map, ChunkGroupId group);
 // Returns the members and then the leaving members. A leaving member has the only copy of a chunk
@@ -43,6 +46,9 @@ std::vector<StorageTarget> list_member_targets(const ClusterMap& map, ChunkGroup
 std::vector<StorageTarget> list_holder_targets(const ClusterMap& map, ChunkGroupId group);
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target);
 std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTarget target);
+// Returns what each member stores of `chunk`, in the order of the members.
+std::vector<StoredChunk> list_stored_chunks(const ClusterMap& map, const ChunkReference& chunk);
+// Replaces each stripe with the member's fragments.
 std::map<StorageTarget, std::vector<ChunkReference>> group_chunks_by_member(
     const ClusterMap& map, std::span<const ChunkReference> chunks);
 
@@ -55,9 +61,6 @@ class Peers {
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
   [[nodiscard]] NodeId get_own_node() const { return own_node_; }
-  [[nodiscard]] DiskCondition get_disk_condition(NodeId node) const {
-    return map_holder_.get_disk_condition({node});
-  }
   [[nodiscard]] DiskCondition get_disk_condition(StorageTarget target) const {
     return map_holder_.get_disk_condition(target);
   }

@@ -31,8 +31,7 @@ std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
   std::vector<uint32_t> domains;
   domains.reserve(nodes.size());
   for (const NodeInfo& node : nodes) {
-    std::string_view name = node.failure_domain;
-    if (level == DomainLevel::kOuter) name = name.substr(0, name.find(kDomainSeparator));
+    const std::string_view name = get_domain_name(node.failure_domain, level);
     domains.push_back(name.empty() ? node.id.value
                                    : first_nodes.emplace(name, node.id.value).first->second);
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "topology/cluster_map.h"
+#include "topology/failure_domain.h"
 
 namespace reelfs::controller {
 
@@ -72,10 +73,6 @@ inline constexpr uint64_t kLoadToleranceDivisor = 10;
 [[nodiscard]] uint64_t compute_base_weight(uint64_t total_bytes, size_t set_count);
 // Returns a hash that orders otherwise equal candidates.
 [[nodiscard]] uint64_t mix_bits(uint64_t value);
-
-// A failure domain is "outer" or "outer/inner", such as a rack and one of its hosts.
-inline constexpr char kDomainSeparator = '/';
-enum class DomainLevel : uint8_t { kOuter, kInner };
 
 // Returns how many of `member_count` members one of `rack_count` racks may hold. With fewer than
 // three racks, one has a majority in any case.

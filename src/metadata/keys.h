@@ -36,6 +36,8 @@ enum class Table : uint8_t {
   kLockedInode = 38,         // session, inode: rpc::Empty
   kExtendedAttributes = 39,  // inode: ExtendedAttributeMap
   kReleasedChunk = 40,       // as kChunkUse: ChunkReference
+  kChangedWindow = 44,       // inode, window index: uint64_t
+  kEncoderState = 45,        // none: EncoderState
   kSessionCounter = 64,      // none: uint64_t
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "admin/fsck/checks.h"
+#include "chunk/erasure/stripe.h"
 #include "chunk/inspection.h"
 #include "metadata/file/content_rows.h"
 
@@ -26,7 +27,14 @@ std::optional<Finding> check_copies(const ChunkUse& use,
   bool is_damaged = copies.empty();
   std::optional<NodeId> unreachable_node;
   std::string details;
+  const bool is_stripe = chunk::is_stripe(use.chunk);
+  if (is_stripe) {
+    details = fmt::format(
+        ", is a stripe that needs {} fragments and has {} intact", use.chunk.data_fragment_count,
+        std::ranges::count(copies, chunk::CopyState::kIntact, &chunk::CopyReport::state));
+  }
   for (const auto& [target, state] : copies) {
+    if (is_stripe && state == chunk::CopyState::kIntact) continue;
     const NodeId node = target.node;
     is_damaged |= state == chunk::CopyState::kMissing || state == chunk::CopyState::kCorrupt;
     if (state == chunk::CopyState::kUnreachable) unreachable_node = node;

@@ -61,14 +61,14 @@ void decode_into(const FragmentMap& sources, CodeOutput output, size_t length) {
 
 }  // namespace
 
-std::vector<Bytes> encode_stripe(std::string_view data, StripeShape shape) {
-  const size_t payload_size = get_fragment_size(data.size(), shape.data_fragment_count);
+std::vector<Bytes> encode_stripe(std::string_view data, ErasureCode code) {
+  const size_t payload_size = get_fragment_size(data.size(), code.data_count);
   std::vector<FragmentBuffer> buffers;
   std::vector<CodeInput> inputs;
   std::vector<CodeOutput> outputs;
-  for (FragmentIndex index = 0; index < shape.fragment_count; ++index) {
+  for (FragmentIndex index = 0; index < code.get_fragment_count(); ++index) {
     char* payload = buffers.emplace_back(payload_size + kFragmentTrailerSize).get_data();
-    if (index >= shape.data_fragment_count) {
+    if (index >= code.data_count) {
       outputs.push_back({index, payload});
       continue;
     }
@@ -82,8 +82,8 @@ std::vector<Bytes> encode_stripe(std::string_view data, StripeShape shape) {
   FragmentTrailer trailer{.checksums = {},
                           .stripe_size = static_cast<uint32_t>(data.size()),
                           .version = kFragmentFormatVersion,
-                          .data_fragment_count = shape.data_fragment_count,
-                          .fragment_count = shape.fragment_count,
+                          .data_fragment_count = code.data_count,
+                          .fragment_count = static_cast<uint8_t>(code.get_fragment_count()),
                           .index = 0};
   for (size_t index = 0; index < buffers.size(); ++index) {
     trailer.checksums[index] = compute_crc32c({buffers[index].get_data(), payload_size});
@@ -96,11 +96,10 @@ std::vector<Bytes> encode_stripe(std::string_view data, StripeShape shape) {
   return fragments;
 }
 
-Status verify_stripe(std::span<const Bytes> fragments, std::string_view data, StripeShape shape) {
-  const size_t payload_size = get_fragment_size(data.size(), shape.data_fragment_count);
+Status verify_stripe(std::span<const Bytes> fragments, std::string_view data, ErasureCode code) {
+  const size_t payload_size = get_fragment_size(data.size(), code.data_count);
   FragmentMap sources;
-  for (size_t index = fragments.size() - shape.data_fragment_count; index < fragments.size();
-       ++index) {
+  for (size_t index = fragments.size() - code.data_count; index < fragments.size(); ++index) {
     sources.emplace(index, fragments[index].get_slice(0, payload_size));
   }
   for (FragmentIndex index = 0; index * payload_size < data.size(); ++index) {

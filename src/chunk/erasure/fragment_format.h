@@ -7,26 +7,19 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "chunk/chunk_reference.h"
+#include "chunk/erasure/stripe.h"
 
 namespace reelfs::chunk {
-
-struct StripeShape {
-  uint8_t data_fragment_count = 0;
-  uint8_t fragment_count = 0;
-
-  friend auto operator<=>(const StripeShape&, const StripeShape&) = default;
-};
 
 // The same range of several fragments of one stripe.
 using FragmentMap = std::map<FragmentIndex, Bytes>;
 
 // Returns the stored form of all fragments. Requires 1 to data_fragment_count * kMaximumChunkSize
 // bytes.
-std::vector<Bytes> encode_stripe(std::string_view data, StripeShape shape);
+std::vector<Bytes> encode_stripe(std::string_view data, ErasureCode code);
 // Fails with kCorruptData unless the last data_fragment_count `fragments` decode to `data`, and the
 // other data fragments equal it.
-Status verify_stripe(std::span<const Bytes> fragments, std::string_view data, StripeShape shape);
+Status verify_stripe(std::span<const Bytes> fragments, std::string_view data, ErasureCode code);
 
 // Fails with kCorruptData unless `stored` names `index` and matches the checksum that it records.
 Status verify_fragment(std::string_view stored, FragmentIndex index);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "chunk/chunk_reference.h"
+#include "topology/chunk_group.h"
 
 namespace reelfs::chunk {
 
@@ -16,6 +17,16 @@ struct FragmentRange {
 
   friend bool operator==(const FragmentRange&, const FragmentRange&) = default;
 };
+
+struct ChunkSlice {
+  ChunkReference chunk;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+constexpr uint32_t get_payload_size(const ChunkReference& chunk) {
+  return chunk.size - (is_fragment(chunk) ? kFragmentTrailerSize : 0);
+}
 
 constexpr bool is_stripe(const ChunkReference& chunk) {
   return chunk.encoding == ChunkEncoding::kReedSolomon;
@@ -52,6 +63,16 @@ inline std::vector<FragmentRange> split_stripe_range(const ChunkReference& strip
                       std::min(fragment_size - offset % fragment_size, end - offset)});
   }
   return ranges;
+}
+
+// Returns the slices of data fragments that make up a slice of a stripe, and any other unchanged.
+inline std::vector<ChunkSlice> list_stored_slices(const ChunkSlice& slice) {
+  if (!is_stripe(slice.chunk)) return {slice};
+  std::vector<ChunkSlice> slices;
+  for (const FragmentRange& range : split_stripe_range(slice.chunk, slice.offset, slice.length)) {
+    slices.push_back({get_fragment(slice.chunk, range.index), range.offset, range.length});
+  }
+  return slices;
 }
 
 }  // namespace reelfs::chunk

@@ -19,7 +19,7 @@ CopyRepairer::CopyRepairer(const MaintenanceContext& context)
     : context_(context),
       reader_(context.peers,
               {.call_timeout = context.options.call_timeout, .hedge_delay = kRepairHedgeDelay},
-              ReplicaReader::RepairHints::kOmit),
+              ChunkReader::RepairHints::kOmit),
       throttle_(context.options.repair_bytes_per_second,
                 [this] { return has_recent_client_writes(); }) {}
 
@@ -36,7 +36,7 @@ Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks
 }
 
 Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
-  CO_ASSIGN_OR_RETURN(Bytes data, co_await reader_.read_range(chunk, 0, chunk.size));
+  CO_ASSIGN_OR_RETURN(Bytes data, co_await reader_.read_stored_chunk(chunk));
   record_coverage("chunk.copy_restored");
   ++own_write_count_;
   CO_RETURN_IF_ERROR(co_await context_.store.write_chunk(chunk, std::move(data)));

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "chunk/client/replica_reader.h"
+#include "chunk/client/chunk_reader.h"
 #include "chunk/maintenance/context.h"
 #include "chunk/maintenance/throttle.h"
 
@@ -34,7 +34,7 @@ class CopyRepairer {
   Task<bool> verify_replacement();
 
   const MaintenanceContext& context_;
-  ReplicaReader reader_;
+  ChunkReader reader_;
   Throttle throttle_;
   uint64_t own_write_count_ = 0;
   uint64_t client_write_count_ = 0;

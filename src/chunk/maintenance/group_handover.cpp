@@ -34,13 +34,14 @@ Task<Status> GroupHandover::hand_over_page(ChunkList chunks) {
 }
 
 Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
-  const ChunkGroupInfo group = context_.peers.get_map().chunk_groups.at(chunk.group.value);
+  const ChunkGroupInfo group =
+      context_.peers.get_map().chunk_groups.at(get_map_group(chunk.group).value);
   if (is_group_member(context_.peers.get_map(), chunk.group, context_.own_target)) {
     co_return make_error(ErrorCode::kConflict, "the disk has rejoined chunk group {}", chunk.group);
   }
   // This may be the only reachable copy, so one failed member does not deprive the others.
   bool is_on_all_members = true;
-  for (const StorageTarget member : group.list_member_targets()) {
+  for (const StorageTarget member : list_member_targets(context_.peers.get_map(), chunk.group)) {
     const Status status = co_await ensure_copy(member, chunk, group);
     if (has_error(status, ErrorCode::kConflict)) co_return status;
     is_on_all_members &= status.has_value();

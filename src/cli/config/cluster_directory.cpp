@@ -230,7 +230,7 @@ Result<std::string> ClusterDirectory::write_credentials(
 
 std::string make_failure_domain(const std::string& rack, const std::string& host) {
   if (host == "127.0.0.1") return rack;
-  return rack.empty() ? host : rack + controller::kDomainSeparator + host;
+  return rack.empty() ? host : rack + kDomainSeparator + host;
 }
 
 Status format_founding_node(const std::filesystem::path& config_path) {

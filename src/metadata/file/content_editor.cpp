@@ -1,5 +1,6 @@
 #include "metadata/file/content_editor.h"
 
+#include "metadata/file/encoding_rows.h"
 #include "rpc/method.h"
 #include "runtime/test_hooks.h"
 
@@ -68,6 +69,20 @@ void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
     if (std::ranges::binary_search(old_chunks, chunk)) continue;
     view_.insert_row(make_chunk_use_key(chunk.id, index), rpc::Empty());
   }
+  queue_window(index, old_extents, new_extents);
+}
+
+void ContentEditor::queue_window(uint64_t index, const ExtentList& old_extents,
+                                 const ExtentList& new_extents) {
+  // The file is being reclaimed, or has been emptied.
+  if (new_extents.empty() && (row_.link_count == 0 || row_.size == 0)) return;
+  if (old_extents.empty() && std::ranges::all_of(new_extents, chunk::is_stripe, &Extent::chunk)) {
+    return;
+  }
+  const uint64_t size = std::max(row_.size, new_extents.empty() ? 0 : new_extents.back().get_end());
+  const auto state = view_.get_row<EncoderState>(Key(Table::kEncoderState));
+  if (!state || size < state->minimum_file_size) return;
+  view_.put_row(make_changed_window_key({inode_, index / kBlocksPerWindow}), row_.change_counter);
 }
 
 void ContentEditor::erase_within_block(uint64_t index, ByteRange range) {
@@ -207,6 +222,17 @@ void ContentEditor::commit_compaction(const ExtentList& source, const Extent& co
   ExtentList new_extents = old_extents;
   apply_compaction(new_extents, source, *usable);
   store_block(index, old_extents, new_extents);
+}
+
+void ContentEditor::commit_rewrite(const ExtentList& source,
+                                   const std::vector<chunk::ChunkReference>& chunks) {
+  const BlockRange blocks = get_covering_blocks({source.front().offset, source.back().get_end()});
+  for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
+    const ExtentList old_extents = reader_.load_block(index);
+    ExtentList new_extents = old_extents;
+    apply_rewrite(new_extents, source, chunks);
+    store_block(index, old_extents, new_extents);
+  }
 }
 
 }  // namespace reelfs::metadata::file

@@ -45,12 +45,16 @@ class ContentEditor {
   void continue_erasure();
   // See apply_compaction.
   void commit_compaction(const ExtentList& source, const Extent& compacted);
+  // See apply_rewrite. It leaves `row` unchanged.
+  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks);
 
  private:
   Status block_edit();
   Status check_not_being_erased(BlockRange blocks);
   void store_inline_data(const Bytes& data);
   void store_block(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents);
+  // Queues the block's window for the background encoder, unless it cannot need a rewrite.
+  void queue_window(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents);
   void erase_within_block(uint64_t index, ByteRange range);
   Status erase_whole_blocks(BlockRange blocks);
   // Returns up to erasure_block_count + 1 rows.

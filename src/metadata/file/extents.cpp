@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/test_hooks.h"
+
 namespace reelfs::metadata::file {
 namespace {
 
@@ -99,6 +101,31 @@ void apply_compaction(ExtentList& extents, const ExtentList& source, const Exten
                                    : current);
   }
   for (const Extent& extent : replacement) insert_extent(extents, extent);
+}
+
+void apply_rewrite(ExtentList& extents, const ExtentList& source,
+                   const std::vector<chunk::ChunkReference>& chunks) {
+  auto chunk = chunks.begin();
+  uint32_t chunk_offset = 0;
+  for (const Extent& original : source) {
+    for (uint64_t offset = original.offset; offset < original.get_end() && chunk != chunks.end();) {
+      const Extent replacement{
+          offset, std::min<uint32_t>(original.get_end() - offset, chunk->size - chunk_offset),
+          chunk_offset, *chunk};
+      for (const Extent& current : clip_extents(extents, replacement.get_range())) {
+        if (original.clip_to(current.get_range()) == current ||
+            is_bug_planted("file.rewrite_replaces_changed_extent")) {
+          insert_extent(extents, replacement.clip_to(current.get_range()).value_or(current));
+        }
+      }
+      offset += replacement.length;
+      chunk_offset += replacement.length;
+      if (chunk_offset == chunk->size) {
+        ++chunk;
+        chunk_offset = 0;
+      }
+    }
+  }
 }
 
 }  // namespace reelfs::metadata::file

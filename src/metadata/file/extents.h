@@ -52,4 +52,9 @@ void insert_extent(ExtentList& extents, Extent extent);
 // with zeros in the gaps. Substitutes it wherever the content has not changed since.
 void apply_compaction(ExtentList& extents, const ExtentList& source, const Extent& compacted);
 
+// `chunks` hold the concatenated data of `source`, which was selected from an earlier version of
+// `extents`. Substitutes them wherever the content has not changed since.
+void apply_rewrite(ExtentList& extents, const ExtentList& source,
+                   const std::vector<chunk::ChunkReference>& chunks);
+
 }  // namespace reelfs::metadata::file

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "metadata/file/background_encoder.h"
 #include "metadata/file/content_maintenance.h"
 #include "metadata/file/release_auditor.h"
 #include "metadata/file/write_epochs.h"
@@ -26,7 +27,8 @@ class LeaderState {
       : leader_(leader),
         classifier_(leader),
         auditor_(leader, classifier_),
-        maintenance_(leader, chunk_client, auditor_) {}
+        maintenance_(leader, chunk_client, auditor_),
+        encoder_(leader, chunk_client.get_options(), maintenance_) {}
 
   Task<Status> recover_state();
 
@@ -42,6 +44,7 @@ class LeaderState {
   ChunkClassifier classifier_;
   ReleaseAuditor auditor_;
   ContentMaintenance maintenance_;
+  BackgroundEncoder encoder_;
   std::array<LockSignal, 64> lock_signals_;
 };
 

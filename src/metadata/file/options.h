@@ -23,6 +23,8 @@ struct Options {
   Duration epoch_grace_period = 8s;
   // Above chunk::MaintenanceOptions::compaction_period, so that few chunks are audited twice.
   Duration release_audit_period = 20s;
+  // The background encoder leaves a window alone until it has not changed for this long.
+  Duration encoding_delay = 20s;
   size_t lock_limit_per_inode = 16384;
 };
 

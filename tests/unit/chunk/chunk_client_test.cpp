@@ -189,7 +189,8 @@ TEST_F(ChunkClientTest, HotChunkIsLoadedOnceAndThenServedWithoutItsMembers) {
     EXPECT_TRUE(content.value() == contents_.at(chunk.id));
   }
   EXPECT_EQ(get_coverage_count("chunk.coalesced_read"), 48);
-  for (const NodeId node : get_group_members(map_, chunk.group)) hosts_[node.value]->kill_process();
+  for (const NodeId node : map_.chunk_groups[chunk.group.value].members)
+    hosts_[node.value]->kill_process();
   expect_readable(reader_index, {chunk});
 }
 

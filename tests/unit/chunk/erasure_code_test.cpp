@@ -9,7 +9,7 @@
 namespace reelfs::chunk {
 namespace {
 
-constexpr StripeShape kDefaultShape{8, 12};
+constexpr ErasureCode kDefaultCode{8, 4};
 
 std::string generate_stripe_data(size_t size) {
   std::mt19937 random(size);
@@ -33,11 +33,11 @@ Bytes flip_bit(const Bytes& data, size_t offset) {
 }
 
 TEST(ErasureCodeTest, EveryChoiceOfSourcesReconstructsEveryFragment) {
-  for (const StripeShape shape : {kDefaultShape, StripeShape{2, 4}, StripeShape{5, 8}}) {
+  for (const ErasureCode code : {kDefaultCode, ErasureCode{2, 2}, ErasureCode{5, 3}}) {
     for (const size_t size : {1, 9, 1001}) {
-      const std::vector<Bytes> fragments = encode_stripe(generate_stripe_data(size), shape);
-      for (unsigned mask = 0; mask < 1U << shape.fragment_count; ++mask) {
-        if (std::popcount(mask) != shape.data_fragment_count) continue;
+      const std::vector<Bytes> fragments = encode_stripe(generate_stripe_data(size), code);
+      for (unsigned mask = 0; mask < 1U << code.get_fragment_count(); ++mask) {
+        if (std::popcount(mask) != code.data_count) continue;
         const FragmentMap sources = select_fragments(fragments, mask);
         for (const auto& [index, expected] : select_fragments(fragments, ~mask)) {
           ASSERT_EQ(reconstruct_fragment(sources, index).value_or(Bytes()), expected)
@@ -50,7 +50,7 @@ TEST(ErasureCodeTest, EveryChoiceOfSourcesReconstructsEveryFragment) {
 
 TEST(ErasureCodeTest, RangeDecodesFromTheSameRangeOfOtherFragments) {
   const std::string data = generate_stripe_data(kMaximumStripeSize);
-  FragmentMap sources = select_fragments(encode_stripe(data, kDefaultShape), 0xff0);
+  FragmentMap sources = select_fragments(encode_stripe(data, kDefaultCode), 0xff0);
   for (auto& source : sources) source.second = source.second.get_slice(777, 70'001);
   EXPECT_TRUE(decode_range(sources, 2).get_view() ==
               data.substr(2 * kMaximumChunkSize + 777, 70'001));
@@ -59,20 +59,20 @@ TEST(ErasureCodeTest, RangeDecodesFromTheSameRangeOfOtherFragments) {
 TEST(ErasureCodeTest, ParityUsesTheDocumentedMatrix) {
   // With one data byte of 1 in fragment 0, fragment i is the inverse of i modulo x^8+x^4+x^3+x^2+1.
   std::string parity;
-  for (const Bytes& fragment : encode_stripe("\1", kDefaultShape)) parity += fragment.data()[0];
+  for (const Bytes& fragment : encode_stripe("\1", kDefaultCode)) parity += fragment.data()[0];
   EXPECT_EQ(parity.substr(8), "\xad\x9d\xdd\x98");
 }
 
 TEST(ErasureCodeTest, CorruptOrMislabeledFragmentIsRejected) {
   const std::string data = generate_stripe_data(4000);
-  const std::vector<Bytes> fragments = encode_stripe(data, kDefaultShape);
+  const std::vector<Bytes> fragments = encode_stripe(data, kDefaultCode);
   EXPECT_TRUE(verify_fragment(fragments[3].get_view(), 3));
   EXPECT_FALSE(verify_fragment(fragments[3].get_view(), 4));
   EXPECT_FALSE(verify_fragment(fragments[3].get_view(), 200));
   EXPECT_FALSE(verify_fragment(flip_bit(fragments[3], 17).get_view(), 3));
   EXPECT_FALSE(verify_fragment("short", 0));
 
-  const Bytes foreign = encode_stripe(generate_stripe_data(3999), kDefaultShape)[5];
+  const Bytes foreign = encode_stripe(generate_stripe_data(3999), kDefaultCode)[5];
   for (const Bytes& replacement : {flip_bit(fragments[5], 0), fragments[1], foreign, Bytes()}) {
     FragmentMap sources = select_fragments(fragments, 0xff0);
     sources[5] = replacement;
@@ -83,12 +83,12 @@ TEST(ErasureCodeTest, CorruptOrMislabeledFragmentIsRejected) {
 
 TEST(ErasureCodeTest, TrialDecodeDetectsAnErrorInAnyFragment) {
   const std::string data = generate_stripe_data(4001);
-  const std::vector<Bytes> fragments = encode_stripe(data, kDefaultShape);
-  EXPECT_TRUE(verify_stripe(fragments, data, kDefaultShape));
+  const std::vector<Bytes> fragments = encode_stripe(data, kDefaultCode);
+  EXPECT_TRUE(verify_stripe(fragments, data, kDefaultCode));
   for (size_t index = 0; index < fragments.size(); ++index) {
     std::vector<Bytes> damaged = fragments;
     damaged[index] = flip_bit(damaged[index], 100);
-    EXPECT_FALSE(verify_stripe(damaged, data, kDefaultShape)) << index;
+    EXPECT_FALSE(verify_stripe(damaged, data, kDefaultCode)) << index;
   }
 }
 

@@ -1,0 +1,176 @@
+#include "chunk/client/chunk_writer.h"
+
+#include <array>
+
+#include "chunk/erasure/fragment_format.h"
+#include "chunk/validation.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::chunk {
+namespace {
+
+constexpr Duration kWriteRetryDelay = 20ms;
+// A stripe sends about half as many bytes as copies, so twice as many may be outstanding.
+constexpr size_t kStripeChargeDivisor = 2;
+
+constexpr std::array kFlashFirst = {StorageClass::kFlashReplicated, StorageClass::kBulkReplicated};
+constexpr std::array kBulkFirst = {StorageClass::kBulkReplicated, StorageClass::kFlashReplicated};
+
+}  // namespace
+
+ChunkWriter::Write ChunkWriter::begin_write(InodeId inode, WriteEpoch epoch,
+                                            WriteQuorum quorum) const {
+  return {inode, epoch, quorum, get_loop().get_time() + options_.write_timeout};
+}
+
+Task<Result<ChunkReference>> ChunkWriter::write_chunk(InodeId inode, WriteEpoch epoch, Bytes data) {
+  return write_copies(begin_write(inode, epoch, WriteQuorum::kDurable), std::move(data));
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_data(
+    InodeId inode, WriteEpoch epoch, std::optional<uint64_t> file_offset, Bytes data) {
+  CO_RETURN_IF_ERROR(check_chunk_size(data.size(), kMaximumStripeSize));
+  const Write write = begin_write(inode, epoch, WriteQuorum::kDurable);
+  if (file_offset && *file_offset % kMaximumStripeSize + data.size() <= kMaximumStripeSize &&
+      data.size() >= options_.minimum_stripe_bytes && selector_.get_erasure_code()) {
+    Result<std::vector<ChunkReference>> stripes = co_await write_stripes(write, data);
+    if (stripes) co_return stripes;
+    record_coverage("chunk.copies_instead_of_stripe");
+  }
+  co_return co_await write_replicated_chunks(write, std::move(data));
+}
+
+bool ChunkWriter::has_complete_group(StorageClass storage_class) {
+  if (storage_class != StorageClass::kBulkEncoded) {
+    return selector_.select_complete_group({&storage_class, 1}, {}).has_value();
+  }
+  const std::optional<ErasureCode> code = selector_.get_erasure_code();
+  return code && selector_.select_encoded_group(*code, WriteQuorum::kAllMembers, {});
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_to_class(InodeId inode,
+                                                                      WriteEpoch epoch,
+                                                                      StorageClass storage_class,
+                                                                      Bytes data) {
+  Write write = begin_write(inode, epoch, WriteQuorum::kAllMembers);
+  write.required_class = storage_class;
+  return storage_class == StorageClass::kBulkEncoded
+             ? write_stripes(write, std::move(data))
+             : write_replicated_chunks(write, std::move(data));
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_parts(Bytes data, size_t part_size,
+                                                                   PartWriter write_part) {
+  std::vector<Task<Result<ChunkReference>>> writes;
+  for (size_t offset = 0; offset < data.size(); offset += part_size) {
+    writes.push_back(write_part(data.get_slice(offset, part_size)));
+  }
+  const std::vector<Result<ChunkReference>> results = co_await wait_for_all(std::move(writes));
+  std::vector<ChunkReference> chunks;
+  for (const Result<ChunkReference>& chunk : results) {
+    if (!chunk) co_return make_error(chunk.error());
+    chunks.push_back(*chunk);
+  }
+  co_return chunks;
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_replicated_chunks(Write write,
+                                                                               Bytes data) {
+  return write_parts(std::move(data), kMaximumChunkSize,
+                     std::bind_front(&ChunkWriter::write_copies, this, write));
+}
+
+Task<Result<ChunkReference>> ChunkWriter::write_copies(Write write, Bytes data) {
+  CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
+  const Semaphore::Permit permit = co_await outstanding_bytes_.acquire(data.size());
+  std::span<const StorageClass> classes =
+      data.size() >= options_.minimum_bulk_bytes ? kBulkFirst : kFlashFirst;
+  if (write.required_class) classes = {&*write.required_class, 1};
+  WriteExclusions exclusions;
+  Error last_error{ErrorCode::kUnavailable};
+  do {
+    const std::optional<ChunkGroupId> complete_group =
+        selector_.select_complete_group(classes, exclusions);
+    if (!complete_group && write.quorum == WriteQuorum::kAllMembers) break;
+    const Result<ChunkGroupId> group =
+        complete_group ? *complete_group : selector_.select_degraded_group(classes, exclusions);
+    if (has_error(group, ErrorCode::kNoSpace)) co_return make_error(group.error());
+    if (!group) {
+      last_error = group.error();
+      if (get_loop().get_time() < write.deadline) co_await sleep_for(kWriteRetryDelay);
+      continue;
+    }
+
+    const ChunkReference chunk{{write.inode, write.epoch, get_loop().generate_random()},
+                               *group,
+                               static_cast<uint32_t>(data.size())};
+    const std::shared_ptr<WriteAttempt> attempt =
+        co_await group_writer_.write_to_group(chunk, {&data, 1}, write.quorum, exclusions);
+    if (attempt->is_complete()) co_return chunk;
+    if (write.quorum == WriteQuorum::kDurable && group_writer_.is_acceptable(*attempt) &&
+        (get_loop().get_time() >= write.deadline ||
+         !selector_.select_complete_group(classes, exclusions))) {
+      record_coverage("chunk.majority_write");
+      group_writer_.accept_attempt(*attempt);
+      co_return chunk;
+    }
+    record_coverage("chunk.write_retried");
+    last_error = attempt->last_error;
+    if (!complete_group) co_await sleep_for(kWriteRetryDelay);
+  } while (get_loop().get_time() < write.deadline);
+  co_return make_error(ErrorCode::kUnavailable, "no chunk group stored {} bytes of inode {}: {}",
+                       data.size(), write.inode, describe_error(last_error));
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_stripes(Write write, Bytes data) {
+  const std::optional<ErasureCode> code = selector_.get_erasure_code();
+  if (!code) co_return make_error(ErrorCode::kUnavailable, "no encoded chunk group is open");
+  // A code with fewer than eight data fragments needs several stripes, which get equal sizes.
+  const size_t stripe_count =
+      1 + (data.size() - 1) / (size_t{code->data_count} * kMaximumChunkSize);
+  const size_t stripe_size = 1 + (data.size() - 1) / stripe_count;
+  auto writes = write_parts(std::move(data), stripe_size,
+                            std::bind_front(&ChunkWriter::write_stripe, this, write, *code));
+  co_return co_await writes;
+}
+
+Task<Result<ChunkReference>> ChunkWriter::write_stripe(Write write, ErasureCode code, Bytes data) {
+  const Semaphore::Permit permit =
+      co_await outstanding_bytes_.acquire(data.size() / kStripeChargeDivisor);
+  std::vector<Bytes> fragments;
+  WriteExclusions exclusions;
+  Error last_error{ErrorCode::kUnavailable};
+  while (const auto group = selector_.select_encoded_group(code, write.quorum, exclusions)) {
+    if (fragments.empty()) {
+      fragments = encode_stripe(data.get_view(), code);
+      if (write.quorum == WriteQuorum::kAllMembers) {
+        CO_RETURN_IF_ERROR(verify_stripe(fragments, data.get_view(), code));
+      }
+    }
+    const ChunkReference stripe{{write.inode, write.epoch, get_loop().generate_random()},
+                                *group,
+                                static_cast<uint32_t>(data.size()),
+                                ChunkEncoding::kReedSolomon,
+                                code.data_count};
+    const std::shared_ptr<WriteAttempt> attempt =
+        co_await group_writer_.write_to_group(stripe, fragments, write.quorum, exclusions);
+    if (group_writer_.is_acceptable(*attempt) &&
+        (attempt->is_complete() || write.quorum == WriteQuorum::kDurable)) {
+      record_coverage(attempt->is_complete() ? "chunk.stripe_written" : "chunk.degraded_stripe");
+      group_writer_.accept_attempt(*attempt);
+      co_return stripe;
+    }
+    if (write.quorum == WriteQuorum::kAllMembers &&
+        is_bug_planted("chunk.replace_copies_by_partial_stripe")) {
+      co_return stripe;
+    }
+    last_error = attempt->last_error;
+    if (get_loop().get_time() >= write.deadline) break;
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "no encoded chunk group stored {} bytes of inode {}: {}", data.size(),
+                       write.inode, describe_error(last_error));
+}
+
+}  // namespace reelfs::chunk

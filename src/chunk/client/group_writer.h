@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "chunk/client/group_selector.h"
+#include "chunk/messages.h"
+#include "runtime/task_scope.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs::chunk {
+
+// The write of one chunk or stripe to one group. Its calls continue after the writer stops waiting.
+struct WriteAttempt {
+  enum class Outcome : uint8_t { kPending, kStored, kFailed, kFull };
+
+  struct Member {
+    StorageTarget target;
+    Outcome outcome = Outcome::kPending;
+    // Members that were already slow are awaited only while the chunk is not durable.
+    bool is_responsive = true;
+  };
+
+  [[nodiscard]] size_t count_members(Outcome outcome) const {
+    return std::ranges::count(members, outcome, &Member::outcome);
+  }
+  [[nodiscard]] bool is_complete() const {
+    return count_members(Outcome::kStored) == members.size();
+  }
+
+  ChunkReference chunk;
+  std::vector<Member> members;
+  Error last_error{ErrorCode::kTimeout};
+  bool is_finished = false;
+  bool is_accepted = false;
+  WaitList progress;
+};
+
+// Sends copies or fragments to the members of a group, and reports their behavior to `selector`.
+class GroupWriter {
+ public:
+  GroupWriter(const Peers& peers, const ClientOptions& options, GroupSelector& selector)
+      : peers_(peers), options_(options), selector_(selector) {}
+
+  // `contents` has the fragments of a stripe, or the data of a replicated chunk. Waits while
+  // further answers are worth it, and adds the members that lack their part to `exclusions`.
+  Task<std::shared_ptr<WriteAttempt>> write_to_group(ChunkReference chunk,
+                                                     std::span<const Bytes> contents,
+                                                     WriteQuorum quorum,
+                                                     WriteExclusions& exclusions);
+  // True if the attempt satisfies WriteQuorum::kDurable, and repair can complete it.
+  [[nodiscard]] bool is_acceptable(const WriteAttempt& attempt) const;
+  // Has the members that fail, now or later, repair themselves.
+  void accept_attempt(WriteAttempt& attempt);
+
+ private:
+  [[nodiscard]] bool is_durable(const WriteAttempt& attempt) const;
+  Task<> wait_for_members(WriteAttempt& attempt, WriteQuorum quorum);
+  Task<> call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index,
+                     WriteChunkRequest request);
+  void finish_attempt(WriteAttempt& attempt, WriteExclusions& exclusions);
+  // Tells `target`, as soon as it is reachable, that it has missed writes.
+  void request_repair(StorageTarget target);
+  Task<> deliver_repair_requests(StorageTarget target);
+
+  const Peers& peers_;
+  const ClientOptions options_;
+  GroupSelector& selector_;
+  // Has an entry while deliver_repair_requests runs for the target. True if it must send again.
+  std::map<StorageTarget, bool> has_undelivered_repair_request_;
+  TaskScope background_calls_;
+};
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,100 @@
+#include "chunk/client/holder_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "chunk/messages.h"
+#include "runtime/task_scope.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_list.h"
+
+namespace reelfs::chunk {
+
+struct HolderReader::Read {
+  [[nodiscard]] bool is_complete() const { return answers.parts.size() >= part_count; }
+  [[nodiscard]] bool has_enough_calls() const {
+    return answers.parts.size() + outstanding_count >= part_count + hedge_count;
+  }
+
+  uint32_t offset;
+  uint32_t length;
+  size_t part_count;
+  ReadAnswers& answers;
+  size_t outstanding_count = 0;
+  size_t hedge_count = 0;
+  WaitList progress;
+};
+
+std::vector<StoredChunk> HolderReader::list_sources(const ChunkReference& chunk) const {
+  std::vector<StoredChunk> sources;
+  for (const StorageTarget target : list_holder_targets(peers_.get_map(), chunk.group)) {
+    sources.push_back({chunk, target});
+  }
+  return sources;
+}
+
+bool HolderReader::is_healthy(const StoredChunk& source) const {
+  return peers_.get_data_channel(source.target.node).is_healthy() &&
+         !is_disk_faulty(peers_.get_disk_condition(source.target));
+}
+
+void HolderReader::order_sources(std::vector<StoredChunk>& sources) {
+  if (sources.size() <= 1) return;
+  const auto first_index = static_cast<ptrdiff_t>(get_loop().generate_random() % sources.size());
+  std::ranges::rotate(sources, sources.begin() + first_index);
+  std::multimap<std::tuple<bool, bool, size_t>, StoredChunk> sources_by_cost;
+  for (const StoredChunk& source : std::exchange(sources, {})) {
+    sources_by_cost.emplace(
+        std::tuple(!is_healthy(source), source.target.node != peers_.get_own_node(),
+                   (*outstanding_counts_)[source.target]),
+        source);
+  }
+  for (const auto& entry : sources_by_cost) sources.push_back(entry.second);
+}
+
+Task<> HolderReader::read_parts(std::vector<StoredChunk> sources, uint32_t offset, uint32_t length,
+                                size_t part_count, ReadAnswers& answers) {
+  order_sources(sources);
+  Read read{offset, length, part_count, answers};
+  TaskScope calls;
+  for (const StoredChunk& source : sources) {
+    while (!read.is_complete() && read.has_enough_calls() &&
+           !should_force_path("chunk.hedge_at_once")) {
+      if (co_await read.progress.wait_for(options_.hedge_delay)) continue;
+      record_coverage("chunk.hedged_read");
+      ++read.hedge_count;
+    }
+    if (read.is_complete()) break;
+    calls.spawn_task(call_source(source, read));
+  }
+  while (!read.is_complete() && read.outstanding_count > 0) co_await read.progress.wait();
+}
+
+Task<> HolderReader::call_source(StoredChunk source, Read& read) {
+  ++read.outstanding_count;
+  ++(*outstanding_counts_)[source.target];
+  const auto end_call = absl::MakeCleanup(std::function<void()>(
+      [counts = outstanding_counts_, target = source.target] { --(*counts)[target]; }));
+  Result<Bytes> data =
+      co_await peers_.get_data_channel(source.target.node)
+          .call(ReadChunkRequest{source.chunk, read.offset, read.length, source.target.disk},
+                options_.call_timeout);
+  --read.outstanding_count;
+  ReadAnswers& answers = read.answers;
+  if (data && data->size() == read.length) {
+    if (!read.is_complete()) {
+      answers.parts.emplace(get_fragment_index(source.chunk.group).value_or(0), std::move(*data));
+    }
+  } else if (!data && is_transient(data.error().code)) {
+    answers.silent_sources.push_back(source);
+    answers.silence_cause = std::move(data.error());
+  } else if (has_error(data, ErrorCode::kNotFound)) {
+    answers.missing_sources.push_back(source);
+  } else {
+    answers.has_damaged_source = true;
+  }
+  read.progress.notify_all();
+}
+
+}  // namespace reelfs::chunk

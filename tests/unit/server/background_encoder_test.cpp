@@ -1,0 +1,189 @@
+// Large files end up as stripes, however they were written.
+#include "chunk/peers.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::server {
+namespace {
+
+class BackgroundEncoderTest : public ClusterTest {
+ protected:
+  static constexpr size_t kMinimumStripeSize = 100'000;
+  // Each write is too small for a stripe.
+  static constexpr size_t kWriteSize = 60'000;
+  static constexpr size_t kFileSize = 10 * kWriteSize;
+  // Of the code 3+2.
+  static constexpr double kOverhead = 5.0 / 3;
+
+  static simulation::ClusterOptions make_encoding_options(size_t node_count = 5) {
+    simulation::ClusterOptions options = make_options(node_count);
+    options.specification.erasure_code = {3, 2};
+    options.node.chunks.client.minimum_stripe_bytes = kMinimumStripeSize;
+    options.node.chunks.client.minimum_bulk_bytes = kMinimumStripeSize;
+    options.node.chunks.maintenance.compaction_period = 2s;
+    options.node.metadata.files.encoding_delay = 2s;
+    return options;
+  }
+
+  void create_file(const std::string& name) {
+    path_ = "/" + name;
+    const client::OpenOptions options{.access_mask = kAccessRead | kAccessWrite, .is_direct = true};
+    file_ = &client_->process.adopt_object(
+        run_client(session_->create_file({}, {kRootInode, name}, {.open = options})).value());
+  }
+  void write_range(size_t begin, size_t end) {
+    std::string& content = published_files_[path_];
+    content.resize(std::max(content.size(), end));
+    for (size_t offset = begin; offset < end; offset += kWriteSize) {
+      std::string data(std::min(kWriteSize, end - offset), '\0');
+      for (char& byte : data) byte = static_cast<char>(simulator_.get_random().generate_bits());
+      content.replace(offset, data.size(), data);
+      ASSERT_TRUE(is_ok(run_client(file_->write_at(offset, Bytes(data)))));
+    }
+  }
+  void truncate_file(size_t size) {
+    published_files_[path_].resize(size);
+    ASSERT_TRUE(
+        is_ok(run_client(session_->set_attributes({.inode = file_->get_inode(), .size = size}))));
+  }
+  Attributes get_attributes() {
+    return run_client(session_->get_attributes(file_->get_inode())).value();
+  }
+  uint64_t get_coverage_count(std::string_view name) {
+    return simulator_.get_hooks().get_coverage_count(name);
+  }
+  void run_until_next(std::string_view name) {
+    const uint64_t count = get_coverage_count(name);
+    ASSERT_TRUE(simulator_.run_until([&] { return get_coverage_count(name) > count; }, 5min));
+  }
+  double sum_segment_bytes(DiskIndex disk = kMetadataDisk) {
+    ShardRouter& router = cluster_->get_admin_connection().get_router();
+    uint64_t byte_count = 0;
+    for (const NodeInfo& node : router.get_map().nodes) {
+      rpc::Channel& channel =
+          chunk::get_maintenance_channel(router.get_endpoint(), router.get_map(), node.id);
+      byte_count +=
+          simulator_
+              .run_task(chunk::call_with_one_retry(channel, chunk::GetChunkUsageRequest{disk}, 1s))
+              .value()
+              .segment_bytes;
+    }
+    return static_cast<double>(byte_count);
+  }
+  void expect_raw_bytes(double expected) {
+    const Duration deadline = simulator_.get_time() + 5min;
+    while (sum_segment_bytes() > 1.01 * expected && simulator_.get_time() < deadline) {
+      simulator_.run_for(2s);
+    }
+    EXPECT_NEAR(sum_segment_bytes(), expected, 0.01 * expected);
+    expect_intact_files();
+  }
+
+  std::string path_;
+  client::OpenFile* file_ = nullptr;
+};
+
+TEST_F(BackgroundEncoderTest, CopiesBecomeStripesWithoutAVisibleChange) {
+  start_cluster(make_encoding_options());
+  create_file("sparse");
+  // The data straddles a block boundary and a window boundary.
+  for (const size_t boundary : {4 << 20, 8 << 20}) {
+    write_range(boundary - 200'001, boundary + 99'999);
+  }
+  const std::string attributes = encode_value(get_attributes());
+  expect_raw_bytes(kOverhead * kFileSize);
+  EXPECT_EQ(encode_value(get_attributes()), attributes);
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_coverage_count("file.window_encoded"), 2);
+}
+
+TEST_F(BackgroundEncoderTest, SmallFileAndSmallOverwriteAreLeftAlone) {
+  start_cluster(make_encoding_options());
+  create_file("small");
+  write_range(0, kWriteSize);
+  create_file("large");
+  write_range(0, kFileSize);
+  run_until_next("file.window_encoded");
+  write_range(5000, 7000);
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_coverage_count("chunk.rewrite_started"), 1);
+  expect_intact_files();
+}
+
+TEST_F(BackgroundEncoderTest, OverwrittenAndTruncatedPartsOfAStripeAreFreed) {
+  start_cluster(make_encoding_options());
+  create_file("frame");
+  write_range(0, kFileSize);
+  run_until_next("file.window_encoded");
+  write_range(100'001, 400'000);
+  expect_raw_bytes(kOverhead * kFileSize);
+  truncate_file(kFileSize / 2);
+  expect_raw_bytes(kOverhead * kFileSize / 2);
+  truncate_file(20'000);
+  expect_raw_bytes(3 * 20'000);
+}
+
+TEST_F(BackgroundEncoderTest, WriteAndTruncationDuringTheRewriteAreKept) {
+  start_cluster(make_encoding_options());
+  create_file("frame");
+  write_range(0, kFileSize);
+  simulator_.get_hooks().set_path_probability("chunk.delay_rewrite", 1);
+  run_until_next("chunk.rewrite_started");
+  write_range(70'000, 71'000);
+  truncate_file(500'000);
+  truncate_file(kFileSize);
+  ASSERT_EQ(get_coverage_count("file.window_encoded"), 0);
+  run_until_next("file.window_encoded");
+  expect_intact_files();
+}
+
+TEST_F(BackgroundEncoderTest, PowerLossAtAnyPointLosesNeitherDataNorWork) {
+  start_cluster(make_encoding_options());
+  size_t file_count = 0;
+  for (const char* point :
+       {"chunk.rewrite_started", "chunk.stripe_written", "file.window_encoded"}) {
+    for (const Duration delay : {0us, 700us}) {
+      create_file(fmt::format("frame-{}", ++file_count));
+      write_range(0, 3 * kWriteSize);
+      run_until_next(point);
+      simulator_.run_for(delay);
+      for (uint32_t node = 0; node < 5; ++node) cluster_->get_host(NodeId(node)).cut_power();
+      for (uint32_t node = 0; node < 5; ++node) cluster_->start_node(NodeId(node));
+      ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+      simulator_.run_for(10s);
+    }
+  }
+  EXPECT_GE(get_coverage_count("file.window_encoded"), file_count - 1);
+  expect_intact_files();
+}
+
+TEST_F(BackgroundEncoderTest, OldFilesAreScannedOnceWhenTheClusterHasGrown) {
+  start_cluster(make_encoding_options(4));
+  create_file("old");
+  write_range(0, kFileSize);
+  simulator_.run_for(10s);
+  ASSERT_EQ(get_coverage_count("file.window_encoded"), 0);
+  ASSERT_TRUE(is_ok(cluster_->add_node()));
+  run_until_next("file.window_encoded");
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_raw_bytes(kOverhead * kFileSize);
+  for (uint32_t node = 0; node < 5; ++node) {
+    cluster_->get_host(NodeId(node)).kill_process();
+    cluster_->start_node(NodeId(node));
+  }
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_coverage_count("file.old_block_queued"), 1);
+}
+
+TEST_F(BackgroundEncoderTest, BulkDataLeavesFlashInAClusterTooSmallToEncode) {
+  simulation::ClusterOptions options = make_encoding_options(3);
+  options.data_disk_count = 1;
+  start_cluster(options);
+  create_file("log");
+  write_range(0, kFileSize);
+  EXPECT_EQ(sum_segment_bytes(DiskIndex(1)), 0);
+  expect_raw_bytes(0);
+  EXPECT_GT(sum_segment_bytes(DiskIndex(1)), 3 * kFileSize);
+}
+
+}  // namespace
+}  // namespace reelfs::server
