@@ -99,6 +99,14 @@ struct ChunkStore::Components {
     }
   }
 
+  Task<> punch_holes() {
+    const TimePoint deadline = get_loop().get_time() + kTruncationTimeout;
+    const auto punch_next_hole = [this] { return reclaimer->punch_next_hole(); };
+    while (co_await run_blocking(maintenance_pool, punch_next_hole)) {
+      if (get_loop().get_time() < deadline) co_await sleep_for(kTruncationPause);
+    }
+  }
+
   static Result<VerifiedChunk> read_verified_chunk(File& file, const ChunkLocation& location) {
     ASSIGN_OR_RETURN(Bytes data, read_verified_range(file, location, 0, location.size));
     return VerifiedChunk{std::move(data), location.checksums};
@@ -252,8 +260,8 @@ ChunkUsage ChunkStore::get_usage() {
   const SegmentSummary totals = components_->index.get_totals();
   return {.total_bytes = components_->space.get_total_bytes(),
           .available_bytes = get_available_bytes(),
-          .segment_bytes = totals.size,
-          .live_bytes = std::min(totals.live_bytes, totals.size),
+          .segment_bytes = totals.size - totals.hole_bytes,
+          .live_bytes = std::min(totals.live_bytes, totals.size - totals.hole_bytes),
           .chunk_count = totals.chunk_count};
 }
 
@@ -276,6 +284,7 @@ Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
   CO_ASSIGN_OR_RETURN(
       const std::vector<SegmentId> segments,
       co_await run_blocking(pool, [&reclaimer] { return reclaimer.prepare_empty_segments(); }));
+  co_await components_->punch_holes();
   co_await components_->truncate_segments(segments);
   co_return co_await run_blocking(pool, [&reclaimer, segments] {
     return reclaimer.remove_segments(segments).map(

@@ -9,7 +9,8 @@ struct ChunkUsage {
   // Both exclude the reserve.
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
-  // The size of the segment files, and the part of it that belongs to indexed chunks.
+  // The size of the segment files without their holes, and the part of it that belongs to indexed
+  // chunks.
   uint64_t segment_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t chunk_count = 0;

@@ -30,6 +30,12 @@ class File {
   virtual Status write_back_range(uint64_t /*offset*/, uint64_t /*length*/) { return {}; }
   // Reserves disk space and extends the file with zeros to at least `size` bytes.
   virtual Status allocate_space(uint64_t size) = 0;
+  // Makes a range within the file read as zeros. A real file frees its disk space.
+  virtual Status punch_hole(uint64_t offset, uint64_t length) {
+    const std::string zeros(length, '\0');
+    const std::string_view buffer = zeros;
+    return write_at(offset, {&buffer, 1});
+  }
   virtual Status set_size(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
   // Makes read_at load only the requested range from the device.

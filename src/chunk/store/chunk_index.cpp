@@ -68,6 +68,7 @@ class ChunkIndex::Update {
       bucket.byte_count -= previous->size;
       segment.live_bytes -= previous->size + kHeaderAllowance;
       --segment.chunk_count;
+      if (location == nullptr && is_fragment(chunk)) segment.hole_bytes += previous->size;
     }
     if (location != nullptr) {
       bucket.byte_count += location->size;
@@ -336,6 +337,7 @@ SegmentSummary ChunkIndex::get_totals() {
 void ChunkIndex::set_segment(SegmentId segment, const SegmentSummary& summary) {
   const SegmentSummary previous = std::exchange(segments_[segment], summary);
   totals_.size += summary.size - previous.size;
+  totals_.hole_bytes += summary.hole_bytes - previous.hole_bytes;
   totals_.live_bytes += summary.live_bytes - previous.live_bytes;
   totals_.chunk_count += summary.chunk_count - previous.chunk_count;
 }

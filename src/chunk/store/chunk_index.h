@@ -23,6 +23,8 @@ struct SegmentSummary {
   uint64_t chunk_count = 0;
   // A sealed segment gets no further batches.
   bool is_sealed = false;
+  // The size of the deleted fragments, which become holes.
+  uint64_t hole_bytes = 0;
 };
 
 struct BucketSummary {

@@ -25,7 +25,14 @@ bool SegmentReclaimer::is_sparse(const SegmentSummary& summary) const {
 
 Result<std::vector<ChunkReference>> SegmentReclaimer::delete_chunks(
     std::span<const ChunkReference> chunks) {
+  std::vector<ChunkLocation> holes;
+  for (const ChunkReference& chunk : chunks) {
+    if (!is_fragment(chunk)) continue;
+    ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location, index_.find_location(chunk));
+    if (location) holes.push_back({location->segment, location->offset, location->size});
+  }
   ASSIGN_OR_RETURN(std::vector<ChunkReference> deleted_chunks, index_.erase_chunks(chunks));
+  std::ranges::move(holes, std::back_inserter(unflushed_holes_));
   unflushed_deletions_.insert(deleted_chunks.begin(), deleted_chunks.end());
   return deleted_chunks;
 }
@@ -59,10 +66,29 @@ Result<std::vector<SegmentId>> SegmentReclaimer::prepare_empty_segments() {
   // removed regardless: recovery then forgets those locations and replays the relocated copies.
   const Status status = index_.flush_to_disk();
   if (!status && !has_error(status, ErrorCode::kNoSpace)) return make_error(status.error());
-  if (status) unflushed_deletions_.clear();
+  if (status) {
+    unflushed_deletions_.clear();
+    std::ranges::move(std::exchange(unflushed_holes_, {}), std::back_inserter(pending_holes_));
+  }
   if (status && !is_low_on_space()) return empty_segments;
   RETURN_IF_ERROR(remove_segments(empty_segments));
   return {};
+}
+
+bool SegmentReclaimer::punch_next_hole() {
+  while (!pending_holes_.empty()) {
+    const ChunkLocation hole = std::move(pending_holes_.back());
+    pending_holes_.pop_back();
+    // An empty segment is removed instead.
+    if (index_.get_segment(hole.segment).chunk_count == 0) continue;
+    record_coverage("chunk.hole_punched");
+    // After a failure, the space returns when the segment is compacted.
+    if (const auto file = files_.open_segment(hole.segment)) {
+      static_cast<void>((*file)->punch_hole(hole.offset, hole.size));
+    }
+    return true;
+  }
+  return false;
 }
 
 Result<bool> SegmentReclaimer::shrink_segment(SegmentId segment) {

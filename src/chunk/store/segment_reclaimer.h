@@ -28,6 +28,9 @@ class SegmentReclaimer {
   // The steps of ChunkStore::reclaim_segments. The first returns empty segments that no recovery
   // will read. If space is short, it removes them instead.
   Result<std::vector<SegmentId>> prepare_empty_segments();
+  // Frees the space of one durably deleted fragment, without the copying of a compaction. Returns
+  // false if there is none.
+  bool punch_next_hole();
   // Truncates the file by removal_step_bytes. Returns false if it is no larger than that.
   Result<bool> shrink_segment(SegmentId segment);
   Status remove_segments(const std::vector<SegmentId>& segments);
@@ -44,6 +47,9 @@ class SegmentReclaimer {
   BatchWriter& writer_;
   const StoreOptions options_;
   std::set<ChunkReference> unflushed_deletions_;
+  // The deleted fragments before and after the flush. What a crash drops is left to compaction.
+  std::vector<ChunkLocation> unflushed_holes_;
+  std::vector<ChunkLocation> pending_holes_;
 };
 
 }  // namespace reelfs::chunk

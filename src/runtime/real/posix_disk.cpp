@@ -133,6 +133,13 @@ class PosixFile final : public File {
     return {};
   }
 
+  Status punch_hole(uint64_t offset, uint64_t length) override {
+    return check_disk_call(
+        fallocate(descriptor_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(offset), static_cast<off_t>(length)),
+        "punch a hole in", path_);
+  }
+
   Status set_size(uint64_t size) override {
     return check_disk_call(ftruncate(descriptor_.get_value(), static_cast<off_t>(size)), "truncate",
                            path_);
@@ -202,6 +209,9 @@ class MonitoredFile final : public File {
     return monitor_write([&] { return file_.write_back_range(offset, length); });
   }
   Status allocate_space(uint64_t size) override { return file_.allocate_space(size); }
+  Status punch_hole(uint64_t offset, uint64_t length) override {
+    return file_.punch_hole(offset, length);
+  }
   Status set_size(uint64_t size) override { return file_.set_size(size); }
   Result<uint64_t> get_size() override { return file_.get_size(); }
   void disable_read_ahead() override { file_.disable_read_ahead(); }

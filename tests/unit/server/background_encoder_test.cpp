@@ -178,6 +178,8 @@ TEST_F(BackgroundEncoderTest, BulkDataLeavesFlashInAClusterTooSmallToEncode) {
   simulation::ClusterOptions options = make_encoding_options(3);
   options.data_disk_count = 1;
   start_cluster(options);
+  // The controller registers the disks.
+  simulator_.run_for(10s);
   create_file("log");
   write_range(0, kFileSize);
   EXPECT_EQ(sum_segment_bytes(DiskIndex(1)), 0);
