@@ -26,6 +26,7 @@ ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::write_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::read_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_data_disk_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_bucket_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::list_chunks);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::confirm_copy);
@@ -48,8 +49,14 @@ Status ChunkService::check_membership(const Request& request) const {
                     map.version, own_node_);
 }
 
+Task<Semaphore::Permit> ChunkService::acquire_repair_permit(DiskIndex disk) {
+  if (disk == kMetadataDisk) co_return Semaphore::Permit();
+  co_return co_await repair_mutexes_.try_emplace(disk, 1).first->second.acquire();
+}
+
 Task<Result<bool>> ChunkService::confirm_copy(ConfirmCopyRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  const Semaphore::Permit permit = co_await acquire_repair_permit(request.disk);
   CO_RETURN_IF_ERROR(check_membership(request));
   co_return co_await store->verify_chunk(request.chunk) == CopyState::kIntact;
 }
@@ -64,6 +71,8 @@ Task<Result<uint64_t>> ChunkService::write_chunk(WriteChunkRequest request) {
 
 Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  Semaphore::Permit permit;
+  if (request.is_repair) permit = co_await acquire_repair_permit(request.disk);
   Result<Bytes> data = co_await store->read_chunk(request.chunk, request.offset, request.length);
   if (has_error(data, ErrorCode::kNotFound) &&
       !is_group_member(map_holder_.get_map(), request.chunk.group,
@@ -80,6 +89,17 @@ Task<Result<std::vector<Digest>>> ChunkService::get_group_digests(GetGroupDigest
   std::vector<Digest> digests;
   digests.reserve(request.groups.size());
   for (const ChunkGroupId group : request.groups) digests.push_back(store->get_group_digest(group));
+  co_return digests;
+}
+
+Task<Result<std::vector<std::optional<Digest>>>> ChunkService::get_data_disk_digests(
+    GetDataDiskDigestsRequest request) {
+  CO_RETURN_IF_ERROR(check_list_length(request.groups.size()));
+  std::vector<std::optional<Digest>> digests;
+  for (const auto& [disk, group] : request.groups) {
+    const Result<ChunkStore*> store = stores_.find_store(disk);
+    digests.push_back(store ? std::optional((*store)->get_group_digest(group)) : std::nullopt);
+  }
   co_return digests;
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "chunk/chunk_store_set.h"
 #include "chunk/messages.h"
 #include "rpc/endpoint.h"
+#include "runtime/semaphore.h"
 #include "topology/cluster_map.h"
 
 namespace reelfs::chunk {
@@ -17,17 +20,22 @@ class ChunkService {
   Task<Result<uint64_t>> write_chunk(WriteChunkRequest request);
   Task<Result<Bytes>> read_chunk(ReadChunkRequest request);
   Task<Result<std::vector<Digest>>> get_group_digests(GetGroupDigestsRequest request);
+  Task<Result<std::vector<std::optional<Digest>>>> get_data_disk_digests(
+      GetDataDiskDigestsRequest request);
   Task<Result<BucketDigests>> get_bucket_digests(GetBucketDigestsRequest request);
   Task<Result<std::vector<ChunkReference>>> list_chunks(ListChunksRequest request);
   Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
   Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);
   Task<Result<bool>> confirm_copy(ConfirmCopyRequest request);
+  // See ReadChunkRequest::is_repair. All such requests arrive at the maintenance lane.
+  Task<Semaphore::Permit> acquire_repair_permit(DiskIndex disk);
   template <typename Request>
   [[nodiscard]] Status check_membership(const Request& request) const;
 
   const ClusterMapHolder& map_holder_;
   const NodeId own_node_;
   const ChunkStoreSet& stores_;
+  std::map<DiskIndex, Semaphore> repair_mutexes_;
 };
 
 }  // namespace reelfs::chunk

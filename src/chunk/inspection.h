@@ -20,10 +20,14 @@ struct DegradedGroup {
 };
 
 // Makes every node compare its chunks with those of its groups' members, and returns the groups
-// that are not fully replicated. Writes in progress and garbage do not count as differences. To
-// check a subset, clear the members of the other groups in `map`.
+// that are not fully replicated. Writes in progress and garbage do not count as differences.
 Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
                                                       Duration timeout = kDefaultInspectionTimeout);
+
+// Returns the groups with leaving members in which no reachable member lacks a chunk, and whose
+// other members are given up.
+Task<std::vector<ChunkGroupInfo>> find_finished_handovers(rpc::Endpoint& endpoint,
+                                                          std::shared_ptr<const ClusterMap> map);
 
 struct CopyReport {
   StorageTarget target;

@@ -44,6 +44,8 @@ struct ReadChunkRequest {
   uint32_t offset = 0;
   uint32_t length = 0;
   DiskIndex disk;
+  // Only for a data disk. It serves one such request at a time, so a client waits for at most one.
+  bool is_repair = false;
 };
 
 struct GetGroupDigestsRequest {
@@ -52,6 +54,19 @@ struct GetGroupDigestsRequest {
 
   std::vector<ChunkGroupId> groups;
   DiskIndex disk;
+};
+
+struct DiskGroup {
+  DiskIndex disk;
+  ChunkGroupId group;
+};
+
+// Like GetGroupDigestsRequest for several disks. One that does not serve has no digests.
+struct GetDataDiskDigestsRequest {
+  static constexpr MethodId kMethod{208};
+  using Response = std::vector<std::optional<Digest>>;
+
+  std::vector<DiskGroup> groups;
 };
 
 struct GetBucketDigestsRequest {

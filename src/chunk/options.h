@@ -43,6 +43,8 @@ struct ClientOptions {
   Duration avoidance_period = 1s;
   // The wait for one copy or fragment before another is read as well.
   Duration hedge_delay = 100ms;
+  // See ReadChunkRequest::is_repair.
+  bool is_repair = false;
   // Further writes of the lane wait.
   size_t outstanding_write_bytes = size_t{16} << 20;
   // Smaller chunks go to flash, because a hard disk would spend most of their time seeking.

@@ -52,10 +52,35 @@ bool is_group_member(const ClusterMap& map, ChunkGroupId group, StorageTarget ta
   return false;
 }
 
+bool is_receiving_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target) {
+  const ChunkGroupInfo* info = find_chunk_group(map, group);
+  for (size_t leaving = 0; info != nullptr && leaving < info->leaving_members.size(); ++leaving) {
+    const size_t index = info->get_successor_index(leaving);
+    if (info->get_member_target(index) == target && includes_member(group, index)) return true;
+  }
+  return false;
+}
+
+ChunkGroupId get_stored_group(const ChunkGroupInfo& group, size_t index) {
+  return group.is_encoded() ? get_fragment_group(group.id, index) : group.id;
+}
+
+std::vector<ChunkGroupId> list_stored_groups(const ClusterMap& map, ChunkGroupId group) {
+  const ChunkGroupInfo* info = find_chunk_group(map, group);
+  if (info == nullptr) return {};
+  std::vector<ChunkGroupId> groups(info->is_encoded() ? info->members.size() : 1);
+  for (size_t index = 0; index < groups.size(); ++index)
+    groups[index] = get_stored_group(*info, index);
+  return groups;
+}
+
 std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTarget target) {
   std::vector<ChunkGroupId> groups;
   for (const ChunkGroupInfo& group : map.chunk_groups) {
-    if (is_group_member(map, group.id, target)) groups.push_back(group.id);
+    for (size_t index = 0; index < group.members.size(); ++index) {
+      if (group.get_member_target(index) == target)
+        groups.push_back(get_stored_group(group, index));
+    }
   }
   return groups;
 }

@@ -45,6 +45,13 @@ std::vector<StorageTarget> list_member_targets(const ClusterMap& map, ChunkGroup
 // that was written to a majority, if the other copy has since been lost.
 std::vector<StorageTarget> list_holder_targets(const ClusterMap& map, ChunkGroupId group);
 bool is_group_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target);
+// True if `target` is a member that may lack the chunks from before it joined.
+bool is_receiving_member(const ClusterMap& map, ChunkGroupId group, StorageTarget target);
+// Returns the group under which member `index` stores its chunks: `group`, or a fragment group.
+ChunkGroupId get_stored_group(const ChunkGroupInfo& group, size_t index);
+// Returns the different results of get_stored_group for the map's entry of `group`.
+std::vector<ChunkGroupId> list_stored_groups(const ClusterMap& map, ChunkGroupId group);
+// Returns replicated groups and fragment groups.
 std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTarget target);
 // Returns what each member stores of `chunk`, in the order of the members.
 std::vector<StoredChunk> list_stored_chunks(const ClusterMap& map, const ChunkReference& chunk);

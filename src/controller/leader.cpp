@@ -34,22 +34,6 @@ Duration get_report_lifetime(const ControllerOptions& options) {
   return kRecentReportIntervals * options.report_interval + kFailoverAllowance;
 }
 
-// True if `group` is as complete as it can become: only members that are given up are missing.
-bool is_copy_finished(const ClusterMap& map, const chunk::DegradedGroup& group) {
-  const ChunkGroupInfo& info = map.chunk_groups[group.group.value];
-  size_t source_count = 0;
-  for (size_t index = 0; index < info.members.size(); ++index) {
-    const NodeId node = info.members[index];
-    if (std::ranges::count(group.unreachable_members, info.get_member_target(index)) == 0) {
-      if (!info.is_member_receiving(index)) ++source_count;
-    } else if (info.is_member_receiving(index) ||
-               map.nodes[node.value].state == NodeState::kActive) {
-      return false;
-    }
-  }
-  return group.incomplete_members.empty() && source_count >= info.get_required_member_count();
-}
-
 }  // namespace
 
 Leader::Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& router,
@@ -413,23 +397,8 @@ Task<> Leader::watch_silent_nodes() {
 Task<> Leader::watch_chunk_moves() {
   while (true) {
     co_await sleep_for(options_.report_interval);
-    ClusterMap map = get_map();
-    std::vector<ChunkGroupInfo> groups;
-    for (ChunkGroupInfo& group : map.chunk_groups) {
-      if (group.leaving_members.empty()) {
-        // A group without members is not examined.
-        group.members.clear();
-      } else {
-        groups.push_back(group);
-      }
-    }
-    for (const chunk::DegradedGroup& degraded :
-         co_await chunk::find_degraded_groups(router_.get_endpoint(), map)) {
-      if (is_copy_finished(map, degraded)) continue;
-      std::erase_if(groups,
-                    [&](const ChunkGroupInfo& group) { return group.id == degraded.group; });
-    }
-    copied_groups_ = std::move(groups);
+    copied_groups_ =
+        co_await chunk::find_finished_handovers(router_.get_endpoint(), recent_maps_.back());
   }
 }
 

@@ -16,7 +16,8 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
     options_.specification.nodes.push_back({.address = addresses_.back()});
     if (options_.rack_count > 0) {
       options_.specification.nodes.back().failure_domain =
-          fmt::format("rack{}", index % options_.rack_count);
+          fmt::format("rack{}", index % options_.rack_count) +
+          (options_.has_host_domains ? "/" + hosts_.back()->get_name() : "");
     }
   }
   const Result<ClusterMap> map = controller::create_initial_map(options_.specification);

@@ -25,6 +25,8 @@ struct ClusterOptions {
   server::NodeOptions node;
   // Of each node, beside its metadata disk.
   size_t data_disk_count = 0;
+  // If false, the nodes of a rack count as one machine.
+  bool has_host_domains = false;
 };
 
 struct SimulatedClient {

@@ -78,7 +78,8 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
       [counts = outstanding_counts_, target = source.target] { --(*counts)[target]; }));
   Result<Bytes> data =
       co_await peers_.get_data_channel(source.target.node)
-          .call(ReadChunkRequest{source.chunk, read.offset, read.length, source.target.disk},
+          .call(ReadChunkRequest{source.chunk, read.offset, read.length, source.target.disk,
+                                 options_.is_repair && source.target.disk != kMetadataDisk},
                 options_.call_timeout);
   --read.outstanding_count;
   ReadAnswers& answers = read.answers;

@@ -2,20 +2,21 @@
 
 #include "chunk/maintenance/group_comparison.h"
 #include "chunk/validation.h"
-#include "runtime/backoff.h"
 #include "runtime/task_scope.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
 namespace {
 
 constexpr Duration kFaultyPeerComparisonTimeout = 1s;
 
-std::vector<StorageTarget> list_targets_by_condition(const Peers& peers, bool is_faulty) {
+std::vector<StorageTarget> list_targets_if(const ClusterMap& map,
+                                           const std::function<bool(StorageTarget)>& matches) {
   std::vector<StorageTarget> targets;
-  for (const NodeInfo& node : peers.get_map().nodes) {
+  for (const NodeInfo& node : map.nodes) {
     for (StorageTarget target{node.id}; target.disk.value <= node.data_disks.size();
          ++target.disk.value) {
-      if (is_disk_faulty(peers.get_disk_condition(target)) == is_faulty) targets.push_back(target);
+      if (matches(target)) targets.push_back(target);
     }
   }
   return targets;
@@ -52,50 +53,142 @@ Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext&
 }  // namespace
 
 Task<> AntiEntropy::run_rounds_forever() {
-  const MaintenanceOptions& options = context_.options;
-  Backoff backoff(options.repair_retry_delay, options.repair_period);
+  TaskScope tasks;
+  tasks.spawn_task(handover_.hand_over_forever());
   while (true) {
-    is_round_scheduled_ = false;
-    const MapVersion version = context_.peers.get_map().version;
-    const bool is_complete = co_await run_round();
-    const TimePoint next_round_time =
-        get_loop().get_time() + (is_complete ? options.repair_period : backoff.take_delay());
-    if (is_complete) backoff.reset_delay();
-    do {
-      co_await sleep_for(options.poll_period);
-    } while (!is_round_scheduled_ && context_.peers.get_map().version == version &&
-             get_loop().get_time() < next_round_time);
+    update_queue();
+    while (!queued_groups_.empty()) co_await repair_next_groups();
+    if (failed_groups_.empty()) retry_backoff_.reset_delay();
+    co_await sleep_for(context_.options.poll_period);
   }
 }
 
-Task<bool> AntiEntropy::run_round() {
-  GroupComparison comparison(context_, std::bind_front(&AntiEntropy::restore_chunks, this));
-  const std::set<ChunkGroupId> failed_groups = co_await comparison.compare_groups(
-      list_groups_of_target(context_.peers.get_map(), context_.own_target), {});
-  const bool is_handed_over = co_await handover_.hand_over_groups();
-  co_return failed_groups.empty() && is_handed_over;
+void AntiEntropy::update_queue() {
+  const ClusterMap& map = context_.peers.get_map();
+  const TimePoint now = get_loop().get_time();
+  const bool has_map_changed = std::exchange(map_version_, map.version) != map.version;
+  if (has_map_changed || now >= retry_time_)
+    queued_groups_.merge(std::exchange(failed_groups_, {}));
+  if (has_map_changed) {
+    const auto previous_groups = std::exchange(own_groups_, {});
+    for (const ChunkGroupId group : list_groups_of_target(map, context_.own_target)) {
+      const ChunkGroupInfo& info = own_groups_[group] = *find_chunk_group(map, group);
+      const auto previous = previous_groups.find(group);
+      if (previous != previous_groups.end() && previous->second == info) continue;
+      queued_groups_.insert(group);
+      unfinished_groups_.insert(group);
+    }
+    erase_foreign_groups(queued_groups_);
+    erase_foreign_groups(unfinished_groups_);
+  }
+  if (now < full_round_time_) return;
+  full_round_time_ = now + context_.options.repair_period;
+  for (const auto& [group, info] : own_groups_) queued_groups_.insert(group);
+}
+
+void AntiEntropy::erase_foreign_groups(std::set<ChunkGroupId>& groups) const {
+  std::erase_if(groups, [&](ChunkGroupId group) { return !own_groups_.contains(group); });
+}
+
+RepairPriority AntiEntropy::get_priority(ChunkGroupId group) const {
+  if (is_bug_planted("chunk.repair_ignores_priority")) return RepairPriority::kRebalance;
+  const ClusterMap& map = context_.peers.get_map();
+  const RepairPriority priority = compute_repair_priority(map, own_groups_.at(group));
+  // Any other member lacks a chunk only if it has missed the write or lost its copy.
+  return is_receiving_member(map, group, context_.own_target)
+             ? priority
+             : std::min(priority, RepairPriority::kLeastUrgentRepair);
+}
+
+RepairPriority AntiEntropy::find_queue_priority() const {
+  RepairPriority priority = RepairPriority::kRebalance;
+  for (const ChunkGroupId group : queued_groups_)
+    priority = std::min(priority, get_priority(group));
+  return priority;
+}
+
+Task<> AntiEntropy::repair_next_groups() {
+  active_ = {.priority = find_queue_priority()};
+  std::vector<ChunkGroupId> groups;
+  std::ranges::copy_if(queued_groups_, std::back_inserter(groups),
+                       [&](ChunkGroupId group) { return get_priority(group) == active_.priority; });
+  for (const ChunkGroupId group : groups) queued_groups_.erase(group);
+  // A dead disk of a working node may still be readable.
+  const ClusterMap& map = context_.peers.get_map();
+  std::vector<StorageTarget> dead_targets = list_targets_if(map, [&](StorageTarget target) {
+    return map.nodes[target.node.value].state == NodeState::kDead;
+  });
+  GroupComparison comparison(context_, std::bind_front(&AntiEntropy::restore_chunks, this),
+                             [this] { return active_.is_preempted; });
+  std::set<ChunkGroupId> failed_groups =
+      co_await comparison.compare_groups(groups, std::move(dead_targets));
+  erase_foreign_groups(failed_groups);
+  if (std::exchange(active_, {}).is_preempted) {
+    record_coverage("chunk.repair_preempted");
+    queued_groups_.merge(failed_groups);
+    co_return;
+  }
+  for (const ChunkGroupId group : groups) unfinished_groups_.erase(group);
+  if (failed_groups_.empty() && !failed_groups.empty())
+    retry_time_ = get_loop().get_time() + retry_backoff_.take_delay();
+  failed_groups_.merge(failed_groups);
+}
+
+bool AntiEntropy::check_preemption() {
+  if (get_loop().get_time() >= active_.preemption_check_time) {
+    active_.preemption_check_time = get_loop().get_time() + context_.options.poll_period;
+    update_queue();
+    active_.is_preempted |= find_queue_priority() < active_.priority;
+  }
+  return active_.is_preempted;
 }
 
 Task<Status> AntiEntropy::restore_chunks(ChunkList chunks) {
-  co_return co_await repairer_.restore_chunks(chunks);
+  if (active_.copying_group) {
+    unfinished_groups_.erase(*active_.copying_group);
+  } else {
+    // Every attempt thus copies for one period at least.
+    active_.preemption_check_time = get_loop().get_time() + context_.options.poll_period;
+  }
+  unfinished_groups_.insert(active_.copying_group.emplace(chunks.front().group));
+  co_return co_await repairer_.restore_chunks(chunks, [this] { return check_preemption(); });
 }
 
 Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
     FindIncompleteGroupsRequest request) {
   CO_RETURN_IF_ERROR(check_list_length(request.groups.size()));
+  const ClusterMap& map = context_.peers.get_map();
+  std::set<ChunkGroupId> groups;
+  std::vector<ChunkGroupId> compared_groups;
+  for (const ChunkGroupId group : request.groups) {
+    // The controller asks every second, and a comparison would list a page and query its shards.
+    const bool awaits_copying = active_.copying_group &&
+                                is_receiving_member(map, group, context_.own_target) &&
+                                unfinished_groups_.contains(group);
+    if (awaits_copying) {
+      groups.insert(group);
+    } else {
+      compared_groups.push_back(group);
+    }
+  }
   const auto list_ignored_targets = [&](bool is_faulty) {
-    std::vector<StorageTarget> targets = list_targets_by_condition(context_.peers, is_faulty);
+    std::vector<StorageTarget> targets = list_targets_if(map, [&](StorageTarget target) {
+      return is_disk_faulty(context_.peers.get_disk_condition(target)) == is_faulty;
+    });
     for (const NodeId node : request.unreachable_nodes) targets.push_back({node});
     std::ranges::copy(request.unreachable_data_disks, std::back_inserter(targets));
     return targets;
   };
   std::vector<StorageTarget> working_targets = list_ignored_targets(/*is_faulty=*/false);
   GroupComparison comparison(context_, reject_missing_chunks);
-  std::set<ChunkGroupId> groups =
-      co_await comparison.compare_groups(request.groups, list_ignored_targets(/*is_faulty=*/true));
-  groups.merge(
-      co_await compare_with_faulty_peers(context_, request.groups, std::move(working_targets)));
-  if (!groups.empty()) schedule_round();
+  std::set<ChunkGroupId> differing_groups =
+      co_await comparison.compare_groups(compared_groups, list_ignored_targets(/*is_faulty=*/true));
+  differing_groups.merge(
+      co_await compare_with_faulty_peers(context_, compared_groups, std::move(working_targets)));
+  for (const ChunkGroupId group : differing_groups) {
+    if (own_groups_.contains(group)) queued_groups_.insert(group);
+    groups.insert(group);
+  }
   for (const ChunkGroupId group : request.groups) {
     // With a stale map this node has compared itself with the wrong nodes.
     if (!is_group_member(context_.peers.get_map(), group, context_.own_target) ||

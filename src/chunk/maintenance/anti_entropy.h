@@ -1,32 +1,65 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "chunk/maintenance/copy_repairer.h"
 #include "chunk/maintenance/group_handover.h"
+#include "runtime/backoff.h"
+#include "topology/repair_priority.h"
 
 namespace reelfs::chunk {
 
-// Makes this node hold the referenced chunks of its groups, and no chunks of other groups. Every
-// member pulls what it lacks, so no node needs to remember which writes another has missed.
+// Makes this disk hold the referenced chunks of its groups, and no chunks of other groups. Every
+// member pulls what it lacks, so no node needs to remember which writes another has missed. The
+// groups are handled in the order of RepairPriority, and a more urgent one interrupts the copying.
 class AntiEntropy {
  public:
   AntiEntropy(const MaintenanceContext& context, CopyRepairer& repairer)
       : context_(context), repairer_(repairer), handover_(context) {}
 
   Task<> run_rounds_forever();
-  // Causes a round that starts after this call.
-  void schedule_round() { is_round_scheduled_ = true; }
+  // Causes a comparison of all groups that starts after this call.
+  void schedule_round() { full_round_time_ = TimePoint::min(); }
   Task<Result<std::vector<ChunkGroupId>>> find_incomplete_groups(
       FindIncompleteGroupsRequest request);
 
  private:
-  // Returns false if the round must be repeated soon.
-  Task<bool> run_round();
+  // Queues the groups that have changed, and those whose period or retry delay has passed.
+  void update_queue();
+  void erase_foreign_groups(std::set<ChunkGroupId>& groups) const;
+  [[nodiscard]] RepairPriority get_priority(ChunkGroupId group) const;
+  // Returns the most urgent priority in the queue.
+  [[nodiscard]] RepairPriority find_queue_priority() const;
+  // Takes the most urgent groups from the queue, and restores the chunks that they lack.
+  Task<> repair_next_groups();
+  // True once the groups of repair_next_groups must give way to others.
+  bool check_preemption();
   Task<Status> restore_chunks(ChunkList chunks);
 
   const MaintenanceContext& context_;
   CopyRepairer& repairer_;
   GroupHandover handover_;
-  bool is_round_scheduled_ = false;
+  // The groups and fragment groups of this disk, with their entries in map_version_.
+  std::map<ChunkGroupId, ChunkGroupInfo> own_groups_;
+  std::optional<MapVersion> map_version_;
+  // Each is a subset of own_groups_.
+  std::set<ChunkGroupId> queued_groups_;
+  std::set<ChunkGroupId> failed_groups_;
+  // Those that are being copied, or have not been compared since their entry changed.
+  std::set<ChunkGroupId> unfinished_groups_;
+  TimePoint full_round_time_ = TimePoint::min();
+  TimePoint retry_time_ = TimePoint::min();
+  Backoff retry_backoff_{context_.options.repair_retry_delay, context_.options.repair_period};
+
+  // The state of repair_next_groups.
+  struct ActiveRepair {
+    RepairPriority priority = RepairPriority::kRebalance;
+    // Set from the first missing chunk on.
+    std::optional<ChunkGroupId> copying_group;
+    TimePoint preemption_check_time;
+    bool is_preempted = false;
+  } active_;
 };
 
 }  // namespace reelfs::chunk

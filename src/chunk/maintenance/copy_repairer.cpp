@@ -18,7 +18,9 @@ constexpr Duration kClientWriteLifetime = 1s;
 CopyRepairer::CopyRepairer(const MaintenanceContext& context)
     : context_(context),
       reader_(context.peers,
-              {.call_timeout = context.options.call_timeout, .hedge_delay = kRepairHedgeDelay},
+              {.call_timeout = context.options.call_timeout,
+               .hedge_delay = kRepairHedgeDelay,
+               .is_repair = true},
               ChunkReader::RepairHints::kOmit),
       throttle_(context.options.repair_bytes_per_second,
                 [this] { return has_recent_client_writes(); }) {}
@@ -30,9 +32,10 @@ bool CopyRepairer::has_recent_client_writes() {
   return now < quiet_time_;
 }
 
-Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks) {
-  return throttle_.process_chunks(chunks,
-                                  std::bind_front(&CopyRepairer::restore_if_available, this));
+Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks,
+                                          std::function<bool()> should_stop) {
+  return window_.process_chunks(
+      chunks, std::bind_front(&CopyRepairer::restore_if_available, this, std::move(should_stop)));
 }
 
 Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
@@ -45,7 +48,9 @@ Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
   co_return Status();
 }
 
-Task<Status> CopyRepairer::restore_if_available(ChunkReference chunk) {
+Task<Status> CopyRepairer::restore_if_available(const std::function<bool()>& should_stop,
+                                                ChunkReference chunk) {
+  if (should_stop()) co_return make_error(ErrorCode::kUnavailable, "the repair was preempted");
   Status status = co_await restore_chunk(chunk);
   if (has_error(status, ErrorCode::kNotFound) || has_error(status, ErrorCode::kCorruptData)) {
     co_return Status();

@@ -4,7 +4,7 @@
 
 #include "chunk/client/chunk_reader.h"
 #include "chunk/maintenance/context.h"
-#include "chunk/maintenance/throttle.h"
+#include "chunk/maintenance/transfer_window.h"
 
 namespace reelfs::chunk {
 
@@ -13,8 +13,9 @@ class CopyRepairer {
  public:
   explicit CopyRepairer(const MaintenanceContext& context);
 
-  // Skips chunks of which no member has an intact copy.
-  Task<Status> restore_chunks(std::span<const ChunkReference> chunks);
+  // Skips chunks of which no member has an intact copy. Fails once `should_stop` returns true.
+  Task<Status> restore_chunks(std::span<const ChunkReference> chunks,
+                              std::function<bool()> should_stop);
 
   // Queues a copy to be verified, and restored if necessary.
   void add_suspect(const ChunkReference& chunk);
@@ -26,7 +27,7 @@ class CopyRepairer {
  private:
   bool has_recent_client_writes();
   Task<Status> restore_chunk(ChunkReference chunk);
-  Task<Status> restore_if_available(ChunkReference chunk);
+  Task<Status> restore_if_available(const std::function<bool()>& should_stop, ChunkReference chunk);
   Task<Status> examine_suspect(ChunkReference chunk);
   // Returns false if the copy is still damaged.
   Task<bool> repair_suspect(ChunkReference chunk);
@@ -36,6 +37,7 @@ class CopyRepairer {
   const MaintenanceContext& context_;
   ChunkReader reader_;
   Throttle throttle_;
+  TransferWindow window_{context_.own_target.disk, throttle_};
   uint64_t own_write_count_ = 0;
   uint64_t client_write_count_ = 0;
   TimePoint quiet_time_ = TimePoint::min();

@@ -10,47 +10,63 @@ namespace reelfs::chunk {
 
 Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(
     std::vector<ChunkGroupId> groups, std::vector<StorageTarget> ignored_targets) {
-  ignored_targets.push_back(context_.own_target);
-  // The key puts the peers with a faulty disk last.
-  std::map<std::pair<bool, StorageTarget>, std::vector<ChunkGroupId>> groups_by_peer;
+  std::ranges::sort(ignored_targets);
+  // The key is whether the peer is faulty, which puts it last; its node; and the kind of its disk.
+  std::map<std::tuple<bool, NodeId, bool>, std::vector<GroupPair>> batches;
+  const ClusterMap& map = context_.peers.get_map();
   for (const ChunkGroupId group : groups) {
-    for (const StorageTarget holder : list_holder_targets(context_.peers.get_map(), group)) {
-      if (std::ranges::count(ignored_targets, holder) > 0) continue;
-      groups_by_peer[{is_disk_faulty(context_.peers.get_disk_condition(holder)), holder}].push_back(
-          group);
+    for (const ChunkGroupId peer_group : list_stored_groups(map, group)) {
+      for (const StorageTarget peer : list_holder_targets(map, peer_group)) {
+        if (std::ranges::binary_search(ignored_targets, peer) ||
+            (peer == context_.own_target && peer_group == group)) {
+          continue;
+        }
+        const bool is_faulty = is_disk_faulty(context_.peers.get_disk_condition(peer));
+        batches[{is_faulty, peer.node, peer.disk == kMetadataDisk}].push_back(
+            {group, peer, peer_group});
+      }
     }
   }
-  // One peer at a time, so that a chunk that several peers hold is handled once.
+  // One pair at a time, so that a chunk that several peers hold is handled once.
   std::set<ChunkGroupId> failed_groups;
-  for (auto& [key, shared_groups] : groups_by_peer) {
-    const auto peer_failures = co_await compare_with_peer(key.second, std::move(shared_groups));
-    failed_groups.insert(peer_failures.begin(), peer_failures.end());
+  for (const auto& [key, pairs] : batches) {
+    Digests digests(pairs.size());
+    if (!should_stop_()) digests = co_await fetch_digests(pairs);
+    for (size_t index = 0; index < pairs.size(); ++index) {
+      const ChunkGroupId group = pairs[index].own_group;
+      if (digests[index] == context_.store.get_group_digest(group)) continue;
+      if (!digests[index] || should_stop_() || !co_await compare_buckets(pairs[index]))
+        failed_groups.insert(group);
+    }
   }
   co_return failed_groups;
 }
 
-Task<std::vector<ChunkGroupId>> GroupComparison::compare_with_peer(
-    StorageTarget peer, std::vector<ChunkGroupId> groups) {
-  const auto digests = co_await call_with_one_retry(
-      context_.peers.get_maintenance_channel(peer.node), GetGroupDigestsRequest{groups, peer.disk},
-      context_.options.call_timeout);
-  if (!digests || digests->size() != groups.size()) co_return groups;
-
-  std::vector<ChunkGroupId> failed_groups;
-  for (size_t index = 0; index < groups.size(); ++index) {
-    if ((*digests)[index] == context_.store.get_group_digest(groups[index])) continue;
-    const Status status = co_await compare_buckets(peer, groups[index]);
-    if (!status) failed_groups.push_back(groups[index]);
+Task<GroupComparison::Digests> GroupComparison::fetch_digests(const std::vector<GroupPair>& pairs) {
+  rpc::Channel& channel = context_.peers.get_maintenance_channel(pairs.front().peer.node);
+  const Duration timeout = context_.options.call_timeout;
+  Digests digests;
+  if (pairs.front().peer.disk == kMetadataDisk) {
+    GetGroupDigestsRequest request;
+    for (const GroupPair& pair : pairs) request.groups.push_back(pair.peer_group);
+    const auto answer = co_await call_with_one_retry(channel, std::move(request), timeout);
+    if (answer) digests.assign(answer->begin(), answer->end());
+  } else {
+    GetDataDiskDigestsRequest request;
+    for (const GroupPair& pair : pairs) request.groups.push_back({pair.peer.disk, pair.peer_group});
+    auto answer = co_await call_with_one_retry(channel, std::move(request), timeout);
+    if (answer) digests = std::move(*answer);
   }
-  co_return failed_groups;
+  if (digests.size() != pairs.size()) digests.assign(pairs.size(), std::nullopt);
+  co_return digests;
 }
 
-Task<Status> GroupComparison::compare_buckets(StorageTarget peer, ChunkGroupId group) {
-  CO_ASSIGN_OR_RETURN(
-      const BucketDigests peer_digests,
-      co_await context_.peers.get_maintenance_channel(peer.node).call(
-          GetBucketDigestsRequest{group, peer.disk}, context_.options.call_timeout));
-  const BucketDigests own_digests = context_.store.get_bucket_digests(group);
+Task<Status> GroupComparison::compare_buckets(GroupPair pair) {
+  CO_ASSIGN_OR_RETURN(const BucketDigests peer_digests,
+                      co_await context_.peers.get_maintenance_channel(pair.peer.node)
+                          .call(GetBucketDigestsRequest{pair.peer_group, pair.peer.disk},
+                                context_.options.call_timeout));
+  const BucketDigests own_digests = context_.store.get_bucket_digests(pair.own_group);
   const auto is_empty_at_peer = [&](size_t bucket) { return peer_digests[bucket] == 0; };
   const auto is_equal = [&](size_t bucket) { return peer_digests[bucket] == own_digests[bucket]; };
 
@@ -58,15 +74,17 @@ Task<Status> GroupComparison::compare_buckets(StorageTarget peer, ChunkGroupId g
     if (is_empty_at_peer(first) || is_equal(first)) continue;
     size_t last = first;
     while (last + 1 < kBucketCount && (is_empty_at_peer(last + 1) || !is_equal(last + 1))) ++last;
-    const ChunkRange range{group, static_cast<BucketIndex>(first), static_cast<BucketIndex>(last)};
+    const ChunkRange range{pair.peer_group, static_cast<BucketIndex>(first),
+                           static_cast<BucketIndex>(last)};
     CO_RETURN_IF_ERROR(co_await context_.visit_chunks(
-        peer, range, std::bind_front(&GroupComparison::compare_page, this, peer)));
+        pair.peer, range, std::bind_front(&GroupComparison::compare_page, this, pair)));
     first = last;
   }
   co_return Status();
 }
 
-Task<Status> GroupComparison::compare_page(StorageTarget peer, ChunkList peer_chunks) {
+Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks) {
+  for (ChunkReference& chunk : peer_chunks) chunk.group = pair.own_group;
   CO_ASSIGN_OR_RETURN(const ChunkList missing_chunks,
                       co_await context_.store.find_missing_chunks(std::move(peer_chunks)));
   const auto verdicts = co_await context_.query_verdicts(missing_chunks, false);
@@ -75,12 +93,12 @@ Task<Status> GroupComparison::compare_page(StorageTarget peer, ChunkList peer_ch
   for (size_t index = 0; index < missing_chunks.size(); ++index) {
     if (verdicts[index] == ChunkVerdict::kUnreferenced) {
       record_coverage("chunk.repair_skipped_garbage");
-      garbage.push_back(missing_chunks[index]);
+      garbage.emplace_back(missing_chunks[index]).group = pair.peer_group;
     } else if (verdicts[index] != ChunkVerdict::kUndecided) {
       required_chunks.push_back(missing_chunks[index]);
     }
   }
-  send_garbage_hints_to_target(context_.peers, peer, garbage);
+  send_garbage_hints_to_target(context_.peers, pair.peer, garbage);
   if (required_chunks.empty()) co_return Status();
 
   // A write that was in progress during the first lookup may have been committed since.

@@ -7,8 +7,8 @@
 
 namespace reelfs::chunk {
 
-// Finds the chunks that other members hold and this node lacks. Equal groups cost one call per
-// peer. Otherwise only the buckets whose digests differ are listed, and the chunks' shards are
+// Finds the chunks that other members hold and this disk lacks. Equal groups cost one call per
+// node. Otherwise only the buckets whose digests differ are listed, and the chunks' shards are
 // asked about the missing ones, which filters out garbage and writes in progress.
 class GroupComparison {
  public:
@@ -16,21 +16,36 @@ class GroupComparison {
   // comparison of that group with that peer.
   using MissingChunkHandler = std::function<Task<Status>(ChunkList)>;
 
-  GroupComparison(const MaintenanceContext& context, MissingChunkHandler handle_missing_chunks)
-      : context_(context), handle_missing_chunks_(std::move(handle_missing_chunks)) {}
+  // Once `should_stop` returns true, the remaining comparisons fail.
+  GroupComparison(
+      const MaintenanceContext& context, MissingChunkHandler handle_missing_chunks,
+      std::function<bool()> should_stop = [] { return false; })
+      : context_(context),
+        handle_missing_chunks_(std::move(handle_missing_chunks)),
+        should_stop_(std::move(should_stop)) {}
 
   // Returns those of `groups` for which a call or the handler failed.
   Task<std::set<ChunkGroupId>> compare_groups(std::vector<ChunkGroupId> groups,
                                               std::vector<StorageTarget> ignored_targets);
 
  private:
-  Task<std::vector<ChunkGroupId>> compare_with_peer(StorageTarget peer,
-                                                    std::vector<ChunkGroupId> groups);
-  Task<Status> compare_buckets(StorageTarget peer, ChunkGroupId group);
-  Task<Status> compare_page(StorageTarget peer, ChunkList peer_chunks);
+  // A group of this disk, and the group of `peer` that should have the same chunk ids. They differ
+  // for fragment groups.
+  struct GroupPair {
+    ChunkGroupId own_group;
+    StorageTarget peer;
+    ChunkGroupId peer_group;
+  };
+  using Digests = std::vector<std::optional<Digest>>;
+
+  // The peers are the metadata disk of one node, or its data disks. Returns one element per pair.
+  Task<Digests> fetch_digests(const std::vector<GroupPair>& pairs);
+  Task<Status> compare_buckets(GroupPair pair);
+  Task<Status> compare_page(GroupPair pair, ChunkList peer_chunks);
 
   const MaintenanceContext& context_;
   MissingChunkHandler handle_missing_chunks_;
+  std::function<bool()> should_stop_;
 };
 
 }  // namespace reelfs::chunk

@@ -1,18 +1,34 @@
 #include "chunk/maintenance/group_handover.h"
 
+#include "chunk/erasure/stripe.h"
+#include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
+
+Task<> GroupHandover::hand_over_forever() {
+  const MaintenanceOptions& options = context_.options;
+  Backoff backoff(options.repair_retry_delay, options.repair_period);
+  while (true) {
+    const MapVersion version = context_.peers.get_map().version;
+    const bool is_complete = co_await hand_over_groups();
+    const TimePoint next_round_time =
+        get_loop().get_time() + (is_complete ? options.repair_period : backoff.take_delay());
+    if (is_complete) backoff.reset_delay();
+    do {
+      co_await sleep_for(options.poll_period);
+    } while (context_.peers.get_map().version == version &&
+             get_loop().get_time() < next_round_time);
+  }
+}
 
 Task<bool> GroupHandover::hand_over_groups() {
   const Peers& peers = context_.peers;
   bool is_complete = true;
   for (const ChunkGroupId group : context_.store.list_groups()) {
     // A group that the map lacks is newer than the map.
-    if (list_member_targets(peers.get_map(), group).empty() ||
-        is_group_member(peers.get_map(), group, context_.own_target)) {
-      continue;
-    }
+    const std::vector<StorageTarget> holders = list_holder_targets(peers.get_map(), group);
+    if (holders.empty() || std::ranges::count(holders, context_.own_target) > 0) continue;
     const Status status = co_await context_.visit_chunks(
         context_.own_target, {group}, std::bind_front(&GroupHandover::hand_over_page, this));
     is_complete &= status.has_value() && context_.store.get_group_digest(group) == 0;
@@ -45,6 +61,11 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
     const Status status = co_await ensure_copy(member, chunk, group);
     if (has_error(status, ErrorCode::kConflict)) co_return status;
     is_on_all_members &= status.has_value();
+  }
+  if (!is_on_all_members && is_bug_planted("chunk.handover_accepts_other_index")) {
+    is_on_all_members =
+        (co_await ensure_copy(group.get_member_target(1), get_sibling_fragment(chunk, 1), group))
+            .has_value();
   }
   if (!is_on_all_members) co_return Status();
   record_coverage("chunk.handed_over");

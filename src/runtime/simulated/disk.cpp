@@ -30,6 +30,7 @@ class SimulatedDisk::OpenFile final : public File {
       if (error.code == ErrorCode::kIoError) disk_.monitor_->record_error(error.message);
       return make_error(error);
     }
+    if (disk_.hard_disk_model_) disk_.hard_disk_model_->record_read(content_.get(), offset, length);
     return Bytes(content_->read_bytes(offset, length));
   }
   Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
@@ -37,6 +38,7 @@ class SimulatedDisk::OpenFile final : public File {
       RETURN_IF_ERROR(
           disk_.reserve_size(*content_, std::max(content_->get_size(), offset + buffer.size())));
       content_->write_bytes(offset, buffer);
+      if (disk_.hard_disk_model_) disk_.hard_disk_model_->record_write(buffer.size());
       offset += buffer.size();
     }
     return {};
@@ -231,6 +233,7 @@ Status SimulatedDisk::reserve_size(const FileContent& content, uint64_t new_size
 Status SimulatedDisk::begin_sync() {
   RETURN_IF_ERROR(check_online());
   ++sync_count_;
+  if (hard_disk_model_) hard_disk_model_->record_sync();
   if (before_next_sync_) std::exchange(before_next_sync_, nullptr)();
   return check_online();
 }

@@ -7,6 +7,7 @@
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/simulated/file_content.h"
+#include "runtime/simulated/hard_disk_model.h"
 
 namespace reelfs {
 
@@ -37,6 +38,12 @@ class SimulatedDisk final : public Disk {
   // The maximum delay before a work item, and again after one that syncs.
   void set_latency(Duration latency) { latency_ = latency; }
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  // With a model, a work item also waits for its reads and syncs, and for those of earlier items.
+  void set_hard_disk_model(const std::optional<HardDiskModel::Parameters>& parameters) {
+    hard_disk_model_ = parameters ? std::make_unique<HardDiskModel>(*parameters) : nullptr;
+  }
+  // Returns nullptr if the disk has no model.
+  [[nodiscard]] HardDiskModel* get_hard_disk_model() const { return hard_disk_model_.get(); }
   // See SimulatedHost::set_disk_stalled.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // Growth beyond `total_bytes` fails with kNoSpace.
@@ -101,6 +108,7 @@ class SimulatedDisk final : public Disk {
   std::string unreadable_path_prefix_;
   bool is_offline_ = false;
   Duration latency_ = 300us;
+  std::unique_ptr<HardDiskModel> hard_disk_model_;
   bool is_stalled_ = false;
   Callback before_next_sync_;
 };

@@ -17,7 +17,7 @@ void SimulatedWorkerPool::resume_threads() {
       queue_.pop_front();
     }
     if (thread.item && !thread.is_scheduled) {
-      schedule_step(thread, disk_.get_latency());
+      schedule_step(thread, Duration());
     }
   }
 }
@@ -27,10 +27,11 @@ void SimulatedWorkerPool::clear_work() {
   std::exchange(queue_, {}).clear();
 }
 
-void SimulatedWorkerPool::schedule_step(Thread& thread, Duration maximum_delay) {
+void SimulatedWorkerPool::schedule_step(Thread& thread, Duration access_time) {
+  const Duration latency = disk_.get_latency();
   thread.is_scheduled = true;
   const Duration delay =
-      scheduler_.get_random().generate_duration(maximum_delay / 10, maximum_delay);
+      access_time + scheduler_.get_random().generate_duration(latency / 10, latency);
   thread.duration += delay;
   scheduler_.schedule_event(delay, [this, &thread] { run_step(thread); });
 }
@@ -45,9 +46,12 @@ void SimulatedWorkerPool::run_step(Thread& thread) {
     const uint64_t sync_count = disk_.get_sync_count();
     // Test hooks find the calling process through the current loop.
     item.loop->call_function(item.work);
-    if (disk_.get_sync_count() != sync_count) {
-      thread.kind = DiskOperationKind::kWrite;
-      schedule_step(thread, disk_.get_latency());
+    HardDiskModel* const model = disk_.get_hard_disk_model();
+    const Duration access_time =
+        model == nullptr ? Duration() : model->queue_accesses(scheduler_.get_time());
+    if (disk_.get_sync_count() != sync_count) thread.kind = DiskOperationKind::kWrite;
+    if (thread.kind == DiskOperationKind::kWrite || access_time > Duration()) {
+      schedule_step(thread, access_time);
       return;
     }
   }

@@ -40,7 +40,8 @@ class SimulatedWorkerPool final : public WorkerPool {
     bool is_scheduled = false;
   };
 
-  void schedule_step(Thread& thread, Duration maximum_delay);
+  // Adds the random latency of the disk to `access_time`.
+  void schedule_step(Thread& thread, Duration access_time);
   void run_step(Thread& thread);
 
   Scheduler& scheduler_;

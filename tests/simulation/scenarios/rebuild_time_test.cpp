@@ -1,0 +1,90 @@
+// The simulated time of a rebuild on hard disks, scaled to disks of 20 TB; see docs/sizing.md.
+#include "simulation/scenarios/repair_fixture.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class RebuildTimeTest : public RepairFixture {
+ protected:
+  struct Rebuild {
+    double scaled_hours = 0;
+    // The disks that have read or written fragments.
+    size_t active_disk_count = 0;
+    // The mean part of the time for which the remaining disks were busy.
+    double utilization = 0;
+  };
+
+  // Fills the encoded groups of `lost_disk_count` disks of one machine, and then loses the disks.
+  Rebuild run_rebuild(size_t machine_count, size_t disk_count, size_t lost_disk_count,
+                      size_t stripe_count, uint32_t groups_per_disk = 8) {
+    constexpr double kFullDiskFragmentCount = 20e12 / chunk::kMaximumChunkSize;
+    ClusterOptions options = make_options(machine_count, disk_count);
+    options.rack_count = 6;
+    options.has_host_domains = true;
+    options.specification.chunk_groups_per_node = groups_per_disk;
+    start_cluster(options, stripe_count);
+    const NodeId node(machine_count / 2);
+    std::vector<std::pair<ChunkGroupId, size_t>> lost_members;
+    for (const ChunkGroupInfo& group : map_.chunk_groups) {
+      for (size_t index = 0; group.is_encoded() && index < group.members.size(); ++index) {
+        const StorageTarget member = group.get_member_target(index);
+        if (member.node != node || member.disk.value > lost_disk_count) continue;
+        fill_group(group);
+        lost_members.emplace_back(group.id, index);
+      }
+    }
+    if (lost_disk_count == disk_count) {
+      cluster_->get_host(node).cut_power();
+    } else {
+      get_disk({node, DiskIndex(1)}).set_offline(true);
+    }
+    enable_hard_disk_model();
+    EXPECT_TRUE(wait_for_map([&] { return !is_repair_finished(); }));
+    const Duration start_time = simulator_.get_time();
+    const MapVersion start_version = map_.version;
+    EXPECT_TRUE(wait_for_map([&] { return is_repair_finished(); }, 30min));
+    const std::chrono::duration<double> duration = simulator_.get_time() - start_time;
+
+    const size_t lost_count = lost_members.size() * stripe_count;
+    Rebuild rebuild{duration / 60min * kFullDiskFragmentCount *
+                    static_cast<double>(lost_disk_count) / static_cast<double>(lost_count)};
+    const size_t remaining_disk_count = machine_count * disk_count - lost_disk_count;
+    double highest_utilization = 0;
+    for (const SimulatedDisk* disk : list_data_disks()) {
+      const HardDiskModel& model = *disk->get_hard_disk_model();
+      if (model.get_read_bytes() + model.get_written_bytes() > stripe_count * kFragmentBytes / 4)
+        ++rebuild.active_disk_count;
+      const double utilization = model.get_busy_time() / duration;
+      rebuild.utilization += utilization / static_cast<double>(remaining_disk_count);
+      highest_utilization = std::max(highest_utilization, utilization);
+    }
+    fmt::print(
+        "lost_fragment_count={} seconds={:.1f} scaled_hours={:.2f} active_disks={}/{} "
+        "mean_utilization={:.2f} highest_utilization={:.2f} map_change_count={}\n",
+        lost_count, duration.count(), rebuild.scaled_hours, rebuild.active_disk_count,
+        remaining_disk_count, rebuild.utilization, highest_utilization,
+        map_.version.value - start_version.value);
+    for (SimulatedDisk* disk : list_data_disks()) disk->set_hard_disk_model(std::nullopt);
+    for (const auto& [group, index] : lost_members)
+      EXPECT_EQ(count_intact_fragments(group, index), stripe_count);
+    return rebuild;
+  }
+};
+
+TEST_F(RebuildTimeTest, EveryDiskOfASmallClusterRebuildsAMachine) {
+  const Rebuild rebuild = run_rebuild(18, 2, 2, 100, 2);
+  EXPECT_EQ(rebuild.active_disk_count, 34);
+  EXPECT_GT(rebuild.utilization, 0.5);
+}
+
+// The following take minutes and several GiB of memory.
+TEST_F(RebuildTimeTest, DISABLED_DiskOf576) {
+  EXPECT_LE(run_rebuild(48, 12, 1, 2000).scaled_hours, 4);
+}
+
+TEST_F(RebuildTimeTest, DISABLED_MachineOf48) {
+  EXPECT_LE(run_rebuild(48, 12, 12, 200).scaled_hours, 48);
+}
+
+}  // namespace
+}  // namespace reelfs::simulation
