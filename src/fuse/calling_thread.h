@@ -7,6 +7,9 @@
 
 #include <sys/types.h>
 
+#include <array>
+#include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +39,12 @@ std::string read_kernel_stack(pid_t thread_id);
 
 // True if the thread belongs to the daemon.
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
+
+// Returns the two paths at `addresses` in the memory of a thread that waits for a reply. Returns
+// nothing if they cannot be read at once.
+using PathPair = std::array<std::filesystem::path, 2>;
+Task<std::optional<PathPair>> read_caller_paths(WorkerPool& pool, pid_t thread_id,
+                                                std::array<uint64_t, 2> addresses);
 
 // Returns the threads whose process a signal is terminating.
 Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids);

@@ -35,7 +35,7 @@ bool EntryCache::follow_directory(const KernelName& name, InodeId inode) {
   const auto cached_name = names_.find(*id);
   if (cached_name == names_.end() || cached_name->second == name) return false;
   const std::vector<pid_t> thread_ids = find_entry(cached_name->second)->thread_ids;
-  Entry& entry = directories_[name.parent].try_emplace(name.name, *id, inode).first->second;
+  Entry& entry = obtain_entry(name, *id, inode);
   for (const pid_t thread_id : thread_ids) insert_thread(entry.thread_ids, thread_id);
   recall_entry(name.parent, entry);
   return true;
@@ -43,6 +43,7 @@ bool EntryCache::follow_directory(const KernelName& name, InodeId inode) {
 
 Task<> EntryCache::validate_lookup(Request& request, const KernelName& name) {
   const pid_t thread_id = request.get_thread_id();
+  required_lookups_.erase(thread_id);
   const std::optional<Attributes> target = find_cacheable_target(request, name);
   if (!target && find_entry(name) == nullptr) co_return;
   const SystemCall call = co_await state_.lookups.obtain_system_call(thread_id);
@@ -76,8 +77,11 @@ Duration EntryCache::record_reply(const Request& request, const KernelName& name
   if (!request.get_validation().permits_name_caching) return {};
   const std::optional<Attributes> target = find_cacheable_target(request, name);
   if (!target || state_.nodes.find_inode(target->inode) != id) return {};
+  for (const auto& [thread_id, required_name] : required_lookups_) {
+    if (required_name == name.name) return {};
+  }
   names_[id] = name;
-  Entry& entry = directories_[name.parent].try_emplace(name.name, id, target->inode).first->second;
+  Entry& entry = obtain_entry(name, id, target->inode);
   if (entry.thread_ids.size() >= kMaximumThreadsPerEntry) {
     recall_entry(name.parent, entry);
     return {};
@@ -261,7 +265,23 @@ EntryCache::Entry* EntryCache::find_entry(const KernelName& name) {
   return entry == directory->second.end() ? nullptr : &entry->second;
 }
 
+bool EntryCache::try_require_lookup(pid_t thread_id, const std::string& name) {
+  if (entry_counts_by_name_.contains(name)) return false;
+  // A killed thread sends no lookup.
+  absl::erase_if(required_lookups_, [](const auto& lookup) { return getpgid(lookup.first) < 0; });
+  required_lookups_[thread_id] = name;
+  return true;
+}
+
+EntryCache::Entry& EntryCache::obtain_entry(const KernelName& name, KernelNodeId id,
+                                            InodeId inode) {
+  const auto [entry, is_new] = directories_[name.parent].try_emplace(name.name, id, inode);
+  if (is_new) ++entry_counts_by_name_[name.name];
+  return entry->second;
+}
+
 void EntryCache::erase_entry(const KernelName& name) {
+  if (--entry_counts_by_name_.at(name.name) == 0) entry_counts_by_name_.erase(name.name);
   Entries& entries = directories_.at(name.parent);
   const auto cached_name = names_.find(entries.extract(name.name).mapped().node);
   if (cached_name != names_.end() && cached_name->second == name) names_.erase(cached_name);

@@ -31,6 +31,10 @@ class EntryCache {
   // and the kernel may have found the same node under the cached name of the source.
   Task<bool> may_repeat_rename_source(Request& request, const KernelName& name, InodeId inode);
 
+  // Returns false if the kernel may have cached `name` in any directory. Otherwise it caches no
+  // such name until the thread's next lookup.
+  bool try_require_lookup(pid_t thread_id, const std::string& name);
+
   // A rename would move a name's timeout to a name that is not leased. Returns false if the
   // rename's caller has not looked `name` up; its next attempt will. `inode` is what it has found.
   bool release_for_rename(pid_t thread_id, const KernelName& name, InodeId inode);
@@ -67,6 +71,7 @@ class EntryCache {
   };
 
   [[nodiscard]] Entry* find_entry(const KernelName& name);
+  Entry& obtain_entry(const KernelName& name, KernelNodeId id, InodeId inode);
   void erase_entry(const KernelName& name);
   // Returns the leased target of `name`, if the kernel may cache that name.
   [[nodiscard]] std::optional<Attributes> find_cacheable_target(const Request& request,
@@ -82,6 +87,9 @@ class EntryCache {
   absl::flat_hash_map<KernelNodeId, Expiry> expiries_;
   // A node has at most one cached name.
   absl::flat_hash_map<KernelNodeId, KernelName> names_;
+  // Over all directories.
+  absl::flat_hash_map<std::string, size_t> entry_counts_by_name_;
+  absl::flat_hash_map<pid_t, std::string> required_lookups_;
   // wait_for_recalled_names needs the stack of each caller.
   bool has_recognized_path_walk_ = false;
   bool has_invisible_caller_ = false;

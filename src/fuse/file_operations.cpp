@@ -119,6 +119,8 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   const fuse_entry_param entry = request.register_entry(name, (*file)->get_opened_attributes());
   const KernelNodeId node(entry.ino);
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
+  request.get_state().lookups.record_created_file(request.get_thread_id(),
+                                                  {name, (*file)->get_opened_attributes()});
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));

@@ -59,6 +59,19 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   co_return call == retried_call || (may_repeat_source && call.is_rename());
 }
 
+std::optional<CreatedFile> LookupHistory::take_created_file(pid_t thread_id,
+                                                            const KernelName& name) {
+  std::optional<CreatedFile>& file = obtain_thread(thread_id).created_file;
+  if (!file || file->name != name) return std::nullopt;
+  return std::exchange(file, std::nullopt);
+}
+
+void LookupHistory::record_assumed_source(pid_t thread_id, const CreatedFile& file) {
+  ThreadState& thread = obtain_thread(thread_id);
+  thread.add_lookup({file.name, file.attributes.inode});
+  thread.assumed_source = file;
+}
+
 void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply) {
   ThreadState& thread = obtain_thread(thread_id);
   thread.lookups.last.directory_reply = reply;
@@ -140,6 +153,8 @@ void LookupHistory::record_request(const char* request) {
   }
   thread->names_since_getattr = 0;
   thread->system_call.reset();
+  thread->missing_name.reset();
+  thread->assumed_source.reset();
   if (header.opcode != FUSE_GETATTR) {
     retry.reset();
     thread->has_directory_lookup = false;

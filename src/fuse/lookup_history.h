@@ -51,8 +51,33 @@ struct RecentLookups {
   Lookup previous;
 };
 
+struct CreatedFile {
+  KernelName name;
+  Attributes attributes;
+};
+
 class LookupHistory {
  public:
+  // The cluster has answered the thread's current lookup with kNotFound.
+  void record_miss(pid_t thread_id, const KernelName& name) {
+    obtain_thread(thread_id).missing_name = name;
+  }
+  // True if `name` was missing earlier in the same system call. The kernel repeats the lookup after
+  // it has dropped a dentry, and every path walk begins with a getattr.
+  [[nodiscard]] bool repeats_miss(pid_t thread_id, const KernelName& name) {
+    return obtain_thread(thread_id).missing_name == name;
+  }
+  void record_created_file(pid_t thread_id, CreatedFile file) {
+    obtain_thread(thread_id).created_file = std::move(file);
+  }
+  // Returns the file that the thread has created last, once, if that was at `name`.
+  std::optional<CreatedFile> take_created_file(pid_t thread_id, const KernelName& name);
+  // In place of record_lookup, for a reply that the cluster has not confirmed.
+  void record_assumed_source(pid_t thread_id, const CreatedFile& file);
+  // Returns that file during the lookups that directly follow.
+  [[nodiscard]] std::optional<CreatedFile> find_assumed_source(pid_t thread_id) {
+    return obtain_thread(thread_id).assumed_source;
+  }
   // Returns true if the reply must carry an alias: a node that nothing else refers to.
   Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
   void record_failed_lookup(pid_t thread_id, const KernelName& name) {
@@ -99,6 +124,9 @@ class LookupHistory {
     void add_lookup(RecentLookups::Lookup lookup);
 
     RecentLookups lookups;
+    std::optional<KernelName> missing_name;
+    std::optional<CreatedFile> created_file;
+    std::optional<CreatedFile> assumed_source;
     std::optional<Retry> retry;
     std::optional<SystemCall> system_call;
     // The last rename that has found a directory.

@@ -38,28 +38,21 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
 // The permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   MountState& state = request.get_state();
-  client::Session& session = *request.get_session();
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
+  if (co_await try_assume_rename_source(request, name)) co_return Status();
   const ValidationCount start_count = state.attribute_cache.get_validation_count();
-  auto reply =
-      session.find_entry_without_groups(request.get_primary_credentials(), request.get_entry(name),
-                                        client::LookupDetail::kDirectoryPermissions);
-  if (!reply && co_await is_lookup_redundant(request, name))
-    reply = make_error(ErrorCode::kNotFound);
-  if (!reply) {
-    reply = co_await session.lookup_entry(request.read_credentials(), request.get_entry(name),
-                                          client::LookupDetail::kDirectoryPermissions);
-  }
-  Result<Attributes>& attributes = *reply;
+  Result<Attributes> attributes = co_await resolve_lookup(request, name);
   InodeId followed_directory;
   while (attributes && std::exchange(followed_directory, attributes->inode) != attributes->inode &&
          state.entry_cache.follow_directory(name, attributes->inode)) {
-    attributes = co_await session.lookup_entry(request.read_credentials(), request.get_entry(name),
-                                               client::LookupDetail::kDirectoryPermissions);
+    attributes = co_await request.get_session()->lookup_entry(
+        request.read_credentials(), request.get_entry(name),
+        client::LookupDetail::kDirectoryPermissions);
   }
   co_await state.entry_cache.validate_lookup(request, name);
+  CO_RETURN_IF_ERROR(co_await check_assumed_source(request, name, attributes));
   if (has_error(attributes, ErrorCode::kAccessDenied))
     co_return co_await refuse_lookup(request, name);
   if (attributes)

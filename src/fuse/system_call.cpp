@@ -28,6 +28,8 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
   // A worker of io_uring has no user stack, and shows the call in which its creator was.
   if (stack_pointer_ == 0) return;
   number_ = number;
+  rename_path_addresses_ = {arguments[1], arguments[3]};
+  if (number_ == SYS_rename) rename_path_addresses_ = {arguments[0], arguments[1]};
   if (number_ == SYS_open) open_flags_ = arguments[1];
   if (number_ == SYS_openat) open_flags_ = arguments[2];
   if (number_ == SYS_unlinkat) flags_ = arguments[2];

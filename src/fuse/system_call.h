@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -15,6 +16,10 @@ class SystemCall {
 
   [[nodiscard]] bool is_known() const { return !description_.empty(); }
   [[nodiscard]] bool is_rename() const;
+  // Of the source and the destination, in the caller's memory. Requires is_rename.
+  [[nodiscard]] std::array<uint64_t, 2> get_rename_path_addresses() const {
+    return rename_path_addresses_;
+  }
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
@@ -46,6 +51,7 @@ class SystemCall {
 
   std::string description_;
   int64_t number_ = -1;
+  std::array<uint64_t, 2> rename_path_addresses_{};
   // Of unlinkat or renameat2.
   uint64_t flags_ = 0;
   uint64_t open_flags_ = 0;

@@ -53,7 +53,7 @@ TEST_F(MountRequestCountTest, PublishSendsNoFuseRequestForAncestors) {
 TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
   EXPECT_TRUE(
       expect_server_requests(1, "dd if=/dev/null conv=excl status=none of=$directory/empty$run"));
-  for (const auto& [flags, request_count] : {std::pair("O_EXCL", 4), std::pair("O_TRUNC", 5)}) {
+  for (const auto& [flags, request_count] : {std::pair("O_EXCL", 3), std::pair("O_TRUNC", 4)}) {
     EXPECT_TRUE(expect_server_requests(request_count, fmt::format(R"sh(perl -MPOSIX -e '
       $name = shift;
       $file = POSIX::open("$name.tmp", O_WRONLY | O_CREAT | {0});
@@ -61,6 +61,14 @@ TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
         rename("$name.tmp", $name) or die $!' $directory/{0}$run)sh",
                                                                   flags)));
   }
+}
+
+TEST_F(MountRequestCountTest, MissOfANameWithADentrySendsOneLookup) {
+  ASSERT_TRUE(run_script("mkdir a/1/2/3/4/5/6/7/8/shot{1..40}; rmdir b/1/2/3/4/5/6/7/8/shot*"));
+  // The create keeps the directory from being leased.
+  EXPECT_TRUE(expect_server_requests(2,
+                                     "dd if=/dev/null conv=excl status=none of=$directory/new$run; "
+                                     "test ! -e $directory/shot$run"));
 }
 
 TEST_F(MountRequestCountTest, StatDoesNotReadTheTimesOfAChangingParent) {
