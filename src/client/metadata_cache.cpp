@@ -57,13 +57,13 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   const LeaseScope scope = get_directory_scope(detail);
   std::optional<CachedLookup> cached = values_.find_lookup(name, scope);
   const RefusalSubject subject{name.directory, ReadKind::kEntries};
-  if (!cached && is_refused(subject)) {
+  if (!cached && is_refused(subject) && client_.get_router().is_busy()) {
     Result<Attributes> reply = co_await client_.call(route_, request);
     // A subdirectory's name has a key of its own.
     if (reply && reply->type == FileType::kDirectory) refusals_.erase(subject);
     co_return reply;
   }
-  if (!cached) {
+  if (!cached && !is_refused(subject)) {
     auto page = prefetches_.record_miss(
         request, values_.contains_key({name.directory, LeaseScope::kContent}));
     if (page && prefetches_.begin_prefetch(*page)) {
@@ -79,6 +79,7 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   }
   const uint64_t name_hash = compute_crc32c(name.name);
   const LeaseOptions options{scope, recent_reads_.contains({name.directory, name_hash})};
+  const LeaseEpoch epoch = lease_.get_holder().epoch;
   CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(request, options, subject));
   const std::optional<Attributes>& found = response.read_response;
   if (response.grant) {
@@ -89,19 +90,26 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   } else if (!found && !response.is_refused) {
     record_read(name.directory, name_hash);
   }
+  // The gateway may combine an entry that it has just read with cached permissions. Those were
+  // current at that time only if the lease has lasted until then.
+  if (found && found->type == FileType::kDirectory && scope == LeaseScope::kPath &&
+      (!co_await lease_.acquire_lease() || lease_.get_holder().epoch != epoch)) {
+    record_coverage("lease.ended_during_lookup");
+    co_return co_await client_.call(route_, std::move(request));
+  }
   co_return take_read_response(response);
 }
 
 void MetadataCache::store_found_inode(const Attributes& found, LeaseScope directory_scope,
                                       const LeasedResponse<Attributes>& response) {
   values_.store_inode(found, directory_scope);
-  const Attributes* parent = &found;
   for (const auto& [name, attributes] : response.descendants) {
+    const CachedInode* parent = values_.find_inode(attributes.parent, LeaseScope::kPath);
+    if (parent == nullptr) continue;
     record_coverage("lease.descendant_prefetched");
-    values_.store_entry({parent->inode, LeaseScope::kPath, name}, get_permissions(*parent), name,
-                        attributes.inode);
+    values_.store_entry({attributes.parent, LeaseScope::kPath, name},
+                        get_permissions(parent->attributes), name, attributes.inode);
     values_.store_inode(attributes, LeaseScope::kPath);
-    parent = &attributes;
   }
 }
 

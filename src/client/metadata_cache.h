@@ -88,7 +88,8 @@ class MetadataCache {
   PrefetchPlanner prefetches_;
   // Misses, opens and listings without attributes are leased when they are repeated.
   absl::flat_hash_set<std::pair<InodeId, uint64_t>> recent_reads_;
-  // After a refusal, reads request no keys, and so need not pass through the lease's gateway.
+  // After a refusal, reads request no keys, and so need not pass through the lease's gateway. The
+  // lookups of a client that does not route directly still request them.
   absl::flat_hash_map<RefusalSubject, Refusal> refusals_;
   std::vector<RecallHandler> recall_handlers_;
   SessionLease lease_;

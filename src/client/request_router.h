@@ -42,6 +42,8 @@ class RequestRouter {
   // Corrects the routing if `response` shows that `request` did not belong to its prior_owner.
   void check_prediction(const CreateRequest& request, const CreateResponse& response);
   size_t select_first_node(Route& route, std::optional<ShardId> shard);
+  // True once the client routes directly.
+  [[nodiscard]] bool is_busy() const { return nodes_.uses_all_lanes(); }
 
  private:
   struct LayoutFetch {
@@ -49,7 +51,6 @@ class RequestRouter {
     WaitList waiting_mutations;
   };
 
-  [[nodiscard]] bool is_busy() const { return nodes_.uses_all_lanes(); }
   std::optional<ShardId> locate_read(ShardId shard, uint32_t read_hash);
   Task<> fetch_layout(InodeId directory);
 

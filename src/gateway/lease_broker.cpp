@@ -98,10 +98,17 @@ bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
   return true;
 }
 
-std::optional<EntryName> LeaseBroker::find_subdirectory_name(InodeId directory) const {
-  const auto held = keys_.upper_bound({directory, LeaseScope::kPath});
-  if (held == keys_.end() || held->first.directory != directory) return std::nullopt;
-  return EntryName{directory, held->first.name};
+std::vector<EntryName> LeaseBroker::list_ungranted_subdirectories(InodeId directory,
+                                                                  LeaseHolderId holder,
+                                                                  size_t name_limit) const {
+  std::vector<EntryName> names;
+  size_t name_count = 0;
+  for (auto held = keys_.upper_bound({directory, LeaseScope::kPath});
+       held != keys_.end() && held->first.directory == directory; ++held) {
+    if (++name_count > name_limit) return {};
+    if (!held->second.holders.contains(holder)) names.push_back({directory, held->first.name});
+  }
+  return names;
 }
 
 std::optional<LeaseGrant> LeaseBroker::grant_keys(LeaseHolder holder,

@@ -47,8 +47,11 @@ class LeaseBroker {
   // Values may be stored under the keys that were just accepted. They are current only for a
   // holder whose lease is valid.
   [[nodiscard]] LeasedValues& get_values() { return values_; }
-  // Returns the first name of `directory` whose path key is held.
-  [[nodiscard]] std::optional<EntryName> find_subdirectory_name(InodeId directory) const;
+  // Returns the names of `directory` whose path keys the broker has and `holder` lacks. Returns
+  // none if the broker has more than `name_limit` names.
+  [[nodiscard]] std::vector<EntryName> list_ungranted_subdirectories(InodeId directory,
+                                                                     LeaseHolderId holder,
+                                                                     size_t name_limit) const;
   // Passes accepted `keys` on. Returns nothing if `holder` is unknown.
   std::optional<LeaseGrant> grant_keys(LeaseHolder holder, std::span<const LeaseKey> keys,
                                        LeaseGrant grant = {});

@@ -10,7 +10,10 @@
 namespace reelfs::gateway {
 namespace {
 
-constexpr size_t kMaximumDescendantCount = 16;
+constexpr size_t kMaximumDescendantCount = 128;
+// A wider directory is a collection, such as a sequence of shots. A client uses few of its members,
+// and the move of each prefetched one would have to wait for that client.
+constexpr uint32_t kMaximumPrefetchedWidth = 4;
 constexpr int kLookupAttemptCount = 8;
 // A listing does not wait long for the attributes of an unavailable shard; they are optional.
 constexpr Duration kListingAttributesTimeout = 1s;
@@ -18,6 +21,14 @@ constexpr Duration kListingAttributesTimeout = 1s;
 auto get_version(const CachedLookup& lookup) {
   const Attributes attributes = lookup.attributes.value_or(Attributes());
   return std::tuple(lookup.directory_permissions, attributes.inode, attributes.change_counter);
+}
+
+bool may_prefetch_subdirectories(const Attributes& directory) {
+  constexpr uint32_t kLeafLinkCount = 2;
+  constexpr uint16_t kReadAndSearchBits = 0555;
+  return directory.type == FileType::kDirectory && directory.link_count > kLeafLinkCount &&
+         directory.link_count <= kLeafLinkCount + kMaximumPrefetchedWidth &&
+         (directory.mode & kReadAndSearchBits) == kReadAndSearchBits;
 }
 
 }  // namespace
@@ -71,7 +82,7 @@ Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
   if (!is_held) co_return response;
   std::vector keys{make_entry_lease_key(name, found ? found->type : std::optional<FileType>())};
   if (found) keys.push_back(make_inode_lease_key(*found, scope));
-  if (found && scope == LeaseScope::kPath) add_descendants(*found, response, keys);
+  if (found && scope == LeaseScope::kPath) add_descendants(request.holder.id, response, keys);
   response.grant = broker_.grant_keys(request.holder, keys,
                                       {.directory_permissions = lookup->directory_permissions});
   co_return response;
@@ -103,24 +114,23 @@ Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
   co_return response;
 }
 
-// The kernel asks for one component at a time. Siblings are not sent, because their moves would
-// then involve this client.
-void NamespaceReader::add_descendants(Attributes directory, LeasedResponse<Attributes>& response,
+// The kernel asks for one component at a time, so the rest of its path is unknown. This searches
+// the broker's values breadth first.
+void NamespaceReader::add_descendants(LeaseHolderId holder, LeasedResponse<Attributes>& response,
                                       std::vector<LeaseKey>& keys) {
-  constexpr uint32_t kLinkCountWithOneSubdirectory = 3;
-  constexpr uint16_t kReadAndSearchBits = 0555;
-  while (directory.type == FileType::kDirectory &&
-         directory.link_count == kLinkCountWithOneSubdirectory &&
-         (directory.mode & kReadAndSearchBits) == kReadAndSearchBits &&
-         response.descendants.size() < kMaximumDescendantCount) {
-    const std::optional<EntryName> name = broker_.find_subdirectory_name(directory.inode);
-    if (!name) return;
-    const auto lookup = broker_.get_values().find_lookup(*name, LeaseScope::kPath);
-    if (!lookup || !lookup->attributes) return;
-    directory = *lookup->attributes;
-    keys.push_back(make_entry_lease_key(*name, FileType::kDirectory));
-    keys.push_back(make_inode_lease_key(directory, LeaseScope::kPath));
-    response.descendants.emplace_back(name->name, directory);
+  auto& descendants = response.descendants;
+  for (size_t index = 0; index <= descendants.size(); ++index) {
+    const Attributes& parent = index == 0 ? *response.read_response : descendants[index - 1].second;
+    if (!may_prefetch_subdirectories(parent)) continue;
+    for (EntryName& name :
+         broker_.list_ungranted_subdirectories(parent.inode, holder, kMaximumPrefetchedWidth)) {
+      const auto lookup = broker_.get_values().find_lookup(name, LeaseScope::kPath);
+      if (!lookup || !lookup->attributes) continue;
+      keys.push_back(make_entry_lease_key(name, FileType::kDirectory));
+      keys.push_back(make_inode_lease_key(*lookup->attributes, LeaseScope::kPath));
+      descendants.emplace_back(std::move(name.name), *lookup->attributes);
+      if (descendants.size() == kMaximumDescendantCount) return;
+    }
   }
 }
 
@@ -173,6 +183,16 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
     CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
                         co_await read_partition_entry(name, options));
     if (!details.target || details.attributes) co_return details;
+    // The key of a directory's permissions outlasts its move.
+    if (options && options->directory_scope == LeaseScope::kPath &&
+        details.target->type == FileType::kDirectory) {
+      if (const CachedInode* cached =
+              broker_.get_values().find_inode(details.target->inode, LeaseScope::kPath)) {
+        record_coverage("lease.permissions_from_broker");
+        details.attributes.emplace(cached->attributes).parent = name.directory;
+        co_return details;
+      }
+    }
     Task<Result<Attributes>> read =
         options && details.entry_grant == metadata::GrantOutcome::kGranted
             ? leased_attributes_.read_value({details.target->inode, options->directory_scope})

@@ -55,7 +55,7 @@ class NamespaceReader {
   Task<Result<Attributes>> fetch_leased_attributes(InodeKey key);
   void store_attributes(const LeaseBroker::ReadStart& start, const Attributes& attributes,
                         LeaseScope directory_scope);
-  void add_descendants(Attributes directory, LeasedResponse<Attributes>& response,
+  void add_descendants(LeaseHolderId holder, LeasedResponse<Attributes>& response,
                        std::vector<LeaseKey>& keys);
   // Extends `lease` to the shards of the attributes, unless it is null.
   Task<> add_remote_attributes(std::vector<DirectoryEntry>& entries, ListingLease* lease);

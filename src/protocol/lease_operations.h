@@ -134,8 +134,8 @@ struct LeasedResponse {
   std::optional<LeaseGrant> grant;
   // Set if a shard has refused a key, because what it covers is changing.
   bool is_refused = false;
-  // With the grant of a lookup: the only subdirectory of the directory that it found, the only
-  // subdirectory of that one, and so on. Their path keys are granted too.
+  // With the grant of a lookup: directories below the one that it found, each after its
+  // Attributes::parent. Their path keys are granted too.
   std::vector<std::pair<std::string, Attributes>> descendants;
 };
 

@@ -129,7 +129,8 @@ Status LeaseTable::admit_change(const LeaseKeyList& keys) {
   bool must_wait = false;
   expire_recent_changes(get_loop().get_time());
   for (const LeaseKey& key : keys) {
-    current_changes_.insert(key);
+    // A directory that has just received its name is about to be used, and rarely moves again soon.
+    if (key.name.empty() || granted_keys_.contains(key)) current_changes_.insert(key);
     if (inherited_marks_.contains(make_mark(key)) &&
         !is_bug_planted("lease.new_leader_skips_wait")) {
       record_coverage("lease.inherited_lease_awaited");

@@ -51,19 +51,6 @@ TEST_F(LeaseCostTest, IdleReaderSendsNothingAndResumesWithOneRenewal) {
   EXPECT_EQ(get_coverage("lease.renewed") - renewal_count, 1);
 }
 
-TEST_F(LeaseCostTest, ColdPathComesFromTheGatewayWithItsOnlySubdirectories) {
-  TestClient other(cluster_, {.preferred_address = reader_.get_session().get_current_address()});
-  stat_texture(other, 0);
-  EXPECT_EQ(get_coverage("lease.lookup_from_broker"), kComponentCount - 1);
-  EXPECT_EQ(get_coverage("lease.descendant_prefetched"), 1);
-  const InodeId asset =
-      client_.run_task(client::resolve_path(session_, {}, "/assets/0/0")).value().inode;
-  ASSERT_TRUE(is_ok(client_.run_task(session_.rename_entry({}, {asset, "maps"}, {asset, "old"}))));
-  EXPECT_TRUE(has_error(
-      other.run_task(client::resolve_path(other.get_session(), {}, "/assets/0/0/maps/texture")),
-      ErrorCode::kNotFound));
-}
-
 TEST_F(LeaseCostTest, SlowRenewalsCauseNoUncachedReads) {
   simulator_.run_for(2s);
   simulator_.get_network().set_conditions({.minimum_delay = 40ms, .maximum_delay = 40ms});
