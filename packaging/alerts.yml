@@ -37,26 +37,26 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} does not complete reads or writes."
+          summary: "The disk {{ $labels.path }} of {{ $labels.instance }} does not complete reads or writes."
       - alert: ReelfsDiskSlow
         expr: reelfs_disk_slow + reelfs_disk_stalled > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is much slower than the others."
+          summary: "The disk {{ $labels.path }} of {{ $labels.instance }} is much slower than the others."
       - alert: ReelfsDiskFailing
         expr: max_over_time(reelfs_disk_failing[10m]) == 1
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} returns errors; reelfs status shows the last."
+          summary: "The disk {{ $labels.path }} of {{ $labels.instance }} returns errors; reelfs status shows the last."
       - alert: ReelfsDiskFilling
         expr: reelfs_disk_available_bytes / reelfs_disk_size_bytes < 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
+          summary: "The disk {{ $labels.path }} of {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
       - alert: ReelfsDiskFull
-        expr: reelfs_disk_low_on_space == 1 or reelfs_disk_available_bytes == 0
+        expr: reelfs_disk_low_on_space == 1 or reelfs_disk_available_bytes{disk=""} == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/display_text.h"
 #include "controller/voter_count.h"
+#include "topology/repair_priority.h"
 
 namespace reelfs::admin {
 namespace {
@@ -28,22 +30,35 @@ class Diagnosis {
                   "wait; the others are added on nodes that answer and have space")
           .shards.push_back(shard.shard);
     }
-    for (Problem* problem :
-         diagnose_members(info.replicas, shard.current_replicas, !info.leaving_replicas.empty())) {
-      problem->shards.push_back(shard.shard);
+    const bool is_moving = !info.leaving_replicas.empty();
+    if (is_moving) diagnose_move().shards.push_back(shard.shard);
+    for (const NodeId node : info.replicas) {
+      const bool is_receiving =
+          is_moving && node == info.replicas.back() && status_.is_serving({node});
+      if (!is_receiving && std::ranges::count(shard.current_replicas, node) == 0)
+        diagnose_incomplete_member({node}).shards.push_back(shard.shard);
     }
   }
 
   void examine_chunk_group(const ChunkGroupHealth& group) {
     const ChunkGroupInfo& info = map_.chunk_groups[group.group.value];
-    if (std::ranges::none_of(info.members, [&](NodeId node) { return has_answered(node); })) {
-      get_problem(Health::kUnavailable, "some file data is on no node that answers",
-                  "start the nodes that do not answer")
+    const std::vector<StorageTarget> members = info.list_member_targets();
+    const auto is_serving = [&](StorageTarget target) { return status_.is_serving(target); };
+    const size_t serving_count = std::max<size_t>(std::ranges::count_if(members, is_serving),
+                                                  count_source_members(info, is_serving));
+    if (serving_count < info.get_required_member_count()) {
+      get_problem(Health::kUnavailable,
+                  info.is_encoded() ? "some file data has too few fragments on disks that serve"
+                                    : "some file data is on no node that answers",
+                  "start the nodes that do not answer, and mount the disks that are unavailable")
           .chunk_groups.push_back(group.group);
     }
-    for (Problem* problem :
-         diagnose_members(info.members, group.complete_copies, !info.leaving_members.empty())) {
-      problem->chunk_groups.push_back(group.group);
+    if (!info.leaving_members.empty()) diagnose_move().chunk_groups.push_back(group.group);
+    for (size_t index = 0; index < members.size(); ++index) {
+      const bool is_receiving = info.is_member_receiving(index) && is_serving(members[index]);
+      if (is_receiving || std::ranges::count(group.complete_copies, members[index]) > 0) continue;
+      std::vector<ChunkGroupId>& groups = diagnose_incomplete_member(members[index]).chunk_groups;
+      if (groups.empty() || groups.back() != group.group) groups.push_back(group.group);
     }
   }
 
@@ -69,6 +84,13 @@ class Diagnosis {
                               describe_node(node.id), std::chrono::abs(error).count(),
                               error > 0s ? "ahead of" : "behind"),
                   "check the machine's time synchronization; file times do not use this clock");
+    }
+    for (const controller::DataDiskStatus& disk : answer->data_disks)
+      examine_data_disk(node.id, disk);
+    if (node.merge_target) {
+      get_problem(Health::kHealthy,
+                  fmt::format("nodes are being merged into node {}", *node.merge_target),
+                  fmt::format("let 'reelfs node merge --node {}' finish", *node.merge_target));
     }
     if (node.state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
@@ -133,8 +155,13 @@ class Diagnosis {
   }
 
  private:
-  [[nodiscard]] bool has_answered(NodeId node) const {
-    return status_.nodes[node.value].has_value();
+  [[nodiscard]] std::string describe_data_disk(NodeId node,
+                                               const controller::DataDiskStatus& disk) const {
+    const std::string path = escape_control_characters(disk.path);
+    if (disk.index == kMetadataDisk)
+      return fmt::format("the disk {} of {}", path, describe_node(node));
+    return fmt::format("disk {}{} of {}", disk.index, path.empty() ? "" : " (" + path + ")",
+                       describe_node(node));
   }
   [[nodiscard]] std::string describe_node(NodeId node) const {
     return fmt::format("node {} ({})", node, map_.nodes[node.value].address);
@@ -197,24 +224,77 @@ class Diagnosis {
                         node, map_.replica_count));
   }
 
-  std::vector<Problem*> diagnose_members(const std::vector<NodeId>& members,
-                                         const std::vector<NodeId>& current_members,
-                                         bool is_moving) {
-    std::vector<Problem*> problems;
-    if (is_moving)
-      problems.push_back(
-          &get_problem(Health::kDegraded, "copies are moving to other nodes", "wait"));
-    for (const NodeId node : members) {
-      if (std::ranges::find(current_members, node) != current_members.end()) continue;
-      if (!has_answered(node)) {
-        problems.push_back(&diagnose_silent_node(node, Health::kDegraded));
-      } else if (!is_moving || node != members.back()) {
-        problems.push_back(&get_problem(Health::kDegraded,
-                                        fmt::format("{} is catching up", describe_node(node)),
-                                        "wait; if this lasts, check its disk and its network"));
-      }
+  Problem& diagnose_move() {
+    return get_problem(Health::kDegraded, "copies are moving to other nodes", "wait");
+  }
+
+  Problem& diagnose_incomplete_member(StorageTarget member) {
+    if (!status_.is_serving({member.node}))
+      return diagnose_silent_node(member.node, Health::kDegraded);
+    const controller::DataDiskStatus* disk = status_.find_data_disk(member);
+    if (disk != nullptr && !status_.is_serving(member))
+      return diagnose_closed_disk(member.node, *disk, Health::kDegraded);
+    return get_problem(
+        Health::kDegraded,
+        fmt::format("{} is catching up", disk == nullptr ? describe_node(member.node)
+                                                         : describe_data_disk(member.node, *disk)),
+        "wait; if this lasts, check its disk and its network");
+  }
+
+  static std::string format_disk_command(std::string_view action, NodeId node, DiskIndex disk) {
+    return fmt::format("'reelfs disk {} --node {} --disk {}'", action, node, disk);
+  }
+
+  Problem& diagnose_closed_disk(NodeId node, const controller::DataDiskStatus& disk,
+                                Health severity) {
+    const std::optional<NodeState> state = status_.get_disk_state(node, disk.id);
+    std::string remedy =
+        "mount it, or mount an empty disk and run 'reelfs disk format' on its machine";
+    if (disk.phase == controller::DataDiskPhase::kLoading) {
+      remedy = "wait";
+    } else if (disk.former_node && !state) {
+      remedy = fmt::format("run 'reelfs node merge --node {}'", node);
+    } else if (state == NodeState::kRemoved) {
+      remedy = "replace it, or delete its path from data_disks and reload the server";
+    } else if (state == NodeState::kActive) {
+      remedy += "; otherwise its chunks are rebuilt on other disks after dead_node_timeout_seconds";
+    } else if (state) {
+      remedy = fmt::format("if it will not return, run {}",
+                           format_disk_command("remove", node, disk.index));
     }
-    return problems;
+    return get_problem(
+        severity,
+        fmt::format("{} is unavailable: {}", describe_data_disk(node, disk), disk.report.cause),
+        std::move(remedy));
+  }
+
+  void examine_data_disk(NodeId node, const controller::DataDiskStatus& disk) {
+    const std::optional<NodeState> state = status_.get_disk_state(node, disk.id);
+    if (disk.phase != controller::DataDiskPhase::kServing) {
+      const bool is_expected =
+          state == NodeState::kActive || disk.phase == controller::DataDiskPhase::kLoading;
+      diagnose_closed_disk(node, disk, is_expected ? Health::kDegraded : Health::kHealthy);
+      return;
+    }
+    const std::string name = describe_data_disk(node, disk);
+    if (!state) get_problem(Health::kDegraded, "new data disks are being added", "wait");
+    if (const auto& [condition, latencies, cause] = disk.report; is_disk_faulty(condition)) {
+      get_problem(Health::kDegraded,
+                  fmt::format("{} is {}{}{}", name, get_condition_name(condition),
+                              cause.empty() ? "" : ": ", cause),
+                  fmt::format("check the disk; to replace it, run {}",
+                              format_disk_command("drain", node, disk.index)));
+    }
+    // Chunks move off a full disk while others have space, and examine_capacity covers the rest.
+    if (controller::get_writable_bytes(disk.usage) == 0) {
+      get_problem(Health::kHealthy, fmt::format("{} is full", name),
+                  "remove other programs' files from the disk, delete files, or add disks");
+    }
+    if (state == NodeState::kDraining) {
+      get_problem(
+          Health::kHealthy, fmt::format("{} is being drained", name),
+          fmt::format("when it is empty, run {}", format_disk_command("remove", node, disk.index)));
+    }
   }
 
   const ClusterStatus& status_;

@@ -25,6 +25,11 @@ inline std::string format_shard_name(ShardId shard) {
   return shard == kControllerShard ? "controller" : std::to_string(shard.value);
 }
 
+// For DataDiskStatus::index.
+inline std::string format_disk_index(DiskIndex index) {
+  return index == kMetadataDisk ? "new" : std::to_string(index.value);
+}
+
 inline std::string format_byte_count(uint64_t byte_count) {
   constexpr std::array<std::string_view, 6> kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB"};
   constexpr double kUnitRatio = 1024;

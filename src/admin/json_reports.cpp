@@ -19,7 +19,41 @@ ReportJson convert_ids(const std::vector<Id>& ids) {
   return values;
 }
 
-ReportJson convert_node(const NodeInfo& node, const Result<controller::NodeStatus>& answer) {
+ReportJson convert_usage(const chunk::ChunkUsage& usage) {
+  return {{"total_bytes", usage.total_bytes},
+          {"available_bytes", usage.available_bytes},
+          {"chunk_bytes", usage.live_bytes},
+          {"chunk_count", usage.chunk_count}};
+}
+
+ReportJson convert_data_disk(const controller::DataDiskStatus& disk,
+                             std::optional<NodeState> state) {
+  ReportJson json = {
+      {"index", disk.index == kMetadataDisk ? ReportJson() : ReportJson(disk.index.value)},
+      {"path", disk.path},
+      {"state", get_disk_state_name(state)},
+      {"condition", get_data_disk_condition_name(disk)},
+      {"cause", disk.report.cause}};
+  json.update(convert_usage(disk.usage));
+  return json;
+}
+
+ReportJson convert_chunk_group(const ChunkGroupInfo& group, const ChunkGroupHealth& health) {
+  constexpr std::array kClassNames = {"flash", "bulk", "encoded"};
+  ReportJson json = {{"id", group.id.value},
+                     {"storage_class", kClassNames.at(static_cast<size_t>(group.storage_class))},
+                     {"required_member_count", group.get_required_member_count()},
+                     {"members", convert_ids(group.members)},
+                     {"complete_copies", ReportJson::array()}};
+  for (const StorageTarget member : group.list_member_targets())
+    json["member_disks"].push_back(member.disk.value);
+  for (const StorageTarget member : health.complete_copies)
+    json["complete_copies"].push_back(member.node.value);
+  return json;
+}
+
+ReportJson convert_node(const ClusterStatus& status, const NodeInfo& node) {
+  const Result<controller::NodeStatus>& answer = status.nodes[node.id.value];
   ReportJson json = {{"id", node.id.value},
                      {"address", node.address},
                      {"failure_domain", node.failure_domain},
@@ -35,14 +69,15 @@ ReportJson convert_node(const NodeInfo& node, const Result<controller::NodeStatu
                 std::ranges::count(answer->replicas, true, &controller::ReplicaStatus::is_serving)},
                {"replica_count", answer->replicas.size()},
                {"disk_condition", get_condition_name(answer->get_disk_condition())},
-               {"total_bytes", answer->disk_usage.total_bytes},
-               {"available_bytes", answer->disk_usage.available_bytes},
-               {"chunk_bytes", answer->disk_usage.live_bytes},
-               {"chunk_count", answer->disk_usage.chunk_count},
+               {"data_disks", ReportJson::array()},
                {"request_count", answer->request_count},
                {"shard_request_count", answer->shard_request_count},
                {"connection_count", answer->connection_count},
                {"floating_addresses", answer->floating_addresses}});
+  json.update(convert_usage(answer->sum_disk_usage()));
+  json["data_directory"] = convert_usage(answer->disk_usage);
+  for (const controller::DataDiskStatus& disk : answer->data_disks)
+    json["data_disks"].push_back(convert_data_disk(disk, status.get_disk_state(node.id, disk.id)));
   return json;
 }
 
@@ -97,6 +132,8 @@ std::string format_status_json(const ClusterStatus& status) {
                      {"map_version", status.map->version.value},
                      {"replica_count", status.map->replica_count},
                      {"voter_count", controller::choose_voter_count(*status.map)},
+                     {"total_bytes", status.capacity.total_bytes},
+                     {"available_bytes", status.capacity.available_bytes},
                      {"controller", convert_shard(status.shards.back())}};
   for (const Problem& problem : status.problems) {
     json["problems"].push_back({{"severity", get_health_name(problem.severity)},
@@ -106,15 +143,12 @@ std::string format_status_json(const ClusterStatus& status) {
                                 {"chunk_groups", convert_ids(problem.chunk_groups)}});
   }
   for (const NodeInfo& node : status.map->nodes)
-    json["nodes"].push_back(convert_node(node, status.nodes[node.id.value]));
+    json["nodes"].push_back(convert_node(status, node));
   for (const ShardHealth& shard : status.shards) {
     if (shard.shard != kControllerShard) json["shards"].push_back(convert_shard(shard));
   }
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
-    json["chunk_groups"].push_back(
-        {{"id", group.id.value},
-         {"members", convert_ids(group.members)},
-         {"complete_copies", convert_ids(status.chunk_groups[group.id.value].complete_copies)}});
+    json["chunk_groups"].push_back(convert_chunk_group(group, status.chunk_groups[group.id.value]));
   }
   return format_json_line(json);
 }

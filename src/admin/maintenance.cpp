@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/display_text.h"
+#include "controller/disk_states.h"
 #include "controller/requests.h"
 #include "server/requests.h"
 
@@ -15,14 +16,44 @@ constexpr Duration kNewMapPollInterval = 20ms;
 constexpr Duration kRecoveryTimeout = 10s;
 
 // Requests would wait for a copy on a disk that is faulty or out of space, so it does not count.
-bool needs_node_for_majority(const ClusterStatus& status, const std::vector<NodeId>& members,
-                             const std::vector<NodeId>& current_members, NodeId node) {
-  const size_t remaining_count = std::ranges::count_if(current_members, [&](NodeId member) {
-    const Result<controller::NodeStatus>& answer = status.nodes[member.value];
-    return member != node && answer && !is_disk_faulty(answer->get_disk_condition()) &&
-           !answer->is_out_of_space;
+bool is_disk_working(const ClusterStatus& status, StorageTarget target) {
+  if (!status.is_serving(target)) return false;
+  // The index of a data disk is on the metadata disk.
+  const controller::NodeStatus& node = *status.nodes[target.node.value];
+  const controller::DataDiskStatus* disk = status.find_data_disk(target);
+  return !is_disk_faulty(node.get_disk_condition()) && !node.is_out_of_space &&
+         (disk == nullptr || !is_disk_faulty(disk->report.condition));
+}
+
+bool needs_node_for_majority(const ClusterStatus& status, const ShardHealth& shard, NodeId node) {
+  const size_t remaining_count = std::ranges::count_if(shard.current_replicas, [&](NodeId member) {
+    return member != node && is_disk_working(status, {member});
   });
-  return std::ranges::count(members, node) > 0 && 2 * remaining_count <= members.size();
+  return std::ranges::count(shard.voters, node) > 0 && 2 * remaining_count <= shard.voters.size();
+}
+
+size_t count_endangered_groups(const ClusterStatus& status,
+                               const std::function<bool(StorageTarget)>& is_stopped) {
+  return std::ranges::count_if(status.chunk_groups, [&](const ChunkGroupHealth& health) {
+    const ChunkGroupInfo& group = status.map->chunk_groups[health.group.value];
+    const size_t remaining_count =
+        std::ranges::count_if(health.complete_copies, [&](StorageTarget member) {
+          return !is_stopped(member) && is_disk_working(status, member);
+        });
+    return std::ranges::any_of(group.list_member_targets(), is_stopped) &&
+           remaining_count <=
+               (group.is_encoded() ? group.data_fragment_count : group.members.size() / 2);
+  });
+}
+
+// Any failure that can pass becomes kNotEmpty.
+Task<Status> request_merge(ClusterConnection& connection, controller::MergeNodeRequest request) {
+  const auto response =
+      co_await connection.get_router().call_leader(kControllerShard, request, kControllerTimeout);
+  if (!response && is_transient(response.error().code))
+    co_return make_error({ErrorCode::kNotEmpty, describe_error(response.error())});
+  CO_RETURN_IF_ERROR(response);
+  co_return Status();
 }
 
 Result<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
@@ -67,6 +98,59 @@ Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeStat
   co_return Status();
 }
 
+Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state) {
+  CO_RETURN_IF_ERROR(co_await connection.get_router().call_leader(
+      kControllerShard, controller::SetDiskStateRequest{target, state}, kControllerTimeout));
+  co_return Status();
+}
+
+Task<Status> advance_merge(ClusterConnection& connection, NodeId target) {
+  const ClusterStatus status = co_await collect_status(connection);
+  const NodeInfo* target_info = status.map->find_node(target);
+  if (target_info == nullptr || target_info->state == NodeState::kRemoved)
+    co_return make_error(ErrorCode::kNotFound, "node {} does not exist", target);
+  if (status.map->feature_version < kFeatureVersion2)
+    co_return make_error(ErrorCode::kNotSupported, "restart every node with this release first");
+  const Result<controller::NodeStatus>& answer = status.nodes[target.value];
+  if (!answer) co_return make_error(ErrorCode::kNotEmpty, "node {} does not answer", target);
+  if (std::ranges::none_of(answer->data_disks,
+                           [](const auto& disk) { return disk.former_node.has_value(); })) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "data_disks of node {} has no data directory of a node; see 'reelfs disk list'", target);
+  }
+  // The chunks of a node are unavailable while its index is copied.
+  const size_t endangered_count = count_endangered_groups(status, [&](StorageTarget member) {
+    return member.node != target &&
+           std::ranges::count(answer->data_disks, member.node,
+                              &controller::DataDiskStatus::former_node) > 0;
+  });
+  Status progress;
+  for (const controller::DataDiskStatus& disk : answer->data_disks) {
+    const std::optional<NodeState> state = status.get_disk_state(target, disk.id);
+    if (!disk.former_node || (state && (disk.phase == controller::DataDiskPhase::kServing ||
+                                        state == NodeState::kRemoved)))
+      continue;
+    const NodeId node = *disk.former_node;
+    progress = {};
+    if (node != target && disk.id == DiskId()) {
+      progress = co_await request_merge(connection, {node, target});
+      if (progress && endangered_count > 0) {
+        progress = make_error(ErrorCode::kNotEmpty,
+                              "{} chunk groups cannot do without the machine; see 'reelfs status'",
+                              endangered_count);
+      }
+      if (progress)
+        progress = co_await request_merge(connection, {node, target, /*should_finish=*/true});
+      if (!progress && !has_error(progress, ErrorCode::kNotEmpty)) co_return progress;
+    }
+    if (progress)
+      progress = make_error(ErrorCode::kNotEmpty, "{} does not serve yet: {}", disk.path,
+                            disk.report.cause);
+  }
+  co_return progress;
+}
+
 Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation) {
   CO_RETURN_IF_ERROR(co_await connection.get_router().call_leader(
       kControllerShard, controller::RevokeCredentialRequest{std::move(revocation)},
@@ -78,19 +162,27 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
   if (status.map->find_node(node) == nullptr)
     return make_error(ErrorCode::kNotFound, "node {} does not exist", node);
   const auto shard_count = std::ranges::count_if(status.shards, [&](const ShardHealth& shard) {
-    return needs_node_for_majority(status, shard.voters, shard.current_replicas, node);
+    return needs_node_for_majority(status, shard, node);
   });
-  const auto group_count =
-      std::ranges::count_if(status.chunk_groups, [&](const ChunkGroupHealth& group) {
-        return needs_node_for_majority(status, status.map->chunk_groups[group.group.value].members,
-                                       group.complete_copies, node);
-      });
+  const size_t group_count =
+      count_endangered_groups(status, [&](StorageTarget member) { return member.node == node; });
   if (shard_count == 0 && group_count == 0) return {};
   return make_error(
       ErrorCode::kUnavailable,
       "without node {}, {} shards and {} chunk groups would lack a majority of current "
-      "copies on working disks; see 'reelfs status'",
+      "copies, or a spare fragment, on working disks; see 'reelfs status'",
       node, shard_count, group_count);
+}
+
+Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
+  RETURN_IF_ERROR(controller::check_data_disk_exists(*status.map, disk));
+  const size_t group_count =
+      count_endangered_groups(status, [&](StorageTarget member) { return member == disk; });
+  if (group_count == 0) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "without disk {} of node {}, {} chunk groups would lack a majority of current "
+                    "copies, or a spare fragment, on working disks; see 'reelfs status'",
+                    disk.disk, disk.node, group_count);
 }
 
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,

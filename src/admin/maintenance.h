@@ -14,13 +14,20 @@ Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address
                               std::string failure_domain);
 // See controller::SetNodeStateRequest.
 Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state);
+// See controller::SetDiskStateRequest.
+Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state);
+// Takes the next step to merge the nodes whose data directories are data disks of `target` into it.
+// Fails with kNotEmpty, which names what it waits for, until all of those disks serve.
+Task<Status> advance_merge(ClusterConnection& connection, NodeId target);
 
 // Returns once the revocation is committed. Each node applies it when it receives the new map.
 Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation);
 
-// Fails, naming the reason, if without `node` some shard would lack a majority of current replicas
-// or some chunk group a majority of complete copies.
+// Fails, naming the reason, if without `node` some shard would lack a majority of current replicas,
+// some chunk group a majority of complete copies, or some encoded group a spare fragment.
 Status check_safe_to_stop(const ClusterStatus& status, NodeId node);
+// The same for one data disk.
+Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
 
 // What a forced recovery of one shard would do.
 struct RecoveryPlan {

@@ -166,6 +166,24 @@ bool may_be_transferring_leadership(const ClusterMap& map,
 
 }  // namespace
 
+const controller::DataDiskStatus* ClusterStatus::find_data_disk(StorageTarget target) const {
+  const Result<NodeStatus>& node = nodes[target.node.value];
+  if (!node || target.disk == kMetadataDisk) return nullptr;
+  return node->find_data_disk(map->nodes[target.node.value].data_disks[target.disk.value - 1].id);
+}
+
+bool ClusterStatus::is_serving(StorageTarget target) const {
+  if (target.disk == kMetadataDisk) return nodes[target.node.value].has_value();
+  const controller::DataDiskStatus* disk = find_data_disk(target);
+  return disk != nullptr && disk->phase == controller::DataDiskPhase::kServing;
+}
+
+std::optional<NodeState> ClusterStatus::get_disk_state(NodeId node, DiskId disk) const {
+  const std::vector<DataDiskInfo>& disks = map->nodes[node.value].data_disks;
+  const auto info = std::ranges::find(disks, disk, &DataDiskInfo::id);
+  return info == disks.end() ? std::nullopt : std::optional(info->state);
+}
+
 ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
                               std::vector<Result<NodeStatus>> nodes,
                               const std::vector<chunk::DegradedGroup>& degraded_groups,
@@ -186,14 +204,14 @@ ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
       evaluate_shard(status, status.map->controller, observation.find_leader(kControllerShard)));
 
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
-    status.chunk_groups.push_back({group.id, group.members});
+    status.chunk_groups.push_back({group.id, group.list_member_targets()});
     std::erase_if(status.chunk_groups.back().complete_copies,
-                  [&](NodeId node) { return !status.nodes[node.value]; });
+                  [&](StorageTarget member) { return !status.is_serving(member); });
   }
   for (const chunk::DegradedGroup& group : degraded_groups) {
-    std::vector<NodeId>& copies = status.chunk_groups[group.group.value].complete_copies;
-    for (const StorageTarget member : group.unreachable_members) std::erase(copies, member.node);
-    for (const StorageTarget member : group.incomplete_members) std::erase(copies, member.node);
+    std::vector<StorageTarget>& copies = status.chunk_groups[group.group.value].complete_copies;
+    for (const StorageTarget member : group.unreachable_members) std::erase(copies, member);
+    for (const StorageTarget member : group.incomplete_members) std::erase(copies, member);
   }
 
   status.problems = diagnose_problems(status);

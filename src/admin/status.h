@@ -19,7 +19,7 @@ enum class Health : uint8_t {
   kHealthy,
   // Everything is served, with less redundancy than configured or while replicas move.
   kDegraded,
-  // Some shard has no leader, or no member of some chunk group answers.
+  // Some shard has no leader, or too few members of some chunk group serve.
   kUnavailable,
 };
 
@@ -48,8 +48,8 @@ struct ShardHealth {
 
 struct ChunkGroupHealth {
   ChunkGroupId group;
-  // The nodes that answer and have every chunk.
-  std::vector<NodeId> complete_copies;
+  // The members that serve and have every chunk.
+  std::vector<StorageTarget> complete_copies;
 };
 
 struct ClusterStatus {
@@ -65,6 +65,12 @@ struct ClusterStatus {
   std::vector<server::DivergentReplica> divergent_replicas;
   // Of the nodes that answer.
   controller::ClusterCapacity capacity;
+
+  // Returns nullptr for a metadata disk, and unless the node has reported the disk.
+  [[nodiscard]] const controller::DataDiskStatus* find_data_disk(StorageTarget target) const;
+  [[nodiscard]] bool is_serving(StorageTarget target) const;
+  // Returns nullopt for a disk that `map` lacks.
+  [[nodiscard]] std::optional<NodeState> get_disk_state(NodeId node, DiskId disk) const;
 };
 
 // Asks every node, in parallel.
@@ -76,7 +82,11 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection);
     std::vector<server::DivergentReplica> divergent_replicas = {});
 
 [[nodiscard]] std::string_view get_health_name(Health health);
+[[nodiscard]] std::string_view get_disk_state_name(std::optional<NodeState> state);
+// The condition of a disk that serves, and otherwise its phase.
+[[nodiscard]] std::string_view get_data_disk_condition_name(const controller::DataDiskStatus& disk);
 // Each result ends with a newline.
+[[nodiscard]] std::string format_disk_table(const ClusterStatus& status);
 [[nodiscard]] std::string format_status_text(const ClusterStatus& status);
 [[nodiscard]] std::string format_status_json(const ClusterStatus& status);
 

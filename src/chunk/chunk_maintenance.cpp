@@ -55,7 +55,10 @@ struct DiskMaintenance {
   Task<> measure_space_forever() const {
     const Duration period = context.options.poll_period;
     while (true) {
-      co_await sleep_for(context.own_target.disk == kMetadataDisk ? period / 4 : period);
+      // Each measurement of a data disk needs a thread, so they must not coincide.
+      co_await sleep_for(context.own_target.disk == kMetadataDisk
+                             ? period / 4
+                             : period + Duration(get_loop().generate_random() % period.count()));
       static_cast<void>(co_await context.store.refresh_usage());
     }
   }

@@ -69,6 +69,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_bench_command(app);
   add_echo_server_command(app);
   add_node_command(app);
+  add_disk_command(app);
   add_export_command(app);
   add_recover_command(app);
   add_init_command(app);

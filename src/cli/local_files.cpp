@@ -75,6 +75,10 @@ Status ensure_private_directory(const std::filesystem::path& path) {
 
 bool does_path_exist(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
 
+std::string normalize_path(const std::filesystem::path& path) {
+  return (std::filesystem::absolute(path) / "").lexically_normal().parent_path();
+}
+
 Status remove_tree(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::remove_all(path, error);

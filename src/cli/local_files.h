@@ -25,6 +25,8 @@ Status ensure_directory(const std::filesystem::path& path);
 // Fails if `path` exists and is not a directory of this user that no other user can write.
 Status ensure_private_directory(const std::filesystem::path& path);
 [[nodiscard]] bool does_path_exist(const std::filesystem::path& path);
+// Returns the absolute path without "." and ".." components or a final slash. Follows no link.
+[[nodiscard]] std::string normalize_path(const std::filesystem::path& path);
 // Succeeds if `path` does not exist.
 Status remove_tree(const std::filesystem::path& path);
 // Takes an exclusive lock that lasts while the descriptor is open, and leaves no file behind. Fails

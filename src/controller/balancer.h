@@ -59,7 +59,7 @@ class Balancer {
   // Ordered by urgency. A move waits only for those that are at least as urgent.
   enum MoveKind : uint8_t { kRepair, kDrain, kRebalance, kMoveKindCount };
   [[nodiscard]] bool is_active(NodeId node) const {
-    return map_.nodes[node.value].state == NodeState::kActive;
+    return map_.nodes[node.value].accepts_shards();
   }
   [[nodiscard]] bool has_move_capacity(NodeId node, MoveKind kind) const {
     return incoming_move_counts_[node.value][kind] < maximum_moves_per_node_;

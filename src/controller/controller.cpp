@@ -30,6 +30,8 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
   register_handler<RevokeCredentialRequest>(PeerRole::kAdministrator);
   register_handler<AddNodeRequest>(PeerRole::kAdministrator);
   register_handler<SetNodeStateRequest>(PeerRole::kAdministrator);
+  register_handler<SetDiskStateRequest>(PeerRole::kAdministrator);
+  register_handler<MergeNodeRequest>(PeerRole::kAdministrator);
   register_handler<ChangeExportsRequest>(PeerRole::kAdministrator);
   const auto on_change = [this](const auto& leadership) { update_leader(leadership); };
   replicas.add_observer({on_change, on_change});

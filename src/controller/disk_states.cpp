@@ -17,8 +17,30 @@ bool has_disk_failed(const DataDiskStatus& disk) {
           disk.report.condition >= DiskCondition::kStalled);
 }
 
-}  // namespace
+Status check_disk_removal(const ClusterMap& map, const Observation& observation,
+                          StorageTarget target, const DataDiskInfo& disk) {
+  if (disk.state == NodeState::kActive) {
+    return make_error(ErrorCode::kInvalidArgument, "disk {} of node {} is active; drain it first",
+                      target.disk, target.node);
+  }
+  const auto group_count =
+      std::ranges::count_if(map.chunk_groups, [&](const ChunkGroupInfo& group) {
+        return std::ranges::count(group.list_member_targets(), target) +
+                   std::ranges::count(group.list_leaving_targets(), target) >
+               0;
+      });
+  const NodeStatus* node = observation.nodes[target.node.value].status;
+  const DataDiskStatus* status = node == nullptr ? nullptr : node->find_data_disk(disk.id);
+  // A disk that has failed may never finish handing over the copies that it no longer needs.
+  const uint64_t chunk_count =
+      status == nullptr || has_disk_failed(*status) ? 0 : status->usage.chunk_count;
+  if (group_count == 0 && chunk_count == 0) return {};
+  return make_error(ErrorCode::kNotEmpty,
+                    "disk {} of node {} still has {} chunk groups and {} chunks", target.disk,
+                    target.node, group_count, chunk_count);
+}
 
+}  // namespace
 void record_disk_failures(const NodeStatus& status, TimePoint now,
                           std::map<DiskId, TimePoint>& failure_times) {
   for (const DataDiskStatus& disk : status.data_disks) {
@@ -47,12 +69,44 @@ void update_disk_states(ClusterMap& map, const Observation& observation,
         disk->state = NodeState::kActive;
       } else if (disk->state == NodeState::kActive &&
                  failure != observed.disk_failure_durations.end() &&
-                 failure->second >= dead_disk_timeout) {
+                 (status.is_replaced || failure->second >= dead_disk_timeout)) {
         record_coverage("controller.disk_dead");
         disk->state = NodeState::kDead;
       }
     }
   }
+}
+
+Status check_data_disk_exists(const ClusterMap& map, StorageTarget target) {
+  const NodeInfo* node = map.find_node(target.node);
+  if (node == nullptr || node->state == NodeState::kRemoved)
+    return make_error(ErrorCode::kNotFound, "node {} does not exist", target.node);
+  if (target.disk != kMetadataDisk && target.disk.value <= node->data_disks.size()) return {};
+  return make_error(ErrorCode::kNotFound, "node {} has no data disk {}; see 'reelfs disk list'",
+                    target.node, target.disk);
+}
+
+Status set_disk_state(ClusterMap& map, const Observation& observation, StorageTarget target,
+                      NodeState state) {
+  RETURN_IF_ERROR(check_data_disk_exists(map, target));
+  DataDiskInfo& disk = map.nodes[target.node.value].data_disks[target.disk.value - 1];
+  if (disk.state == state) return {};
+  if (disk.state == NodeState::kRemoved) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "disk {} of node {} has been removed; empty and format it to use it again",
+                      target.disk, target.node);
+  }
+  if (state == NodeState::kDraining && map.replica_count == 1)
+    return make_error(ErrorCode::kNotSupported,
+                      "no disk can be drained, because replica_count is 1");
+  if (state == NodeState::kRemoved) {
+    RETURN_IF_ERROR(check_disk_removal(map, observation, target, disk));
+  } else if (state != NodeState::kActive && state != NodeState::kDraining) {
+    return make_error(ErrorCode::kInvalidArgument, "disk state {} cannot be requested",
+                      static_cast<int>(state));
+  }
+  disk.state = state;
+  return {};
 }
 
 }  // namespace reelfs::controller

@@ -12,9 +12,14 @@ namespace reelfs::controller {
 void record_disk_failures(const NodeStatus& status, TimePoint now,
                           std::map<DiskId, TimePoint>& failure_times);
 
-// Registers the data disks that nodes report, marks those dead that have failed for
+// Registers the data disks that nodes report, marks those dead that are replaced or have failed for
 // `dead_disk_timeout`, and those active that work again.
 void update_disk_states(ClusterMap& map, const Observation& observation,
                         Duration dead_disk_timeout);
+
+Status check_data_disk_exists(const ClusterMap& map, StorageTarget target);
+// Applies an administrator's SetDiskStateRequest.
+Status set_disk_state(ClusterMap& map, const Observation& observation, StorageTarget target,
+                      NodeState state);
 
 }  // namespace reelfs::controller

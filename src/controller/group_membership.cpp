@@ -12,12 +12,25 @@ void append_target(std::vector<NodeId>& nodes, std::vector<DiskIndex>& disks,
   nodes.push_back(target.node);
 }
 
+}  // namespace
+
 void append_leaving_member(ChunkGroupInfo& group, StorageTarget target, size_t successor_index) {
+  group.successor_indexes.resize(group.leaving_members.size(), group.members.size() - 1);
   append_target(group.leaving_members, group.leaving_member_disks, target);
   group.successor_indexes.push_back(static_cast<uint8_t>(successor_index));
 }
 
-}  // namespace
+void rename_target(ChunkGroupInfo& group, StorageTarget old_target, StorageTarget new_target) {
+  const auto assign_targets = [&](const std::vector<StorageTarget>& targets,
+                                  std::vector<NodeId>& nodes, std::vector<DiskIndex>& disks) {
+    nodes.clear();
+    disks.clear();
+    for (const StorageTarget target : targets)
+      append_target(nodes, disks, target == old_target ? new_target : target);
+  };
+  assign_targets(group.list_member_targets(), group.members, group.member_disks);
+  assign_targets(group.list_leaving_targets(), group.leaving_members, group.leaving_member_disks);
+}
 
 void append_member(ChunkGroupInfo& group, StorageTarget target) {
   append_target(group.members, group.member_disks, target);

@@ -5,6 +5,7 @@
 #include "chunk/inspection.h"
 #include "controller/capacity.h"
 #include "controller/disk_states.h"
+#include "controller/node_merge.h"
 #include "controller/planner.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -114,13 +115,32 @@ Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
 }
 
 Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
+  return change_membership([request](ClusterMap& map, const Observation& observation) {
+    return set_node_state(map, observation, request.node, request.state);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(SetDiskStateRequest request) {
+  return change_membership([request](ClusterMap& map, const Observation& observation) {
+    return set_disk_state(map, observation, request.target, request.state);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(MergeNodeRequest request) {
+  return change_membership([request](ClusterMap& map, const Observation& observation) {
+    return (request.should_finish ? finish_node_merge : prepare_node_merge)(
+        map, observation, request.node, request.target);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::change_membership(
+    std::function<Status(ClusterMap&, const Observation&)> change) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
   if (!has_awaited_node_reports()) {
     co_return make_error(ErrorCode::kUnavailable, "the controller is waiting for node reports");
   }
-  CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) {
-    return set_node_state(map, observe_cluster(), request.node, request.state);
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await change_map([&](ClusterMap& map) { return change(map, observe_cluster()); }));
   co_return rpc::Empty{};
 }
 

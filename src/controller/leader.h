@@ -36,6 +36,8 @@ class Leader {
   Task<Result<rpc::Empty>> handle_request(ReportSilentPeerRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
+  Task<Result<rpc::Empty>> handle_request(SetDiskStateRequest request);
+  Task<Result<rpc::Empty>> handle_request(MergeNodeRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
   Task<Result<rpc::Empty>> handle_request(RevokeCredentialRequest request);
   Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
@@ -56,6 +58,9 @@ class Leader {
   Task<Status> wait_for_map();
   // Commits the result of `change`, if it differs, as the next version.
   Task<Status> change_map(std::function<Status(ClusterMap&)> change);
+  // Like change_map, for a change that depends on the reports of the nodes.
+  Task<Result<rpc::Empty>> change_membership(
+      std::function<Status(ClusterMap&, const Observation&)> change);
   void publish_map(ClusterMap map);
   MapUpdate get_update(MapVersion base_version);
 

@@ -4,6 +4,18 @@
 
 namespace reelfs::controller {
 
+chunk::ChunkUsage NodeStatus::sum_disk_usage() const {
+  chunk::ChunkUsage sum = disk_usage;
+  for (const DataDiskStatus& data_disk : data_disks) {
+    sum.total_bytes += data_disk.usage.total_bytes;
+    sum.available_bytes += data_disk.usage.available_bytes;
+    sum.segment_bytes += data_disk.usage.segment_bytes;
+    sum.live_bytes += data_disk.usage.live_bytes;
+    sum.chunk_count += data_disk.usage.chunk_count;
+  }
+  return sum;
+}
+
 const DataDiskStatus* NodeStatus::find_data_disk(DiskId id) const {
   const auto data_disk = std::ranges::find(data_disks, id, &DataDiskStatus::id);
   return data_disk == data_disks.end() ? nullptr : &*data_disk;

@@ -46,6 +46,10 @@ struct DataDiskStatus {
   DiskReport report;
   // Ordered by group.
   std::vector<ChunkGroupSize> chunk_groups;
+  // True for a disk of the map if every configured path has another disk.
+  bool is_replaced = false;
+  // The node whose data directory it is or was.
+  std::optional<NodeId> former_node;
 };
 
 // The fields that speak of one disk describe kMetadataDisk.
@@ -78,6 +82,8 @@ struct NodeStatus {
   // version 2.
   std::vector<DataDiskStatus> data_disks;
 
+  // The sums over the metadata disk and the data disks.
+  [[nodiscard]] chunk::ChunkUsage sum_disk_usage() const;
   // Returns nullptr if the disk is not reported.
   [[nodiscard]] const DataDiskStatus* find_data_disk(DiskId id) const;
   [[nodiscard]] DiskCondition get_disk_condition() const {

@@ -8,6 +8,7 @@
 #include "controller/group_planner.h"
 #include "controller/initial_map.h"
 #include "controller/leader_balancer.h"
+#include "controller/node_merge.h"
 #include "controller/voter_count.h"
 #include "runtime/test_hooks.h"
 
@@ -77,7 +78,7 @@ void update_shard_states(ClusterMap& map, const Observation& observation,
 size_t count_missing_sets(const ClusterMap& map, const Observation& observation,
                           size_t sets_per_node, size_t set_count) {
   const size_t node_count = std::ranges::count_if(map.nodes, [&](const NodeInfo& node) {
-    return node.state == NodeState::kActive && observation.is_alive(node.id);
+    return node.accepts_shards() && observation.is_alive(node.id);
   });
   const size_t target_count = std::max(node_count * sets_per_node, set_count);
   return std::min(target_count - set_count, kMaximumNewSetsPerRound);
@@ -226,7 +227,7 @@ Status check_removal(ClusterMap& map, const Observation& observation, NodeId nod
         return has_node(group.members) || has_node(group.leaving_members);
       });
   const NodeStatus* status = observation.nodes[node.value].status;
-  const uint64_t chunk_count = status == nullptr ? 0 : status->disk_usage.chunk_count;
+  const uint64_t chunk_count = status == nullptr ? 0 : status->sum_disk_usage().chunk_count;
   if (shard_count == 0 && group_count == 0 && chunk_count == 0) return {};
   return make_error(ErrorCode::kNotEmpty,
                     "node {} still has {} shard replicas, {} chunk groups and {} chunks", node,
@@ -238,6 +239,7 @@ Status check_removal(ClusterMap& map, const Observation& observation, NodeId nod
 void plan_map_changes(ClusterMap& map, const Observation& observation,
                       const ControllerOptions& options, uint64_t round) {
   update_node_states(map, observation, options);
+  register_former_data_directories(map, observation);
   update_disk_states(map, observation, options.dead_node_timeout);
   update_shard_states(map, observation, options);
   plan_shards(map, observation, options, round);
@@ -269,6 +271,7 @@ Status set_node_state(ClusterMap& map, const Observation& observation, NodeId no
                       map.nodes.size() - 1);
   }
   NodeInfo& info = map.nodes[node.value];
+  if (info.state != NodeState::kRemoved) info.merge_target.reset();
   if (info.state == state) return {};
   if (info.state == NodeState::kRemoved) {
     return make_error(ErrorCode::kInvalidArgument, "node {} has been removed", node);

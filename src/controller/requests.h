@@ -97,6 +97,27 @@ struct SetNodeStateRequest {
   NodeState state = NodeState::kActive;
 };
 
+// Like SetNodeStateRequest, for one data disk.
+struct SetDiskStateRequest {
+  static constexpr MethodId kMethod{150};
+  using Response = rpc::Empty;
+
+  StorageTarget target;
+  NodeState state = NodeState::kActive;
+};
+
+// From an administrator to the controller shard. Starts to move the shard replicas off `node`. With
+// `should_finish`, also removes it and makes its data directory a data disk of `target`, which
+// fails with kNotEmpty until the replicas have moved.
+struct MergeNodeRequest {
+  static constexpr MethodId kMethod{151};
+  using Response = rpc::Empty;
+
+  NodeId node;
+  NodeId target;
+  bool should_finish = false;
+};
+
 // From an administrator to the controller shard.
 struct RevokeCredentialRequest {
   static constexpr MethodId kMethod{130};

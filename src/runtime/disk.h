@@ -66,6 +66,8 @@ class Disk {
   virtual Status rename_file(const std::string& source, const std::string& destination) = 0;
   // Succeeds if the directory exists.
   virtual Status create_directory(const std::string& path) = 0;
+  // The directory must be empty.
+  virtual Status remove_directory(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
   // Returns the sorted names in the directory.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;

@@ -40,15 +40,6 @@ Result<Bytes> read_whole_file(Disk& disk, const std::string& path) {
   return file->read_at(0, size);
 }
 
-// Returns the name of something that an empty data directory would not contain.
-Result<std::optional<std::string>> find_content(Disk& disk) {
-  ASSIGN_OR_RETURN(std::vector<std::string> names, disk.list_directory(""));
-  std::erase(names, kNewManifestPath);
-  std::erase(names, kNewDiskLabelPath);
-  std::erase(names, "lost+found");
-  return names.empty() ? std::nullopt : std::optional(names.front());
-}
-
 Result<Manifest> decode_manifest(std::string_view input) {
   const auto damage = make_error(
       ErrorCode::kCorruptData,
@@ -80,6 +71,14 @@ DiskId find_initial_disk(const ClusterMap& map, NodeId node) {
 
 }  // namespace
 
+Result<std::optional<std::string>> find_content(Disk& disk) {
+  ASSIGN_OR_RETURN(std::vector<std::string> names, disk.list_directory(""));
+  std::erase(names, kNewManifestPath);
+  std::erase(names, kNewDiskLabelPath);
+  std::erase(names, "lost+found");
+  return names.empty() ? std::nullopt : std::optional(names.front());
+}
+
 Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId node) {
   const DiskId initial_disk = find_initial_disk(initial_map, node);
   if (initial_disk == DiskId()) {
@@ -95,8 +94,14 @@ Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId n
 }
 
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, NodeId node) {
-  const Result<Bytes> content = read_whole_file(disk, kManifestPath);
-  if (has_error(content, ErrorCode::kNotFound)) {
+  if (disk.open_file(kDiskLabelPath, OpenMode::kExisting)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory has the file '{}', so it is a data disk; if its node was "
+                      "merged into another, disable this server",
+                      kDiskLabelPath);
+  }
+  Result<Manifest> manifest = read_manifest(disk, cluster);
+  if (has_error(manifest, ErrorCode::kNotFound)) {
     ASSIGN_OR_RETURN(const std::optional<std::string> name, find_content(disk));
     if (!name) return std::nullopt;
     return make_error(ErrorCode::kInvalidArgument,
@@ -104,20 +109,30 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, Nod
                       "belong to reelfs",
                       *name, kManifestPath);
   }
-  RETURN_IF_ERROR(content);
-  ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(content->get_view()));
+  RETURN_IF_ERROR(manifest);
+  if (manifest->node != node) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory belongs to node {}, but this is node {}", manifest->node,
+                      node);
+  }
+  return std::move(*manifest);
+}
+
+Result<Manifest> read_manifest(Disk& disk, ClusterId cluster) {
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(disk, kManifestPath));
+  ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(content.get_view()));
   if (manifest.map.cluster_id != cluster) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "the data directory belongs to cluster {}, but this node is configured for cluster {}",
         manifest.map.cluster_id, cluster);
   }
-  if (manifest.node != node) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the data directory belongs to node {}, but this is node {}", manifest.node,
-                      node);
-  }
   return manifest;
+}
+
+Status remove_manifest(Disk& disk) {
+  const Status status = disk.remove_file(kManifestPath);
+  return has_error(status, ErrorCode::kNotFound) ? Status() : status;
 }
 
 Status store_manifest(Disk& disk, const Manifest& manifest) {
@@ -134,7 +149,7 @@ Status format_data_disk(Disk& disk, const DiskLabel& label) {
   return store_disk_label(disk, label);
 }
 
-Result<DiskId> load_disk_label(Disk& disk, ClusterId cluster, NodeId node) {
+Result<DiskLabel> load_disk_label(Disk& disk, ClusterId cluster, NodeId node) {
   const Result<Bytes> file_content = read_whole_file(disk, kDiskLabelPath);
   if (has_error(file_content, ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound,
@@ -154,7 +169,7 @@ Result<DiskId> load_disk_label(Disk& disk, ClusterId cluster, NodeId node) {
     return make_error(ErrorCode::kInvalidArgument, "it belongs to cluster {:016x}", label.cluster);
   if (label.node != node)
     return make_error(ErrorCode::kInvalidArgument, "it belongs to node {}", label.node);
-  return label.disk;
+  return label;
 }
 
 Status store_disk_label(Disk& disk, const DiskLabel& label) {

@@ -17,6 +17,9 @@ struct Manifest {
   ClusterMap map;
 };
 
+// Returns the name of something that an empty directory would not contain.
+Result<std::optional<std::string>> find_content(Disk& disk);
+
 // Makes `disk` the data directory of `node` in a new cluster, whose map is `initial_map`. Fails
 // with kAlreadyExists unless the directory is empty. Only the founding nodes are formatted: a node
 // that is added later, or whose disk is replaced, starts on an empty directory.
@@ -25,6 +28,10 @@ Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId n
 // Returns nullopt for an empty directory. Fails for a newer format, a damaged manifest, a directory
 // that is not a reelfs data directory, and one that belongs to another `cluster` or `node`.
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, NodeId node);
+// Like load_manifest, for the directory of any node. Fails with kNotFound if it has no manifest.
+Result<Manifest> read_manifest(Disk& disk, ClusterId cluster);
+// Succeeds if there is none.
+Status remove_manifest(Disk& disk);
 // Replaces the manifest atomically and durably.
 Status store_manifest(Disk& disk, const Manifest& manifest);
 
@@ -32,6 +39,8 @@ struct DiskLabel {
   ClusterId cluster;
   NodeId node;
   DiskId disk;
+  // The node whose data directory the disk was.
+  std::optional<NodeId> former_node;
 };
 
 // Makes `disk` a data disk. Fails with kAlreadyExists unless it is empty. A node never formats a
@@ -39,7 +48,7 @@ struct DiskLabel {
 Status format_data_disk(Disk& disk, const DiskLabel& label);
 // Fails with kNotFound if there is no label, and with kInvalidArgument for a label of another
 // `cluster` or `node`.
-Result<DiskId> load_disk_label(Disk& disk, ClusterId cluster, NodeId node);
+Result<DiskLabel> load_disk_label(Disk& disk, ClusterId cluster, NodeId node);
 Status store_disk_label(Disk& disk, const DiskLabel& label);
 
 }  // namespace reelfs::server

@@ -35,7 +35,10 @@ DataDisk::DataDisk(NodeContext& context, std::string path, std::function<void()>
 
 controller::DataDiskStatus DataDisk::get_status() const {
   controller::DataDiskStatus status{
-      .id = id_, .path = path_, .report = {.condition = DiskCondition::kFailing, .cause = error_}};
+      .id = id_,
+      .path = path_,
+      .report = {.condition = DiskCondition::kFailing, .cause = error_},
+      .former_node = former_node_};
   if (store_ != nullptr) {
     status.phase = controller::DataDiskPhase::kServing;
     status.usage = store_->get_usage();
@@ -59,8 +62,15 @@ controller::DataDiskStatus DataDisk::get_status() const {
 void DataDisk::set_configured(bool is_configured) {
   is_configured_ = is_configured;
   failure_count_ = 0;
-  // wait_for_failure may be waiting for a hung disk.
-  if (!is_configured) set_store(nullptr);
+  stop_if_unusable();
+}
+
+// wait_for_failure may be waiting for a hung disk.
+void DataDisk::stop_if_unusable() {
+  const Status status = check_usable(id_);
+  if (status || store_ == nullptr) return;
+  set_store(nullptr);
+  set_error(status.error());
 }
 
 void DataDisk::set_peer_latencies(DiskLatencies latencies) {
@@ -81,8 +91,8 @@ Task<Status> DataDisk::attach_and_serve() {
     co_return make_error(ErrorCode::kUnavailable,
                          "data disks are used once every node is upgraded");
   const std::shared_ptr<Disk> disk = context_.process.create_disk(path_);
-  CO_RETURN_IF_ERROR(co_await run_blocking(pool_, [disk] { return disk->lock_root(); }));
-  CO_ASSIGN_OR_RETURN(const DiskId id, co_await identify_disk(disk));
+  CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await lock_and_identify_disk(disk));
+  const DiskId id = identity.label.disk;
   if (context_.open_data_disks.contains(id))
     co_return make_error(ErrorCode::kConflict, "a disk with the same label is open at {}",
                          context_.open_data_disks.at(id));
@@ -91,7 +101,7 @@ Task<Status> DataDisk::attach_and_serve() {
 
   context_.open_data_disks[id] = path_;
   Attachment& attachment = attachments_.emplace_back(disk, context_.storage->get_store(), id);
-  const Status status = co_await open_and_serve(attachment);
+  const Status status = co_await open_and_serve(attachment, identity);
   set_store(nullptr);
   set_error(status.error());
   if (has_error(status, ErrorCode::kIoError) || has_error(status, ErrorCode::kCorruptData) ||
@@ -110,7 +120,7 @@ Task<Status> DataDisk::attach_and_serve() {
   co_return status;
 }
 
-Task<Status> DataDisk::open_and_serve(Attachment& attachment) {
+Task<Status> DataDisk::open_and_serve(Attachment& attachment, DiskIdentity identity) {
   Disk& disk = *attachment.disk;
   disk.get_monitor().set_peer_latencies(peer_latencies_);
   TaskScope monitoring_tasks;
@@ -134,6 +144,8 @@ Task<Status> DataDisk::open_and_serve(Attachment& attachment) {
 }
 
 Task<Status> DataDisk::wait_for_failure() {
+  // Each poll needs a thread, so the disks of a node must not poll together.
+  co_await sleep_for(Duration(get_loop().generate_random() % kDataDiskPollInterval.count()));
   while (true) {
     co_await sleep_for(kDataDiskPollInterval);
     CO_RETURN_IF_ERROR(check_usable(id_));
@@ -142,15 +154,52 @@ Task<Status> DataDisk::wait_for_failure() {
       co_return make_error({ErrorCode::kIoError, store_->get_disk_monitor().get_report().cause});
     // The locked directory would stay accessible after a lazy unmount, so the path is resolved
     // again.
-    CO_ASSIGN_OR_RETURN(const DiskId id,
+    CO_ASSIGN_OR_RETURN(const DiskIdentity identity,
                         co_await identify_disk(context_.process.create_disk(path_)));
-    if (id != id_) co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
+    if (identity.label.disk != id_)
+      co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
   }
 }
 
-Task<Result<DiskId>> DataDisk::identify_disk(std::shared_ptr<Disk> disk) {
+Status DataDisk::open_store(Attachment& attachment, const DiskIdentity& identity) const {
+  const NodeOptions& options = context_.options;
+  Disk& disk = *attachment.disk;
+  if (!identity.is_labeled) {
+    RETURN_IF_ERROR(adopt_data_directory(disk, identity.label,
+                                         options.open_former_store(path_, disk), attachment.index));
+  }
+  if (const Status status = identity.label.former_node ? remove_former_metadata(disk) : Status();
+      !status)
+    spdlog::warn("the data disk {} keeps unused metadata: {}", path_,
+                 describe_error(status.error()));
+  ASSIGN_OR_RETURN(attachment.store,
+                   chunk::ChunkStore::open_data_disk_store(context_.process, disk, attachment.index,
+                                                           options.chunks.data_disk_store));
+  return {};
+}
+
+Task<Result<DiskIdentity>> DataDisk::lock_and_identify_disk(std::shared_ptr<Disk> disk) {
+  // The directory of another node is not locked before the merge, since that node may restart.
+  const Result<DiskIdentity> identity = co_await identify_disk(disk);
+  former_node_ = identity ? identity->label.former_node : std::nullopt;
+  CO_RETURN_IF_ERROR(identity);
+  const NodeId own_node = context_.options.node;
+  if (const NodeId owner = former_node_.value_or(own_node);
+      !identity->is_labeled && owner != own_node) {
+    const std::shared_ptr<const ClusterMap> map = context_.map.get_value();
+    if (map->find_node(owner) == nullptr || !map->find_node(owner)->is_merged_into(own_node))
+      co_return make_error(ErrorCode::kConflict, "it is the data directory of node {}", owner);
+  }
+  CO_RETURN_IF_ERROR(co_await run_blocking(pool_, [disk] { return disk->lock_root(); }));
+  CO_ASSIGN_OR_RETURN(const DiskIdentity locked_identity, co_await identify_disk(disk));
+  if (locked_identity.label.disk != identity->label.disk)
+    co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
+  co_return locked_identity;
+}
+
+Task<Result<DiskIdentity>> DataDisk::identify_disk(std::shared_ptr<Disk> disk) {
   return run_blocking(pool_, [disk = std::move(disk), &options = context_.options] {
-    return load_disk_label(*disk, options.cluster_id, options.node);
+    return read_disk_identity(*disk, options.cluster_id, options.node);
   });
 }
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <list>
 
-#include "server/data_directory.h"
+#include "server/directory_adoption.h"
 #include "server/node_context.h"
 #include "storage/prefixed_store.h"
 
@@ -32,6 +32,8 @@ class DataDisk {
 
   // Also allows further attempts to open a disk that has failed repeatedly.
   void set_configured(bool is_configured);
+  // Called after a change of NodeContext::map.
+  void stop_if_unusable();
   void set_peer_latencies(DiskLatencies latencies);
 
  private:
@@ -48,9 +50,12 @@ class DataDisk {
   Task<> run_forever();
   // These three return the reason for which the disk does not serve, or no longer does.
   Task<Status> attach_and_serve();
-  Task<Status> open_and_serve(Attachment& attachment);
+  Task<Status> open_and_serve(Attachment& attachment, DiskIdentity identity);
   Task<Status> wait_for_failure();
-  Task<Result<DiskId>> identify_disk(std::shared_ptr<Disk> disk);
+  // Blocks.
+  Status open_store(Attachment& attachment, const DiskIdentity& identity) const;
+  Task<Result<DiskIdentity>> lock_and_identify_disk(std::shared_ptr<Disk> disk);
+  Task<Result<DiskIdentity>> identify_disk(std::shared_ptr<Disk> disk);
   [[nodiscard]] Status check_usable(DiskId id) const;
   void set_store(chunk::ChunkStore* store);
   void set_error(const Error& error);
@@ -61,6 +66,7 @@ class DataDisk {
   WorkerPool& pool_;
   bool is_configured_ = true;
   DiskId id_;
+  std::optional<NodeId> former_node_;
   int failure_count_ = 0;
   std::string last_failure_;
   std::string error_;

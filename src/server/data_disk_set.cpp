@@ -28,6 +28,7 @@ void DataDiskSet::set_paths(const std::vector<std::string>& paths) {
 }
 
 void DataDiskSet::apply_map() {
+  for (DataDisk& disk : disks_) disk.stop_if_unusable();
   publish_stores();
   for (const DataDiskInfo& disk : get_registered_disks()) {
     if (disk.state == NodeState::kRemoved && removed_disks_.insert(disk.id).second)
@@ -51,6 +52,8 @@ std::vector<controller::DataDiskStatus> DataDiskSet::get_statuses() const {
   for (DataDiskStatus& status : statuses) {
     if (!reported_disks.insert(status.id).second) status.id = DiskId();
   }
+  const bool has_all_paths =
+      !statuses.empty() && std::ranges::count(statuses, DiskId(), &DataDiskStatus::id) == 0;
   DiskIndex index;
   for (const DataDiskInfo& disk : get_registered_disks()) {
     index = index.get_next();
@@ -61,7 +64,8 @@ std::vector<controller::DataDiskStatus> DataDiskSet::get_statuses() const {
       statuses.push_back({.id = disk.id,
                           .index = index,
                           .report = {.condition = DiskCondition::kFailing,
-                                     .cause = "it is at none of the paths in data_disks"}});
+                                     .cause = "it is at none of the paths in data_disks"},
+                          .is_replaced = has_all_paths});
     }
   }
   std::ranges::sort(statuses, {},

@@ -149,7 +149,13 @@ Task<Result<FileSystemUsage>> Lane::get_usage() {
   if (const std::optional<FileSystemUsage> usage = context_.usage.get_value()) co_return *usage;
   const ClusterMap& map = map_holder_.get_map();
   const uint64_t node_count = std::ranges::count(map.nodes, NodeState::kActive, &NodeInfo::state);
-  const chunk::ChunkUsage own_usage = context_.chunk_store->get_usage();
+  chunk::ChunkUsage own_usage;
+  const chunk::ChunkStoreSet::Stores stores = context_.chunk_stores->list_stores();
+  for (const auto& [disk, store] : stores) {
+    if (disk == kMetadataDisk && stores.size() > 1) continue;
+    own_usage.total_bytes += store->get_usage().total_bytes;
+    own_usage.available_bytes += store->get_available_bytes();
+  }
   co_return FileSystemUsage{
       .total_bytes = own_usage.total_bytes / map.replica_count * node_count,
       .available_bytes = own_usage.available_bytes / map.replica_count * node_count};

@@ -241,6 +241,13 @@ Task<> NodeAgent::install_map(ClusterMap map) {
   } else if (!is_disk_faulty(context_.get_disk_monitor().get_condition())) {
     co_await manifest_written_.wait_for(kManifestTimeout);
   }
+  if (const NodeInfo* node = shared_map->find_node(context_.options.node);
+      node != nullptr && node->state == NodeState::kRemoved && node->merge_target) {
+    // Its chunks are unavailable until the exit has unlocked the data directory.
+    context_.process.exit_with_error(
+        describe_error(check_membership(*shared_map, context_.options).error()));
+    co_return;
+  }
   context_.map.set_value(shared_map);
   data_disks_.apply_map();
   co_await call_on_lanes(lanes_, [shared_map](Lane& lane) {

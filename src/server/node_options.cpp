@@ -32,6 +32,10 @@ Status check_membership(const ClusterMap& map, const NodeOptions& options) {
     return make_error(ErrorCode::kNotFound,
                       "the cluster has no node {}; add it with 'reelfs node add'", options.node);
   }
+  if (node->state == NodeState::kRemoved && node->merge_target) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} has been merged into node {}",
+                      options.node, *node->merge_target);
+  }
   if (node->state == NodeState::kRemoved) {
     return make_error(ErrorCode::kInvalidArgument, "node {} has been removed from the cluster",
                       options.node);

@@ -33,6 +33,9 @@ struct NodeOptions {
 
   // The directories of the data disks; see format_data_disk.
   std::vector<std::string> data_disks;
+  // Like open_store, for an element of data_disks that is the former data directory of a node.
+  std::function<Result<std::unique_ptr<storage::KeyValueStore>>(const std::string&, Disk&)>
+      open_former_store;
   // The node's memory. Pass the same value to open_rocksdb_store.
   size_t cache_bytes = storage::kDefaultCacheBytes;
   // If set, the caches are resized to keep the whole process within cache_bytes. That requires a

@@ -51,6 +51,13 @@ struct NodeInfo {
   NodeState state = NodeState::kActive;
   // Element i has DiskIndex i + 1. From feature version 2.
   std::vector<DataDiskInfo> data_disks;
+  // The node that gets this node's data directory as a data disk. From feature version 2.
+  std::optional<NodeId> merge_target;
+
+  [[nodiscard]] bool accepts_shards() const { return state == NodeState::kActive && !merge_target; }
+  [[nodiscard]] bool is_merged_into(NodeId target) const {
+    return state == NodeState::kRemoved && merge_target == target;
+  }
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };

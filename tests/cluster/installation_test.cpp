@@ -41,20 +41,23 @@ TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
 
 TEST_F(InstallationTest, MachineWithTwoDisksHoldsOneCopyAndMayFail) {
   EXPECT_TRUE(run_script(fmt::format("port={}", find_free_ports(6).value()) + R"sh(
-    reelfs init --directory site --data-directory disk0 --data-directory disk1 --metadata-lanes 1 \
+    reelfs init --directory site --data-directory data --data-disk disk1 --data-disk disk2 --metadata-lanes 1 \
       --node 127.0.1.1:$port@rack1 --node 127.0.1.2:$port@rack1 --node 127.0.1.3:$port@rack2
     trap 'kill $(jobs -p); wait' EXIT
-    for node in 0 1 2 3 4 5; do
+    for node in 0 1 2; do
       sed -i '1i volatile_directory = "volatile"' site/node-$node/server.toml
-      reelfs format --config site/node-$node/server.toml
+      reelfs format --config site/node-$node/server.toml 2>error && exit 1
+      grep 'disk1 is on the file system of .*; mount its disk' error
+      [[ ! -e site/node-$node/data && ! -e site/node-$node/disk1 ]]
+      reelfs format --config site/node-$node/server.toml --allow-shared-file-system
       reelfs server --config site/node-$node/server.toml &
       pids[node]=$!
     done
     until reelfs status --config site/client.toml --json >status.json; do sleep 0.1; done
-    jq -e '.nodes[3].failure_domain == "rack1/127.0.1.1"' status.json
+    jq -e '.nodes[0] | .failure_domain == "rack1/127.0.1.1" and (.data_disks | length) == 2' status.json
     jq -e '.nodes as $nodes | [.controller.voters, .shards[].voters, .chunk_groups[].members]
       | all(map($nodes[.].failure_domain) | unique | length == 3)' status.json
-    kill -KILL ${pids[0]} ${pids[3]}
+    kill -KILL ${pids[0]}
     reelfs bench hot-publish --config site/client.toml --sessions 2 --duration 1
   )sh"));
 }

@@ -39,6 +39,9 @@ void SimulatedCluster::start_node(NodeId node) {
   options.node = node;
   options.address = get_address(node);
   options.data_disks = data_disk_paths_[node];
+  options.open_former_store = [](const std::string& /*path*/, Disk& disk) {
+    return storage::open_simulated_store(disk);
+  };
   options.nfs_addresses = {options.address};
   options.create_record_network = [&process] {
     return std::make_unique<SimulatedRecordNetwork>(process.get_network());
@@ -75,6 +78,18 @@ void SimulatedCluster::add_data_disk(NodeId node) {
   paths.push_back(fmt::format("/disk{}", paths.size()));
   replace_data_disk(node, paths.size() - 1);
   if (get_host(node).get_process() != nullptr) nodes_.at(node)->set_data_disks(paths);
+}
+
+void SimulatedCluster::prepare_merge(NodeId node, const std::vector<NodeId>& other_nodes) {
+  SimulatedHost& host = get_host(node);
+  std::vector<std::string>& paths = data_disk_paths_[node];
+  host.get_disk(paths.emplace_back(fmt::format("/node{}", node)))
+      .restore_image(host.get_data_disk().copy_image());
+  host.get_data_disk().wipe_content();
+  for (const NodeId other_node : other_nodes) {
+    host.share_disk(paths.emplace_back(fmt::format("/node{}", other_node)),
+                    get_host(other_node).get_data_disk());
+  }
 }
 
 void SimulatedCluster::replace_data_disk(NodeId node, size_t position) {

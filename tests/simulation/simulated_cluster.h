@@ -60,6 +60,9 @@ class SimulatedCluster {
   [[nodiscard]] size_t get_data_disk_count(NodeId node) { return data_disk_paths_[node].size(); }
   // Formats a disk at a new path, and reloads the node if it is up.
   void add_data_disk(NodeId node);
+  // Requires that `node` is down. Gives it an empty data directory, and as data disks its former
+  // one and those of `other_nodes`.
+  void prepare_merge(NodeId node, const std::vector<NodeId>& other_nodes);
   // Puts an empty, formatted disk at the path.
   void replace_data_disk(NodeId node, size_t position);
   // Requires that the node is up and has opened its store.

@@ -14,6 +14,8 @@ class ClusterTest : public SimulatedTest {
  protected:
   static constexpr size_t kChunkedFileSize = 5000;
 
+  explicit ClusterTest(uint64_t seed = 1) : SimulatedTest(seed) {}
+
   static simulation::ClusterOptions make_options(size_t node_count) {
     simulation::ClusterOptions options{.node_count = node_count};
     options.node.log.segment_bytes = 64 << 10;

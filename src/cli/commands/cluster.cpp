@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/config/server_config.h"
 #include "cli/local_cluster/creation.h"
 #include "cli/local_cluster/local_cluster.h"
 
@@ -61,6 +62,10 @@ void add_cluster_command(CLI::App& app) {
   LocalClusterOptions& options = arguments->options;
   start.add_option("--nodes", options.node_count, "The number of nodes; 3 for a new cluster")
       ->check(CLI::Range(size_t{1}, kMaximumLocalNodeCount));
+  start
+      .add_option("--disks", options.disk_count,
+                  "The data disks of each node; with 1, it has only its data directory")
+      ->check(CLI::Range(size_t{1}, kMaximumDataDiskCount));
   start.add_option("--base-port", options.base_port, "The first of three ports per node")
       ->check(CLI::Range(1, UINT16_MAX));
   start.add_option("--cache-size-mib", options.cache_size_mib, "The memory of each node")

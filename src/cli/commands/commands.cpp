@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <system_error>
+#include <thread>
 
 #include "cli/config/common_keys.h"
 #include "runtime/real/file_descriptor.h"
@@ -39,6 +40,23 @@ void set_command_action(CLI::App& command, std::function<Status()> action) {
 
 tl::unexpected<Error> make_reported_error() {
   return make_error(Error{.detail = kReportedErrorDetail});
+}
+
+Status retry_while_not_empty(const std::function<Status()>& request) {
+  std::string progress;
+  Status status;
+  while (has_error(status = request(), ErrorCode::kNotEmpty)) {
+    if (std::exchange(progress, status.error().message) != status.error().message) {
+      fmt::print(stderr, "waiting: {}\n", progress);
+    }
+    std::this_thread::sleep_for(1s);
+  }
+  return status;
+}
+
+void add_shared_file_system_flag(CLI::App& command, bool& is_set) {
+  command.add_flag("--allow-shared-file-system", is_set,
+                   "For a trial: accept data disks that have no file system of their own");
 }
 
 void add_config_option(CLI::App& command, std::string& path, const std::string& description) {

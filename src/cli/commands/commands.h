@@ -13,6 +13,7 @@ namespace reelfs::cli {
 void add_bench_command(CLI::App& app);
 void add_echo_server_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
+void add_disk_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_format_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
@@ -33,6 +34,11 @@ void set_command_action(CLI::App& command, std::function<Status()> action);
 // The result of an action that has already printed why it failed.
 tl::unexpected<Error> make_reported_error();
 
+// Repeats `request` while it fails with kNotEmpty, and prints each new cause.
+Status retry_while_not_empty(const std::function<Status()>& request);
+
+// Adds the flag for SharedFileSystems::kAllow.
+void add_shared_file_system_flag(CLI::App& command, bool& is_set);
 // Adds the required option --config.
 void add_config_option(CLI::App& command, std::string& path, const std::string& description);
 // Adds the options that shape a new cluster. They leave a field unchanged if they are absent.

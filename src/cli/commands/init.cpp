@@ -12,33 +12,31 @@ struct InitArguments {
   std::string directory;
   // Each is ADDRESS or ADDRESS@RACK.
   std::vector<std::string> machines;
-  std::vector<std::string> data_directories = {"/var/lib/reelfs"};
+  std::string data_directory = "/var/lib/reelfs";
+  std::vector<std::string> data_disks;
   std::vector<std::string> floating_addresses;
   std::string floating_interface;
   controller::ClusterSpecification specification;
 };
 
-// Adds the node that serves data directory `disk_index` on `machine`.
-Status add_founding_node(const std::string& machine, size_t disk_index, InitArguments& arguments,
+Status add_founding_node(const std::string& machine, InitArguments& arguments,
                          std::vector<NodeSettings>& settings) {
   const size_t separator = machine.find('@');
   const std::string address = machine.substr(0, separator);
   const std::string rack = separator == std::string::npos ? "" : machine.substr(separator + 1);
   ASSIGN_OR_RETURN(const HostAndPort parts, parse_node_address(address));
-  const size_t port = parts.port + (disk_index * kPortsPerNode);
-  if (port + kHttpPortOffset > UINT16_MAX) {
+  if (parts.port + kHttpPortOffset > UINT16_MAX) {
     return make_error(ErrorCode::kInvalidArgument, "--node {} leaves no room for {} ports", machine,
-                      arguments.data_directories.size() * kPortsPerNode);
+                      kPortsPerNode);
   }
   arguments.specification.nodes.push_back(
-      {fmt::format("{}:{}", address.substr(0, address.rfind(':')), port),
+      {fmt::format("{}:{}", address.substr(0, address.rfind(':')), parts.port),
        make_failure_domain(rack, parts.host)});
-  settings.push_back(choose_node_settings({parts.host, static_cast<uint16_t>(port)},
-                                          arguments.data_directories[disk_index], disk_index == 0));
-  if (disk_index == 0) {
-    settings.back().floating_addresses = arguments.floating_addresses;
-    settings.back().floating_interface = arguments.floating_interface;
-  }
+  settings.push_back(
+      choose_node_settings(parts, arguments.data_directory, /*is_first_on_host=*/true));
+  settings.back().data_disks = arguments.data_disks;
+  settings.back().floating_addresses = arguments.floating_addresses;
+  settings.back().floating_interface = arguments.floating_interface;
   return {};
 }
 
@@ -52,7 +50,7 @@ Status warn_about_repeated_host(const std::vector<std::string>& machines) {
         stderr,
         "reelfs: warning: --node names the host {} more than once. It can hold several copies of "
         "the same data, and the ports and data directories of its nodes can collide. For several "
-        "disks, repeat --data-directory; for one machine, use 'reelfs cluster start'.\n",
+        "disks, repeat --data-disk; for one machine, use 'reelfs cluster start'.\n",
         parts.host);
     break;
   }
@@ -69,12 +67,10 @@ Status initialize_cluster(InitArguments arguments) {
   for (const std::string& address : arguments.floating_addresses) {
     RETURN_IF_ERROR(failover::parse_ipv4_address(address));
   }
-  // Neighbors in this order replicate each other's shards, so it alternates between machines.
+  RETURN_IF_ERROR(check_data_disk_paths(arguments.data_directory, arguments.data_disks));
   std::vector<NodeSettings> settings;
-  for (size_t disk_index = 0; disk_index < arguments.data_directories.size(); ++disk_index) {
-    for (const std::string& machine : arguments.machines) {
-      RETURN_IF_ERROR(add_founding_node(machine, disk_index, arguments, settings));
-    }
+  for (const std::string& machine : arguments.machines) {
+    RETURN_IF_ERROR(add_founding_node(machine, arguments, settings));
   }
   const ClusterDirectory directory(arguments.directory);
   ASSIGN_OR_RETURN(const ClusterMap map,
@@ -103,9 +99,11 @@ void add_init_command(CLI::App& app) {
       ->type_name("HOST:PORT[@RACK]")
       ->required();
   command
-      .add_option("--data-directory", arguments->data_directories,
-                  "The path on each machine; repeat it to run one node per disk, 3 ports apart")
+      .add_option("--data-directory", arguments->data_directory,
+                  "The path on each machine for the metadata and small files; use flash")
       ->capture_default_str();
+  command.add_option("--data-disk", arguments->data_disks,
+                     "The path on each machine of a disk for large files; repeat it for each");
   CLI::Option* const interface = command.add_option(
       "--floating-interface", arguments->floating_interface, "The NFS clients' network device");
   command

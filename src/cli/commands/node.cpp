@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <set>
-#include <thread>
 
 #include "admin/maintenance.h"
 #include "cli/admin_client.h"
@@ -12,13 +11,12 @@
 namespace reelfs::cli {
 namespace {
 
-constexpr Duration kNodePollInterval = 1s;
-
 struct AddNodeArguments {
   std::string directory;
   std::string address;
   std::string failure_domain;
   std::string data_directory = "/var/lib/reelfs";
+  std::vector<std::string> data_disks;
   std::string floating_interface;
 };
 
@@ -48,6 +46,7 @@ void report_floating_addresses(const NodeSettings& settings) {
 
 Status add_cluster_node(const AddNodeArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
+  RETURN_IF_ERROR(check_data_disk_paths(arguments.data_directory, arguments.data_disks));
   ASSIGN_OR_RETURN(const HostAndPort address, parse_node_address(arguments.address));
   ASSIGN_OR_RETURN(const auto client,
                    AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
@@ -68,6 +67,7 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
   };
   const bool is_first_on_host = std::ranges::none_of(connection.get_map().nodes, shares_host);
   NodeSettings settings = choose_node_settings(address, arguments.data_directory, is_first_on_host);
+  settings.data_disks = arguments.data_disks;
   if (is_first_on_host && !arguments.floating_interface.empty()) {
     settings.floating_addresses = floating_addresses;
     settings.floating_interface = arguments.floating_interface;
@@ -77,8 +77,9 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
       directory.write_node_files(connection.get_map(), node, settings, output_directory));
   fmt::print(
       "Added node {}. Move {} to its machine, create the empty directory {}, and run:\n"
-      "  reelfs server --config server.toml\n",
-      node, output_directory.native(), arguments.data_directory);
+      "{}  reelfs server --config server.toml\n",
+      node, output_directory.native(), arguments.data_directory,
+      arguments.data_disks.empty() ? "" : "  reelfs disk format --config server.toml\n");
   if (is_first_on_host && !floating_addresses.empty()) report_floating_addresses(settings);
   return {};
 }
@@ -100,18 +101,17 @@ Status resume_node(AdminClient& client, NodeId node) {
 }
 
 Status remove_node(AdminClient& client, NodeId node) {
-  std::string progress;
-  Status status;
-  while (has_error(status = request_node_state(client, node, NodeState::kRemoved),
-                   ErrorCode::kNotEmpty)) {
-    if (std::exchange(progress, status.error().message) != status.error().message) {
-      fmt::print(stderr, "waiting: {}\n", progress);
-    }
-    std::this_thread::sleep_for(kNodePollInterval);
-  }
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(
+      retry_while_not_empty([&] { return request_node_state(client, node, NodeState::kRemoved); }));
   fmt::print("Node {} is removed. Its server ends in two minutes, when clients know the others.\n",
              node);
+  return {};
+}
+
+Status merge_nodes(AdminClient& client, NodeId node) {
+  RETURN_IF_ERROR(retry_while_not_empty(
+      [&] { return client.run_task(admin::advance_merge(client.get_connection(), node)); }));
+  fmt::print("Node {} serves the former data directories as its data disks.\n", node);
   return {};
 }
 
@@ -147,6 +147,8 @@ void add_node_addition(CLI::App& parent) {
   command.add_option("--failure-domain", arguments->failure_domain, "Its rack");
   command.add_option("--data-directory", arguments->data_directory, "The path on its machine")
       ->capture_default_str();
+  command.add_option("--data-disk", arguments->data_disks,
+                     "The path of a disk for large files; repeat it for each");
   command.add_option("--floating-interface", arguments->floating_interface,
                      "The network device on which it takes the cluster's floating addresses");
   set_command_action(command, [arguments] { return add_cluster_node(*arguments); });
@@ -161,7 +163,10 @@ void add_node_command(CLI::App& app) {
   add_node_addition(command);
   add_node_action(command, "drain", "Start to move a node's replicas and chunks to the others.",
                   drain_node);
-  add_node_action(command, "resume", "Stop draining a node.", resume_node);
+  add_node_action(command, "resume", "Stop draining or merging a node.", resume_node);
+  add_node_action(command, "merge",
+                  "Let a node take over the nodes whose data directories are in its data_disks.",
+                  merge_nodes);
   add_node_action(command, "remove",
                   "Wait until a drained or dead node is empty, and remove it for ever.",
                   remove_node);

@@ -19,14 +19,26 @@ constexpr Duration kPredecessorExitTimeout = 3s;
 // Bounds the shutdown of a node whose loops are stuck.
 constexpr Duration kHandOverTimeout = 5s;
 
+void reload_data_disks(server::Node& node, const std::string& config_path) {
+  const Result<ServerConfig> config = load_server_config(config_path);
+  if (!config) {
+    spdlog::error("data_disks is not reloaded: {}", describe_error(config.error()));
+    return;
+  }
+  spdlog::info("reloaded data_disks; other keys take effect at the next start");
+  node.set_data_disks(config->node.data_disks);
+}
+
 Status serve_until_signal(Process& process, server::Node& node, const ServerConfig& config,
-                          const BlockedSignals& signals) {
+                          const std::string& config_path, const BlockedSignals& signals) {
   std::unique_ptr<MonitoringServer> monitoring_server;
   if (!config.http_address.empty()) {
     ASSIGN_OR_RETURN(monitoring_server,
                      MonitoringServer::start_server(config.http_address, process, node));
   }
-  const int signal_number = signals.wait_for_signal();
+  int signal_number = 0;
+  while ((signal_number = signals.wait_for_signal()) == SIGHUP)
+    reload_data_disks(node, config_path);
   spdlog::info("stopping after signal {}", signal_number);
   auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
@@ -49,12 +61,12 @@ Status run_server(const std::string& config_path) {
                      failover::open_linux_network(config.floating_interface));
   }
   ASSIGN_OR_RETURN(config.node.process_memory, open_process_memory());
-  const BlockedSignals signals{SIGINT, SIGTERM};
+  const BlockedSignals signals{SIGHUP, SIGINT, SIGTERM};
   ASSIGN_OR_RETURN(const auto process, RealProcess::create(config.process));
   spdlog::info("starting reelfs {} as node {} of cluster {:016x} at {}", REELFS_VERSION,
                config.node.node, config.node.cluster_id, config.node.address);
   ASSIGN_OR_RETURN(const auto node, server::Node::start_node(*process, config.node));
-  Status status = serve_until_signal(*process, *node, config, signals);
+  Status status = serve_until_signal(*process, *node, config, config_path, signals);
   process->stop_threads();
   return status;
 }

@@ -39,6 +39,9 @@ std::string format_server_keys(const ClusterMap& map, NodeId node, const NodeSet
       map.cluster_id, node, format_toml_string(map.nodes[node.value].address),
       format_toml_list(list_seed_addresses(map, node)), format_toml_string(settings.data_directory),
       format_toml_string(settings.http_address));
+  if (!settings.data_disks.empty()) {
+    text += fmt::format("data_disks = {}\n", format_toml_list(settings.data_disks));
+  }
   if (!settings.nfs_address.empty()) {
     text += fmt::format("nfs_address = {}\n", format_toml_string(settings.nfs_address));
   }
@@ -233,7 +236,7 @@ std::string make_failure_domain(const std::string& rack, const std::string& host
   return rack.empty() ? host : rack + kDomainSeparator + host;
 }
 
-Status format_founding_node(const std::filesystem::path& config_path) {
+Status format_founding_node(const std::filesystem::path& config_path, SharedFileSystems sharing) {
   ASSIGN_OR_RETURN(const ServerConfig config, load_server_config(config_path));
   const std::filesystem::path config_directory =
       std::filesystem::absolute(config_path).parent_path();
@@ -249,6 +252,15 @@ Status format_founding_node(const std::filesystem::path& config_path) {
   if (!map || map->cluster_id != config.node.cluster_id) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not the initial map of cluster {:016x}",
                       map_path.native(), config.node.cluster_id);
+  }
+  RETURN_IF_ERROR(format_empty_data_disks(config, config.node.data_disks, sharing));
+  for (const std::string& path : config.node.data_disks) {
+    PosixDisk disk(path);
+    if (const auto label = server::load_disk_label(disk, map->cluster_id, config.node.node);
+        !label) {
+      return make_error(ErrorCode::kAlreadyExists, "the data disk {} is not empty, and {}", path,
+                        describe_error(label.error()));
+    }
   }
   RETURN_IF_ERROR(ensure_directory(config.process.data_directory));
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(config.process.data_directory, 0s));

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/config/data_disks.h"
 #include "controller/initial_map.h"
 #include "runtime/real/credentials.h"
 #include "runtime/real/tcp_socket.h"
@@ -23,6 +24,7 @@ inline constexpr size_t kPortsPerNode = 3;
 // The keys of server.toml that the cluster map does not determine.
 struct NodeSettings {
   std::string data_directory;
+  std::vector<std::string> data_disks;
   std::string nfs_address;
   std::string http_address;
   std::vector<std::string> floating_addresses;
@@ -87,7 +89,8 @@ class ClusterDirectory {
 [[nodiscard]] std::string make_failure_domain(const std::string& rack, const std::string& host);
 
 // Formats the data directory of a founding node from the initial map beside its config file. The
-// map is then removed: a disk that was formatted twice could vote twice in one election.
-Status format_founding_node(const std::filesystem::path& config_path);
+// map is then removed: a disk that was formatted twice could vote twice in one election. Also
+// formats its data disks.
+Status format_founding_node(const std::filesystem::path& config_path, SharedFileSystems sharing);
 
 }  // namespace reelfs::cli

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "cli/config/common_keys.h"
+#include "cli/local_files.h"
 #include "controller/initial_map.h"
 #include "runtime/real/tcp_record_network.h"
 #include "storage/rocksdb_store.h"
@@ -128,10 +129,48 @@ void read_store_options(ConfigReader& reader, ServerConfig& config) {
                             table_bytes](DiskMonitor& monitor) {
     return storage::open_rocksdb_store(directory, cache_bytes, table_bytes, &monitor);
   };
+  config.node.open_former_store = [](const std::filesystem::path& data_disk, Disk& disk) {
+    return storage::open_rocksdb_store(data_disk / server::kStoreDirectory,
+                                       kMinimumCacheMebibytes << 20, storage::kDefaultTableBytes,
+                                       &disk.get_monitor());
+  };
+}
+
+void read_data_disks(ConfigReader& reader, const std::filesystem::path& config_path,
+                     ServerConfig& config) {
+  reader.read_string_list(
+      "data_disks", Presence::kOptional, [&](const std::string& text) -> Status {
+        if (text.empty()) return make_error(ErrorCode::kInvalidArgument, "a path is empty");
+        config.node.data_disks.push_back(normalize_path(config_path.parent_path() / text));
+        if (config.process.data_directory.empty()) return {};
+        return check_data_disk_paths(config.process.data_directory, config.node.data_disks);
+      });
 }
 
 }  // namespace
 
+Status check_data_disk_paths(const std::string& data_directory,
+                             const std::vector<std::string>& data_disks) {
+  if (data_disks.size() > kMaximumDataDiskCount) {
+    return make_error(ErrorCode::kInvalidArgument, "a node has at most {} data disks",
+                      kMaximumDataDiskCount);
+  }
+  const auto make_prefix = [](const std::string& path) -> std::string {
+    return std::filesystem::path(normalize_path(path)) / "";
+  };
+  std::vector<std::string> prefixes = {make_prefix(data_directory)};
+  for (const std::string& path : data_disks) {
+    const std::string prefix = make_prefix(path);
+    for (size_t index = 0; index < prefixes.size(); ++index) {
+      if (!prefix.starts_with(prefixes[index]) && !prefixes[index].starts_with(prefix)) continue;
+      return make_error(ErrorCode::kInvalidArgument, "the data disk {} overlaps the {} {}", path,
+                        index == 0 ? "data directory" : "data disk",
+                        index == 0 ? data_directory : data_disks[index - 1]);
+    }
+    prefixes.push_back(prefix);
+  }
+  return {};
+}
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
   ServerConfig config;
@@ -140,6 +179,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   read_floating_addresses(reader, config);
   read_process_options(reader, config.node, config.process);
   read_store_options(reader, config);
+  read_data_disks(reader, path, config);
   config.http_address =
       reader.read_string("http_address", Presence::kOptional, validate_address).value_or("");
   apply_log_level(reader);

@@ -20,6 +20,12 @@ struct ServerConfig {
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& path);
 
+inline constexpr size_t kMaximumDataDiskCount = 256;
+
+// Fails if one of the paths equals or contains another. Does not access them, as a disk may hang.
+Status check_data_disk_paths(const std::string& data_directory,
+                             const std::vector<std::string>& data_disks);
+
 // Returns a path in /dev/shm, which survives a process restart and not a reboot.
 std::filesystem::path get_default_volatile_directory(ClusterId cluster, NodeId node);
 

@@ -88,6 +88,11 @@ Status create_local_cluster(const std::filesystem::path& directory, LocalCluster
          .handshake_thread_count = std::clamp<size_t>(core_count / options.node_count / 2, 1, 4),
          // The nodes share one disk.
          .log_reserve_mib = std::clamp<size_t>(1024 / options.node_count, 32, 256)});
+    for (size_t index = 1; options.disk_count > 1 && index <= options.disk_count; ++index) {
+      const std::string& name =
+          settings.back().data_disks.emplace_back(fmt::format("disk-{}", index));
+      nodes.back().data_disks.push_back(cluster_directory.get_node_directory(node) / name);
+    }
   }
   options.specification.exports = {make_loopback_export()};
   ASSIGN_OR_RETURN(const ClusterMap map,
@@ -95,7 +100,7 @@ Status create_local_cluster(const std::filesystem::path& directory, LocalCluster
   for (const NodeInfo& node : map.nodes) {
     NodeRecord& record = nodes[node.id.value];
     record.volatile_directory = get_default_volatile_directory(map.cluster_id, node.id);
-    RETURN_IF_ERROR(format_founding_node(record.config_file));
+    RETURN_IF_ERROR(format_founding_node(record.config_file, SharedFileSystems::kAllow));
   }
   return store_node_records(directory, nodes);
 }
@@ -106,6 +111,12 @@ Status check_options_match(const std::vector<NodeRecord>& nodes,
     return make_error(ErrorCode::kInvalidArgument,
                       "--nodes is {}, but the cluster in this directory has {} nodes",
                       options.node_count, nodes.size());
+  }
+  if (const size_t disk_count = std::max<size_t>(nodes.front().data_disks.size(), 1);
+      options.disk_count != 0 && options.disk_count != disk_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--disks is {}, but the nodes in this directory have {}", options.disk_count,
+                      disk_count);
   }
   if (options.base_port != 0 &&
       format_loopback_address(options.base_port) != nodes.front().address) {

@@ -10,6 +10,8 @@ namespace reelfs::cli {
 // A count or a port of 0 is chosen to suit this machine.
 struct LocalClusterOptions {
   size_t node_count = 0;
+  // Up to 1, a node has only its data directory.
+  size_t disk_count = 0;
   uint16_t base_port = 0;
   size_t cache_size_mib = 0;
   controller::ClusterSpecification specification = {
@@ -23,7 +25,7 @@ struct LocalClusterOptions {
 [[nodiscard]] bool does_local_cluster_exist(const std::filesystem::path& directory);
 // Writes the config files and formats the data directories. Starts nothing.
 Status create_local_cluster(const std::filesystem::path& directory, LocalClusterOptions options);
-// Fails if `options` ask for another node count or base port than `nodes` have.
+// Fails if `options` ask for another node count, disk count or base port than `nodes` have.
 Status check_options_match(const std::vector<NodeRecord>& nodes,
                            const LocalClusterOptions& options);
 

@@ -51,6 +51,14 @@ class HealthProbe {
   std::string description_;
 };
 
+// The server reports a wrong config file or a broken disk itself.
+void format_emptied_disks(const NodeRecord& node) {
+  const Result<ServerConfig> config = load_server_config(node.config_file);
+  if (!config) return;
+  for (const std::string& path : config->node.data_disks)
+    static_cast<void>(format_empty_data_disks(*config, {path}, SharedFileSystems::kAllow));
+}
+
 // Fails if a server belongs to another user.
 Status check_signal_permission(const std::vector<NodeRecord>& nodes) {
   for (const NodeRecord& node : nodes) {
@@ -144,6 +152,7 @@ Status LocalCluster::keep_nodes_running(const std::vector<NodeId>& nodes) {
       RETURN_IF_ERROR(check_spawned_server(record));
     } else if (!is_server_running(record)) {
       RETURN_IF_ERROR(ensure_directory(record.data_directory));
+      if (!record.data_disks.empty()) format_emptied_disks(record);
       ASSIGN_OR_RETURN(record.pid, spawn_server(record));
       spawned_nodes_.insert(node);
       RETURN_IF_ERROR(store_node_records(directory_, nodes_));

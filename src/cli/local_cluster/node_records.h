@@ -20,6 +20,7 @@ struct NodeRecord {
   std::string nfs_address;
   std::string http_address;
   std::string data_directory;
+  std::vector<std::string> data_disks;
   std::string volatile_directory;
   std::string config_file;
   std::string log_file;

@@ -57,27 +57,31 @@ class MetricSamples {
   prometheus::Registry registry_;
 };
 
-void add_disk_metrics(const controller::NodeStatus& status, MetricSamples& samples) {
-  const chunk::ChunkUsage& usage = status.disk_usage;
-  samples.add_gauge("disk_size_bytes", "Size of the disk, less the reserve.", usage.total_bytes);
-  samples.add_gauge("disk_available_bytes", "Free space, less the reserve.", usage.available_bytes);
-  const auto& [condition, latencies, cause] = status.disk_report;
+void add_disk_metrics(const chunk::ChunkUsage& usage, const DiskReport& report,
+                      const prometheus::Labels& labels, MetricSamples& samples) {
+  samples.add_gauge("disk_size_bytes", "Size of the disk, less the reserve.", usage.total_bytes,
+                    labels);
+  samples.add_gauge("disk_available_bytes", "Free space, less the reserve.", usage.available_bytes,
+                    labels);
+  const auto& [condition, latencies, cause] = report;
   samples.add_gauge("disk_slow", "1 if the disk is much slower than the others.",
-                    condition == DiskCondition::kSlow);
+                    condition == DiskCondition::kSlow, labels);
   samples.add_gauge("disk_stalled", "1 if an operation of the disk is overdue.",
-                    condition == DiskCondition::kStalled);
+                    condition == DiskCondition::kStalled, labels);
   samples.add_gauge("disk_failing", "1 if the disk returns errors or corrupt metadata.",
-                    condition == DiskCondition::kFailing);
+                    condition == DiskCondition::kFailing, labels);
   for (const auto& [operation, latency] :
        {std::pair("read", latencies.read), std::pair("write", latencies.write)}) {
+    prometheus::Labels operation_labels = labels;
+    operation_labels["operation"] = operation;
     samples.add_gauge("disk_latency_seconds",
                       "Duration of recent disk operations, weighted by duration.",
-                      std::chrono::duration<double>(latency).count(), {{"operation", operation}});
+                      std::chrono::duration<double>(latency).count(), operation_labels);
   }
-  samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
-  samples.add_gauge("segment_bytes", "Size of the chunk segment files.", usage.segment_bytes);
-  samples.add_gauge("chunk_bytes", "Size of the stored chunks.", usage.live_bytes);
-  samples.add_gauge("chunks", "Number of stored chunks.", usage.chunk_count);
+  samples.add_gauge("segment_bytes", "Size of the chunk segment files.", usage.segment_bytes,
+                    labels);
+  samples.add_gauge("chunk_bytes", "Size of the stored chunks.", usage.live_bytes, labels);
+  samples.add_gauge("chunks", "Number of stored chunks.", usage.chunk_count, labels);
 }
 
 void add_replica_metrics(const controller::ReplicaStatus& replica, MetricSamples& samples) {
@@ -158,7 +162,15 @@ std::string format_metrics(const controller::NodeStatus& status,
                       status.shard_request_count);
   samples.add_gauge("divergent_replicas", "Shard replicas that the node found to differ.",
                     divergent_replica_count);
-  add_disk_metrics(status, samples);
+  samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
+  add_disk_metrics(status.disk_usage, status.disk_report, {}, samples);
+  for (const controller::DataDiskStatus& disk : status.data_disks) {
+    const prometheus::Labels labels = {{"disk", admin::format_disk_index(disk.index)},
+                                       {"path", disk.path}};
+    samples.add_gauge("disk_serving", "1 if the data disk is open.",
+                      disk.phase == controller::DataDiskPhase::kServing, labels);
+    add_disk_metrics(disk.usage, disk.report, labels, samples);
+  }
   for (const controller::ReplicaStatus& replica : status.replicas) {
     add_replica_metrics(replica, samples);
   }

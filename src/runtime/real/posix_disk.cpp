@@ -263,6 +263,12 @@ Status PosixDisk::create_directory(const std::string& path) {
   return make_disk_error("create directory", full_path);
 }
 
+Status PosixDisk::remove_directory(const std::string& path) {
+  return check_disk_call(
+      unlinkat(get_base_descriptor(), get_relative_path(path).c_str(), AT_REMOVEDIR), "remove",
+      resolve_path(path));
+}
+
 Status PosixDisk::sync_directory(const std::string& path) {
   const std::string full_path = resolve_path(path);
   const FileDescriptor descriptor(

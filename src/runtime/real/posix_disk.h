@@ -16,6 +16,7 @@ class PosixDisk final : public Disk {
   Status remove_file(const std::string& path) override;
   Status rename_file(const std::string& source, const std::string& destination) override;
   Status create_directory(const std::string& path) override;
+  Status remove_directory(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskUsage> get_usage() override;

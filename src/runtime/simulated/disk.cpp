@@ -101,6 +101,18 @@ Status SimulatedDisk::create_directory(const std::string& path) {
   return check_directory(path);
 }
 
+Status SimulatedDisk::remove_directory(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(path));
+  if (!names.empty()) return make_error(ErrorCode::kIoError, "directory '{}' is not empty", path);
+  change_entries({.removed_path = path});
+  return {};
+}
+
+Status SimulatedDisk::lock_root() {
+  if (is_locked_) return make_error(ErrorCode::kConflict, "the simulated disk is already in use");
+  return check_online();
+}
+
 Status SimulatedDisk::sync_directory(const std::string& path) {
   RETURN_IF_ERROR(check_directory(path));
   RETURN_IF_ERROR(begin_sync());

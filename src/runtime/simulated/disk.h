@@ -27,9 +27,12 @@ class SimulatedDisk final : public Disk {
   Status remove_file(const std::string& path) override;
   Status rename_file(const std::string& source, const std::string& destination) override;
   Status create_directory(const std::string& path) override;
+  Status remove_directory(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskUsage> get_usage() override;
+  // Fails while it is the data directory of a live process.
+  Status lock_root() override;
   // The durations come from SimulatedWorkerPool.
   DiskMonitor& get_monitor() override { return *monitor_; }
   // Called when a process starts.
@@ -103,6 +106,7 @@ class SimulatedDisk final : public Disk {
   // Caches get_used_bytes, which is called for every write. Any change of the entries resets it.
   mutable std::optional<uint64_t> used_bytes_;
   uint64_t sync_count_ = 0;
+  bool is_locked_ = false;
   bool is_next_sync_failing_ = false;
   std::optional<ErrorCode> read_error_;
   std::string unreadable_path_prefix_;

@@ -24,6 +24,7 @@ SimulatedProcess& SimulatedHost::start_process(PeerIdentity identity) {
   REELFS_CHECK(get_process() == nullptr, "host {} already has a live process", name_);
   finish_ending_process();
   is_powered_ = true;
+  data_disk_.is_locked_ = true;
   data_disk_.reset_monitor();
   for (auto& [path, disk] : disks_by_path_) disk.reset_monitor();
   if (identity.name.empty()) identity.name = name_;
@@ -50,6 +51,7 @@ void SimulatedHost::set_clock_rate(double rate) {
 }
 
 SimulatedDisk& SimulatedHost::get_disk(const std::string& path) {
+  if (const auto disk = shared_disks_.find(path); disk != shared_disks_.end()) return *disk->second;
   return disks_by_path_.try_emplace(path, network_.get_scheduler().get_random()).first->second;
 }
 
@@ -76,6 +78,7 @@ void SimulatedHost::end_process(bool is_power_loss) {
 void SimulatedHost::finish_ending_process() {
   if (!std::exchange(is_process_ending_, false)) return;
   processes_.back().destroy_objects();
+  data_disk_.is_locked_ = false;
   data_disk_.set_offline(false);
   for (auto& [path, disk] : disks_by_path_) disk.set_offline(false);
   volatile_disk_.set_offline(false);

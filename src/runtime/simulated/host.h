@@ -22,6 +22,9 @@ class SimulatedHost {
   SimulatedDisk& get_volatile_disk() { return volatile_disk_; }
   // The disk that Process::create_disk(path) returns. It is empty at first.
   SimulatedDisk& get_disk(const std::string& path);
+  // Makes the disk of another host appear at `path`, for hosts that stand for one machine. That
+  // host must not start a process while this one has one.
+  void share_disk(const std::string& path, SimulatedDisk& disk) { shared_disks_[path] = &disk; }
   PacketQueue& get_packet_queue() { return packet_queue_; }
   [[nodiscard]] const SimulatedClock& get_clock() const { return clock_; }
   // For logs and checkers. Simulated programs use the clock of their loop.
@@ -67,6 +70,7 @@ class SimulatedHost {
   SimulatedDisk data_disk_;
   SimulatedDisk volatile_disk_;
   std::map<std::string, SimulatedDisk> disks_by_path_;
+  std::map<std::string, SimulatedDisk*> shared_disks_;
   PacketQueue packet_queue_;
   bool is_powered_ = true;
   bool is_process_ending_ = false;

@@ -23,7 +23,11 @@ void SimulatedWorkerPool::resume_threads() {
 }
 
 void SimulatedWorkerPool::clear_work() {
-  for (Thread& thread : threads_) thread.item.reset();
+  for (Thread& thread : threads_) {
+    // The process of another host may go on to use the disk.
+    if (thread.item) disk_.get_monitor().finish_operation(thread.start_tick, thread.kind, {});
+    thread.item.reset();
+  }
   std::exchange(queue_, {}).clear();
 }
 

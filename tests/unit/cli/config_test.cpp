@@ -53,6 +53,24 @@ TEST_F(ConfigTest, ChunkWriteDepthIsDividedAmongTheWriters) {
   EXPECT_EQ(chunks.client.outstanding_write_bytes, size_t{64} << 20);
 }
 
+TEST_F(ConfigTest, DataDisksAreNormalizedAndMayNotOverlap) {
+  const auto load_disks = [&](const std::string& list) {
+    return load_config_text(fmt::format("data_disks = {}\n{}", list, server_text_));
+  };
+  EXPECT_THAT(load_disks("['/srv/d1/', '/srv/x/../d10', 'd']").value().node.data_disks,
+              testing::ElementsAre("/srv/d1", "/srv/d10", server_path_.parent_path() / "d"));
+  for (const auto& [list, expected] :
+       {std::pair("['/srv/d1', '/srv//d1/']", "/srv/d1 overlaps the data disk /srv/d1"),
+        std::pair("['/srv/d1', '/srv/d1/sub']", "overlaps the data disk /srv/d1"),
+        std::pair("['.']", "overlaps the data directory"),
+        std::pair("['/']", "overlaps the data directory"), std::pair("['']", "a path is empty"),
+        std::pair("'/srv/d1'", "key \"data_disks\"")}) {
+    const Result<ServerConfig> config = load_disks(list);
+    ASSERT_FALSE(config.has_value()) << list;
+    EXPECT_THAT(config.error().message, HasSubstr(expected));
+  }
+}
+
 TEST_F(ConfigTest, ByteOrderMarkAndCrlfAreAccepted) {
   const std::string text = "\xEF\xBB\xBF" + absl::StrReplaceAll(server_text_, {{"\n", "\r\n"}});
   EXPECT_EQ(load_config_text(text).value().node.cluster_id, map_.cluster_id);
@@ -117,9 +135,10 @@ TEST_F(ConfigTest, ExistingAuthorityIsNeverOverwritten) {
 }
 
 TEST_F(ConfigTest, EmptiedNodeCannotBeFormattedAgain) {
-  ASSERT_TRUE(format_founding_node(server_path_));
+  ASSERT_TRUE(format_founding_node(server_path_, SharedFileSystems::kRefuse));
   ASSERT_TRUE(remove_tree(load_server_config(server_path_)->process.data_directory));
-  EXPECT_THAT(format_founding_node(server_path_).error().message, HasSubstr("only once"));
+  EXPECT_THAT(format_founding_node(server_path_, SharedFileSystems::kRefuse).error().message,
+              HasSubstr("only once"));
 }
 
 }  // namespace

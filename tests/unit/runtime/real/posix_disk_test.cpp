@@ -37,6 +37,22 @@ TEST_F(PosixDiskTest, UncachedAppendsOfAnyAlignmentAreVisibleToCachedReads) {
   }
 }
 
+TEST_F(PosixDiskTest, LockedRootIsExclusiveAndIgnoresItsReplacement) {
+  ASSERT_TRUE(disk_.create_directory("mount"));
+  PosixDisk first(directory_.get_path() / "mount");
+  ASSERT_TRUE(first.lock_root());
+  ASSERT_TRUE(disk_.rename_file("mount", "moved"));
+  ASSERT_TRUE(disk_.create_directory("mount"));
+  ASSERT_TRUE(first.open_file("file", OpenMode::kCreateIfMissing));
+  EXPECT_THAT(*disk_.list_directory("mount"), testing::IsEmpty());
+  PosixDisk second(directory_.get_path() / "moved");
+  EXPECT_TRUE(has_error(second.lock_root(), ErrorCode::kConflict));
+  first.unlock_root();
+  EXPECT_FALSE(first.remove_file("file"));
+  ASSERT_TRUE(second.lock_root());
+  EXPECT_THAT(*second.list_directory(""), testing::ElementsAre("file"));
+}
+
 TEST_F(PosixDiskTest, AllocationExtendsWithZerosAndNeverShrinks) {
   const std::shared_ptr<File> file = *disk_.open_file("file", OpenMode::kCreateIfMissing);
   ASSERT_TRUE(file->allocate_space(8192));
