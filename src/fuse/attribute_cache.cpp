@@ -142,9 +142,16 @@ bool AttributeCache::may_cache_old_times(const Request& request, KernelNodeId id
   return leased != nullptr && get_permissions(leased->attributes) == get_permissions(attributes);
 }
 
-void AttributeCache::disable_caching(KernelNodeId id) {
-  if (KernelNode* node = state_.nodes.find_node(id)) node->may_be_in_use = true;
+void AttributeCache::mark_opened(KernelNodeId id) {
+  state_.nodes.get_node(id).may_be_in_use = true;
   invalidate_node(id);
+}
+
+void AttributeCache::disable_caching(KernelNodeId id) {
+  KernelNode* node = state_.nodes.find_node(id);
+  if (node == nullptr) return;
+  node->may_have_hidden_reference = true;
+  mark_opened(id);
 }
 
 void AttributeCache::mark_referenced(const Request& request, KernelNodeId id) {

@@ -54,6 +54,8 @@ class AttributeCache {
   // Ends the caching of the node until the kernel forgets it. That must precede the reply to an
   // open: an O_PATH open or a bind mount of /proc/PID/fd/N sends no request, and outlasts the
   // handle.
+  void mark_opened(KernelNodeId id);
+  // Like mark_opened, for a node to which a call may keep a reference without a FUSE handle.
   void disable_caching(KernelNodeId id);
   // Like disable_caching, and watches a directory for moves.
   void mark_referenced(const Request& request, KernelNodeId id);

@@ -19,6 +19,7 @@ void CacheBarrier::attach_session(Request& request) {
   session_ = request.get_session()->get_id();
   client::MetadataCache& cache = request.get_session()->get_cache();
   cache.add_recall_handler([this, &cache](std::span<const LeaseKey> keys) {
+    if (state_.is_stopping) return;
     for (const LeaseKey& key : keys) {
       const std::optional<KernelNodeId> id = state_.nodes.find_directory(key.directory);
       if (!id) continue;

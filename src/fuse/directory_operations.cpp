@@ -56,8 +56,12 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const HandleId id =
       state.directories.add_handle({session, {*session, std::move(credentials), inode}});
   file.fh = id.value;
-  state.attribute_cache.disable_caching(node);
-  if (fuse_reply_open(request.take_handle(), &file) != 0) state.directories.take_handle(id);
+  state.attribute_cache.mark_opened(node);
+  if (fuse_reply_open(request.take_handle(), &file) == 0) {
+    ++state.nodes.get_directory(node).handle_count;
+  } else {
+    state.directories.take_handle(id);
+  }
   co_return Status();
 }
 
@@ -98,8 +102,9 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
     dispatch_request(handle, serve_read_directory, KernelNodeId(node), HandleId(file->fh), capacity,
                      offset);
   };
-  operations.releasedir = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
+  operations.releasedir = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
     Request request(get_mount_state(handle), handle);
+    --request.get_state().nodes.get_directory(KernelNodeId(node)).handle_count;
     request.get_state().directories.take_handle(HandleId(file->fh));
     fuse_reply_err(request.take_handle(), 0);
   };

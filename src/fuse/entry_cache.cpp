@@ -222,22 +222,22 @@ Task<> EntryCache::expire_recalled_names(KernelNodeId parent) {
   // The caller may recall more names.
   co_await sleep_for(Duration());
   while (directories_.contains(parent)) {
-    std::vector<std::string> names;
+    std::vector<KernelName> names;
     absl::flat_hash_set<pid_t> thread_ids;
     for (auto& [name, entry] : directories_.at(parent)) {
       if (entry.state == EntryState::kLeased) continue;
       entry.state = EntryState::kExpiring;
-      names.push_back(name);
+      names.push_back({parent, name});
       thread_ids.insert(entry.thread_ids.begin(), entry.thread_ids.end());
     }
     if (names.empty()) break;
     co_await wait_for_thread_progress(state_.inspection_pool,
                                       {thread_ids.begin(), thread_ids.end()});
-    co_await state_.kernel.expire_names(parent, names)
+    co_await state_.kernel.invalidate_names(names, FUSE_LL_EXPIRE_ONLY)
         .wait_for(kKernelCacheTimeout + kKernelTimerMargin);
-    for (const std::string& name : names) {
-      const Entry* entry = find_entry({parent, name});
-      if (entry != nullptr && entry->state == EntryState::kExpiring) erase_entry({parent, name});
+    for (const KernelName& name : names) {
+      const Entry* entry = find_entry(name);
+      if (entry != nullptr && entry->state == EntryState::kExpiring) erase_entry(name);
     }
   }
   expiries_.extract(parent).mapped().completion.set_value(true);

@@ -43,7 +43,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
-  request.get_state().attribute_cache.disable_caching(node);
+  request.get_state().attribute_cache.mark_opened(node);
   if ((file_info.flags & O_ACCMODE) != O_RDONLY)
     request.get_state().writable_handles.try_emplace({node, id});
   if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong)

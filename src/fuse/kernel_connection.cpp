@@ -145,11 +145,13 @@ bool KernelConnection::can_expire_names() const {
   return (offered_flags_ & kHasExpireOnlyFlag) != 0;
 }
 
-Future<bool> KernelConnection::expire_names(KernelNodeId parent, std::vector<std::string> names) {
-  return start_work(expiry_pool_, [session = session_, parent, names = std::move(names)] {
-    for (const std::string& name : names) {
-      fuse_lowlevel_notify_expire_entry(session, parent.value, name.c_str(), name.size(),
-                                        FUSE_LL_EXPIRE_ONLY);
+Future<bool> KernelConnection::invalidate_names(std::vector<KernelName> names,
+                                                fuse_expire_flags flags) {
+  return start_work(expiry_pool_, [session = session_, flags, names = std::move(names)] {
+    for (const auto& [parent, name] : names) {
+      while (fuse_lowlevel_notify_expire_entry(session, parent.value, name.c_str(), name.size(),
+                                               flags) == -ENOMEM) {
+      }
     }
   });
 }

@@ -59,8 +59,9 @@ class KernelConnection {
   }
   // False for a kernel that can only remove a name, which would detach the mounts below it.
   [[nodiscard]] bool can_expire_names() const;
-  // Makes the kernel look `names` up at their next use. It waits for the lock of `parent`.
-  Future<bool> expire_names(KernelNodeId parent, std::vector<std::string> names);
+  // Makes the kernel look `names` up at their next use. It waits for the locks of their parents.
+  // Without FUSE_LL_EXPIRE_ONLY it removes the dentries, those below them, and their mounts.
+  Future<bool> invalidate_names(std::vector<KernelName> names, fuse_expire_flags flags);
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores

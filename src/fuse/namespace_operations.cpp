@@ -171,6 +171,8 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
   request.get_state().nodes.apply_rename(lookups.resolve_name(source),
                                          lookups.resolve_name(destination),
                                          mode == RenameMode::kExchange);
+  if (const auto file = request.get_state().nodes.find_file(lookups.find_inode(source)))
+    request.get_state().nodes.get_node(*file).last_file_name = destination;
   follow_alias(request, lookups.find_inode(source), destination);
   if (mode == RenameMode::kExchange) follow_alias(request, lookups.find_inode(destination), source);
   co_return Status();

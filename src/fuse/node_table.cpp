@@ -49,6 +49,7 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
     get_directory(*id).attributes = attributes;
     set_location(*id, name, /*has_kernel_moved=*/false);
   } else {
+    get_node(*id).last_file_name = name;
     remove_name(name);
   }
   return *id;
@@ -148,6 +149,13 @@ std::optional<KernelPath> NodeTable::find_path(KernelNodeId id) const {
   std::ranges::reverse(path.nodes);
   std::ranges::reverse(path.names);
   return path;
+}
+
+std::vector<KernelNodeId> NodeTable::list_nodes() const {
+  std::vector<KernelNodeId> ids;
+  ids.reserve(nodes_.size());
+  for (const auto& [id, node] : nodes_) ids.emplace_back(id);
+  return ids;
 }
 
 std::vector<InodeId> NodeTable::list_inodes() const {

@@ -77,6 +77,7 @@ struct KernelDirectory {
   // fanotify may report handles of its children, with which open_by_handle_at needs no lookup.
   bool may_report_handles = false;
   bool has_local_create = false;
+  uint32_t handle_count = 0;
 };
 
 // A reply with an attribute timeout.
@@ -90,12 +91,16 @@ struct KernelNode {
   uint64_t lookup_count = 0;
   // The thread whose next request is the permission check that follows its create, or 0.
   pid_t creating_thread = 0;
-  // It may be a working directory, a mount point or the target of a descriptor.
+  // It may be a working directory, a mount point or the target of an O_PATH descriptor.
+  bool may_have_hidden_reference = false;
+  // It may have such a reference, or was opened.
   bool may_be_in_use = false;
   // The kernel may move its dentry, with the timeout, so its name is not cached.
   bool may_be_moved = false;
   // The last one since the node's last invalidation.
   std::optional<CachedReply> cached_reply;
+  // Unused for a directory.
+  KernelName last_file_name;
   // Null for other types.
   std::unique_ptr<KernelDirectory> directory;
   std::optional<LinkObservation> link_observation;
@@ -147,6 +152,7 @@ class NodeTable {
   [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
   [[nodiscard]] const KernelDirectory* find_directory_state(KernelNodeId id) const;
   [[nodiscard]] bool is_alias(KernelNodeId id) { return find_inode(get_node(id).inode) != id; }
+  [[nodiscard]] std::vector<KernelNodeId> list_nodes() const;
   // Includes the inodes of aliases.
   [[nodiscard]] std::vector<InodeId> list_inodes() const;
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }

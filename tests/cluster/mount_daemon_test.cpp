@@ -76,7 +76,7 @@ TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
     mkdir first second
     trap 'fusermount3 -quz first || true; fusermount3 -quz second || true' EXIT
     for name in first second; do
-      ./reelfs mount --config client.toml $name 2>&1 | diff /dev/null -
+      ./reelfs mount --config client.toml --cached-inodes 100 $name 2>&1 | diff /dev/null -
     done
     # The daemon reads the caller's supplementary groups in /proc.
     touch first/group/file
@@ -89,6 +89,17 @@ TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
     truncate -s 4 second/group/file
     flock 3
     test "$(cat <&3)" = 0123
+    # The daemon may not remount. The kernel drops a file's pages with its inode.
+    mkdir first/group/{shot,many}
+    echo content >second/group/unused
+    (
+      cd first/group/shot
+      count_pages() { fincore --noheadings --output PAGES ../$1; }
+      cat ../unused
+      (($(count_pages unused) == 1))
+      until (($(count_pages unused) == 0)); do ((SECONDS < 60)); touch ../many/{1..200}; sleep 0.3; done
+      [[ $(readlink /proc/self/fd/3) == */group/file && $(env pwd -P) == "$PWD" ]]
+    )
     exec 3<&-
     fusermount3 -u first
     test ! -e first/group
