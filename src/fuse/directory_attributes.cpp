@@ -20,9 +20,9 @@ Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode)
 // Requests the lease with exponential backoff, because a changing directory loses it.
 void record_permission_check(Request& request, KernelDirectory& directory, const SystemCall& call) {
   const TimePoint now = get_loop().get_time();
-  // A directory that has split has a link count of 1.
+  // A directory that has split has a link count of 1, and is leased only without recent creates.
   if (call.is_rename() || call.is_removal() || call.creates_name() ||
-      directory.attributes.link_count < 2)
+      (call.may_create_file() && directory.attributes.link_count < 2))
     return;
   if (now - std::exchange(directory.permission_check_time, now) > kMaximumCheckInterval)
     directory.permission_check_count = 0;
