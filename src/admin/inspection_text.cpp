@@ -56,6 +56,8 @@ std::string get_operation_name(MethodId method) {
       {OpenRequest::kMethod, "open"},
       {ReadRequest::kMethod, "read"},
       {WriteRequest::kMethod, "write"},
+      {LocateDataRequest::kMethod, "locate_data"},
+      {UploadRequest::kMethod, "upload"},
       {AllocateRequest::kMethod, "allocate"},
       {SeekRequest::kMethod, "seek"},
       {SetLockRequest::kMethod, "set_lock"},

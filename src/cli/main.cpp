@@ -9,11 +9,12 @@
 #include "cli/command_line.h"
 
 // Read by jemalloc. A lane allocates and frees in batches of hundreds of requests, which overflow
-// thread caches of the default size.
+// thread caches of the default size. By default, the pages of a freed 8 MiB upload would be
+// returned to the kernel at once, and the next upload would fault them in again.
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" const char* const malloc_conf =
     "lg_tcache_nslots_mul:3,tcache_nslots_small_min:64,tcache_nslots_small_max:1024,"
-    "tcache_gc_incr_bytes:1048576";
+    "tcache_gc_incr_bytes:1048576,oversize_threshold:33554432";
 
 namespace {
 

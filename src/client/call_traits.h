@@ -16,8 +16,8 @@ struct CallTraits {
   std::optional<ShardId> shard;
   // The shard that probably executes the request, if one is predicted.
   std::optional<ShardId> executing_shard;
-  // The file offset of a read or write. Bulk transfers are striped over gateways by it.
-  uint64_t offset = 0;
+  // Consecutive for the transfers of a stream, which are striped over gateways by it.
+  uint64_t piece_index = 0;
   size_t transfer_size = 0;
 };
 
@@ -30,12 +30,19 @@ CallTraits get_call_traits(const Request& /*request*/) {
 }
 inline CallTraits get_call_traits(const ReadRequest& request) {
   return {.is_bulk = request.length > kMaximumMetadataLaneTransfer,
-          .offset = request.offset,
+          .piece_index = request.offset / kMaximumTransferSize,
           .transfer_size = request.length};
 }
 inline CallTraits get_call_traits(const WriteRequest& request) {
   return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer,
-          .offset = request.offset.value_or(0),
+          .piece_index = request.offset.value_or(0) / kMaximumTransferSize,
+          .transfer_size = request.data.size()};
+}
+inline CallTraits get_call_traits(const UploadRequest& request) {
+  const size_t piece_size = request.data.size() > kMaximumTransferSize ? UploadRequest::kWindowSize
+                                                                       : kMaximumTransferSize;
+  return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer,
+          .piece_index = request.ranges.empty() ? 0 : request.ranges.front().offset / piece_size,
           .transfer_size = request.data.size()};
 }
 inline CallTraits get_call_traits(const TestLockRequest& request) {

@@ -48,6 +48,11 @@ Route Client::create_route() {
   return {.seed = get_loop().generate_random()};
 }
 
+Route Client::make_holder_route(Route route, const std::string& holder_address) const {
+  route.holder_index = nodes_.get_selector().find_node(holder_address);
+  return route;
+}
+
 void Client::plant_new_identity(RequestId& id) {
   // A slot that the session does not use, so that only the duplicate execution is planted.
   if (is_bug_planted("client.new_identity_on_resend")) {
@@ -57,11 +62,15 @@ void Client::plant_new_identity(RequestId& id) {
 
 Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                                   AttemptFunction attempt) {
-  const uint64_t stripe = traits.is_bulk ? traits.offset / kMaximumTransferSize % kStripeCount : 0;
+  // All reads from one holder share a connection.
+  const uint64_t stripe =
+      traits.is_bulk && !route.holder_index ? traits.piece_index % kStripeCount : 0;
   Route stripe_route{.seed = route.seed + stripe};
   Route& call_route = stripe == 0 ? route : stripe_route;
   FailoverCall call(nodes_, failover_, call_route, traits,
-                    router_.select_first_node(call_route, traits.shard), attempt);
+                    traits.is_bulk ? nodes_.get_selector().select_bulk_node(route, stripe)
+                                   : router_.select_first_node(route, traits.shard),
+                    attempt);
   TimePoint now = get_loop().get_time();
   const TimePoint start_time = now;
   while (true) {

@@ -43,6 +43,8 @@ class Client {
 
   // Returns the route of a new session. The first shares the connections of the client's own calls.
   Route create_route();
+  // Returns `route`, changed so that bulk transfers go first to the node at `holder_address`.
+  [[nodiscard]] Route make_holder_route(Route route, const std::string& holder_address) const;
   // Returns the address of the node that forwards the requests of `route`.
   [[nodiscard]] const std::string& get_current_address(Route& route) const {
     return nodes_.get_selector().get_address(nodes_.get_selector().select_first_node(route));
@@ -51,6 +53,7 @@ class Client {
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] const ClusterFeatures& get_features() const { return features_; }
   [[nodiscard]] NodePool& get_nodes() { return nodes_; }
+  void set_upload_size(uint32_t upload_size) { features_.upload_size = upload_size; }
   [[nodiscard]] RequestRouter& get_router() { return router_; }
   [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }

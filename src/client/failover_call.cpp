@@ -20,6 +20,8 @@ constexpr size_t kImmediateRetryCount = 2;
 constexpr int kHedgeLatencyFactor = 4;
 constexpr int kLatencyAverageWeight = 16;
 constexpr int kBulkHedgeDelayFactor = 2;
+// A stream has several such uploads in flight, which share the client's link.
+constexpr int kLargeUploadHedgeDelayFactor = 6;
 
 }  // namespace
 
@@ -62,6 +64,8 @@ rpc::Channel& FailoverCall::get_channel(size_t node_index) {
 }
 
 Duration FailoverCall::get_minimum_hedge_delay() const {
+  if (traits_.transfer_size > kMaximumTransferSize)
+    return shared_.minimum_hedge_delay * kLargeUploadHedgeDelayFactor;
   return shared_.minimum_hedge_delay * (traits_.is_bulk ? kBulkHedgeDelayFactor : 1);
 }
 

@@ -52,6 +52,19 @@ size_t NodeSelector::select_best_node(Route& route) const {
   return route.node_index;
 }
 
+size_t NodeSelector::select_bulk_node(Route& route, size_t rank) const {
+  const auto is_usable = [this](size_t index) { return is_member(index) && !is_suspected(index); };
+  std::vector<size_t> choices = {select_first_node(route)};
+  if (nodes_[choices.front()].is_preferred) return choices.front();
+  if (route.holder_index && is_usable(*route.holder_index)) return *route.holder_index;
+  while (choices.size() <= rank) {
+    const std::optional<size_t> index = select_node(route, choices);
+    if (!index || !is_usable(*index)) break;
+    choices.push_back(*index);
+  }
+  return choices[rank % choices.size()];
+}
+
 std::optional<size_t> NodeSelector::select_node(const Route& route,
                                                 std::span<const size_t> excluded_indexes) const {
   const auto get_rank = [&](size_t index) {

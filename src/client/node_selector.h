@@ -20,6 +20,8 @@ struct Route {
   uint64_t selector_version = 0;
   // The gateway of the session's lease. Unless it is suspected, requests go there first.
   std::optional<size_t> lease_node_index;
+  // The node that stores the data of a read.
+  std::optional<size_t> holder_index;
 };
 
 // Chooses nodes by rendezvous hashing: the sessions of a suspected node spread evenly over the
@@ -35,6 +37,9 @@ class NodeSelector {
   [[nodiscard]] size_t select_first_node(Route& route) const;
   // Like select_first_node, but ignores Route::lease_node_index.
   [[nodiscard]] size_t select_best_node(Route& route) const;
+  // Returns the first node of a bulk transfer: a preferred node, the holder, or else the choice of
+  // `route` with the index `rank`, modulo the number of usable nodes.
+  [[nodiscard]] size_t select_bulk_node(Route& route, size_t rank) const;
   // Returns nothing if every node is in `excluded_indexes`.
   [[nodiscard]] std::optional<size_t> select_node(const Route& route,
                                                   std::span<const size_t> excluded_indexes) const;

@@ -4,19 +4,11 @@
 
 #include <algorithm>
 
+#include "client/located_reader.h"
 #include "client/open_inode.h"
 #include "client/session.h"
 
 namespace reelfs::client {
-namespace {
-
-Task<Result<ReadResponse>> send_read(const OpenInode& inode, const FileAuthority& authority,
-                                     uint64_t offset, uint32_t length) {
-  return inode.get_session().call(
-      ReadRequest{authority.credentials, inode.get_id(), authority.token, offset, length});
-}
-
-}  // namespace
 
 OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
                    const OpenOptions& options, const Attributes& attributes,
@@ -30,9 +22,7 @@ OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
   if (options_.is_direct) return;
   read_cache_ = std::make_unique<ReadCache>(
       inode_->get_session().get_client().get_read_caches(),
-      [this](uint64_t offset, uint32_t length) {
-        return send_read(*inode_, *authority_, offset, length);
-      },
+      [this](uint64_t offset, uint32_t length) { return fetch_range(offset, length); },
       inode_->get_generation(), std::move(content));
 }
 
@@ -70,7 +60,7 @@ Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
   WriteBuffer& buffer = inode_->get_write_buffer();
   for (size_t position = 0; position < data.size(); position += kMaximumTransferSize) {
     inode_->buffer_write(authority_, offset + position,
-                         data.get_slice(position, kMaximumTransferSize));
+                         data.get_view().substr(position, kMaximumTransferSize));
     if (buffer.is_full()) co_await buffer.wait_for_capacity();
   }
   // The server clears setuid and setgid on a write, which must be visible when the write returns.
@@ -184,9 +174,18 @@ bool OpenFile::is_replaceable() const {
 
 Task<Result<ReadResponse>> OpenFile::read_piece(uint64_t offset, size_t length) {
   const auto piece_length = static_cast<uint32_t>(std::min<size_t>(length, kMaximumTransferSize));
-  if (!read_cache_) return send_read(*inode_, *authority_, offset, piece_length);
+  if (!read_cache_) return fetch_range(offset, piece_length);
   return read_cache_->read_range(offset, piece_length, inode_->get_generation(),
                                  inode_->get_committed_attributes().size);
+}
+
+Task<Result<ReadResponse>> OpenFile::fetch_range(uint64_t offset, uint32_t length) {
+  if (options_.is_direct || !inode_->should_locate_data()) {
+    return inode_->get_session().call(
+        ReadRequest{authority_->credentials, get_inode(), authority_->token, offset, length});
+  }
+  if (!located_reader_) located_reader_ = std::make_unique<LocatedReader>(*inode_, *authority_);
+  return located_reader_->read_range(offset, length);
 }
 
 bool OpenFile::is_writable() const { return (options_.access_mask & kAccessWrite) != 0; }

@@ -15,6 +15,7 @@
 
 namespace reelfs::client {
 
+class LocatedReader;
 class OpenInode;
 class ReadCache;
 
@@ -116,6 +117,7 @@ class OpenFile {
 
  private:
   Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length);
+  Task<Result<ReadResponse>> fetch_range(uint64_t offset, uint32_t length);
   [[nodiscard]] bool is_writable() const;
   Status check_writable();
   [[nodiscard]] Status get_write_error() const;
@@ -127,6 +129,8 @@ class OpenFile {
   Attributes opened_attributes_;
   bool was_created_;
   uint64_t reported_error_count_;
+  // Created on first use.
+  std::unique_ptr<LocatedReader> located_reader_;
   std::unique_ptr<ReadCache> read_cache_;
 };
 

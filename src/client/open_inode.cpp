@@ -5,27 +5,19 @@
 #include "client/session.h"
 
 namespace reelfs::client {
-namespace {
-
-// The longest time for which a write waits to be coalesced with later ones.
-constexpr Duration kWriteBackDelay = 500ms;
-
-}  // namespace
 
 OpenInode::OpenInode(Session& session, InodeId inode)
     : session_(session),
       inode_(inode),
-      write_buffer_(session.get_client().get_write_budget(), [this](WriteRequest request) {
-        return send_buffered_write(std::move(request));
-      }) {
+      write_buffer_(session.get_client().get_write_budget(), *this) {
   session_.open_inodes_.emplace(inode_, this);
 }
 
 OpenInode::~OpenInode() { session_.open_inodes_.erase(inode_); }
 
 void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
-                             Bytes data) {
-  write_buffer_.add_write(authority, offset, std::move(data));
+                             std::string_view data) {
+  write_buffer_.add_write(authority, offset, data);
   if (!std::exchange(has_write_back_task_, true)) {
     session_.scope_.spawn_task(write_back_periodically(shared_from_this()));
   }
@@ -33,6 +25,7 @@ void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authori
 
 Task<Result<uint64_t>> OpenInode::send_write(WriteRequest request) {
   request.inode = inode_;
+  has_sent_write_ = true;
   CO_ASSIGN_OR_RETURN(const WriteResponse response, co_await session_.call(std::move(request)));
   observe_attributes(response.attributes);
   co_return response.offset;
@@ -50,17 +43,25 @@ Attributes OpenInode::get_merged_attributes() const {
   return merged;
 }
 
-Task<Status> OpenInode::send_buffered_write(WriteRequest request) {
-  CO_RETURN_IF_ERROR(co_await send_write(std::move(request)));
-  co_return Status();
+Task<Result<std::string>> OpenInode::send_upload(UploadRequest request) {
+  request.inode = inode_;
+  CO_ASSIGN_OR_RETURN(UploadResponse response, co_await session_.call(std::move(request)));
+  session_.get_client().set_upload_size(response.upload_size);
+  co_return std::move(response.receipt);
+}
+
+uint32_t OpenInode::get_upload_size() const {
+  return session_.get_client().get_features().upload_size;
+}
+
+bool OpenInode::should_locate_data() const {
+  return get_upload_size() != 0 && ((attributes_.size > kMaximumTransferSize && !has_sent_write_) ||
+                                    should_force_path("client.locate_any_file"));
 }
 
 // Also keeps the inode held until its last write has a reply.
 Task<> OpenInode::write_back_periodically(std::shared_ptr<OpenInode> self) {
-  WriteBuffer& buffer = self->write_buffer_;
-  while (!buffer.is_empty()) {
-    if (!co_await buffer.wait_until_empty(kWriteBackDelay)) buffer.seal_last_segment();
-  }
+  co_await self->write_buffer_.write_back_until_empty();
   self->has_write_back_task_ = false;
 }
 

@@ -13,19 +13,23 @@ class Session;
 
 // What the files of one session share for one inode. The session reports the inode as held while
 // this object exists.
-class OpenInode : public std::enable_shared_from_this<OpenInode> {
+class OpenInode final : public std::enable_shared_from_this<OpenInode>, public WriteSender {
  public:
   OpenInode(Session& session, InodeId inode);
   OpenInode(const OpenInode&) = delete;
   OpenInode& operator=(const OpenInode&) = delete;
-  ~OpenInode();
+  ~OpenInode() override;
 
   // Requires 0 < data.size() <= kMaximumTransferSize.
   void buffer_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
-                    Bytes data);
+                    std::string_view data);
   // Assigns the request's inode. Returns the offset of the committed data.
-  Task<Result<uint64_t>> send_write(WriteRequest request);
-
+  Task<Result<uint64_t>> send_write(WriteRequest request) override;
+  Task<Result<std::string>> send_upload(UploadRequest request) override;
+  [[nodiscard]] uint32_t get_upload_size() const override;
+  // False for a small file, which needs no further connection, and for one that this session has
+  // written, because each write invalidates the locations.
+  [[nodiscard]] bool should_locate_data() const;
   // Records attributes from any reply. Newer ones invalidate the read caches.
   void observe_attributes(const Attributes& attributes);
   // The newest attributes observed, with a size that covers the buffered writes. Replies can
@@ -46,7 +50,6 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   [[nodiscard]] InodeLocks& get_locks() { return locks_; }
 
  private:
-  Task<Status> send_buffered_write(WriteRequest request);
   static Task<> write_back_periodically(std::shared_ptr<OpenInode> self);
 
   Session& session_;
@@ -55,6 +58,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   ContentGeneration generation_;
   bool is_protected_ = false;
   bool has_write_back_task_ = false;
+  bool has_sent_write_ = false;
   InodeLocks locks_{*this};
   WriteBuffer write_buffer_;
 };

@@ -41,7 +41,7 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
 Task<Status> Session::close_session(std::optional<Duration> timeout) {
   std::vector<std::shared_ptr<OpenInode>> inodes;
   for (const auto& [id, inode] : open_inodes_) inodes.push_back(inode->shared_from_this());
-  for (const auto& inode : inodes) inode->get_write_buffer().seal_last_segment();
+  for (const auto& inode : inodes) inode->get_write_buffer().start_flush();
   for (const auto& inode : inodes) co_await inode->get_write_buffer().flush_segments();
   has_ended_ = true;
   co_await cache_.release_leases();
@@ -213,6 +213,13 @@ Task<> Session::flush_inode(InodeId inode) {
   if (const std::shared_ptr<OpenInode> held = find_open_inode(inode)) {
     co_await held->get_write_buffer().flush_segments();
   }
+}
+
+Task<Result<ReadResponse>> Session::read_from_node(std::string holder_address,
+                                                   ReadRequest request) {
+  CO_RETURN_IF_ERROR(check_not_ended());
+  Route route = client_.make_holder_route(route_, holder_address);
+  co_return co_await client_.call(route, std::move(request));
 }
 
 Status Session::check_not_ended() const {

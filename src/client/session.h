@@ -90,6 +90,9 @@ class Session {
   Task<Result<typename Request::Response>> call_node(std::string address, Request request,
                                                      Duration timeout);
 
+  // Like call, but tries the node at `holder_address` first.
+  Task<Result<ReadResponse>> read_from_node(std::string holder_address, ReadRequest request);
+
   [[nodiscard]] SessionId get_id() const { return id_; }
   [[nodiscard]] bool squashes_root() const { return squashes_root_; }
   // True once the session is known to have expired, or was closed.

@@ -1,89 +1,135 @@
 #pragma once
 
-#include <functional>
 #include <list>
 #include <memory>
 #include <string>
 
 #include "base/result.h"
+#include "client/dirty_ranges.h"
 #include "client/file_authority.h"
 #include "client/memory_budget.h"
-#include "protocol/data_operations.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::client {
 
-// The uncommitted writes to one inode. Adjacent small writes are coalesced into segments, each of
-// which is one request. Segments are sent concurrently, except that one waits for the earlier ones
-// that it overlaps. A segment is dropped only when its request has a final reply.
+// Sends the requests of a WriteBuffer. It assigns their inode and id, and returns final replies.
+class WriteSender {
+ public:
+  virtual ~WriteSender() = default;
+
+  // See ClusterFeatures::upload_size.
+  [[nodiscard]] virtual uint32_t get_upload_size() const = 0;
+  virtual Task<Result<uint64_t>> send_write(WriteRequest request) = 0;
+  // Returns the receipt.
+  virtual Task<Result<std::string>> send_upload(UploadRequest request) = 0;
+};
+
+// The uncommitted writes to one inode. Writes are coalesced, and then sealed into segments. A lone
+// small segment is one WriteRequest. Others are uploaded concurrently and committed many at once.
+// A segment takes effect after the earlier ones that it overlaps. Its data is kept until then, so
+// that WriteRequests can replace an upload or a commit that fails. See journal/large-frames.md.
 class WriteBuffer {
  public:
-  // Assigns the request's inode and id, and returns its final reply.
-  using SendFunction = std::function<Task<Status>(WriteRequest)>;
+  // A writer waits while this much data, or kUnstoredPieceCount pieces, is not durable on nodes.
+  static constexpr size_t kMinimumUnstoredBytes = size_t{16} << 20;
+  static constexpr size_t kUnstoredPieceCount = 6;
+  static constexpr size_t kMaximumCommitBytes = size_t{128} << 20;
+  static constexpr size_t kMaximumBufferedBytes = size_t{192} << 20;
+  // The longest time for which a write waits to be coalesced or committed with later ones.
+  static constexpr Duration kWriteBackDelay = 500ms;
 
-  static constexpr size_t kMaximumBufferedBytes = size_t{16} << 20;
-  static constexpr size_t kMaximumSegmentCount = 64;
-  static constexpr size_t kMaximumConcurrentRequests = 16;
+  WriteBuffer(MemoryBudget& budget, WriteSender& sender)
+      : budget_(budget), reservation_(budget), sender_(sender) {}
 
-  WriteBuffer(MemoryBudget& budget, SendFunction send_request)
-      : budget_(budget), reservation_(budget), send_request_(std::move(send_request)) {}
-
-  // Requires 0 < data.size() <= kMaximumTransferSize. The data stays within one segment.
+  // Requires 0 < data.size() <= kMaximumTransferSize.
   void add_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
-                 Bytes data);
+                 std::string_view data);
   // Writers call wait_for_capacity when this is true.
   [[nodiscard]] bool is_full() const;
   Task<> wait_for_capacity();
-  // Stops coalescing into the last segment, so that it is sent.
-  void seal_last_segment();
+  // Stops coalescing, so that all writes so far are sent and committed.
+  void start_flush();
   // Waits for the writes added before the call, but not for later ones.
   Task<> flush_segments();
-  // Waits until the buffer is empty, or for `timeout`.
-  Waiter wait_until_empty(Duration timeout) { return empty_waiters_.wait_for(timeout); }
+  // Enforces kWriteBackDelay until the buffer is empty.
+  Task<> write_back_until_empty();
 
-  [[nodiscard]] bool is_empty() const { return segments_.empty(); }
+  [[nodiscard]] bool is_empty() const { return dirty_.is_empty() && !has_segments(); }
   // The end of the highest buffered byte, or 0.
   [[nodiscard]] uint64_t get_end_offset() const;
   [[nodiscard]] uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] const Error& get_last_error() const { return last_error_; }
 
  private:
-  enum class SegmentState : uint8_t { kCoalescing, kSealed, kSent };
+  enum class SegmentState : uint8_t {
+    kAwaitsWrite,
+    kWriting,
+    kAwaitsUpload,
+    kUploading,
+    kUploaded
+  };
 
   struct Segment {
+    [[nodiscard]] bool may_overlap(const Segment& other) const {
+      return content.get_begin() < other.content.get_end() &&
+             other.content.get_begin() < content.get_end();
+    }
+
     uint64_t sequence = 0;
     std::shared_ptr<const FileAuthority> authority;
-    uint64_t offset = 0;
-    SegmentState state = SegmentState::kCoalescing;
-    // Sealing moves coalesced_data into sealed_data.
-    std::string coalesced_data;
-    Bytes sealed_data;
-
-    [[nodiscard]] size_t get_size() const { return coalesced_data.size() + sealed_data.size(); }
-    [[nodiscard]] uint64_t get_end_offset() const { return offset + get_size(); }
+    PackedRanges content;
+    SegmentState state = SegmentState::kAwaitsWrite;
+    std::string receipt;
   };
   using SegmentIterator = std::list<Segment>::iterator;
 
-  [[nodiscard]] bool can_coalesce(const std::shared_ptr<const FileAuthority>& authority,
-                                  uint64_t offset, size_t size) const;
-  void coalesce_write(uint64_t offset, std::string_view data);
-  SegmentIterator find_sendable_segment();
-  void send_ready_segments();
-  Task<> send_segment(SegmentIterator segment);
-  void set_buffered_bytes(size_t byte_count);
+  [[nodiscard]] bool has_segments() const { return !active_.empty() || !queued_.empty(); }
+  [[nodiscard]] bool can_upload() const { return sender_.get_upload_size() != 0; }
+  [[nodiscard]] size_t get_piece_size() const;
+  [[nodiscard]] size_t get_unstored_limit() const;
+  [[nodiscard]] bool exceeds_limits() const;
+
+  void seal_dirty_ranges();
+  // A range that ends at or below `inline_end` is not uploaded, because the shard may store it.
+  void seal_window(uint64_t begin, uint64_t end, uint64_t inline_end);
+  void queue_segment(PackedRanges content, SegmentState state);
+
+  void start_requests();
+  bool try_start_request();
+  // Returns nothing unless a commit is due.
+  std::vector<SegmentIterator> select_commit();
+  Task<> write_segment(SegmentIterator segment);
+  Task<> upload_segment(SegmentIterator segment);
+  Task<> commit_segments(std::vector<SegmentIterator> segments);
+  void remove_segment(SegmentIterator segment);
+  void handle_progress();
 
   MemoryBudget& budget_;
   MemoryBudget::Reservation reservation_;
-  SendFunction send_request_;
-  // In the order of the writes.
-  std::list<Segment> segments_;
+  WriteSender& sender_;
+
+  DirtyRanges dirty_;
+  std::shared_ptr<const FileAuthority> dirty_authority_;
+  // When dirty_ last ceased to be empty.
+  TimePoint dirty_time_;
+  // Together in the order of the writes. Only a bounded number is active, because those are
+  // scanned.
+  std::list<Segment> active_;
+  std::list<Segment> queued_;
   uint64_t last_sequence_ = 0;
-  size_t buffered_bytes_ = 0;
-  size_t sent_count_ = 0;
+  // The segments up to this one are committed as soon as all of them are uploaded.
+  uint64_t due_sequence_ = 0;
+  size_t sealed_bytes_ = 0;
+  size_t uploaded_bytes_ = 0;
+  size_t uploaded_count_ = 0;
+  bool is_commit_overdue_ = false;
+  bool is_committing_ = false;
+  bool is_starting_requests_ = false;
+
   uint64_t error_count_ = 0;
   Error last_error_;
-  WaitList completion_waiters_;
+  WaitList progress_waiters_;
   WaitList empty_waiters_;
   TaskScope scope_;
 };

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "protocol/data_operations.h"
 #include "protocol/lease_operations.h"
 #include "protocol/lock_operations.h"
 #include "protocol/proofs.h"
@@ -109,7 +110,7 @@ bool ClientAccess::needs_write_access([[maybe_unused]] const Request& request) {
   } else if constexpr (requires { request.access_mask; }) {
     return (request.access_mask & kAccessWrite) != 0;
   } else {
-    return Mutation<Request>;
+    return Mutation<Request> || std::is_same_v<Request, UploadRequest>;
   }
 }
 

@@ -21,6 +21,15 @@ Status check_transfer_size(size_t size) {
                     size, kMaximumTransferSize);
 }
 
+// Returns the session of `token`, which must exist and grant `access` to `inode`.
+Result<SessionId> check_required_token(const ClusterMap& map, InodeId inode,
+                                       const std::optional<OpenToken>& token, uint8_t access) {
+  if (!token) return make_error(ErrorCode::kBadHandle, "the request needs an open token");
+  RETURN_IF_ERROR(verify_open_token(map, inode, token));
+  RETURN_IF_ERROR(metadata::file::check_data_access({}, token, {}, access));
+  return token->session;
+}
+
 }  // namespace
 
 DataPath::DataPath(ShardRouter& router, chunk::ChunkClient& chunk_client,
@@ -28,6 +37,7 @@ DataPath::DataPath(ShardRouter& router, chunk::ChunkClient& chunk_client,
     : router_(router),
       chunk_client_(chunk_client),
       inline_limit_(options.inline_limit),
+      tail_limit_(options.tail_limit),
       epochs_(router, options.epoch_cache_timeout),
       layouts_([&router](ReadLayoutRequest request) {
         return router.call_leader(get_home_shard(request.inode), request);
@@ -56,6 +66,17 @@ Task<Result<OpenResponse>> DataPath::open_file(OpenRequest request) {
 Task<Result<ReadResponse>> DataPath::read_file(ReadRequest request) {
   CO_RETURN_IF_ERROR(check_transfer_size(request.length));
   CO_RETURN_IF_ERROR(verify_open_token(router_.get_map(), request.inode, request.token));
+  if (!request.ticket.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        const SessionId session,
+        check_required_token(router_.get_map(), request.inode, request.token, kAccessRead));
+    CO_ASSIGN_OR_RETURN(const metadata::file::Extent extent,
+                        verify_read_ticket(router_.get_map(), session, request));
+    Result<Bytes> data =
+        co_await chunk_client_.read_chunk(extent.chunk, extent.chunk_offset, extent.length);
+    if (data) co_return ReadResponse{std::move(*data)};
+    record_coverage("gateway.ticket_outdated");
+  }
   const ReadLayoutRequest layout_request{request.inode, request.offset, request.length};
   metadata::file::ExtentList unreadable_extents;
   for (int attempt = 0; attempt < kMaximumDataAttemptCount; ++attempt) {
@@ -79,8 +100,34 @@ Task<Result<ReadResponse>> DataPath::read_file(ReadRequest request) {
   co_return make_error(ErrorCode::kConflict, "inode {} changed during each read", request.inode);
 }
 
+Task<Result<DataLocations>> DataPath::locate_data(LocateDataRequest request) {
+  constexpr uint32_t kWindowSize = LocateDataRequest::kWindowSize;
+  CO_ASSIGN_OR_RETURN(
+      const SessionId session,
+      check_required_token(router_.get_map(), request.inode, request.token, kAccessRead));
+  const ReadLayoutRequest window{request.inode, request.offset / kWindowSize * kWindowSize,
+                                 kWindowSize};
+  CO_ASSIGN_OR_RETURN(FileLayout layout, co_await layouts_.read_value(window));
+  const bool is_hot = recent_readers_.record_reader(window.inode, window.offset, session);
+  co_return make_data_locations(router_, session, std::move(layout), is_hot);
+}
+
+Task<Result<UploadResponse>> DataPath::upload_data(UploadRequest request) {
+  CO_ASSIGN_OR_RETURN(
+      const SessionId session,
+      check_required_token(router_.get_map(), request.inode, request.token, kAccessWrite));
+  CO_RETURN_IF_ERROR(check_upload(router_.get_map(), request));
+  CO_ASSIGN_OR_RETURN(const WriteEpoch epoch,
+                      co_await epochs_.get_epoch(get_home_shard(request.inode)));
+  CO_ASSIGN_OR_RETURN(const metadata::file::ExtentList extents,
+                      co_await store_upload(chunk_client_, epoch, request));
+  reach_crash_point("gateway.upload_stored");
+  co_return UploadResponse{issue_upload_receipt(router_.get_map(), session, request.inode, extents),
+                           select_upload_size(router_.get_map())};
+}
+
 bool DataPath::may_fit_inline(const WriteRequest& request) const {
-  return request.data.empty() ||
+  return request.data.size() <= tail_limit_ ||
          (request.data.size() <= inline_limit_ &&
           request.offset.value_or(0) <= inline_limit_ - request.data.size());
 }
@@ -105,6 +152,12 @@ Task<Result<WriteResponse>> DataPath::write_file(WriteRequest request) {
   const ShardId shard = get_home_shard(request.inode);
   const Bytes data = request.data;
   CommitWriteRequest commit{std::move(request)};
+  if (!commit.write.upload_receipts.empty()) {
+    CO_ASSIGN_OR_RETURN(commit.uploaded_extents,
+                        verify_upload_receipts(router_.get_map(), commit.write));
+    commit.write.upload_receipts.clear();
+    co_return co_await router_.call_leader(shard, std::move(commit));
+  }
   if (!may_fit_inline(commit.write)) {
     commit.write.data = {};
     CO_RETURN_IF_ERROR(co_await write_chunk(commit, data));

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "chunk/chunk_client.h"
+#include "gateway/data_locations.h"
 #include "gateway/epoch_cache.h"
+#include "gateway/uploads.h"
 #include "metadata/file/messages.h"
 #include "metadata/file/options.h"
 
@@ -17,6 +19,8 @@ class DataPath {
   Task<Result<OpenResponse>> open_file(OpenRequest request);
   Task<Result<ReadResponse>> read_file(ReadRequest request);
   Task<Result<WriteResponse>> write_file(WriteRequest request);
+  Task<Result<DataLocations>> locate_data(LocateDataRequest request);
+  Task<Result<UploadResponse>> upload_data(UploadRequest request);
 
  private:
   [[nodiscard]] bool may_fit_inline(const WriteRequest& request) const;
@@ -26,6 +30,8 @@ class DataPath {
   ShardRouter& router_;
   chunk::ChunkClient& chunk_client_;
   uint32_t inline_limit_;
+  uint32_t tail_limit_;
+  RecentReaders recent_readers_;
   EpochCache epochs_;
   ReadCoalescer<metadata::file::ReadLayoutRequest, Result<metadata::file::FileLayout>> layouts_;
 };

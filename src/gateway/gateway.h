@@ -42,6 +42,12 @@ class Gateway {
   Task<Result<OpenResponse>> execute_request(OpenRequest request);
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);
+  Task<Result<DataLocations>> execute_request(LocateDataRequest request) {
+    return data_path_.locate_data(request);
+  }
+  Task<Result<UploadResponse>> execute_request(UploadRequest request) {
+    return data_path_.upload_data(std::move(request));
+  }
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
   template <typename Request>
   Task<Result<LeasedResponse<typename Request::Response>>> execute_request(

@@ -42,10 +42,12 @@ Task<Result<Response>> clamp_response_times(Task<Result<Response>> task) {
   co_return response;
 }
 
-Task<Result<ClusterFeatures>> get_cluster_features(FeatureVersion version) {
+Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router) {
+  const FeatureVersion version = router.get_map().feature_version;
   co_return ClusterFeatures{.has_wide_times = version >= kFeatureVersion2,
                             .has_held_directories = version >= kFeatureVersion2,
-                            .has_leases = version >= kFeatureVersion2};
+                            .has_leases = version >= kFeatureVersion2,
+                            .upload_size = select_upload_size(router.get_map())};
 }
 
 Task<Result<ObsoletePollRequest::Response>> answer_obsolete_poll(bool is_final) {
@@ -135,7 +137,7 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       });
   router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
       PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
-        return get_cluster_features(router.get_map().feature_version);
+        return get_cluster_features(router);
       });
   register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
                     RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest,
@@ -143,9 +145,9 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
                     SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
                     GetExtendedAttributeRequest, ListExtendedAttributesRequest,
                     SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
-                    AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
-                    CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, RenewLeaseRequest,
-                    AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>,
+                    LocateDataRequest, UploadRequest, AllocateRequest, SeekRequest, SetLockRequest,
+                    TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest,
+                    RenewLeaseRequest, AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>,
                     LeasedRequest<GetAttributesRequest>, LeasedRequest<ReadDirectoryRequest>>(
       router, gateway);
 }

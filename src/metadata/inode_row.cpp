@@ -59,7 +59,7 @@ Attributes make_attributes(InodeId inode, const InodeRow& row) {
           .group = row.permissions.group,
           .link_count = row.link_count,
           .size = row.size,
-          .allocated_bytes = row.allocated_bytes,
+          .allocated_bytes = row.allocated_bytes + row.tail.data.size(),
           .device_number = row.device_number,
           .access_time = row.access_time,
           .modification_time = row.modification_time,

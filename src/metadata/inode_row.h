@@ -15,6 +15,12 @@ using LayoutVersion = StrongId<struct LayoutVersionTag, uint32_t>;
 // See CreateRequest::is_anonymous.
 enum class AnonymousState : uint8_t { kNeverAnonymous, kAwaitsLink, kWasLinked };
 
+// The bytes of a file's latest small appends. They take precedence over its extents.
+struct FileTail {
+  uint64_t offset = 0;
+  Bytes data;
+};
+
 // The order of the fields is the stored format.
 struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   FileType type = FileType::kRegular;
@@ -44,6 +50,8 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // Directories only. See PartitionCounters::time_increment; this one counts changes of the row.
   Duration time_increment{};
   AnonymousState anonymous_state = AnonymousState::kNeverAnonymous;
+  // From feature version 2. allocated_bytes does not include it.
+  FileTail tail;
 };
 
 // What the times of a change depend on, besides the rows.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "protocol/types.h"
@@ -35,9 +37,43 @@ struct OpenRequest {
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
 
+// A range of a file that one disk stores.
+struct LocatedRange {
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  // For ReadRequest::ticket.
+  std::string ticket;
+  // The index in DataLocations::holder_addresses of the node to read from. Absent if any node is as
+  // good, as for data that many sessions read.
+  std::optional<uint32_t> holder_index;
+};
+
+struct DataLocations {
+  uint64_t file_size = 0;
+  // Disjoint, and ordered by offset. Nothing is implied about the bytes between them.
+  std::vector<LocatedRange> ranges;
+  std::vector<std::string> holder_addresses;
+};
+
+// Requires ClusterFeatures::upload_size, and a token with read access.
+struct LocateDataRequest {
+  static constexpr MethodId kMethod{325};
+  using Response = DataLocations;
+  static constexpr uint32_t kWindowSize = 64U << 20;
+
+  InodeId inode;
+  std::optional<OpenToken> token;
+  // Selects the aligned kWindowSize bytes that contain it.
+  uint64_t offset = 0;
+  RequestProofs proofs;
+
+  [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
+};
+
 struct ReadResponse {
   // Shorter than requested only at the end of the file.
   Bytes data;
+  // Both are 0 if the data was read by ReadRequest::ticket.
   uint64_t file_size = 0;
   uint64_t change_counter = 0;
 };
@@ -53,10 +89,45 @@ struct ReadRequest {
   // At most kMaximumTransferSize.
   uint32_t length = 0;
   RequestProofs proofs;
+  // If set, the node returns the content that the range had when it was located, without a request
+  // to the shard. If that content cannot be read, it returns the current one.
+  std::string ticket;
 
   [[nodiscard]] size_t estimate_response_size() const {
     return std::min(length, kMaximumTransferSize);
   }
+};
+
+struct FileRange {
+  [[nodiscard]] uint64_t get_end() const { return offset + length; }
+  friend bool operator==(const FileRange&, const FileRange&) = default;
+
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
+struct UploadResponse {
+  // For WriteRequest::upload_receipts.
+  std::string receipt;
+  // The current ClusterFeatures::upload_size.
+  uint32_t upload_size = 0;
+};
+
+// Stores data durably without changing the file. Data that no WriteRequest commits within some
+// seconds may be collected. Requires ClusterFeatures::upload_size, and a token with write access.
+struct UploadRequest {
+  static constexpr MethodId kMethod{326};
+  using Response = UploadResponse;
+  static constexpr uint32_t kWindowSize = 8U << 20;
+  static constexpr size_t kMaximumRangeCount = 2048;
+
+  InodeId inode;
+  std::optional<OpenToken> token;
+  // Ascending, disjoint, and within one aligned range of kWindowSize bytes.
+  std::vector<FileRange> ranges;
+  // The concatenated content of `ranges`.
+  Bytes data;
+  RequestProofs proofs;
 };
 
 struct WriteResponse {
@@ -68,6 +139,10 @@ struct WriteResponse {
 struct WriteRequest {
   static constexpr MethodId kMethod{322};
   using Response = WriteResponse;
+  // The limits of one commit of uploads. It also has at most UploadRequest::kMaximumRangeCount
+  // ranges.
+  static constexpr size_t kMaximumReceiptCount = 128;
+  static constexpr size_t kMaximumUploadWindowCount = 16;
 
   RequestId id;
   Credentials credentials;
@@ -78,6 +153,10 @@ struct WriteRequest {
   // At most kMaximumTransferSize bytes.
   Bytes data;
   RequestProofs proofs;
+  // Instead of `offset` and `data`: uploads of this session and inode, which are applied in order.
+  // kOutOfRange means that one has expired or lies within data that the shard stores itself, so
+  // the data must be sent in `data`.
+  std::vector<std::string> upload_receipts;
 };
 
 // fallocate. Fails with kNoSpace if the range does not fit in the available space. No space is

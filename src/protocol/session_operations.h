@@ -85,6 +85,9 @@ struct ClusterFeatures {
   bool has_held_directories = false;
   // The requests of protocol/lease_operations.h.
   bool has_leases = false;
+  // Not 0 if UploadRequest and LocateDataRequest exist. A sequential writer then uploads aligned
+  // pieces of this size.
+  uint32_t upload_size = 0;
 };
 
 // A node of release 0.2.0 refuses the method.

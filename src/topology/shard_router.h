@@ -89,6 +89,10 @@ class ShardRouter {
   bool is_lane_reachable(NodeId node, LaneIndex lane) {
     return find_path(node, lane).check_health();
   }
+  // True if the controller has reported `node` as silent.
+  [[nodiscard]] bool is_node_silent(NodeId node) const {
+    return std::ranges::binary_search(silent_nodes_, node);
+  }
   // Directs the following and the waiting calls for `shard` to `leader`.
   void set_leader(ShardId shard, NodeId leader);
   // Avoids `nodes`, which is sorted, until they answer a probe or a later call omits them.

@@ -17,7 +17,7 @@ using ClientRequest = std::variant<
     KeepAliveRequest, CloseSessionRequest, ListNodesRequest, RenewLeaseRequest,
     AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, RemoveExpectedDirectoryRequest,
     ReplaceExpectedDirectoryRequest, GetClusterFeaturesRequest, LeasedRequest<GetAttributesRequest>,
-    LeasedRequest<ReadDirectoryRequest>>;
+    LeasedRequest<ReadDirectoryRequest>, LocateDataRequest, UploadRequest>;
 
 struct RequestScript {
   // Otherwise an administrator sends the requests, which the access checks do not filter.

@@ -28,11 +28,13 @@ std::vector<PlantedBug> list_planted_bugs() {
   return {
       {"chunk.acknowledge_before_sync", {"frame"}, {"cut_all_power"}},
       {"chunk.skip_checksum", {"frame"}, {"corrupt_chunks"}},
+      {"client.drop_refused_uploads", {"frame", "lock"}, {"degrade_network"}},
       {"client.new_identity_on_resend", {"append"}, {"block_client_links"}},
       {"client.omit_held_inodes", {"frame"}, {"shift_wall_clock"}},
       {"file.accept_stale_epoch",
        {"frame"},
        {"partition_cluster", "stall_disk", "degrade_network"}},
+      {"file.erasure_skips_tail", {"content"}, {"shift_wall_clock"}},
       {"file.ignore_lock_conflict", {"lock"}, {"shift_wall_clock"}},
       {"lease.change_skips_recall", {"lease"}, {"isolate_client"}},
       {"lease.client_ignores_expiry", {"lease"}, {"isolate_client"}},

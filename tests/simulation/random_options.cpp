@@ -33,6 +33,7 @@ void generate_metadata_options(Random& random, metadata::Options& options) {
   options.splits.change_threshold = random.choose_value<uint32_t>({4, 2000});
   options.splits.idle_timeout = random.choose_value<Duration>({100ms, 1s, 10s});
   options.files.inline_limit = random.choose_value<uint32_t>({0, 100, 4096, 65536});
+  options.files.tail_limit = random.choose_value<uint32_t>({0, 16, 256, 2048});
   options.files.compaction_extent_count = random.choose_value<size_t>({2, 8, 128});
   options.files.maximum_extent_count = 4 * options.files.compaction_extent_count;
   options.files.erasure_block_count = random.choose_value<size_t>({1, 16});

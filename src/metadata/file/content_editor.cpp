@@ -1,10 +1,29 @@
 #include "metadata/file/content_editor.h"
 
 #include "metadata/file/encoding_rows.h"
+#include <map>
+
 #include "rpc/method.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
+
+namespace {
+
+// A tail can grow to this multiple of Options::tail_limit while its chunk is being written.
+constexpr size_t kTailBacklogFactor = 8;
+
+// Extends `content` with zeros if necessary.
+void overwrite_bytes(std::string& content, size_t offset, const Bytes& data) {
+  content.resize(std::max(content.size(), offset + data.size()));
+  content.replace(offset, data.size(), data.get_view());
+}
+
+bool is_in_middle(ByteRange inner, ByteRange outer) {
+  return outer.begin < inner.begin && inner.end < outer.end;
+}
+
+}  // namespace
 
 ContentEditor::ContentEditor(storage::View& view, InodeId inode, InodeRow& row,
                              const Options& options, EditOutcome& outcome)
@@ -107,20 +126,69 @@ void ContentEditor::write_inline(uint64_t offset, const Bytes& data) {
     store_inline_data(data);
   } else {
     std::string content(reader_.load_inline_data().get_view());
-    content.resize(std::max<size_t>(content.size(), end));
-    content.replace(offset, data.size(), data.get_view());
+    const FileTail covered_tail = clip_tail(row_.tail, {0, end});
+    overwrite_bytes(content, covered_tail.offset, covered_tail.data);
+    overwrite_bytes(content, offset, data);
     store_inline_data(Bytes(std::move(content)));
   }
+  erase_from_tail({0, end});
   row_.size = std::max(row_.size, end);
 }
 
-Status ContentEditor::write_extent(const Extent& extent) {
-  const BlockRange blocks = get_covering_blocks(extent.get_range());
-  RETURN_IF_ERROR(check_not_being_erased(blocks));
-  if (extent.offset < row_.inline_size) {
-    store_inline_data(reader_.load_inline_data().get_slice(0, extent.offset));
+bool ContentEditor::can_write_tail(ByteRange range) const {
+  const ByteRange tail = get_tail_range(row_.tail);
+  if (tail.begin <= range.begin && range.end <= tail.end) return true;
+  if (range.get_length() > options_.tail_limit) return false;
+  if (tail.is_empty()) return range.begin == row_.size && range.begin >= options_.tail_limit;
+  return tail.begin <= range.begin && range.begin <= tail.end &&
+         range.end - tail.begin <=
+             options_.tail_limit * (can_write_inline(range) ? 1 : kTailBacklogFactor);
+}
+
+void ContentEditor::write_tail(uint64_t offset, const Bytes& data) {
+  record_coverage("file.tail_written");
+  FileTail& tail = row_.tail;
+  if (tail.data.empty()) tail.offset = offset;
+  std::string content(tail.data.get_view());
+  overwrite_bytes(content, offset - tail.offset, data);
+  tail.data = Bytes(std::move(content));
+  row_.size = std::max(row_.size, get_tail_range(tail).end);
+  if (tail.data.size() >= options_.tail_limit && !can_write_inline(get_tail_range(tail))) {
+    outcome_.due_tail = inode_;
   }
-  for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
+}
+
+void ContentEditor::erase_from_tail(ByteRange range) {
+  const ByteRange tail = get_tail_range(row_.tail);
+  if (is_in_middle(range, tail)) {
+    write_tail(range.begin, Bytes(std::string(range.get_length(), '\0')));
+  } else {
+    row_.tail = clip_tail(row_.tail, range.begin <= tail.begin ? ByteRange{range.end, tail.end}
+                                                               : ByteRange{0, range.begin});
+  }
+}
+
+bool ContentEditor::can_write_extent(ByteRange range) const {
+  return range.end >= row_.inline_size && !is_in_middle(range, get_tail_range(row_.tail));
+}
+
+Status ContentEditor::write_extents(const std::vector<Extent>& extents) {
+  std::map<uint64_t, std::vector<Extent>> parts_by_block;
+  uint64_t new_size = row_.size;
+  for (const Extent& extent : extents) {
+    const BlockRange blocks = get_covering_blocks(extent.get_range());
+    RETURN_IF_ERROR(check_not_being_erased(blocks));
+    if (extent.offset < row_.inline_size) {
+      store_inline_data(reader_.load_inline_data().get_slice(0, extent.offset));
+    }
+    erase_from_tail(extent.get_range());
+    for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
+      if (const auto part = extent.clip_to(get_block_bytes(index)))
+        parts_by_block[index].push_back(*part);
+    }
+    new_size = std::max(new_size, extent.get_end());
+  }
+  for (const auto& [index, parts] : parts_by_block) {
     const ExtentList old_extents = reader_.load_block(index);
     if (old_extents.size() >= options_.maximum_extent_count) {
       record_coverage("file.edit_awaits_compaction");
@@ -128,16 +196,19 @@ Status ContentEditor::write_extent(const Extent& extent) {
       return block_edit();
     }
     ExtentList new_extents = old_extents;
-    if (const auto part = extent.clip_to(get_block_bytes(index))) insert_extent(new_extents, *part);
+    for (const Extent& part : parts) insert_extent(new_extents, part);
     store_block(index, old_extents, new_extents);
   }
-  row_.size = std::max(row_.size, extent.get_end());
+  // The next small append can start a new tail only when this one has moved.
+  if (new_size > row_.size && !row_.tail.data.empty()) outcome_.due_tail = inode_;
+  row_.size = new_size;
   return {};
 }
 
 Status ContentEditor::erase_range(ByteRange range) {
   range = range.intersect_with({0, row_.size});
   if (range.is_empty()) return {};
+  if (!is_bug_planted("file.erasure_skips_tail")) erase_from_tail(range);
   if (range.begin < row_.inline_size && range.end >= row_.inline_size) {
     store_inline_data(range.begin == 0 ? Bytes()
                                        : reader_.load_inline_data().get_slice(0, range.begin));

@@ -18,6 +18,8 @@ struct BlockId {
 struct EditOutcome {
   std::vector<chunk::ChunkReference> released_chunks;
   std::vector<BlockId> fragmented_blocks;
+  // The file whose tail should move to a chunk.
+  std::optional<InodeId> due_tail;
   bool has_started_erasure = false;
   // The edit failed with kConflict, and can succeed after an erasure or a compaction has advanced.
   bool is_blocked = false;
@@ -33,8 +35,14 @@ class ContentEditor {
   [[nodiscard]] bool can_write_inline(ByteRange range) const;
   // Requires can_write_inline.
   void write_inline(uint64_t offset, const Bytes& data);
-  // Requires extent.get_end() >= row.inline_size.
-  Status write_extent(const Extent& extent);
+  [[nodiscard]] bool has_tail() const { return !row_.tail.data.empty(); }
+  [[nodiscard]] bool can_write_tail(ByteRange range) const;
+  // Requires can_write_tail.
+  void write_tail(uint64_t offset, const Bytes& data);
+  // False if an extent would divide the inline data or the tail.
+  [[nodiscard]] bool can_write_extent(ByteRange range) const;
+  // Writes them in order. Requires can_write_extent for each.
+  Status write_extents(const std::vector<Extent>& extents);
   // Makes `range` read as zeros, without changing the size.
   Status erase_range(ByteRange range);
   Status set_size(uint64_t size);
@@ -51,6 +59,8 @@ class ContentEditor {
  private:
   Status block_edit();
   Status check_not_being_erased(BlockRange blocks);
+  // Removes `range` from the tail, or fills it with zeros if it is in the middle.
+  void erase_from_tail(ByteRange range);
   void store_inline_data(const Bytes& data);
   void store_block(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents);
   // Queues the block's window for the background encoder, unless it cannot need a rewrite.

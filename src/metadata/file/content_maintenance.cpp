@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kConcurrentErasureCount = 64;
 constexpr size_t kMaximumQueuedCompactionCount = 1024;
+constexpr size_t kMaximumTailMoveCount = 1024;
 constexpr Duration kCompactionRetryDelay = 200ms;
 
 struct CompactionPlan {
@@ -27,6 +28,10 @@ void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
   if (outcome.has_started_erasure) {
     has_erasures_ = true;
     erasure_waiter_.notify_all();
+  }
+  if (outcome.due_tail && moving_tails_.size() < kMaximumTailMoveCount &&
+      moving_tails_.insert(*outcome.due_tail).second) {
+    leader_.spawn_task(run_tail_move(*outcome.due_tail));
   }
   for (const BlockId& block : outcome.fragmented_blocks) {
     if (compacting_blocks_.size() < kMaximumQueuedCompactionCount &&
@@ -139,6 +144,43 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
   record_coverage("file.block_compacted");
   handle_outcome(outcome);
   co_return true;
+}
+
+Task<> ContentMaintenance::run_tail_move(InodeId inode) {
+  if (!co_await move_tail(inode)) co_await sleep_for(kCompactionRetryDelay);
+  moving_tails_.erase(inode);
+}
+
+Task<Status> ContentMaintenance::move_tail(InodeId inode) {
+  storage::Leadership& leadership = leader_.get_leadership();
+  WriteEpoch epoch;
+  const auto read_tail = [&](storage::View& view) -> Result<FileTail> {
+    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
+    epoch = load_write_epochs(view).current;
+    return row.tail;
+  };
+  CO_ASSIGN_OR_RETURN(const FileTail tail, co_await leadership.evaluate_step(read_tail));
+  if (tail.data.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const chunk::ChunkReference chunk,
+                      co_await chunk_client_.write_chunk(inode, epoch, tail.data));
+
+  EditOutcome outcome;
+  const auto commit_move = [&](storage::View& view) -> Status {
+    outcome = {};
+    ASSIGN_OR_RETURN(InodeRow row, load_inode(view, inode));
+    if (!is_chunk_committable(load_write_epochs(view), chunk.id) ||
+        clip_tail(row.tail, get_tail_range(tail)).data != tail.data) {
+      return {};
+    }
+    RETURN_IF_ERROR(ContentEditor(view, inode, row, leader_.get_options().files, outcome)
+                        .write_extents({Extent{tail.offset, chunk.size, 0, chunk}}));
+    view.put_row(make_inode_key(inode), row);
+    record_coverage("file.tail_moved");
+    return {};
+  };
+  Status status = co_await leadership.execute_step(commit_move);
+  if (status || outcome.is_blocked) handle_outcome(outcome);
+  co_return status;
 }
 
 }  // namespace reelfs::metadata::file

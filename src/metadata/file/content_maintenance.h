@@ -15,7 +15,8 @@ class LeaderContext;
 
 namespace reelfs::metadata::file {
 
-// A leader's background work on file content: pending erasures and the compaction of blocks.
+// A leader's background work on file content: pending erasures, the compaction of blocks, and the
+// move of tails to chunks.
 class ContentMaintenance {
  public:
   ContentMaintenance(LeaderContext& leader, chunk::ChunkClient& chunk_client,
@@ -38,6 +39,8 @@ class ContentMaintenance {
   Task<> run_compaction(BlockId block);
   // Returns false if the block needs no compaction, and kCorruptData if its data is lost.
   Task<Result<bool>> compact_window(BlockId block);
+  Task<> run_tail_move(InodeId inode);
+  Task<Status> move_tail(InodeId inode);
 
   LeaderContext& leader_;
   chunk::ChunkClient& chunk_client_;
@@ -48,6 +51,8 @@ class ContentMaintenance {
   std::set<BlockId> compacting_blocks_;
   // Those of them whose last attempt found that no node has the data.
   std::set<BlockId> unreadable_blocks_;
+  // A move that is dropped or fails is started again by the file's next append.
+  std::set<InodeId> moving_tails_;
   Semaphore compaction_slots_{kCompactionConcurrency};
   WaitList progress_waiters_;
 };

@@ -13,6 +13,12 @@ Status check_regular_file(FileType type) {
   return make_error(ErrorCode::kInvalidArgument, "the inode is not a regular file");
 }
 
+FileTail clip_tail(const FileTail& tail, ByteRange range) {
+  const ByteRange overlap = range.intersect_with(get_tail_range(tail));
+  if (overlap.is_empty()) return {};
+  return {overlap.begin, tail.data.get_slice(overlap.begin - tail.offset, overlap.get_length())};
+}
+
 ContentReader::ContentReader(storage::View& view, InodeId inode, const InodeRow& row)
     : view_(view), inode_(inode), row_(row) {
   if (!row.has_pending_erasure) return;
@@ -40,6 +46,12 @@ RangeLayout ContentReader::load_range(ByteRange range) const {
   if (range.begin < row_.inline_size) {
     layout.inline_data = load_inline_data().get_slice(range.begin, range.get_length());
   }
+  layout.tail = clip_tail(row_.tail, range);
+  if (!layout.tail.data.empty() && layout.tail.offset == range.begin + layout.inline_data.size()) {
+    range.begin = get_tail_range(layout.tail).end;
+    layout.inline_data = Bytes(std::string(layout.inline_data.get_view())
+                                   .append(std::exchange(layout.tail, {}).data.get_view()));
+  }
   const BlockRange blocks =
       get_covering_blocks(range.intersect_with({row_.inline_size, row_.size}));
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
@@ -52,7 +64,11 @@ RangeLayout ContentReader::load_range(ByteRange range) const {
 Result<ContentReader::SeekProgress> ContentReader::seek_offset(uint64_t offset,
                                                                bool seeks_hole) const {
   if (offset >= row_.size) return make_error(ErrorCode::kBeyondEndOfFile);
-  return seeks_hole ? seek_hole(offset) : seek_data(offset);
+  Result<SeekProgress> progress = seeks_hole ? seek_hole(offset) : seek_data(offset);
+  const ByteRange tail = get_tail_range(row_.tail).intersect_with({offset, row_.size});
+  if (tail.is_empty() || (progress && progress->offset < tail.begin)) return progress;
+  if (!seeks_hole) return SeekProgress{tail.begin, true};
+  return progress->offset < tail.end ? SeekProgress{tail.end, tail.end == row_.size} : progress;
 }
 
 ContentReader::SeekProgress ContentReader::seek_hole(uint64_t offset) const {

@@ -2,7 +2,8 @@
 //
 // The first InodeRow::inline_size bytes are in the inline row. The rest is extents, in one row per
 // block, and holes. No extent begins below inline_size or ends above the file's size, except in the
-// blocks of a pending erasure, which count as holes.
+// blocks of a pending erasure, which count as holes. InodeRow::tail lies between inline_size and
+// the file's size, and hides any extents in its range.
 #pragma once
 
 #include "metadata/file/extents.h"
@@ -32,6 +33,11 @@ inline BlockRange get_covering_blocks(ByteRange range) {
   return {range.begin / kBlockSize, (range.end - 1) / kBlockSize + 1};
 }
 
+inline ByteRange get_tail_range(const FileTail& tail) {
+  return {tail.offset, tail.offset + tail.data.size()};
+}
+[[nodiscard]] FileTail clip_tail(const FileTail& tail, ByteRange range);
+
 inline Key make_inline_key(InodeId inode) { return {Table::kInlineData, inode.value}; }
 inline Key make_block_key(InodeId inode, uint64_t index) {
   return {Table::kBlock, inode.value, index};
@@ -52,6 +58,8 @@ struct RangeLayout {
   // Begins at the start of the range.
   Bytes inline_data;
   ExtentList extents;
+  // Empty if it continues inline_data, which then includes it.
+  FileTail tail;
 };
 
 // Reads one file's content rows within a step. `row` must outlive it.

@@ -22,7 +22,12 @@ uint64_t count_unallocated_bytes(const InodeRow& row, ByteRange range) {
 }
 
 Status store_data(const CommitWriteRequest& request, ByteRange range, storage::View& view,
-                  const InodeRow& row, ContentEditor& editor) {
+                  FeatureVersion feature_version, ContentEditor& editor) {
+  if (!request.write.data.empty() && editor.can_write_tail(range) &&
+      (feature_version >= kFeatureVersion2 || editor.has_tail())) {
+    editor.write_tail(range.begin, request.write.data);
+    return {};
+  }
   if (!request.write.data.empty() && editor.can_write_inline(range)) {
     editor.write_inline(range.begin, request.write.data);
     return {};
@@ -33,22 +38,41 @@ Status store_data(const CommitWriteRequest& request, ByteRange range, storage::V
                      Result<chunk::ChunkReference>(*request.chunk));
     if (!is_chunk_committable(epochs, chunk.id)) {
       record_coverage("file.stale_epoch_refused");
-    } else if (range.end >= row.inline_size) {
-      return editor.write_extent({range.begin, chunk.size, 0, chunk});
+    } else if (editor.can_write_extent(range)) {
+      return editor.write_extents({Extent{range.begin, chunk.size, 0, chunk}});
     }
   }
   return make_error(Error{.code = ErrorCode::kConflict, .detail = epochs.current.value});
 }
 
-}  // namespace
+Status store_uploads(const std::vector<Extent>& extents, storage::View& view,
+                     ContentEditor& editor) {
+  const WriteEpochs epochs = load_write_epochs(view);
+  for (const Extent& extent : extents) {
+    if (!is_chunk_committable(epochs, extent.chunk.id)) {
+      record_coverage("file.stale_upload_refused");
+      return make_error(ErrorCode::kOutOfRange, "an upload has epoch {}, but the minimum is {}",
+                        extent.chunk.id.epoch, epochs.minimum);
+    }
+    if (!editor.can_write_extent(extent.get_range())) {
+      return make_error(ErrorCode::kOutOfRange,
+                        "the upload at offset {} lies within data that the shard stores",
+                        extent.offset);
+    }
+  }
+  return editor.write_extents(extents);
+}
 
+}  // namespace
 Task<Result<FileLayout>> read_layout(ShardLeader& leader, ReadLayoutRequest request) {
   return leader.read_inode(request.inode, [request](storage::View& view) -> Result<FileLayout> {
     ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, request.inode));
     RETURN_IF_ERROR(check_regular_file(row.type));
     FileLayout layout{make_attributes(request.inode, row)};
-    if (request.offset < row.size && (!request.is_inline_only || row.size == row.inline_size)) {
-      const uint32_t length = std::min(request.length, kMaximumTransferSize);
+    const bool is_inline = row.size == row.inline_size + row.tail.data.size() &&
+                           row.size <= kMaximumInlineResponseSize;
+    if (request.offset < row.size && (!request.is_inline_only || is_inline)) {
+      const uint32_t length = std::min(request.length, LocateDataRequest::kWindowSize);
       layout.range = ContentReader(view, request.inode, row)
                          .load_range({request.offset, request.offset + length});
     }
@@ -73,10 +97,13 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
             check_data_access(write.credentials, write.token, row.permissions, kAccessWrite));
         ASSIGN_OR_RETURN(const ByteRange range,
                          make_writable_range(write.offset.value_or(row.size), length));
-        if (!range.is_empty() || request.chunk) {
+        if (!range.is_empty() || request.chunk || !request.uploaded_extents.empty()) {
           RETURN_IF_ERROR(check_available_space(leader));
-          RETURN_IF_ERROR(store_data(request, range, view, row, editor));
-          record_content_change(row, write.credentials, leader.make_change_context());
+          const ChangeContext context = leader.make_change_context();
+          RETURN_IF_ERROR(request.uploaded_extents.empty()
+                              ? store_data(request, range, view, context.feature_version, editor)
+                              : store_uploads(request.uploaded_extents, view, editor));
+          record_content_change(row, write.credentials, context);
         }
         return WriteResponse{make_attributes(write.inode, row), range.begin};
       });

@@ -43,6 +43,8 @@ struct CommitWriteRequest {
   // The durable chunk that holds the data, or the final error of writing it. The shard records the
   // error as the reply, so that no other copy of the request takes effect afterwards.
   std::optional<Result<chunk::ChunkReference>> chunk;
+  // Instead of both forms of the data; see WriteRequest::upload_receipts. From feature version 2.
+  std::vector<Extent> uploaded_extents;
 };
 
 // The answer is a hint; any epoch is safe to write with.

@@ -11,8 +11,11 @@ namespace reelfs::metadata::file {
 struct Options {
   // A write that ends at or below this offset is stored in the shard, not in a chunk.
   uint32_t inline_limit = 64 << 10;
+  // A write of at most this size at the end of a longer file goes to the tail in its inode row. A
+  // tail that has reached this size moves to the inline row or to a chunk.
+  uint32_t tail_limit = 2 << 10;
   // A block with more extents is compacted in the background.
-  size_t compaction_extent_count = 128;
+  size_t compaction_extent_count = 384;
   // Writes to a block with this many extents wait for its compaction.
   size_t maximum_extent_count = 1024;
   // The number of blocks that one step erases.

@@ -34,6 +34,8 @@ class SimulatedDisk::OpenFile final : public File {
     return Bytes(content_->read_bytes(offset, length));
   }
   Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
+    constexpr uint64_t kPageBytes = 4096;
+    const uint64_t first_page = offset / kPageBytes;
     for (const std::string_view buffer : buffers) {
       RETURN_IF_ERROR(
           disk_.reserve_size(*content_, std::max(content_->get_size(), offset + buffer.size())));
@@ -41,6 +43,7 @@ class SimulatedDisk::OpenFile final : public File {
       if (disk_.hard_disk_model_) disk_.hard_disk_model_->record_write(buffer.size());
       offset += buffer.size();
     }
+    disk_.written_bytes_ += ((offset + kPageBytes - 1) / kPageBytes - first_page) * kPageBytes;
     return {};
   }
   Status sync_data() override {

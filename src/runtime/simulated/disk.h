@@ -66,6 +66,8 @@ class SimulatedDisk final : public Disk {
   // Inverts one durable byte. Returns false if the file has no byte at `offset`.
   bool corrupt_byte(const std::string& path, uint64_t offset);
   [[nodiscard]] std::vector<std::string> list_file_paths() const;
+  // Each write counts with the whole 4 KiB pages that it touches.
+  [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
   [[nodiscard]] uint64_t get_sync_count() const { return sync_count_; }
 
   // The effect of a power loss. Without `fate`, one is drawn for each file.
@@ -107,6 +109,7 @@ class SimulatedDisk final : public Disk {
   mutable std::optional<uint64_t> used_bytes_;
   uint64_t sync_count_ = 0;
   bool is_locked_ = false;
+  uint64_t written_bytes_ = 0;
   bool is_next_sync_failing_ = false;
   std::optional<ErrorCode> read_error_;
   std::string unreadable_path_prefix_;

@@ -26,6 +26,9 @@ class PacketQueue {
   [[nodiscard]] int64_t get_packet_count() const { return packet_count_; }
   [[nodiscard]] int64_t get_handshake_count() const { return handshake_count_; }
 
+  [[nodiscard]] uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  void add_sent_bytes(uint64_t byte_count) { sent_byte_count_ += byte_count; }
+
   // Both return the time at which the work is finished.
   Duration add_packets(Duration now, int packet_count) {
     packet_count_ += packet_count;
@@ -42,6 +45,7 @@ class PacketQueue {
   PacketCosts costs_;
   int64_t packet_count_ = 0;
   int64_t handshake_count_ = 0;
+  uint64_t sent_byte_count_ = 0;
   Duration packet_end_time_{};
   Duration handshake_end_time_{};
 };

@@ -138,6 +138,7 @@ void SimulatedSocket::send_packet(Packet packet, bool is_reordered) {
     peer_->last_arrival_time_ = arrival_time;
   }
   peer_->unread_byte_count_ += packet.frame.size();
+  if (peer_host_ != &host_) host_.get_packet_queue().add_sent_bytes(packet.frame.size());
   scheduler.schedule_event(arrival_time - scheduler.get_time(),
                            [receiver = peer_, packet = std::move(packet)]() mutable {
                              receiver->queue_arrived_packet(std::move(packet));

@@ -62,7 +62,7 @@ CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
   const Bytes piece(std::string(kMebibyte / 8, 'x'));
   for (uint64_t offset = 0; offset < 40 * kMebibyte; offset += piece.size()) {
     CO_ASSERT_OK(co_await file->write_at(offset, piece));
-    EXPECT_LT(client_.get_write_budget().get_used_bytes(), WriteBuffer::kMaximumBufferedBytes);
+    EXPECT_LT(client_.get_write_budget().get_used_bytes(), WriteBuffer::kMinimumUnstoredBytes);
   }
   CO_ASSERT_OK(co_await file->close_file());
   EXPECT_EQ(state.writes.size(), 40);

@@ -261,7 +261,7 @@ CO_TEST_F(FileContentTest, WriteToFragmentedBlockWithLostDataFailsUntilHoleIsPun
     CO_ASSERT_OK(co_await get_router().call_leader(
         kRootShard, metadata::file::CommitWriteRequest{make_write(index), chunk}));
   }
-  WriteRequest write = make_write(extent_count);
+  WriteRequest write = make_write(extent_count - 1);
   write.data = Bytes(std::string("x"));
   EXPECT_TRUE(is_error(co_await client_.call(route_, write, 20s), ErrorCode::kIoError));
 

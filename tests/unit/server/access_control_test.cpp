@@ -10,7 +10,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       300, 301, 302, 303, 304, 305, 309,       // Directory entries
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
       318, 319,                                // Conditional deletions
-      320, 321, 322, 323, 324,                 // Content
+      320, 321, 322, 323, 324, 325, 326,       // Content
       330, 331,                                // Locks
       340, 341, 342, 343, 344,                 // Sessions
       351, 353, 354, 360, 365, 370};           // Leases
@@ -118,7 +118,8 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
               GetExtendedAttributeRequest{{}, inode}, ListExtendedAttributesRequest{{}, inode},
               SetExtendedAttributeRequest{id, {}, inode}, OpenRequest{session, {}, inode},
               ReadRequest{{}, inode}, WriteRequest{id, {}, inode}, AllocateRequest{id, {}, inode},
-              SeekRequest{inode}, SetLockRequest{id, inode}, TestLockRequest{inode},
+              LocateDataRequest{inode}, UploadRequest{inode}, SeekRequest{inode},
+              SetLockRequest{id, inode}, TestLockRequest{inode},
               LeasedRequest<LookupRequest>{{}, {{}, outside}},
               LeasedRequest<GetAttributesRequest>{{}, {inode}},
               LeasedRequest<ReadDirectoryRequest>{{}, {{}, inode}}));
@@ -163,6 +164,8 @@ TEST_F(AccessControlTest, ExportRulesApplyToARunningClient) {
   export_show(/*is_read_only=*/true, /*squashes_root=*/false);
   ASSERT_TRUE(is_ok(worker.run_task(client::resolve_path(session, {}, "/shot/frame"))));
   EXPECT_EQ(get_error_code(create_directory("refused")), ErrorCode::kReadOnly);
+  EXPECT_EQ(get_error_code(worker.run_task(session.call(UploadRequest{.inode = frame_}))),
+            ErrorCode::kReadOnly);
   EXPECT_EQ(get_error_code(worker.run_task(session.call(WriteRequest{.inode = frame_}))),
             ErrorCode::kReadOnly);
   EXPECT_EQ(
