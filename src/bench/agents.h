@@ -30,6 +30,8 @@ struct PublishOptions {
   const Node* shot = nullptr;
   // May be null.
   ManifestWriter* manifest = nullptr;
+  // The frames have their own names, and do not count in the metrics of publishes.
+  bool is_side_stream = false;
 };
 
 // The acknowledged parent of each shot. Only the agent that owns a shot writes its element.
@@ -56,7 +58,10 @@ std::unique_ptr<Agent> make_create_agent(const AgentContext& context);
 // Writes a frame under a temporary name and renames it.
 std::unique_ptr<Agent> make_publish_agent(const AgentContext& context, PublishOptions options);
 // Walks search paths, reads textures and publishes a frame.
-std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options);
+std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options,
+                                         size_t tile_read_count);
+// Reads the next of the large files.
+std::unique_ptr<Agent> make_playback_agent(const AgentContext& context);
 // Issues one call of a render worker at the studio's peak: a stat, a create or a publish.
 std::unique_ptr<Agent> make_farm_agent(const AgentContext& context, PublishOptions options);
 // Issues one call of the studio's peak mix.

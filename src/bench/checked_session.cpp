@@ -119,6 +119,26 @@ Task<bool> CheckedSession::check_any_content(InodeId inode,
                   byte_count, candidates.front().size));
 }
 
+Task<bool> CheckedSession::check_ranges(InodeId inode, FileContent expected,
+                                        std::span<const FileRange> ranges) {
+  bool has_wrong_data = false;
+  uint64_t byte_count = 0;
+  const auto compare_data = [&](uint64_t offset, std::string_view data) {
+    byte_count += data.size();
+    has_wrong_data |= !pattern_.matches_content(expected, offset, data);
+  };
+  const TimePoint start_time = get_loop().get_time();
+  const Status status = co_await session_->read_ranges(inode, ranges, compare_data);
+  recorder_.record_call(start_time, byte_count);
+  if (!status) co_return report_error(fmt::format("read of inode {}", inode), status.error());
+  uint64_t expected_byte_count = 0;
+  for (const FileRange& range : ranges) expected_byte_count += range.length;
+  if (!has_wrong_data && byte_count == expected_byte_count) co_return true;
+  co_return report_violation(
+      fmt::format("reads of {} ranges of inode {} returned wrong content: size={} expected_size={}",
+                  ranges.size(), inode, byte_count, expected_byte_count));
+}
+
 Task<bool> CheckedSession::check_named_content(const EntryName& entry,
                                                std::span<const FileContent> candidates) {
   const Result<FileInfo> file = co_await session_->look_up_entry(entry);

@@ -33,6 +33,8 @@ class CheckedSession {
   Task<bool> walk_through_entry(const EntryName& entry);
   Task<bool> check_attributes(FileInfo expected);
   Task<bool> check_content(InodeId inode, FileContent expected);
+  // `ranges` must lie within the file.
+  Task<bool> check_ranges(InodeId inode, FileContent expected, std::span<const FileRange> ranges);
   // Requires that `entry` names a file with one of the contents in `candidates`.
   Task<bool> check_named_content(const EntryName& entry, std::span<const FileContent> candidates);
   Task<bool> check_symlink(InodeId inode, std::string_view expected);

@@ -66,6 +66,7 @@ Dataset::Dataset(const DatasetShape& shape, uint64_t seed, uint64_t run_id)
         add_textures(kTextureClasses[index], shape.texture_counts[index], shape.texture_size);
   }
   if (shape.shot_count > 0) add_shots(shape.shot_count);
+  if (shape.large_file_count > 0) add_large_files(shape.large_file_count, shape.large_file_size);
 }
 
 Node* Dataset::add_node(Node* parent, std::string name, FileType type, uint64_t size) {
@@ -156,6 +157,17 @@ void Dataset::add_shots(size_t count) {
   }
   sequences = NodeSet(std::move(parents));
   shots = NodeSet(std::move(directories));
+}
+
+void Dataset::add_large_files(size_t count, uint64_t size) {
+  Node* directory = add_deep_directory("assets", "plates", kMaximumDirectoryDepth);
+  std::vector<Node*> files;
+  files.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    files.push_back(
+        add_node(directory, fmt::format("plate.{:04}.exr", index), FileType::kRegular, size));
+  }
+  large_files = NodeSet(std::move(files));
 }
 
 Task<bool> Dataset::create_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions) {

@@ -58,6 +58,8 @@ struct DatasetShape {
   // Replaces the sizes of the classes.
   std::optional<uint64_t> texture_size;
   size_t shot_count = 0;
+  size_t large_file_count = 0;
+  uint64_t large_file_size = 0;
 };
 
 struct TextureClass {
@@ -93,6 +95,8 @@ class Dataset {
   // Tools and their ancestors.
   NodeSet stable_nodes;
   std::array<NodeSet, kTextureClasses.size()> textures;
+  // Large textures, or the frames of a sequence.
+  NodeSet large_files;
   // The parents between which shots move.
   NodeSet sequences;
   NodeSet shots;
@@ -107,6 +111,7 @@ class Dataset {
   NodeSet add_textures(const TextureClass& texture_class, size_t count,
                        std::optional<uint64_t> fixed_size);
   void add_shots(size_t count);
+  void add_large_files(size_t count, uint64_t size);
   // Visits the nodes concurrently, but each after its parent.
   Task<bool> visit_nodes(std::span<const std::unique_ptr<CheckedSession>> sessions,
                          Task<bool> (*visit)(CheckedSession&, Node&));

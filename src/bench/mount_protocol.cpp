@@ -78,6 +78,19 @@ class MountSession final : public ProtocolSession {
     co_return Status();
   }
 
+  Task<Status> read_ranges(InodeId inode, std::span<const FileRange> ranges,
+                           DataVisitor visitor) override {
+    const auto reader = std::make_shared<RangeReader>();
+    const auto open = [reader](const std::string& path) { return reader->open_uncached(path); };
+    CO_RETURN_IF_ERROR(co_await call_with_path<void>({inode}, open));
+    for (const FileRange& range : ranges) {
+      const auto read = [reader, range] { return reader->read_range(range); };
+      CO_ASSIGN_OR_RETURN(const Bytes data, co_await run_blocking(thread_, read));
+      visitor(range.offset, data.get_view());
+    }
+    co_return co_await run_blocking(thread_, [reader] { return reader->close_file(); });
+  }
+
   Task<Result<std::string>> read_symlink(InodeId inode) override {
     return call_with_path<std::string>({inode}, read_link_target);
   }

@@ -83,6 +83,16 @@ class NativeSession final : public ProtocolSession {
     co_return co_await file->close_file();
   }
 
+  Task<Status> read_ranges(InodeId inode, std::span<const FileRange> ranges,
+                           DataVisitor visitor) override {
+    CO_ASSIGN_OR_RETURN(const auto file, co_await session_->open_file({}, inode));
+    for (const auto& [offset, length] : ranges) {
+      CO_ASSIGN_OR_RETURN(const Bytes data, co_await file->read_at(offset, length));
+      visitor(offset, data.get_view());
+    }
+    co_return co_await file->close_file();
+  }
+
   Task<Result<std::string>> read_symlink(InodeId inode) override {
     return session_->read_symlink(inode);
   }

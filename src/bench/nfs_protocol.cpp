@@ -100,6 +100,19 @@ class NfsSession final : public ProtocolSession {
     co_return co_await nfs_client::close_file(*session_, file);
   }
 
+  Task<Status> read_ranges(InodeId inode, std::span<const FileRange> ranges,
+                           DataVisitor visitor) override {
+    CO_ASSIGN_OR_RETURN(
+        const nfs_client::OpenFile file,
+        co_await nfs_client::open_file(*session_, handles_.get_handle(inode), kNfsShareRead));
+    for (const auto& [offset, length] : ranges) {
+      CO_ASSIGN_OR_RETURN(const Bytes data,
+                          co_await nfs_client::read_data(*session_, file, offset, length));
+      visitor(offset, data.get_view());
+    }
+    co_return co_await nfs_client::close_file(*session_, file);
+  }
+
   Task<Result<std::string>> read_symlink(InodeId inode) override {
     return nfs_client::read_symlink(*session_, handles_.get_handle(inode));
   }

@@ -28,6 +28,9 @@ struct Options {
   uint64_t frame_space_limit = uint64_t{1} << 30;
   // The size of every texture. Default: the sizes of kTextureClasses.
   std::optional<uint64_t> texture_size;
+  // Each task of `render` also reads this many scattered tiles of a large texture.
+  size_t tile_read_count = 0;
+  uint64_t large_texture_size = uint64_t{256} << 20;
   // `hot-read` resolves the path of a texture from the root before each read.
   bool walks_paths = false;
   // Workers find files by their paths, so each shot moves between just two parents.
@@ -40,6 +43,9 @@ struct Options {
   // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.
   double move_rate = 100;
   double publish_rate = 1000;
+  // Large frames per second beside `farm`, `render` and `peak`.
+  double stream_rate = 0;
+  uint64_t stream_frame_size = uint64_t{32} << 20;
   // Workloads record their acknowledged frames in this file, and `verify` reads it.
   std::string manifest_path;
   // If set, the measurements list every publish, for the caller to write to this file.

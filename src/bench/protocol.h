@@ -6,11 +6,13 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
 #include "bench/content_pattern.h"
+#include "protocol/data_operations.h"
 #include "protocol/lock_operations.h"
 #include "protocol/namespace_operations.h"
 #include "runtime/task.h"
@@ -68,6 +70,10 @@ class ProtocolSession {
                                                    FileContent content) = 0;
   // Opens the file, passes each of its bytes to `visitor` once, and closes it.
   virtual Task<Status> read_file(InodeId inode, DataVisitor visitor) = 0;
+  // Opens the file, passes the bytes of each range to `visitor`, and closes it. No cache of the
+  // client has the data before, as on a worker that reads the file for the first time.
+  virtual Task<Status> read_ranges(InodeId inode, std::span<const FileRange> ranges,
+                                   DataVisitor visitor) = 0;
   virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;
   virtual Task<Status> rename_entry(const EntryName& source, const EntryName& destination) = 0;
   virtual Task<Status> list_directory(InodeId directory, EntryVisitor visitor) = 0;

@@ -7,6 +7,7 @@ namespace {
 // A launch has as many misses as hits.
 constexpr size_t kLaunchHitCount = 100;
 constexpr size_t kTextureReadCount = 20;
+constexpr uint64_t kTileSize = 64 << 10;
 
 // The peak mix, as cumulative percentages. The rest are creates.
 constexpr double kGetAttributesEnd = 55;
@@ -17,8 +18,10 @@ constexpr double kReadSymlinkEnd = 84;
 
 class RenderAgent final : public Agent {
  public:
-  RenderAgent(const AgentContext& context, PublishOptions options)
-      : context_(context), publisher_(make_publish_agent(context, options)) {}
+  RenderAgent(const AgentContext& context, PublishOptions options, size_t tile_read_count)
+      : context_(context),
+        tile_read_count_(tile_read_count),
+        publisher_(make_publish_agent(context, options)) {}
 
   Task<bool> run_operation(TimePoint due_time) override {
     Recorder& recorder = context_.session.get_recorder();
@@ -33,7 +36,7 @@ class RenderAgent final : public Agent {
       }
     }
     recorder.record_latency(Metric::kTextureReads, read_start);
-
+    if (tile_read_count_ > 0 && !co_await read_tiles()) co_return false;
     const TimePoint publish_start = get_loop().get_time();
     if (!co_await publisher_->run_operation(publish_start)) co_return false;
     recorder.record_latency(Metric::kPublish, publish_start);
@@ -65,8 +68,49 @@ class RenderAgent final : public Agent {
     co_return true;
   }
 
+  // Compressed tiles are not aligned.
+  Task<bool> read_tiles() {
+    const Node& texture = context_.dataset.large_files.choose_node(context_.random);
+    const auto length = static_cast<uint32_t>(std::min(kTileSize, texture.info.size));
+    std::vector<FileRange> tiles(tile_read_count_);
+    for (FileRange& tile : tiles)
+      tile = {context_.random() % (texture.info.size - length + 1), length};
+    const TimePoint start_time = get_loop().get_time();
+    if (!co_await context_.session.check_ranges(texture.info.inode, texture.get_content(), tiles))
+      co_return false;
+    context_.session.get_recorder().record_latency(Metric::kTileReads, start_time);
+    co_return true;
+  }
+
   AgentContext context_;
+  size_t tile_read_count_;
   std::unique_ptr<Agent> publisher_;
+};
+
+class PlaybackAgent final : public Agent {
+ public:
+  // The agents start at evenly spaced frames.
+  explicit PlaybackAgent(const AgentContext& context)
+      : session_(context.session),
+        frames_(context.dataset.large_files.get_nodes()),
+        next_index_(context.index * frames_.size() / context.agent_count) {
+    const uint64_t size = frames_.front()->info.size;
+    for (uint64_t offset = 0; offset < size; offset += ContentPattern::kBlockSize) {
+      blocks_.push_back(
+          {offset, static_cast<uint32_t>(std::min(ContentPattern::kBlockSize, size - offset))});
+    }
+  }
+
+  Task<bool> run_operation(TimePoint /*due_time*/) override {
+    const Node& frame = *frames_[next_index_++ % frames_.size()];
+    return session_.check_ranges(frame.info.inode, frame.get_content(), blocks_);
+  }
+
+ private:
+  CheckedSession& session_;
+  std::span<Node* const> frames_;
+  size_t next_index_;
+  std::vector<FileRange> blocks_;
 };
 
 class PeakAgent final : public Agent {
@@ -150,8 +194,13 @@ class ReadAgent final : public Agent {
 
 }  // namespace
 
-std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options) {
-  return std::make_unique<RenderAgent>(context, options);
+std::unique_ptr<Agent> make_render_agent(const AgentContext& context, PublishOptions options,
+                                         size_t tile_read_count) {
+  return std::make_unique<RenderAgent>(context, options, tile_read_count);
+}
+
+std::unique_ptr<Agent> make_playback_agent(const AgentContext& context) {
+  return std::make_unique<PlaybackAgent>(context);
 }
 
 std::unique_ptr<Agent> make_peak_agent(const AgentContext& context) {

@@ -35,6 +35,8 @@ enum class Metric : uint8_t {
   kWarmStat,
   kColdStat,
   kEchoChain,
+  kTileReads,
+  kStreamFrame,
 };
 inline constexpr std::array kMetricNames = {"operation",
                                             "publish",
@@ -56,7 +58,9 @@ inline constexpr std::array kMetricNames = {"operation",
                                             "create",
                                             "warm_stat",
                                             "cold_stat",
-                                            "echo_chain"};
+                                            "echo_chain",
+                                            "tile_reads",
+                                            "stream_frame"};
 
 struct MetricSamples {
   // Includes the operations that finished after the end of the run.

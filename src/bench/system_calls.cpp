@@ -103,6 +103,24 @@ Result<std::string> BlockReader::read_next_block(const std::string& path) {
   return block;
 }
 
+Status RangeReader::open_uncached(const std::string& path) {
+  path_ = path;
+  ASSIGN_OR_RETURN(file_, open_descriptor(path, O_RDONLY));
+  const int error_number = posix_fadvise(file_.get_value(), 0, 0, POSIX_FADV_DONTNEED);
+  if (error_number != 0) return make_system_error("drop the cache of", path, error_number);
+  return {};
+}
+
+Result<Bytes> RangeReader::read_range(FileRange range) {
+  const auto buffer = std::make_shared_for_overwrite<char[]>(range.length);
+  const ssize_t byte_count =
+      pread(file_.get_value(), buffer.get(), range.length, static_cast<off_t>(range.offset));
+  if (byte_count < 0) return make_system_error("read", path_);
+  return Bytes(buffer, std::string_view(buffer.get(), byte_count));
+}
+
+Status RangeReader::close_file() { return close_descriptor(std::move(file_), path_); }
+
 Result<ListingReader::Page> ListingReader::read_next_page(const std::string& path) {
   if (directory_ == nullptr) directory_.reset(opendir(path.c_str()));
   if (directory_ == nullptr) return make_system_error("open", path);

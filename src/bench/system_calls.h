@@ -40,6 +40,18 @@ class BlockReader {
   bool is_finished_ = false;
 };
 
+class RangeReader {
+ public:
+  // Removes the file's pages from the kernel's cache.
+  Status open_uncached(const std::string& path);
+  Result<Bytes> read_range(FileRange range);
+  Status close_file();
+
+ private:
+  std::string path_;
+  FileDescriptor file_;
+};
+
 // Opens a directory in the first read, and closes it in the last. Omits "." and "..".
 class ListingReader {
  public:

@@ -7,8 +7,11 @@
 namespace reelfs::bench {
 namespace {
 
-constexpr std::array kPathWorkloadNames = {"farm",       "render",      "storm",
-                                           "hot-create", "hot-publish", "hot-read"};
+constexpr std::array kPathWorkloadNames = {"farm",        "render",   "storm",  "hot-create",
+                                           "hot-publish", "hot-read", "stream", "playback"};
+constexpr uint64_t kPlaybackFrameSize = 50'000'000;
+constexpr uint64_t kMaximumPlaybackFrameCount = 10'000;
+constexpr size_t kLargeTextureCount = 4;
 constexpr uint64_t kRenderFrameSize = 256 << 10;
 constexpr uint64_t kPeakFrameSize = 16 << 10;
 constexpr uint64_t kHotFrameSize = 1 << 10;
@@ -20,6 +23,7 @@ constexpr size_t kFarmWorkersPerShot = 5;
 constexpr double kSideMoveRatePerSession = 8;
 constexpr double kMoveRatePerMount = 1;
 constexpr double kSidePublishRatePerSession = 1;
+constexpr double kSideStreamBytesPerSession = 16 << 20;
 
 size_t get_side_session_count(double rate, double rate_per_session) {
   return static_cast<size_t>(std::ceil(rate / rate_per_session));
@@ -58,6 +62,40 @@ void add_side_moves(Workload& workload, const Options& options, size_t shot_coun
        }});
 }
 
+void add_side_streams(Workload& workload, const Options& options) {
+  if (options.stream_rate <= 0) return;
+  const uint64_t frame_size = options.stream_frame_size;
+  const size_t session_count = get_side_session_count(
+      options.stream_rate, kSideStreamBytesPerSession / static_cast<double>(frame_size));
+  const PublishOptions publishing{
+      .frame_size = frame_size,
+      .frame_limit = std::max<size_t>(options.frame_space_limit / frame_size / session_count, 1),
+      .manifest = workload.manifest.get(),
+      .is_side_stream = true};
+  workload.loads.push_back({Metric::kStreamFrame, session_count, options.stream_rate,
+                            [publishing](const AgentContext& context) {
+                              return make_publish_agent(context, publishing);
+                            }});
+}
+
+void define_stream(Workload& workload, const Options& options) {
+  workload.shape.shot_count = kShotCount;
+  const PublishOptions publishing =
+      configure_publishing(workload, options, options.stream_frame_size, options.session_count);
+  add_main_load(workload, options, [publishing](const AgentContext& context) {
+    return make_publish_agent(context, publishing);
+  });
+}
+
+void define_playback(Workload& workload, const Options& options) {
+  workload.frame_size = options.frame_size.value_or(kPlaybackFrameSize);
+  workload.shape.large_file_size = workload.frame_size;
+  workload.shape.large_file_count =
+      std::clamp<uint64_t>(options.frame_space_limit / std::max<uint64_t>(workload.frame_size, 1),
+                           1, kMaximumPlaybackFrameCount);
+  add_main_load(workload, options, make_playback_agent);
+}
+
 void define_farm(Workload& workload, const Options& options) {
   workload.shape = {.tool_directory_count = options.directory_count};
   const PublishOptions publishing =
@@ -74,9 +112,15 @@ void define_render(Workload& workload, const Options& options) {
   workload.shape = {.tool_directory_count = kToolDirectoryCount, .texture_counts = {256, 64, 8}};
   const PublishOptions publishing =
       configure_publishing(workload, options, kRenderFrameSize, options.session_count);
-  add_main_load(workload, options, [publishing](const AgentContext& context) {
-    return make_render_agent(context, publishing);
-  });
+  if (options.tile_read_count > 0) {
+    workload.shape.large_file_count = kLargeTextureCount;
+    workload.shape.large_file_size = options.large_texture_size;
+  }
+  add_main_load(
+      workload, options,
+      [publishing, tile_read_count = options.tile_read_count](const AgentContext& context) {
+        return make_render_agent(context, publishing, tile_read_count);
+      });
   add_side_moves(workload, options);
 }
 
@@ -168,6 +212,10 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
                   [walks_paths = options.walks_paths](const AgentContext& context) {
                     return make_read_agent(context, walks_paths);
                   });
+  } else if (options.workload == "stream") {
+    define_stream(*workload, options);
+  } else if (options.workload == "playback") {
+    define_playback(*workload, options);
   } else if (options.workload == "storm") {
     define_storm(*workload, options);
   } else if (options.workload == "recall") {
@@ -187,6 +235,12 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
   } else {
     return make_error(ErrorCode::kInvalidArgument, "unknown workload '{}'", options.workload);
   }
+  if (options.stream_rate > 0 && workload->shape.shot_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--stream-rate needs a workload with shots, and {} has none",
+                      options.workload);
+  }
+  add_side_streams(*workload, options);
   workload->shape.texture_size = options.texture_size;
   return workload;
 }

@@ -9,9 +9,9 @@
 
 namespace reelfs::bench {
 
-inline constexpr std::array kWorkloadNames = {"farm",        "render",      "peak",  "hot-create",
-                                              "hot-publish", "hot-read",    "move",  "verify",
-                                              "fill",        "random-stat", "storm", "recall"};
+inline constexpr std::array kWorkloadNames = {
+    "farm",   "render", "peak",        "hot-create", "hot-publish", "hot-read", "move",
+    "verify", "fill",   "random-stat", "storm",      "recall",      "stream",   "playback"};
 
 // A number of sessions with the same behavior.
 struct Load {

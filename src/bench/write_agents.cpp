@@ -51,6 +51,7 @@ class PublishAgent final : public Agent {
     }
     published.inode = file->inode;
     ++frame.version;
+    if (options_.is_side_stream) co_return append_to_manifest(frame);
     session.get_recorder().record_publish({.directory = frame.entry.directory,
                                            .inode = file->inode,
                                            .is_name_derived = is_name_derived,
@@ -86,10 +87,12 @@ class PublishAgent final : public Agent {
     const Node* directory =
         options_.uses_hot_directory ? context_.dataset.hot_directory : options_.shot;
     if (directory == nullptr) directory = &context_.dataset.shots.choose_node(context_.random);
-    frames_.push_back({{.entry = {directory->info.inode,
-                                  fmt::format("beauty_{}.{:04}.exr", context_.index, index)},
-                        .size = options_.frame_size,
-                        .seed = mix_seeds(context_.content_seed, index)}});
+    frames_.push_back(
+        {{.entry = {directory->info.inode,
+                    fmt::format("{}_{}.{:04}.exr", options_.is_side_stream ? "deep" : "beauty",
+                                context_.index, index)},
+          .size = options_.frame_size,
+          .seed = mix_seeds(context_.content_seed, index)}});
     return frames_.back();
   }
 

@@ -18,6 +18,8 @@
 namespace reelfs::cli {
 namespace {
 
+// The workloads that run on mounts by default.
+constexpr std::array kMountWorkloadNames = {"farm", "stream", "playback"};
 // By default the load generator has one event loop for this many cores, and for this many sessions.
 constexpr size_t kCoresPerBenchLoop = 4;
 constexpr size_t kSessionsPerBenchLoop = 16;
@@ -137,7 +139,9 @@ Status write_publish_trace(const std::string& path, const bench::Measurements& m
 
 Status run_bench(BenchArguments arguments) {
   if (arguments.protocol.empty())
-    arguments.protocol = arguments.options.workload == "farm" ? "mount" : "native";
+    arguments.protocol = std::ranges::count(kMountWorkloadNames, arguments.options.workload) > 0
+                             ? "mount"
+                             : "native";
   arguments.options.uses_full_paths = arguments.protocol == "mount";
   arguments.options.duration =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
@@ -174,7 +178,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   command
       .add_option_function<uint64_t>(
           "--frame-size", [&options](uint64_t size) { options.frame_size = size; },
-          "Size of a frame; by default 256KiB in render, 16KiB in farm and peak, else 1KiB")
+          "Size of a frame; by default 50MB in playback, 32MiB in stream, 256KiB in render, 16KiB "
+          "in farm and peak, else 1KiB")
       ->transform(CLI::AsSizeValue(false));
   command
       .add_option("--frame-space", options.frame_space_limit,
@@ -189,6 +194,24 @@ void add_load_options(CLI::App& command, bench::Options& options) {
           "--texture-size", [&options](uint64_t size) { options.texture_size = size; },
           "Size of every texture of render and hot-read; by default the sizes vary")
       ->transform(CLI::AsSizeValue(false));
+  command
+      .add_option("--tile-reads", options.tile_read_count,
+                  "Scattered 64KiB reads of a large texture in each task of render")
+      ->check(CLI::Range(0, 1'000'000));
+  command
+      .add_option("--large-texture-size", options.large_texture_size,
+                  "Size of the four textures of --tile-reads")
+      ->transform(CLI::AsSizeValue(false))
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--stream-rate", options.stream_rate,
+                  "Large frames per second beside farm, render and peak")
+      ->check(CLI::Range(0.0, 1e4));
+  command
+      .add_option("--stream-frame-size", options.stream_frame_size,
+                  "Size of the frames of --stream-rate")
+      ->transform(CLI::AsSizeValue(false))
+      ->check(CLI::PositiveNumber);
   command.add_flag("--walk-paths", options.walks_paths,
                    "Resolve the path from the root before each read of hot-read");
   command

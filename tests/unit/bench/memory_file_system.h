@@ -121,6 +121,16 @@ class MemorySession final : public ProtocolSession {
     co_return Status();
   }
 
+  Task<Status> read_ranges(InodeId inode, std::span<const FileRange> ranges,
+                           DataVisitor visitor) override {
+    co_await wait_for_reply();
+    for (const auto& [offset, length] : ranges) {
+      const Bytes& block = state_.files[inode].blocks.at(offset / ContentPattern::kBlockSize);
+      visitor(offset, block.get_view().substr(offset % ContentPattern::kBlockSize, length));
+    }
+    co_return Status();
+  }
+
   Task<Result<std::string>> read_symlink(InodeId inode) override {
     co_await wait_for_reply();
     co_return std::string(state_.files[inode].blocks.at(0).get_view());
