@@ -32,7 +32,7 @@ struct ChunkClient::Components {
 
   // Concurrent callers share one read, which continues if they are cancelled.
   Task<Result<Bytes>> load_into_cache(const ChunkReference& chunk) {
-    const auto [position, is_new] = pending_loads.try_emplace(chunk.id);
+    const auto [position, is_new] = pending_loads.try_emplace(chunk);
     const Future<Result<Bytes>> content = position->second;
     if (is_new) {
       loads.spawn_task(complete_load(chunk, content));
@@ -45,7 +45,7 @@ struct ChunkClient::Components {
   Task<> complete_load(ChunkReference chunk, Future<Result<Bytes>> future) {
     Result<Bytes> content = co_await reader.read_range(chunk, 0, get_payload_size(chunk));
     if (content) cache.insert_chunk(chunk, *content);
-    pending_loads.erase(chunk.id);
+    pending_loads.erase(chunk);
     future.set_value(std::move(content));
   }
 
@@ -55,7 +55,8 @@ struct ChunkClient::Components {
   ChunkReader reader;
   ChunkWriter writer;
   ChunkRewriter rewriter{reader, writer};
-  std::map<ChunkId, Future<Result<Bytes>>> pending_loads;
+  // The fragments of a stripe have the same id.
+  std::map<ChunkReference, Future<Result<Bytes>>> pending_loads;
   TaskScope loads;
 };
 

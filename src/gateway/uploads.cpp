@@ -4,7 +4,6 @@
 
 #include "gateway/client_access.h"
 #include "gateway/signed_extents.h"
-#include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
 namespace {
@@ -17,23 +16,6 @@ static_assert(UploadRequest::kWindowSize == chunk::kMaximumStripeSize);
 
 // The boundaries between chunks add extents to those of the ranges.
 constexpr size_t kMaximumCommittedExtentCount = 2 * UploadRequest::kMaximumRangeCount;
-
-// Scattered ranges are not encoded, because compaction soon rewrites them.
-Task<Result<std::vector<ChunkReference>>> write_replicated_chunks(chunk::ChunkClient& chunk_client,
-                                                                  WriteEpoch epoch,
-                                                                  const UploadRequest& request) {
-  std::vector<Task<Result<ChunkReference>>> writes;
-  for (size_t offset = 0; offset < request.data.size(); offset += chunk::kMaximumChunkSize) {
-    writes.push_back(chunk_client.write_chunk(
-        request.inode, epoch, request.data.get_slice(offset, chunk::kMaximumChunkSize)));
-  }
-  std::vector<ChunkReference> chunks;
-  for (Result<ChunkReference>& chunk : co_await wait_for_all(std::move(writes))) {
-    if (!chunk) co_return make_error(std::move(chunk.error()));
-    chunks.push_back(*chunk);
-  }
-  co_return chunks;
-}
 
 // `chunks` hold the concatenated content of `ranges`.
 ExtentList map_ranges_to_chunks(const std::vector<FileRange>& ranges,
@@ -94,11 +76,12 @@ Status check_upload(const ClusterMap& map, const UploadRequest& request) {
 
 Task<Result<ExtentList>> store_upload(chunk::ChunkClient& chunk_client, WriteEpoch epoch,
                                       const UploadRequest& request) {
-  auto write = request.ranges.size() == 1
-                   ? chunk_client.write_data(request.inode, epoch, request.ranges.front().offset,
-                                             request.data)
-                   : write_replicated_chunks(chunk_client, epoch, request);
-  CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks, co_await write);
+  // Scattered ranges are stored as copies, because compaction soon rewrites them.
+  const std::optional<uint64_t> file_offset =
+      request.ranges.size() == 1 ? std::optional(request.ranges.front().offset) : std::nullopt;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<ChunkReference> chunks,
+      co_await chunk_client.write_data(request.inode, epoch, file_offset, request.data));
   co_return map_ranges_to_chunks(request.ranges, chunks);
 }
 

@@ -1,8 +1,8 @@
 #include "metadata/file/content_editor.h"
 
-#include "metadata/file/encoding_rows.h"
 #include <map>
 
+#include "metadata/file/encoding_rows.h"
 #include "rpc/method.h"
 #include "runtime/test_hooks.h"
 

@@ -188,6 +188,16 @@ TEST_F(DataPathTest, HotDataIsServedByEveryNodeFromItsCache) {
   }
 }
 
+TEST_F(DataPathTest, OneNodeLoadsSeveralFragmentsOfAStripeAtOnce) {
+  write_data(0, 8 * kMebibyte);
+  flush_writes();
+  for (int count = 0; count < 3; ++count) {
+    TestClient reader(cluster_, {.preferred_address = cluster_.get_address(NodeId())});
+    EXPECT_TRUE(reads_expected_data(reader, open_file(reader)));
+  }
+  EXPECT_GT(get_coverage("chunk.stripe_written"), 0);
+}
+
 TEST_F(DataPathTest, ReaderWithOldLocationsSeesNewDataAfterAnOpen) {
   write_data(0, 8 * kMebibyte);
   flush_writes();
