@@ -1,10 +1,16 @@
 // Moves directories through two mounts of one empty directory, and checks the first mount's view.
 // Usage: move_stress follow|shuffle LOCAL_DIRECTORY REMOTE_DIRECTORY MOVE_COUNT
+//        move_stress blocked LOCAL_DIRECTORY REMOTE_DIRECTORY DAEMON_PID
+// DAEMON_PID serves a third mount, which must contain the working directory.
+#include <dirent.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -21,6 +27,8 @@ namespace {
 using std::filesystem::path;
 
 constexpr int kMaximumPollCount = 30'000;
+constexpr unsigned kRenameLockSeconds = 11;
+constexpr size_t kListingBufferSize = 4096;
 
 thread_local std::string failure_context;
 
@@ -189,11 +197,92 @@ void shuffle_directories(const path& local, const path& remote, int move_count) 
     check_handle_path(handle, paths.at(read_inode_number(handle, ".")));
 }
 
-}  // namespace
+// Holds the rename mutex of `local` until `third_daemon` gets SIGCONT. A rename takes it and waits
+// for a directory's lock. A listing holds that while its buffer is paged in from the stopped daemon.
+std::array<std::jthread, 2> hold_rename_mutex(const path& local,
+                                              pid_t third_daemon) {
+  create_directories(local / "locked/source");
+  create_directories(local / "target");
+  const int directory = require_success(open((local / "locked").c_str(), O_RDONLY), "open");
+  const int file =
+      require_success(open("buffer", O_RDWR | O_CREAT, S_IRWXU), "open");
+  require_success(ftruncate(file, kListingBufferSize), "ftruncate");
+  void* buffer = mmap(nullptr, kListingBufferSize, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+  require_success(kill(third_daemon, SIGSTOP), "kill");
+  sleep(1);
+  std::jthread listing(
+      [=] { require_condition(getdents64(directory, buffer, kListingBufferSize) > 0, "getdents"); });
+  sleep(1);
+  std::jthread renaming([=] { rename(local / "locked/source", local / "target/source"); });
+  sleep(1);
+  return {std::move(listing), std::move(renaming)};
+}
 
+// Each function makes one call that looks up its argument, a directory with a file named "frame".
+std::map<std::string, std::function<void(const path&)>> list_lookup_calls() {
+  return {
+      {"stat", [](const path& shot) { read_inode_number(AT_FDCWD, shot); }},
+      {"open", [](const path& shot) { check_handle_path(open_handle(shot), shot); }},
+      {"chdir",
+       [](const path& shot) {
+         require_success(unshare(CLONE_FS), "unshare");
+         require_success(chdir(shot.c_str()), "chdir");
+         check_handle_path(open_handle("."), shot);
+       }},
+      {"chmod", [](const path& shot) { require_success(chmod(shot.c_str(), S_IRWXU), "chmod"); }},
+      {"setxattr",
+       [](const path& shot) {
+         require_success(setxattr(shot.c_str(), "user.state", "", 0, 0), "setxattr");
+       }},
+      {"mkdir",
+       [](const path& shot) { require_success(mkdir((shot / "new").c_str(), S_IRWXU), "mkdir"); }},
+      {"symlink", [](const path& shot) { create_symlink("frame", shot / "new"); }},
+      {"link", [](const path& shot) { create_hard_link(shot / "frame", shot / "new"); }},
+      {"unlink",
+       [](const path& shot) { require_success(unlink((shot / "frame").c_str()), "unlink"); }},
+      {"rename", [](const path& shot) { rename(shot / "frame", shot / "new"); }},
+      {"rmdir",
+       [](const path& shot) {
+         require_condition(rmdir(shot.c_str()) < 0 && errno == ENOTEMPTY, "expected ENOTEMPTY");
+       }},
+  };
+}
+
+// Every call looks up a path with one moved directory, and one with two, while no dentry can move.
+void follow_blocked_moves(const path& local, const path& remote, pid_t third_daemon) {
+  std::vector<std::function<void()>> checks;
+  for (const auto& [call_name, call] : list_lookup_calls()) {
+    for (const bool moves_parent : {false, true}) {
+      const path root = call_name + (moves_parent ? "-two-moves" : "-one-move");
+      const path parent = root / (moves_parent ? "wip/sequence" : "final/sequence");
+      const path shot = root / "final/sequence/shot";
+      for (const path& directory : {root / "wip/shot", root / "final", parent})
+        create_directories(remote / directory);
+      require_success(mknod((remote / root / "wip/shot/frame").c_str(), S_IFREG, 0), "mknod");
+      open_handle(local / parent);
+      const int handle = open_handle(local / root / "wip/shot");
+      checks.emplace_back([=, call = call] {
+        failure_context = " in " + root.string();
+        if (moves_parent) rename(remote / parent, remote / shot.parent_path());
+        rename(remote / root / "wip/shot", remote / shot);
+        call(local / shot);
+        check_handle_path(handle, local / shot);
+      });
+    }
+  }
+  const auto lock_holders = hold_rename_mutex(local, third_daemon);
+  const std::vector<std::jthread> threads(checks.begin(), checks.end());
+  sleep(kRenameLockSeconds);
+  require_success(kill(third_daemon, SIGCONT), "kill");
+}
+
+}  // namespace
 int main(int argument_count, char** arguments) {
   require_condition(argument_count == 5, "expected four arguments");
-  const auto run_load = std::string(arguments[1]) == "follow" ? follow_moves : shuffle_directories;
+  const std::map<std::string, decltype(&follow_moves)> loads = {{"follow", follow_moves},
+                                                                {"shuffle", shuffle_directories},
+                                                                {"blocked", follow_blocked_moves}};
+  const auto run_load = loads.at(arguments[1]);
   run_load(std::filesystem::canonical(arguments[2]), std::filesystem::canonical(arguments[3]),
            std::stoi(arguments[4]));
 }
