@@ -1,6 +1,7 @@
 #include "fuse/calling_thread.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <sys/uio.h>
 #include <sys/utsname.h>
@@ -170,6 +171,17 @@ std::string read_blocked_system_call(pid_t thread_id) {
 std::string read_kernel_stack(pid_t thread_id) {
   thread_local ThreadFileReader stack_files("stack");
   return std::string(stack_files.read_file(thread_id));
+}
+
+Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id) {
+  return run_blocking(pool, [thread_id] {
+    std::ifstream mount_table(format_thread_path(thread_id, "mounts"));
+    for (std::string line; std::getline(mount_table, line);) {
+      if (absl::StrContains(line, " fuse.reelfs ") && absl::StrContains(line, ",nosymfollow"))
+        return false;
+    }
+    return mount_table.is_open();
+  });
 }
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }

@@ -50,6 +50,7 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   Attributes& known_attributes = request.get_state().nodes.get_directory(node).attributes;
   const InodeId inode = known_attributes.inode;
   const pid_t thread_id = request.get_thread_id();
+  if (request.get_state().relocator.is_renaming_thread(thread_id)) co_return known_attributes;
   LookupHistory& lookups = request.get_state().lookups;
   const SystemCall call = co_await lookups.obtain_system_call(thread_id);
   co_await request.get_state().cache_barrier.pass_barrier(request, node, call);

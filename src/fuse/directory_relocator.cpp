@@ -6,19 +6,18 @@
 #include "fuse/directory_path.h"
 #include "fuse/mount_walk.h"
 #include "fuse/request.h"
+#include "runtime/backoff.h"
 
 namespace reelfs::fuse {
 namespace {
 
-// A relocation that fails is started again by the next lookup of the directory.
-constexpr int kMaximumWalkCount = 32;
+// Bounds the search for a path that the caller may not read. Walks that fail for a lock are free.
+constexpr int kMaximumWrongPathCount = 32;
 constexpr int kMaximumWalkCountDuringLookup = 8;
-constexpr Duration kWalkRetryDelay = 1ms;
-// How long a request waits if its caller may hold a lock, and if it holds none.
-constexpr Duration kLockedRelocationTimeout = 1s;
-constexpr Duration kUnlockedRelocationTimeout = 10s;
-constexpr Duration kDeadlockPollInterval = 2ms;
-constexpr int kDeadlockPollCount = 2;
+constexpr Duration kWalkPollInterval = 1ms;
+constexpr Duration kMaximumWalkRetryDelay = 32ms;
+// A thread also sleeps uninterruptibly for an instant on locks that no request holds.
+constexpr int kBlockedWalkPollCount = 4;
 
 std::string make_temporary_name(KernelNodeId id) { return fmt::format(".reelfs-moving-{}", id); }
 
@@ -28,99 +27,141 @@ Status abort_walk(Request& request) {
   return {};
 }
 
+// Returns the kernel's attributes of `id`, with the current permissions unless it has been removed.
+Task<Attributes> refresh_known_attributes(Request& request, KernelNodeId id) {
+  const Attributes known_attributes = request.get_state().nodes.get_directory(id).attributes;
+  if (request.get_state().relocator.is_renaming_thread(request.get_thread_id()))
+    co_return known_attributes;
+  co_return (co_await read_directory_permissions(request, id)).value_or(known_attributes);
+}
+
 }  // namespace
 
 struct DirectoryRelocator::Walk {
-  // The lookup of `name` finds `node`, unless its parent has changed since `version`.
+  // The lookup of `name` finds `node`, in order to move it into the parent of `destination`.
   struct Substitution {
     KernelName name;
     KernelNodeId node;
-    LocationVersion version;
+    KernelName destination;
   };
 
-  // Returns the substituted directory, if it can still be moved to its location.
+  [[nodiscard]] bool is_rename() const { return !calls.source_path.empty(); }
+  // A getattr waits for the expiry of recalled names, which needs the directory's lock.
+  [[nodiscard]] bool is_blocked(const EntryCache& entry_cache) const {
+    return entry_cache.has_recalled_names(last_getattr_node) || calls.is_blocked();
+  }
+  // Returns the substituted directory, if the move is still valid. A rename stays valid after
+  // another move in the cluster: otherwise frequent moves could overtake every rename that waits.
   [[nodiscard]] const KernelDirectory* find_substitute(const NodeTable& nodes) const {
     if (!substitution) return nullptr;
-    const KernelDirectory* directory = nodes.find_directory_state(substitution->node);
-    const bool is_movable = directory != nullptr && directory->version == substitution->version &&
-                            !nodes.may_be_ancestor(substitution->node, directory->location.parent);
-    return is_movable ? directory : nullptr;
+    const KernelNodeId id = substitution->node;
+    const KernelDirectory* directory = nodes.find_directory_state(id);
+    if (directory == nullptr) return nullptr;
+    if (!is_rename()) return directory->location == substitution->destination ? directory : nullptr;
+    const bool is_valid = std::ranges::count(directory->former_locations, substitution->name.parent,
+                                             &KernelName::parent) > 0 &&
+                          nodes.find_directory(substitution->name).value_or(id) == id &&
+                          nodes.find_directory(substitution->destination).value_or(id) == id;
+    return is_valid ? directory : nullptr;
   }
-  // Called when the walk has passed the node that it found last.
-  void confirm_last_node(NodeTable& nodes) const {
-    const auto version = confirmable_versions.find(last_node);
-    if (version != confirmable_versions.end()) nodes.confirm_location(last_node, version->second);
+  Task<Result<Attributes>> look_up_component(Request& request, const KernelName& name) const {
+    if (credentials) {
+      Result<Attributes> attributes = co_await request.get_session()->lookup_entry(
+          *credentials, request.get_entry(name), client::LookupDetail::kDirectoryPermissions);
+      // A process needs no right to the ancestors of its working directory.
+      if (!has_error(attributes, ErrorCode::kAccessDenied)) co_return attributes;
+    }
+    const std::optional<KernelNodeId> id = request.get_state().nodes.find_directory(name);
+    if (!id) co_return make_error(ErrorCode::kNotFound);
+    co_return co_await refresh_known_attributes(request, *id);
   }
 
   MountWalk calls;
-  Credentials credentials;
-  // The nodes that the walk will probably find. It appends those that it does find.
-  std::vector<KernelNodeId> nodes;
+  // Without them the node table answers the lookups.
+  std::optional<Credentials> credentials;
   std::optional<Substitution> substitution;
-  // No reply from before these versions can still move the node.
-  absl::flat_hash_map<KernelNodeId, LocationVersion> confirmable_versions;
   KernelNodeId last_node;
+  // No reply from before this version can still move `last_node`.
+  LocationVersion last_version;
+  KernelNodeId last_getattr_node;
+  // It has failed because the kernel still caches a directory's old name.
+  bool awaits_name_expiry = false;
 };
 
 Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
                                                                  Credentials credentials) {
-  const auto [relocation, is_new] = relocations_.try_emplace(inode);
-  relocation->second.needs_another_walk = true;
-  Future<RelocationOutcome> outcome = relocation->second.outcome;
-  if (is_new) state_.requests.spawn_task(run_relocation(inode, std::move(credentials)));
+  const auto [position, is_idle] = queued_relocations_.try_emplace(inode);
+  std::optional<Relocation>& relocation = position->second;
+  if (!relocation) relocation = Relocation{std::move(credentials)};
+  Future<RelocationOutcome> outcome = relocation->outcome;
+  if (is_idle) state_.requests.spawn_task(run_relocations(inode));
   return outcome;
 }
 
-Task<> DirectoryRelocator::run_relocation(InodeId inode, Credentials credentials) {
-  const RelocationOutcome outcome = co_await walk_until_relocated(inode, credentials);
-  relocations_.extract(inode).mapped().outcome.set_value(outcome);
+Task<> DirectoryRelocator::run_relocations(InodeId inode) {
+  while (const auto relocation = std::exchange(queued_relocations_.at(inode), std::nullopt)) {
+    RelocationOutcome outcome = co_await walk_until_relocated(inode, relocation->credentials);
+    if (outcome == RelocationOutcome::kFailed && state_.nodes.has_former_location(inode))
+      outcome = co_await walk_until_relocated(inode, std::nullopt);
+    if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
+      state_.nodes.get_directory(*id).last_relocation = outcome;
+    if (outcome == RelocationOutcome::kRelocated && state_.nodes.has_former_location(inode))
+      relocate_directory(inode, relocation->credentials);
+    relocation->outcome.set_value(outcome);
+  }
+  queued_relocations_.erase(inode);
 }
 
-Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
-                                                                 const Credentials& credentials) {
+Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(
+    InodeId inode, std::optional<Credentials> credentials) {
   std::vector<std::string> wrong_path;
-  std::vector<KernelNodeId> found_nodes;
-  for (int walk_count = 0; walk_count < kMaximumWalkCount && !state_.is_stopping; ++walk_count) {
+  Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
+  bool was_renamed = false;
+  for (int wrong_path_count = 0;
+       wrong_path_count < kMaximumWrongPathCount && !state_.is_stopping;) {
     const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode);
     if (!id || id == kRootNode) co_return RelocationOutcome::kRelocated;
-    std::optional<KernelPath> path = state_.nodes.find_path(*id);
-    if (!path || path->names == wrong_path) {
-      const auto session = co_await state_.sessions.obtain_session();
-      if (!session) break;
-      auto names = co_await read_directory_path(**session, state_.nodes, credentials, inode);
-      if (has_error(names, ErrorCode::kNotFound)) continue;
-      if (!names) break;
-      found_nodes.push_back(*id);
-      path = {std::move(*names), found_nodes};
-    }
+    // A thread that was preempted with the reply to a lookup could detach the dentry later.
+    co_await wait_for_thread_progress(state_.inspection_pool,
+                                      state_.nodes.get_directory(*id).recent_threads);
     const auto walk = std::make_shared<Walk>();
-    walk->calls.path = std::move(path->names);
-    walk->nodes = std::move(path->nodes);
     walk->credentials = credentials;
-    relocations_.at(inode).needs_another_walk = false;
+    if (auto path = state_.nodes.find_path(*id); path && path->names != wrong_path) {
+      walk->calls.path = std::move(path->names);
+    } else {
+      const auto session = co_await state_.sessions.obtain_session();
+      if (!session || !credentials) break;
+      auto names = co_await read_directory_path(**session, state_.nodes, *credentials, inode);
+      if (has_error(names, ErrorCode::kNotFound)) {
+        ++wrong_path_count;
+        continue;
+      }
+      if (!names) break;
+      walk->calls.path = std::move(*names);
+    }
     const int error_number = co_await run_walk(walk);
-    found_nodes = walk->nodes;
-    if (error_number == EXDEV) co_return RelocationOutcome::kUnreachable;
-    if (error_number == ESTALE) {
-      if (!co_await rename_to_expected_parent(walk->last_node, credentials))
-        co_await sleep_for(kWalkRetryDelay);
-    } else if (error_number != 0 || walk->last_node != *id) {
-      wrong_path = walk->calls.path;
-    } else if (const KernelDirectory* directory = state_.nodes.find_directory_state(*id);
-               directory != nullptr && directory->former_locations.empty() &&
-               !relocations_.at(inode).needs_another_walk) {
+    if (error_number == EXDEV || error_number == EACCES) co_return RelocationOutcome::kUnreachable;
+    if (was_renamed || (error_number == 0 && walk->last_node == *id))
       co_return RelocationOutcome::kRelocated;
+    if (walk->awaits_name_expiry) {
+      co_await sleep_for(backoff.take_delay());
+    } else if (error_number != ESTALE) {
+      wrong_path = walk->calls.path;
+      ++wrong_path_count;
+    } else if (co_await rename_to_expected_parent(walk->last_node)) {
+      was_renamed = walk->last_node == *id;
+    } else {
+      co_await sleep_for(backoff.take_delay());
     }
   }
   co_return RelocationOutcome::kFailed;
 }
 
-Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id,
-                                                         const Credentials& credentials) {
+Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id) {
   if (state_.nodes.find_node(id) == nullptr) co_return false;
-  const KernelDirectory directory = state_.nodes.get_directory(id);
+  std::vector<KernelName> sources = state_.nodes.get_directory(id).former_locations;
   // The kernel refuses the lookup of the source in every former parent but the right one.
-  for (KernelName source : directory.former_locations) {
+  for (KernelName& source : sources) {
     std::optional<KernelPath> source_path = state_.nodes.find_path(source.parent);
     std::optional<KernelPath> path = state_.nodes.find_path(id);
     if (!source_path || !path) continue;
@@ -131,88 +172,77 @@ Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id,
     walk->calls.path = std::move(path->names);
     walk->calls.source_path = std::move(source_path->names);
     walk->calls.source_path.push_back(source.name);
-    walk->credentials = credentials;
-    walk->substitution = {std::move(source), id, directory.version};
+    walk->substitution = {source, id, state_.nodes.get_directory(id).location};
+    if (walk->find_substitute(state_.nodes) == nullptr) continue;
     if (co_await run_walk(walk) == 0) co_return true;
   }
   co_return false;
 }
 
-Task<RelocationOutcome> DirectoryRelocator::move_to_parent(KernelNodeId id,
-                                                           Credentials credentials) {
-  const KernelDirectory& directory = state_.nodes.get_directory(id);
-  std::optional<KernelPath> path = state_.nodes.find_path(directory.location.parent);
-  if (!path) co_return RelocationOutcome::kFailed;
+Task<bool> DirectoryRelocator::try_move_to_parent(KernelNodeId id) {
+  const KernelName location = state_.nodes.get_directory(id).location;
+  std::optional<KernelPath> path = state_.nodes.find_path(location.parent);
+  if (!path) co_return false;
   const auto walk = std::make_shared<Walk>();
   walk->calls.path = std::move(path->names);
   walk->calls.path.push_back(make_temporary_name(id));
-  walk->nodes = std::move(path->nodes);
-  walk->nodes.push_back(id);
-  walk->credentials = std::move(credentials);
-  walk->substitution = {
-      {directory.location.parent, walk->calls.path.back()}, id, directory.version};
+  walk->substitution = {{location.parent, walk->calls.path.back()}, id, location};
   const absl::Cleanup end_substitution = [walk] { walk->substitution.reset(); };
-  const Future<RelocationOutcome> outcome;
-  state_.requests.spawn_task(run_move_to_parent(walk, outcome));
-  co_return co_await wait_for_outcome(outcome, /*may_hold_lock=*/true);
-}
-
-Task<RelocationOutcome> DirectoryRelocator::wait_for_outcome(Future<RelocationOutcome> outcome,
-                                                             bool may_hold_lock) {
-  ++waiting_request_count_;
-  const absl::Cleanup end_wait = [this] { --waiting_request_count_; };
-  const TimePoint deadline = get_loop().get_time() + (may_hold_lock ? kLockedRelocationTimeout
-                                                                    : kUnlockedRelocationTimeout);
-  int deadlocked_poll_count = 0;
-  while (!co_await outcome.wait_for(kDeadlockPollInterval)) {
-    deadlocked_poll_count = may_hold_lock && may_be_deadlocked() ? deadlocked_poll_count + 1 : 0;
-    if (deadlocked_poll_count == kDeadlockPollCount || get_loop().get_time() >= deadline)
-      co_return RelocationOutcome::kFailed;
+  const Future<int> error_number;
+  state_.requests.spawn_task(run_move_to_parent(walk, error_number));
+  for (int blocked_poll_count = 0; !co_await error_number.wait_for(kWalkPollInterval);) {
+    blocked_poll_count = walk->is_blocked(state_.entry_cache) ? blocked_poll_count + 1 : 0;
+    if (blocked_poll_count == kBlockedWalkPollCount) co_return false;
   }
-  co_return co_await outcome.get_value();
-}
-
-// A thread that holds one of these locks nearly always waits for a reply.
-bool DirectoryRelocator::may_be_deadlocked() const {
-  return state_.request_count == waiting_request_count_ &&
-         std::ranges::any_of(walks_, [](const auto& walk) { return walk->calls.is_blocked(); });
+  const int result = error_number.take_ready_value();
+  if (result == EXDEV && state_.nodes.find_node(id) != nullptr)
+    state_.nodes.get_directory(id).last_relocation = RelocationOutcome::kUnreachable;
+  co_return result == 0;
 }
 
 Task<> DirectoryRelocator::run_move_to_parent(std::shared_ptr<Walk> walk,
-                                              Future<RelocationOutcome> outcome) {
-  int error_number = co_await run_walk(walk);
+                                              Future<int> error_number) {
+  int result = co_await run_walk(walk);
   for (int walk_count = 1;
-       walk_count < kMaximumWalkCountDuringLookup && error_number == ESTALE && walk->substitution;
+       walk_count < kMaximumWalkCountDuringLookup && result == ESTALE && walk->substitution;
        ++walk_count) {
-    co_await sleep_for(kWalkRetryDelay);
-    error_number = co_await run_walk(walk);
+    co_await sleep_for(kWalkPollInterval);
+    result = co_await run_walk(walk);
   }
-  if (error_number == 0) outcome.set_value(RelocationOutcome::kRelocated);
-  if (error_number == EXDEV) outcome.set_value(RelocationOutcome::kUnreachable);
-  outcome.set_value(RelocationOutcome::kFailed);
+  error_number.set_value(result);
+}
+
+Task<> DirectoryRelocator::wait_for_confirmation(InodeId inode) {
+  const auto may_confirm = [&](const auto& walk) {
+    return walk->last_node == state_.nodes.find_directory(inode) &&
+           !walk->is_blocked(state_.entry_cache);
+  };
+  while (state_.nodes.has_former_location(inode) && std::ranges::any_of(walks_, may_confirm))
+    co_await sleep_for(kWalkPollInterval);
 }
 
 Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
-  // A thread that was preempted with the reply to a lookup would move the dentry back later.
-  std::vector<pid_t> thread_ids;
-  walk->confirmable_versions.clear();
-  for (const KernelNodeId id : walk->nodes) {
-    const KernelDirectory* directory = state_.nodes.find_directory_state(id);
-    if (directory == nullptr || (directory->former_locations.empty() && id != walk->nodes.back()))
-      continue;
-    if (walk->confirmable_versions.emplace(id, directory->version).second)
-      std::ranges::copy(directory->recent_threads, std::back_inserter(thread_ids));
-  }
-  co_await wait_for_thread_progress(state_.inspection_pool, std::move(thread_ids));
-
   walks_.push_back(walk);
   const int error_number = co_await state_.kernel.call_own_mount(
       [walk, mount_point = state_.options.mount_point, device = state_.device] {
         return perform_mount_walk(mount_point, device, walk->calls);
       });
   std::erase(walks_, walk);
-  if (error_number == 0) walk->confirm_last_node(state_.nodes);
+  if (error_number == 0 && !walk->is_rename())
+    state_.nodes.confirm_location(walk->last_node, walk->last_version);
   co_return error_number;
+}
+
+void DirectoryRelocator::record_getattr(pid_t thread_id, KernelNodeId id) {
+  const auto walk = find_walk(thread_id);
+  if (walk == nullptr || is_renaming_thread(thread_id)) return;
+  walk->last_getattr_node = id;
+  if (id == walk->last_node) state_.nodes.confirm_location(id, walk->last_version);
+}
+
+bool DirectoryRelocator::is_renaming_thread(pid_t thread_id) const {
+  const auto walk = find_walk(thread_id);
+  return walk != nullptr && walk->is_rename() && walk->calls.has_opened_parents;
 }
 
 bool DirectoryRelocator::is_walking_thread(pid_t thread_id) const {
@@ -226,38 +256,42 @@ std::shared_ptr<DirectoryRelocator::Walk> DirectoryRelocator::find_walk(pid_t th
 }
 
 Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name) {
-  NodeTable& nodes = request.get_state().nodes;
-  const auto walk = request.get_state().relocator.find_walk(request.get_thread_id());
-  if (name.parent == walk->last_node) walk->confirm_last_node(nodes);
+  MountState& state = request.get_state();
+  NodeTable& nodes = state.nodes;
+  const auto walk = state.relocator.find_walk(request.get_thread_id());
+  if (name.parent == walk->last_node) nodes.confirm_location(name.parent, walk->last_version);
+  walk->last_node = KernelNodeId();
 
   Result<Attributes> attributes;
-  if (walk->substitution && walk->calls.has_opened_parents) {
-    const KernelDirectory* substitute = walk->find_substitute(nodes);
-    if (substitute == nullptr) co_return abort_walk(request);
-    // The destination of the rename.
-    if (name == substitute->location) co_return make_error(ErrorCode::kNotFound);
+  const bool is_substituted = walk->substitution && walk->calls.has_opened_parents;
+  if (is_substituted) {
+    if (walk->find_substitute(nodes) == nullptr) co_return abort_walk(request);
+    if (name == walk->substitution->destination) co_return make_error(ErrorCode::kNotFound);
     if (name != walk->substitution->name) co_return abort_walk(request);
-    attributes = co_await read_directory_permissions(request, walk->substitution->node);
-    substitute = walk->find_substitute(nodes);
+    attributes = co_await refresh_known_attributes(request, walk->substitution->node);
+    const KernelDirectory* substitute = walk->find_substitute(nodes);
     if (substitute == nullptr) co_return abort_walk(request);
     name = substitute->location;
   } else {
-    attributes = co_await request.get_session()->lookup_entry(
-        walk->credentials, request.get_entry(name), client::LookupDetail::kDirectoryPermissions);
-    // A process needs no right to the ancestors of its working directory.
-    if (const auto id = nodes.find_directory(name);
-        id && has_error(attributes, ErrorCode::kAccessDenied)) {
-      attributes = co_await read_directory_permissions(request, *id);
-    }
+    attributes = co_await walk->look_up_component(request, name);
   }
-  if (!attributes || attributes->type != FileType::kDirectory ||
-      nodes.find_node(name.parent) == nullptr ||
-      request.get_state().entry_cache.follow_directory(name, attributes->inode)) {
+  const auto has_parent = [&] {
+    return nodes.find_node(name.parent) != nullptr && !nodes.is_alias(name.parent);
+  };
+  if (!attributes || attributes->type != FileType::kDirectory || !has_parent())
     co_return abort_walk(request);
-  }
-  if (const auto id = nodes.expect_location(attributes->inode, name)) {
-    if (nodes.may_be_ancestor(*id, name.parent)) co_return abort_walk(request);
-    walk->nodes.push_back(*id);
+  walk->awaits_name_expiry = state.entry_cache.follow_directory(name, attributes->inode);
+  if (walk->awaits_name_expiry) co_return abort_walk(request);
+  const std::optional<KernelNodeId> id = nodes.expect_location(attributes->inode, name);
+  walk->last_version = id ? nodes.get_directory(*id).version : LocationVersion();
+  if (id && nodes.has_former_location(attributes->inode)) {
+    // A thread that was preempted with the reply to a lookup would move the dentry back later.
+    co_await wait_for_thread_progress(state.inspection_pool,
+                                      nodes.get_directory(*id).recent_threads);
+    if (!has_parent() || nodes.find_directory(attributes->inode) != id ||
+        nodes.get_directory(*id).location != name || nodes.may_be_ancestor(*id, name.parent)) {
+      co_return abort_walk(request);
+    }
   }
   request.reply_with_unlisted_entry(name, *attributes);
   walk->last_node = nodes.find_directory(attributes->inode).value_or(KernelNodeId());
@@ -266,12 +300,14 @@ Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name)
 
 Task<Status> DirectoryRelocator::serve_rename(Request& request, KernelName source,
                                               KernelName destination) {
+  NodeTable& nodes = request.get_state().nodes;
   const auto walk = request.get_state().relocator.find_walk(request.get_thread_id());
-  const KernelDirectory* substitute = walk->find_substitute(request.get_state().nodes);
-  if (!walk->substitution || source != walk->substitution->name || substitute == nullptr ||
-      destination != substitute->location) {
+  const KernelDirectory* substitute = walk->find_substitute(nodes);
+  if (!walk->substitution || substitute == nullptr || substitute->version != walk->last_version ||
+      source != walk->substitution->name || destination != walk->substitution->destination) {
     co_return abort_walk(request);
   }
+  nodes.record_dentry_location(walk->substitution->node, destination);
   co_return Status();
 }
 

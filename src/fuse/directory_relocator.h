@@ -1,6 +1,6 @@
 // Moves the kernel's dentry of a directory to where the cluster has it. No notification does that,
 // so a thread of the daemon looks the new path up. That moves the dentry only if the kernel's
-// rename lock and the old parent's lock are free. Otherwise the thread renames the old path to the
+// rename mutex and the old parent's lock are free. Otherwise the thread renames the old path to the
 // new one, which waits for those locks, and the mount answers that rename without the cluster.
 #pragma once
 
@@ -18,28 +18,26 @@ namespace reelfs::fuse {
 struct MountState;
 class Request;
 
-enum class RelocationOutcome : uint8_t {
-  kRelocated,
-  // The mount point has been detached, or another mount covers the path.
-  kUnreachable,
-  kFailed,
-};
-
 class DirectoryRelocator {
  public:
   explicit DirectoryRelocator(MountState& state) : state_(state) {}
 
-  // Relocates the directory `inode` and its ancestors. It trusts the names in the node table, and
-  // asks the cluster, with `credentials`, if they do not lead to `inode`. So no lookup has to
-  // precede it. It may need any lock of the kernel: a request must use wait_for_outcome.
+  // Moves the directory `inode` and its ancestors to their current locations in the node table, or
+  // to later ones. It asks the cluster, with `credentials`, if those do not lead to `inode`. It can
+  // need any lock of the kernel, so only a request whose caller holds none may await the result.
   Future<RelocationOutcome> relocate_directory(InodeId inode, Credentials credentials);
+
+  // The next two functions wait for no lock of the kernel, so every request may await them.
   // Moves the node into its expected parent under a temporary name. That is possible during a
   // lookup of its real name, whose reply then renames it without a lock.
-  Task<RelocationOutcome> move_to_parent(KernelNodeId id, Credentials credentials);
-  // Waits within a request. Returns kFailed after a timeout, or if the caller `may_hold_lock` and
-  // all threads seem to wait for it.
-  Task<RelocationOutcome> wait_for_outcome(Future<RelocationOutcome> outcome, bool may_hold_lock);
+  Task<bool> try_move_to_parent(KernelNodeId id);
+  // Waits for the walks that may have moved the directory `inode`, but have not confirmed that yet.
+  Task<> wait_for_confirmation(InodeId inode);
 
+  // Must be called for each getattr of a directory.
+  void record_getattr(pid_t thread_id, KernelNodeId id);
+  // True if the thread is in a rename of the relocator, whose requests must not wait for a server.
+  [[nodiscard]] bool is_renaming_thread(pid_t thread_id) const;
   // The lookups and renames of such a thread must be passed to the next two functions.
   [[nodiscard]] bool is_walking_thread(pid_t thread_id) const;
   static Task<Status> serve_lookup(Request& request, KernelName name);
@@ -48,24 +46,24 @@ class DirectoryRelocator {
  private:
   struct Walk;
   struct Relocation {
+    Credentials credentials;
     Future<RelocationOutcome> outcome;
-    // The current walk may have started before the latest call of relocate_directory.
-    bool needs_another_walk = false;
   };
 
-  Task<> run_relocation(InodeId inode, Credentials credentials);
-  Task<RelocationOutcome> walk_until_relocated(InodeId inode, const Credentials& credentials);
-  Task<> run_move_to_parent(std::shared_ptr<Walk> walk, Future<RelocationOutcome> outcome);
-  Task<bool> rename_to_expected_parent(KernelNodeId id, const Credentials& credentials);
+  Task<> run_relocations(InodeId inode);
+  // Without `credentials` it takes every name from the node table.
+  Task<RelocationOutcome> walk_until_relocated(InodeId inode,
+                                               std::optional<Credentials> credentials);
+  Task<bool> rename_to_expected_parent(KernelNodeId id);
+  Task<> run_move_to_parent(std::shared_ptr<Walk> walk, Future<int> error_number);
   // Returns 0 or an errno.
   Task<int> run_walk(std::shared_ptr<Walk> walk);
   [[nodiscard]] std::shared_ptr<Walk> find_walk(pid_t thread_id) const;
-  [[nodiscard]] bool may_be_deadlocked() const;
 
   MountState& state_;
-  absl::flat_hash_map<InodeId, Relocation> relocations_;
+  // Has a key for each running relocation. Later callers share the value, which runs next.
+  absl::flat_hash_map<InodeId, std::optional<Relocation>> queued_relocations_;
   std::vector<std::shared_ptr<Walk>> walks_;
-  size_t waiting_request_count_ = 0;
 };
 
 }  // namespace reelfs::fuse

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "fuse/kernel_request.h"
+#include "fuse/moved_directory.h"
 #include "fuse/request.h"
 
 namespace reelfs::fuse {
@@ -27,6 +28,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   if (state.is_stopping) co_return;
   state.lookups.record_request(state.kernel.get_request());
   state.invisible_renames.record_request(state.kernel.get_request());
+  const auto relocation = state.placeholders.record_request(state.kernel.get_request());
   const uint32_t opcode = parse_request_header(state.kernel.get_request()).opcode;
   const KillAction kill_action = choose_kill_action(state.kernel.get_request());
   Status status;
@@ -37,6 +39,10 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
       status = co_await state.killed_callers.watch_operation(request, kill_action,
                                                              request.prepare_operation());
     }
+  }
+  if (status && relocation) {
+    status = co_await state.killed_callers.watch_operation(
+        request, kill_action, wait_for_relocation(request, *relocation));
   }
   if (status) {
     status = co_await state.killed_callers.watch_operation(

@@ -21,7 +21,6 @@
 namespace reelfs::fuse {
 namespace {
 
-constexpr size_t kRelocationThreadCount = 4;
 constexpr size_t kLookupThreadCount = 4;
 constexpr size_t kExpiryThreadCount = 4;
 constexpr size_t kInvalidationThreadCount = 4;
@@ -89,7 +88,6 @@ std::optional<dev_t> find_device_number(int directory, const std::string& path) 
 
 KernelConnection::KernelConnection(MountState& state, Process& process)
     : state_(state),
-      relocation_pool_(process.create_worker_pool("relocate", kRelocationThreadCount)),
       lookup_pool_(process.create_worker_pool("size-lookup", kLookupThreadCount)),
       expiry_pool_(process.create_worker_pool("expire", kExpiryThreadCount)),
       invalidation_pool_(process.create_worker_pool("invalidate", kInvalidationThreadCount)),
@@ -217,12 +215,23 @@ Task<Status> KernelConnection::evict_unused_nodes(dev_t device) {
 }
 
 Task<int> KernelConnection::call_own_mount(std::function<int()> function) {
-  const auto result = std::make_shared<int>();
-  const auto call_function = [function = std::move(function), result] {
-    run_without_descriptors([&] { *result = function(); });
+  struct Call {
+    std::function<int()> function;
+    Future<int> result;
+    std::thread thread;
   };
-  co_await start_work(relocation_pool_, call_function).get_value();
-  co_return *result;
+  const auto call = std::make_shared<Call>(Call{std::move(function)});
+  ++pending_work_count_;
+  call->thread = std::thread([this, call, &loop = get_loop()] {
+    int result = 0;
+    run_without_descriptors([&] { result = call->function(); });
+    loop.post_from_any_thread([this, call, result] {
+      call->thread.join();
+      finish_work();
+      call->result.set_value(result);
+    });
+  });
+  co_return co_await call->result.get_value();
 }
 
 // `work` blocks in the kernel until the event loop has answered other requests.

@@ -76,6 +76,7 @@ class KernelConnection {
   // mount's st_dev.
   Task<Status> evict_unused_nodes(dev_t device);
   // Returns the result of `function`, which makes system calls on directories of this mount.
+  // Each call has its own thread, because others can be waiting for the kernel's rename mutex.
   Task<int> call_own_mount(std::function<int()> function);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);
@@ -96,7 +97,6 @@ class KernelConnection {
 
   MountState& state_;
   // Each pool's work can wait in the kernel for that of the next one.
-  WorkerPool& relocation_pool_;
   WorkerPool& lookup_pool_;
   WorkerPool& expiry_pool_;
   WorkerPool& invalidation_pool_;

@@ -22,8 +22,8 @@ void RecentLookups::add_lookup(Lookup lookup) {
 ResolvedName RecentLookups::resolve_name(KernelName name) const {
   for (const Lookup* lookup : {&last, &previous}) {
     if (lookup->name != name) continue;
-    const bool has_node = lookup->directory_reply.value_or(DirectoryReply::kWithoutNode) !=
-                          DirectoryReply::kWithoutNode;
+    const bool has_node =
+        lookup->directory_reply.value_or(DirectoryReply::kRetry) != DirectoryReply::kRetry;
     return {std::move(name), has_node ? lookup->inode : InodeId()};
   }
   return {std::move(name)};
@@ -146,26 +146,17 @@ void LookupHistory::record_request(const char* request) {
   const auto last_getattr_node = std::exchange(thread->last_getattr_node, std::nullopt);
   thread->has_repeated_getattr = last_getattr_node == KernelNodeId(header.nodeid) &&
                                  (header.opcode == FUSE_GETATTR || thread->has_repeated_getattr);
-  std::optional<Retry>& retry = thread->retry;
-  if (header.opcode == FUSE_LOOKUP) {
-    if (retry) retry->has_sent_lookup = true;
-    return;
-  }
+  if (header.opcode == FUSE_LOOKUP) return;
   thread->names_since_getattr = 0;
   thread->system_call.reset();
   thread->missing_name.reset();
   thread->assumed_source.reset();
   if (header.opcode != FUSE_GETATTR) {
-    retry.reset();
+    thread->retry.reset();
     thread->has_directory_lookup = false;
     return;
   }
   thread->last_getattr_node = KernelNodeId(header.nodeid);
-  // One walk has ended and another begins, as in a loop of calls with the same arguments.
-  if (retry && retry->has_sent_lookup && last_getattr_node &&
-      last_getattr_node != thread->last_getattr_node && retry->system_call.unlocks_after_lookup()) {
-    retry.reset();
-  }
 }
 
 LookupHistory::ThreadState* LookupHistory::find_thread(pid_t thread_id) {

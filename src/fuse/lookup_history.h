@@ -22,7 +22,7 @@
 namespace reelfs::fuse {
 
 // What the reply to the lookup of a directory has carried; see moved_directory.h.
-enum class DirectoryReply : uint8_t { kNodeInPlace, kMovedNode, kRefusedNode, kWithoutNode };
+enum class DirectoryReply : uint8_t { kNodeInPlace, kRefusedNode, kRetry };
 
 // The last lookups of two different names by one thread.
 struct RecentLookups {
@@ -30,7 +30,7 @@ struct RecentLookups {
     KernelName name;
     // InodeId() if the lookup failed.
     InodeId inode;
-    // Nothing for other types, and for an alias that no move has caused.
+    // Nothing for other types and for aliases.
     std::optional<DirectoryReply> directory_reply;
     // It directly follows a lookup of another name, as that of a rename's destination does.
     bool is_second_name = false;
@@ -118,7 +118,6 @@ class LookupHistory {
     std::string name;
     // The kernel can end the attempt without a request, so a later call must be recognized.
     SystemCall system_call;
-    bool has_sent_lookup = false;
   };
   struct ThreadState {
     void add_lookup(RecentLookups::Lookup lookup);

@@ -20,6 +20,7 @@
 #include "fuse/mount.h"
 #include "fuse/move_watcher.h"
 #include "fuse/node_table.h"
+#include "fuse/placeholder_table.h"
 #include "fuse/session_provider.h"
 
 namespace reelfs::fuse {
@@ -88,6 +89,7 @@ struct MountState {
   const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   LookupHistory lookups;
   DirectoryRelocator relocator{*this};
+  PlaceholderTable placeholders;
   MoveWatcher move_watcher{*this};
   // Of the mounted file system; 0 until that is known.
   dev_t device = 0;
@@ -104,8 +106,6 @@ struct MountState {
   EntryCache entry_cache{*this};
   CacheBarrier cache_barrier{*this};
   bool has_reported_invisible_caller = false;
-  // The requests that are being served.
-  size_t request_count = 0;
   // New requests are refused.
   bool is_stopping = false;
   TaskScope requests;

@@ -49,17 +49,18 @@ OpenedDirectory open_parent_directory(const std::string& mount_point, dev_t devi
 }  // namespace
 
 bool MountWalk::is_blocked() const {
+  if (thread_id == -1) return false;
   std::string fields;
   std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", proc_thread_id.load())),
                fields);
-  return absl::StrContains(fields, ") D ");
+  return fields.empty() ? thread_id != -1 : absl::StrContains(fields, ") D ");
 }
 
 int perform_mount_walk(const std::string& mount_point, dev_t device, MountWalk& walk) {
-  walk.thread_id = gettid();
   std::error_code error;
   const std::filesystem::path proc_path = std::filesystem::read_symlink("/proc/thread-self", error);
   if (!error) walk.proc_thread_id = std::stoi(proc_path.filename());
+  walk.thread_id = gettid();
   const absl::Cleanup reset_thread_id = [&walk] { walk.thread_id = -1; };
   const OpenedDirectory parent = open_parent_directory(mount_point, device, walk.path);
   if (parent.error_number != 0) return parent.error_number;

@@ -10,7 +10,7 @@ namespace reelfs::fuse {
 
 // System calls of the daemon on its own mount, which make the kernel move a directory's dentry.
 struct MountWalk {
-  // True if the thread waits for a lock of the kernel.
+  // True if the thread waits for a lock of the kernel, or if /proc does not show its state.
   [[nodiscard]] bool is_blocked() const;
 
   // The components below the mount point.

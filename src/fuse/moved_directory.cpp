@@ -1,71 +1,91 @@
 #include "fuse/moved_directory.h"
 
 #include "fuse/directory_attributes.h"
+#include "fuse/kernel_stack.h"
 
 namespace reelfs::fuse {
 namespace {
 
-Task<RelocationOutcome> wait_for_relocation(Request& request, InodeId inode, bool may_hold_lock) {
-  DirectoryRelocator& relocator = request.get_state().relocator;
-  return relocator.wait_for_outcome(relocator.relocate_directory(inode, request.read_credentials()),
-                                    may_hold_lock);
-}
-
-Status reply_to_first_attempt(Request& request, const KernelName& name,
-                              const Attributes& attributes) {
+// Answers the lookup of `name` with a new node, whose requests wait until the directory has been
+// relocated. `attributes` can describe a symbolic link instead of the directory.
+KernelNodeId reply_with_placeholder(Request& request, const KernelName& name,
+                                    const Attributes& attributes) {
   MountState& state = request.get_state();
-  const std::optional<KernelNodeId> id = state.nodes.expect_location(attributes.inode, name);
-  if (id && state.nodes.may_be_ancestor(*id, name.parent)) {
-    state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kWithoutNode);
-    return make_error(ErrorCode::kStaleInode);
-  }
-  state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kMovedNode);
-  request.reply_with_unlisted_entry(name, attributes);
-  return {};
+  const pid_t thread_id = request.get_thread_id();
+  Credentials credentials = request.read_credentials();
+  if (attributes.type == FileType::kDirectory)
+    state.attribute_cache.mark_referenced(request, name.parent);
+  const KernelNodeId id = request.reply_with_alias(name, attributes);
+  state.placeholders.add_placeholder(
+      id, {state.relocator.relocate_directory(attributes.inode, std::move(credentials)),
+           name.parent, thread_id});
+  return id;
 }
 
-Task<> reply_to_last_attempt(Request& request, const KernelName& name, const Attributes& attributes,
-                             const SystemCall& call) {
-  MountState& state = request.get_state();
-  const InodeId inode = attributes.inode;
-  const Credentials credentials = request.read_credentials();
-  const bool may_be_in_place =
-      state.nodes.find_directory(name) == state.nodes.find_directory(inode);
-  const std::optional<KernelNodeId> id = state.nodes.expect_location(inode, name);
-  RelocationOutcome outcome = RelocationOutcome::kFailed;
-  if (!id || may_be_in_place) {
-    outcome = co_await wait_for_relocation(request, inode, /*may_hold_lock=*/true);
-  } else if (!call.releases_directories()) {
-    outcome = co_await state.relocator.move_to_parent(*id, credentials);
-  }
-  const bool is_in_place =
-      outcome == RelocationOutcome::kRelocated && !state.nodes.needs_move(inode, name.parent);
-  const bool must_move_itself = outcome == RelocationOutcome::kUnreachable && !call.is_rename() &&
-                                id && !state.nodes.may_be_ancestor(*id, name.parent);
-  if (is_in_place || must_move_itself) {
-    state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kNodeInPlace);
-    request.reply_with_unlisted_entry(name, attributes);
-  } else {
-    state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kWithoutNode);
-    request.reply_with_alias(name, attributes);
-  }
-  // Replaces the alias, or the temporary name if the reply has only confirmed a dentry.
-  if (!is_in_place || !may_be_in_place) state.relocator.relocate_directory(inode, credentials);
+void reply_with_symlink_to_name(Request& request, const KernelName& name, InodeId inode) {
+  // With fs.protected_symlinks, only its owner may follow a link in a sticky directory.
+  const KernelNodeId id = reply_with_placeholder(request, name,
+                                                 {.inode = inode,
+                                                  .type = FileType::kSymlink,
+                                                  .mode = ACCESSPERMS,
+                                                  .user = request.get_primary_credentials().user,
+                                                  .link_count = 1,
+                                                  .size = name.name.size()});
+  if (KernelNode* node = request.get_state().nodes.find_node(id))
+    node->placeholder_target = std::make_unique<std::string>(name.name);
 }
 
-// The two lookups of an invisible caller's rename must not give one node; see lookup_history.h.
-// Such a caller holds the parent's lock, so reply_to_last_attempt gives it an alias.
-bool has_other_name(const NodeTable& nodes, InodeId inode, const KernelName& name) {
+RelocationOutcome get_last_relocation(const NodeTable& nodes, InodeId inode) {
   const std::optional<KernelNodeId> id = nodes.find_directory(inode);
-  return id && nodes.find_directory_state(*id)->location != name;
+  return id ? nodes.find_directory_state(*id)->last_relocation : RelocationOutcome::kRelocated;
 }
 
-// True if `call` holds no lock for the request on `node` that follows its `lookup` of a directory.
-bool is_unlocked_request(const SystemCall& call, const RecentLookups::Lookup& lookup,
-                         KernelNodeId node, bool is_getattr) {
-  if (call.is_rename()) return is_getattr && !lookup.is_second_name;
-  if (call.is_removal()) return is_getattr && node != lookup.name.parent;
-  return call.unlocks_after_lookup();
+Task<Status> reply_with_moved_directory(Request& request, const KernelName& name,
+                                        const Attributes& attributes) {
+  MountState& state = request.get_state();
+  const pid_t thread_id = request.get_thread_id();
+  const InodeId inode = attributes.inode;
+  const SystemCall call(co_await read_system_call(thread_id));
+  const bool is_intermediate =
+      call.is_known() && KernelStack(read_kernel_stack(thread_id)).is_path_walk();
+  const bool follows_symlink = call.follows_symlink(is_intermediate) &&
+                               co_await may_follow_symlinks(state.inspection_pool, thread_id);
+  // Any other reply than the node would detach a dentry that is in place.
+  co_await state.relocator.wait_for_confirmation(inode);
+  const bool is_in_place =
+      !state.nodes.needs_move(inode, name.parent) && !state.nodes.has_other_location(inode, name);
+  const std::optional<KernelNodeId> id = state.nodes.expect_location(inode, name);
+  if (is_in_place || !id) {
+    state.lookups.record_reply(thread_id, DirectoryReply::kNodeInPlace);
+    request.reply_with_unlisted_entry(name, attributes);
+    co_return Status();
+  }
+
+  const RelocationOutcome last_relocation = get_last_relocation(state.nodes, inode);
+  if (follows_symlink && last_relocation == RelocationOutcome::kRelocated) {
+    reply_with_symlink_to_name(request, name, inode);
+    co_return Status();
+  }
+  if (call.is_repeatable() && !state.lookups.is_retried_call(thread_id, call) &&
+      last_relocation != RelocationOutcome::kUnreachable) {
+    state.lookups.record_reply(thread_id, DirectoryReply::kRetry);
+    co_return make_error(ErrorCode::kStaleInode);
+  }
+  const bool has_moved =
+      !call.releases_directories() && co_await state.relocator.try_move_to_parent(*id);
+  const bool must_move_itself =
+      get_last_relocation(state.nodes, inode) == RelocationOutcome::kUnreachable &&
+      (!call.is_rename() || is_intermediate) && !state.nodes.may_be_ancestor(*id, name.parent);
+  if ((has_moved && !state.nodes.needs_move(inode, name.parent)) || must_move_itself) {
+    Credentials credentials = request.read_credentials();
+    state.lookups.record_reply(thread_id, DirectoryReply::kNodeInPlace);
+    request.reply_with_unlisted_entry(name, attributes);
+    // Replaces the temporary name if the reply has only confirmed a dentry.
+    state.relocator.relocate_directory(inode, std::move(credentials));
+  } else {
+    reply_with_placeholder(request, name, attributes);
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -73,22 +93,24 @@ bool is_unlocked_request(const SystemCall& call, const RecentLookups::Lookup& lo
 Task<Status> reply_with_directory(Request& request, const KernelName& name,
                                   const Attributes& attributes) {
   MountState& state = request.get_state();
-  const pid_t thread_id = request.get_thread_id();
-  const bool needs_move = state.nodes.needs_move(attributes.inode, name.parent);
+  const InodeId inode = attributes.inode;
   if (state.nodes.is_alias(name.parent)) {
-    follow_alias(request, attributes.inode, name);
-    request.reply_with_unlisted_entry(name, attributes);
-  } else if (!request.is_caller_visible() &&
-             (needs_move || has_other_name(state.nodes, attributes.inode, name))) {
-    co_await reply_to_last_attempt(request, name, attributes, SystemCall());
-  } else if (!needs_move) {
-    state.lookups.record_reply(thread_id, DirectoryReply::kNodeInPlace);
-    request.reply_with_entry(name, attributes);
+    const bool has_moved =
+        state.nodes.has_other_location(inode, name) || state.nodes.has_former_location(inode);
+    state.nodes.expect_location(inode, name);
+    if (has_moved) {
+      reply_with_placeholder(request, name, attributes);
+    } else {
+      request.reply_with_unlisted_entry(name, attributes);
+    }
+  } else if (state.nodes.needs_move(inode, name.parent) ||
+             // The two lookups of an invisible caller's rename must not give one node; see
+             // lookup_history.h. Such a caller holds the parent's lock, so it gets an alias.
+             (!request.is_caller_visible() && state.nodes.has_other_location(inode, name))) {
+    co_return co_await reply_with_moved_directory(request, name, attributes);
   } else {
-    const SystemCall call(co_await read_system_call(thread_id));
-    if (call.is_repeatable() && !state.lookups.is_retried_call(thread_id, call))
-      co_return reply_to_first_attempt(request, name, attributes);
-    co_await reply_to_last_attempt(request, name, attributes, call);
+    state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kNodeInPlace);
+    request.reply_with_entry(name, attributes);
   }
   co_return Status();
 }
@@ -116,6 +138,7 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name) {
 Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::string_view name) {
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
+  if (name.empty()) state.relocator.record_getattr(thread_id, node);
   const std::optional<RecentLookups::Lookup> lookup =
       state.lookups.take_directory_lookup(thread_id);
   if (!lookup || !request.is_caller_visible()) co_return Status();
@@ -125,23 +148,24 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
     if (request.get_inode(node) != lookup->inode) co_return Status();
     co_return make_error(ErrorCode::kAccessDenied);
   }
+  if (lookup->directory_reply != DirectoryReply::kRetry) co_return Status();
   // The reply has only invalidated the dentry of another directory.
   if (lookup->name.parent == node && lookup->name.name == name) co_return Status();
-  const bool was_in_place = lookup->directory_reply == DirectoryReply::kNodeInPlace;
-  // Otherwise another thread may have moved the dentry before this one processed its reply.
-  if (was_in_place && !state.nodes.needs_move(lookup->inode, lookup->name.parent))
-    co_return Status();
 
-  const SystemCall call(co_await read_system_call(thread_id));
-  const bool has_node = lookup->directory_reply != DirectoryReply::kWithoutNode;
-  const bool has_entered =
-      has_node && request.get_inode(node) == lookup->inode && !call.is_rename();
-  const bool was_retried = state.lookups.is_retried_call(thread_id, call);
-  if (!has_entered && !was_retried)
-    state.lookups.record_retry(thread_id, call, call.is_removal() ? lookup->name.name : "");
-  const bool may_hold_lock = !is_unlocked_request(call, *lookup, node, name.empty());
-  if (was_in_place || (was_retried && may_hold_lock)) co_return Status();
-  co_await wait_for_relocation(request, lookup->inode, may_hold_lock);
+  const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+  const bool is_rmdir = call.is_removal() && call.may_delete_directory();
+  state.lookups.record_retry(thread_id, call, is_rmdir ? lookup->name.name : "");
+  // The caller of a lookup may hold the parent's lock.
+  if (!name.empty()) co_return Status();
+  co_return co_await wait_for_relocation(
+      request, state.relocator.relocate_directory(lookup->inode, request.read_credentials()));
+}
+
+Task<Status> wait_for_relocation(Request& request, Future<RelocationOutcome> relocation) {
+  co_await relocation.get_value();
+  // The wait can outlast the session.
+  CO_ASSIGN_OR_RETURN(auto session, co_await request.get_state().sessions.obtain_session());
+  request.set_session(std::move(session));
   co_return Status();
 }
 
@@ -156,11 +180,12 @@ void record_displacement(Request& request, KernelNodeId id, const KernelName& na
 void reply_with_temporary_alias(Request& request, const KernelName& name,
                                 const Attributes& attributes) {
   MountState& state = request.get_state();
-  Credentials credentials = request.read_credentials();
   state.nodes.remove_name(name);
-  const bool has_node = state.nodes.expect_location(attributes.inode, name).has_value();
-  request.reply_with_alias(name, attributes);
-  if (has_node) state.relocator.relocate_directory(attributes.inode, std::move(credentials));
+  if (state.nodes.expect_location(attributes.inode, name)) {
+    reply_with_placeholder(request, name, attributes);
+  } else {
+    request.reply_with_alias(name, attributes);
+  }
 }
 
 void follow_alias(Request& request, InodeId inode, const KernelName& name) {

@@ -1,11 +1,12 @@
 // A lookup that finds a known directory under another parent makes the kernel move its dentry. That
 // fails with ELOOP if the kernel takes the directory for an ancestor of that parent, and with
-// ESTALE if it cannot take its locks at once. It repeats a call once after ESTALE. So:
-// 1. The first attempt gets the directory's node, or ESTALE in place of ELOOP.
-// 2. The thread's next request, for which it normally holds no lock, waits for DirectoryRelocator.
-//    A second attempt then finds the dentry in place.
-// 3. If an attempt may be the last one and needs a move, its lookup waits for the relocator.
-//    If that needs a lock that the caller holds, the reply carries an alias.
+// ESTALE if it cannot take its locks at once. The lookup cannot wait for those locks, because its
+// caller holds the parent's. So DirectoryRelocator moves the dentry, and the caller waits for it in
+// a later request, for which it holds no lock. The reply is the first of these that is possible:
+// 1. A symbolic link to its own name, if the call follows that. The readlink waits.
+// 2. ESTALE, if the kernel will repeat the call. The getattr that begins the new attempt waits.
+// 3. The directory's node, if the relocator can move it without waiting for a lock.
+// 4. An alias. Every request for it waits; see placeholder_table.h.
 #pragma once
 
 #include "fuse/request.h"
@@ -24,6 +25,9 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name);
 
 // Must begin a lookup of `name` in the directory `node`, and with an empty `name` a getattr of it.
 Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::string_view name);
+
+// The caller of `request` must hold no lock of the kernel.
+Task<Status> wait_for_relocation(Request& request, Future<RelocationOutcome> relocation);
 
 // Precedes the reply to a lookup of `name` that has not found the directory `id`, which had that
 // name when the lookup started. The kernel then detaches its dentry, even if that has moved since.

@@ -179,6 +179,10 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
 }
 
 Task<Status> serve_read_symlink(Request& request, KernelNodeId node) {
+  if (const auto& target = request.get_state().nodes.get_node(node).placeholder_target) {
+    fuse_reply_readlink(request.take_handle(), target->c_str());
+    co_return Status();
+  }
   CO_ASSIGN_OR_RETURN(const std::string target,
                       co_await request.get_session()->read_symlink(request.get_inode(node)));
   fuse_reply_readlink(request.take_handle(), target.c_str());

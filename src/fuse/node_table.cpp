@@ -100,6 +100,19 @@ bool NodeTable::needs_move(InodeId inode, KernelNodeId parent) const {
   return directory.location.parent != parent || !directory.former_locations.empty();
 }
 
+bool NodeTable::has_former_location(InodeId inode) const {
+  const std::optional<KernelNodeId> id = find_directory(inode);
+  return id && !find_directory_state(*id)->former_locations.empty();
+}
+
+bool NodeTable::has_other_location(InodeId inode, const KernelName& name) const {
+  const std::optional<KernelNodeId> id = find_directory(inode);
+  if (!id) return false;
+  const KernelDirectory& directory = *find_directory_state(*id);
+  return directory.location.name != name.name ||
+         directory.parent_inode != nodes_.at(name.parent.value).inode;
+}
+
 std::vector<KernelNodeId> NodeTable::list_possible_ancestors(KernelNodeId id) const {
   std::vector<KernelNodeId> ids = {id};
   absl::flat_hash_set<KernelNodeId> listed_ids = {id};
@@ -132,6 +145,14 @@ void NodeTable::confirm_location(KernelNodeId id, LocationVersion version) {
   const KernelNode* node = find_node(id);
   if (node != nullptr && node->directory->version == version)
     remove_former_locations(id, std::nullopt);
+}
+
+void NodeTable::record_dentry_location(KernelNodeId id, const KernelName& name) {
+  remove_former_locations(id, std::nullopt);
+  KernelDirectory& directory = get_directory(id);
+  if (directory.location.parent == name.parent) return;
+  directory.former_locations.push_back(name);
+  directories_by_name_[name] = id;
 }
 
 std::optional<KernelPath> NodeTable::find_path(KernelNodeId id) const {

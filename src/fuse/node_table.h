@@ -55,6 +55,14 @@ struct KernelPath {
 // Counts the changes of a directory's parent that the mount has seen.
 using LocationVersion = StrongId<struct LocationVersionTag, uint64_t>;
 
+enum class RelocationOutcome : uint8_t {
+  kRelocated,
+  // The mount point has been detached, another mount covers the path, or the daemon may not search
+  // it.
+  kUnreachable,
+  kFailed,
+};
+
 struct KernelDirectory {
   void add_recent_thread(pid_t thread_id);
 
@@ -63,6 +71,7 @@ struct KernelDirectory {
   // Names under other parents, at any of which the kernel may still have its only dentry.
   std::vector<KernelName> former_locations;
   LocationVersion version;
+  RelocationOutcome last_relocation = RelocationOutcome::kRelocated;
   // The last threads that got a reply with which the kernel can move or detach the dentry.
   std::vector<pid_t> recent_threads;
   InodeId parent_inode = kRootInode;
@@ -103,6 +112,8 @@ struct KernelNode {
   KernelName last_file_name;
   // Null for other types.
   std::unique_ptr<KernelDirectory> directory;
+  // Null unless the node is a symbolic link that stands for a directory; see moved_directory.h.
+  std::unique_ptr<std::string> placeholder_target;
   std::optional<LinkObservation> link_observation;
   PageCacheState page_cache;
   KernelFileSize file_size;
@@ -129,6 +140,10 @@ class NodeTable {
 
   // True if the kernel may have the directory `inode` under another node than `parent`.
   [[nodiscard]] bool needs_move(InodeId inode, KernelNodeId parent) const;
+  [[nodiscard]] bool has_former_location(InodeId inode) const;
+  // True if the directory `inode` was last seen elsewhere than at `name`, whose parent may be an
+  // alias.
+  [[nodiscard]] bool has_other_location(InodeId inode, const KernelName& name) const;
   // Includes `id`, and may include forgotten nodes.
   [[nodiscard]] std::vector<KernelNodeId> list_possible_ancestors(KernelNodeId id) const;
   [[nodiscard]] bool may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
@@ -137,6 +152,8 @@ class NodeTable {
   std::optional<KernelNodeId> expect_location(InodeId inode, const KernelName& name);
   // Records that the kernel has the node under the parent of `version`.
   void confirm_location(KernelNodeId id, LocationVersion version);
+  // Records that the kernel has the node at `name`, which can be older than its location.
+  void record_dentry_location(KernelNodeId id, const KernelName& name);
   // Returns nothing if the locations form a loop, or one of them is known to be out of date.
   [[nodiscard]] std::optional<KernelPath> find_path(KernelNodeId id) const;
 

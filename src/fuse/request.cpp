@@ -16,7 +16,6 @@ double convert_to_seconds(Duration duration) {
 }  // namespace
 
 Request::~Request() {
-  --state_.request_count;
   if (!is_answered()) fuse_reply_err(handle_, ENOTCONN);
 }
 
@@ -119,9 +118,10 @@ void Request::reply_with_entry(const KernelName& name, const Attributes& attribu
   send_entry(register_entry(name, attributes));
 }
 
-void Request::reply_with_alias(const KernelName& name, const Attributes& attributes) {
-  send_entry(
-      {.ino = state_.nodes.add_alias(name, attributes).value, .attr = convert_to_stat(attributes)});
+KernelNodeId Request::reply_with_alias(const KernelName& name, const Attributes& attributes) {
+  const KernelNodeId id = state_.nodes.add_alias(name, attributes);
+  send_entry({.ino = id.value, .attr = convert_to_stat(attributes)});
+  return id;
 }
 
 void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes) {

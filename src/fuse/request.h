@@ -14,9 +14,7 @@ namespace reelfs::fuse {
 // or returns success to send an empty reply. Destroying an unanswered request fails it.
 class Request {
  public:
-  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {
-    ++state_.request_count;
-  }
+  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {}
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   ~Request();
@@ -63,7 +61,7 @@ class Request {
   [[nodiscard]] fuse_req_t take_handle() { return std::exchange(handle_, nullptr); }
   void reply_with_entry(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, with a node that the kernel does not know yet.
-  void reply_with_alias(const KernelName& name, const Attributes& attributes);
+  KernelNodeId reply_with_alias(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, but the kernel may not cache it, and `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
   void reply_with_attributes(const Attributes& attributes, Duration timeout = {});

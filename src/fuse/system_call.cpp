@@ -96,8 +96,11 @@ bool SystemCall::releases_directories() const {
   return is_stat() || is_rename() || is_removal() || creates_name();
 }
 
-bool SystemCall::unlocks_after_lookup() const {
-  return is_stat() || (needs_only_permissions() && !is_rename() && !is_removal());
+// openat2 can forbid symbolic links. The readlink of a 32-bit program is SYS_creat.
+bool SystemCall::follows_symlink(bool is_intermediate) const {
+  if (is_intermediate) return number_ != SYS_openat2 && (is_stat() || needs_only_permissions());
+  return is_one_of(number_, {SYS_open, SYS_openat, SYS_creat, SYS_chdir}) &&
+         (open_flags_ & (O_NOFOLLOW | O_EXCL)) == 0 && stack_pointer_ > UINT32_MAX;
 }
 
 }  // namespace reelfs::fuse

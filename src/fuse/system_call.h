@@ -36,8 +36,8 @@ class SystemCall {
   [[nodiscard]] bool releases_directories() const;
   // True if the call is known to use a directory's attributes only for permission checks.
   [[nodiscard]] bool needs_only_permissions() const;
-  // True if the call is known to release its locks after a lookup that finds a directory.
-  [[nodiscard]] bool unlocks_after_lookup() const;
+  // True if the call is known to follow a symbolic link in an intermediate or the last component.
+  [[nodiscard]] bool follows_symlink(bool is_intermediate) const;
 
   // Returns the rights that an access or faccessat checks, and 0 for other calls.
   [[nodiscard]] uint8_t get_access_mask() const { return access_mask_; }

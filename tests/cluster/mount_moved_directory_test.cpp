@@ -63,6 +63,16 @@ constexpr auto kIdleShellScript = R"sh(
   wait_for_directory "$a"/wip/scratch
 )sh";
 
+// Requires `config`, the path of the client's configuration.
+constexpr auto kHeldRenameMutexScript = R"sh(
+  mkdir c
+  reelfs mount --foreground --config "$config" --busy-poll 0 c &>/dev/null &
+  daemon_pid=$!
+  until mountpoint -q c; do kill -0 $daemon_pid; sleep 0.05; done
+  trap 'kill -CONT $daemon_pid; umount c' EXIT
+  (cd c; move_stress blocked ../a ../b $daemon_pid)
+)sh";
+
 class MovedDirectoryTest : public MountSemanticsTest {};
 
 TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsTheMove) {
@@ -89,6 +99,19 @@ TEST_F(MovedDirectoryTest, CallerOutsideTheDaemonsPidNamespaceFollowsTheMove) {
 
 TEST_F(MovedDirectoryTest, HandlesFollowBesideLocalRenames) {
   EXPECT_TRUE(run_script("move_stress follow a b 120"));
+}
+
+TEST_F(MovedDirectoryTest, LookupsWaitWhileARenameHoldsTheMutex) {
+  EXPECT_TRUE(run_script(std::string("config=cluster/client.toml") + kHeldRenameMutexScript));
+}
+
+TEST_F(GuestMountTest, LookupsWaitWhileARenameHoldsTheMutex) {
+  EXPECT_TRUE(
+      run_in_guest(std::string("config=$OLDPWD/cluster/client.toml") + kHeldRenameMutexScript));
+}
+
+TEST_F(MovedDirectoryTest, MountThatForbidsSymbolicLinksFollowsTheMove) {
+  EXPECT_TRUE(run_script(std::string("mount -o remount,bind,nosymfollow a") + kMovedShotScript));
 }
 
 TEST_F(MovedDirectoryTest, ConcurrentMovesCauseNoErrorAndConverge) {

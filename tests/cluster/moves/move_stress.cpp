@@ -28,13 +28,17 @@ using std::filesystem::path;
 
 constexpr int kMaximumPollCount = 30'000;
 constexpr unsigned kRenameLockSeconds = 11;
+constexpr int kCachingLookupCount = 100;
 constexpr size_t kListingBufferSize = 4096;
 
 thread_local std::string failure_context;
+pid_t stopped_daemon = 0;
 
 void require_condition(bool condition, const std::string& message) {
   if (condition) return;
   std::cerr << message + failure_context + "\n";
+  // The process cannot exit while it has a file open on a stopped mount.
+  if (stopped_daemon != 0) kill(stopped_daemon, SIGCONT);
   _exit(EXIT_FAILURE);
 }
 
@@ -198,20 +202,19 @@ void shuffle_directories(const path& local, const path& remote, int move_count) 
 }
 
 // Holds the rename mutex of `local` until `third_daemon` gets SIGCONT. A rename takes it and waits
-// for a directory's lock. A listing holds that while its buffer is paged in from the stopped daemon.
-std::array<std::jthread, 2> hold_rename_mutex(const path& local,
-                                              pid_t third_daemon) {
-  create_directories(local / "locked/source");
-  create_directories(local / "target");
+// for a directory's lock. A listing holds that while its buffer is paged in from the stopped
+// daemon.
+std::array<std::jthread, 2> hold_rename_mutex(const path& local, pid_t third_daemon) {
   const int directory = require_success(open((local / "locked").c_str(), O_RDONLY), "open");
-  const int file =
-      require_success(open("buffer", O_RDWR | O_CREAT, S_IRWXU), "open");
+  const int file = require_success(open("buffer", O_RDWR | O_CREAT, S_IRWXU), "open");
   require_success(ftruncate(file, kListingBufferSize), "ftruncate");
   void* buffer = mmap(nullptr, kListingBufferSize, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+  stopped_daemon = third_daemon;
   require_success(kill(third_daemon, SIGSTOP), "kill");
   sleep(1);
-  std::jthread listing(
-      [=] { require_condition(getdents64(directory, buffer, kListingBufferSize) > 0, "getdents"); });
+  std::jthread listing([=] {
+    require_condition(getdents64(directory, buffer, kListingBufferSize) > 0, "getdents");
+  });
   sleep(1);
   std::jthread renaming([=] { rename(local / "locked/source", local / "target/source"); });
   sleep(1);
@@ -250,8 +253,15 @@ std::map<std::string, std::function<void(const path&)>> list_lookup_calls() {
 
 // Every call looks up a path with one moved directory, and one with two, while no dentry can move.
 void follow_blocked_moves(const path& local, const path& remote, pid_t third_daemon) {
+  for (const char* directory : {"locked/source", "locked/shot", "target"})
+    create_directories(remote / directory);
   std::vector<std::function<void()>> checks;
-  for (const auto& [call_name, call] : list_lookup_calls()) {
+  auto calls = list_lookup_calls();
+  // User-Mode Linux lacks this file. The mount needs it for these calls; see docs/guarantees.md.
+  if (!std::filesystem::exists("/proc/self/syscall")) {
+    for (const char* call_name : {"open", "chdir", "rmdir"}) calls.erase(call_name);
+  }
+  for (const auto& [call_name, call] : calls) {
     for (const bool moves_parent : {false, true}) {
       const path root = call_name + (moves_parent ? "-two-moves" : "-one-move");
       const path parent = root / (moves_parent ? "wip/sequence" : "final/sequence");
@@ -270,6 +280,15 @@ void follow_blocked_moves(const path& local, const path& remote, pid_t third_dae
       });
     }
   }
+  // The kernel caches this name, and cannot expire it while the directory is locked.
+  const int handle = require_success(open((local / "locked/shot").c_str(), O_RDONLY), "open");
+  for (int lookup_count = 0; lookup_count < kCachingLookupCount; ++lookup_count)
+    read_inode_number(AT_FDCWD, local / "locked/shot");
+  checks.emplace_back([=] {
+    rename(remote / "locked/shot", remote / "shot");
+    read_inode_number(AT_FDCWD, local / "shot");
+    check_handle_path(handle, local / "shot");
+  });
   const auto lock_holders = hold_rename_mutex(local, third_daemon);
   const std::vector<std::jthread> threads(checks.begin(), checks.end());
   sleep(kRenameLockSeconds);
