@@ -21,6 +21,12 @@ constexpr int kBlockedWalkPollCount = 4;
 
 std::string make_temporary_name(KernelNodeId id) { return fmt::format(".reelfs-moving-{}", id); }
 
+WalkEntry make_walk_entry(const NodeTable& nodes, const KernelName& name) {
+  WalkEntry entry{.parent = name.parent, .name = name.name};
+  if (auto path = nodes.find_path(name.parent)) entry.parent_path = std::move(path->names);
+  return entry;
+}
+
 // The only error of a lookup after which every kernel keeps its dentry.
 Status abort_walk(Request& request) {
   fuse_reply_err(request.take_handle(), ENOMEM);
@@ -45,7 +51,7 @@ struct DirectoryRelocator::Walk {
     KernelName destination;
   };
 
-  [[nodiscard]] bool is_rename() const { return !calls.source_path.empty(); }
+  [[nodiscard]] bool is_rename() const { return calls.source.has_value(); }
   // A getattr waits for the expiry of recalled names, which needs the directory's lock.
   [[nodiscard]] bool is_blocked(const EntryCache& entry_cache) const {
     return entry_cache.has_recalled_names(last_getattr_node) || calls.is_blocked();
@@ -100,9 +106,7 @@ Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
 
 Task<> DirectoryRelocator::run_relocations(InodeId inode) {
   while (const auto relocation = std::exchange(queued_relocations_.at(inode), std::nullopt)) {
-    RelocationOutcome outcome = co_await walk_until_relocated(inode, relocation->credentials);
-    if (outcome == RelocationOutcome::kFailed && state_.nodes.has_former_location(inode))
-      outcome = co_await walk_until_relocated(inode, std::nullopt);
+    const RelocationOutcome outcome = co_await walk_until_relocated(inode, relocation->credentials);
     if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
       state_.nodes.get_directory(*id).last_relocation = outcome;
     if (outcome == RelocationOutcome::kRelocated && state_.nodes.has_former_location(inode))
@@ -112,9 +116,10 @@ Task<> DirectoryRelocator::run_relocations(InodeId inode) {
   queued_relocations_.erase(inode);
 }
 
-Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(
-    InodeId inode, std::optional<Credentials> credentials) {
+Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
+                                                                 const Credentials& credentials) {
   std::vector<std::string> wrong_path;
+  KernelName wrong_location;
   Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
   bool was_renamed = false;
   for (int wrong_path_count = 0;
@@ -124,37 +129,47 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(
     // A thread that was preempted with the reply to a lookup could detach the dentry later.
     co_await wait_for_thread_progress(state_.inspection_pool,
                                       state_.nodes.get_directory(*id).recent_threads);
+    if (state_.nodes.find_directory(inode) != id) continue;
+    const KernelName location = state_.nodes.get_directory(*id).location;
     const auto walk = std::make_shared<Walk>();
-    walk->credentials = credentials;
-    if (auto path = state_.nodes.find_path(*id); path && path->names != wrong_path) {
-      walk->calls.path = std::move(path->names);
+    Result<std::vector<std::string>> path;
+    // A walk from the root must also move each ancestor, which other clients can move again.
+    if (state_.nodes.has_former_location(inode) && location != wrong_location &&
+        !state_.nodes.may_be_ancestor(*id, location.parent)) {
+      walk->calls.destination = make_walk_entry(state_.nodes, location);
+    } else if (path = co_await obtain_path(*id, credentials, wrong_path); path) {
+      walk->credentials = credentials;
+      walk->calls.destination = {.parent_path = std::vector(path->begin(), path->end() - 1),
+                                 .name = path->back()};
     } else {
-      const auto session = co_await state_.sessions.obtain_session();
-      if (!session || !credentials) break;
-      auto names = co_await read_directory_path(**session, state_.nodes, *credentials, inode);
-      if (has_error(names, ErrorCode::kNotFound)) {
-        ++wrong_path_count;
-        continue;
-      }
-      if (!names) break;
-      walk->calls.path = std::move(*names);
+      if (!has_error(path, ErrorCode::kNotFound)) break;
+      ++wrong_path_count;
+      continue;
     }
     const int error_number = co_await run_walk(walk);
     if (error_number == EXDEV || error_number == EACCES) co_return RelocationOutcome::kUnreachable;
     if (was_renamed || (error_number == 0 && walk->last_node == *id))
       co_return RelocationOutcome::kRelocated;
-    if (walk->awaits_name_expiry) {
-      co_await sleep_for(backoff.take_delay());
-    } else if (error_number != ESTALE) {
-      wrong_path = walk->calls.path;
-      ++wrong_path_count;
-    } else if (co_await rename_to_expected_parent(walk->last_node)) {
+    if (error_number == ESTALE && co_await rename_to_expected_parent(walk->last_node)) {
       was_renamed = walk->last_node == *id;
-    } else {
+    } else if (error_number == ESTALE || walk->awaits_name_expiry) {
       co_await sleep_for(backoff.take_delay());
+    } else {
+      wrong_path = std::move(*path);
+      if (!walk->credentials) wrong_location = location;
+      ++wrong_path_count;
     }
   }
   co_return RelocationOutcome::kFailed;
+}
+
+Task<Result<std::vector<std::string>>> DirectoryRelocator::obtain_path(
+    KernelNodeId id, const Credentials& credentials, const std::vector<std::string>& wrong_path) {
+  if (auto path = state_.nodes.find_path(id); path && path->names != wrong_path)
+    co_return std::move(path->names);
+  const InodeId inode = state_.nodes.get_node(id).inode;
+  CO_ASSIGN_OR_RETURN(const auto session, co_await state_.sessions.obtain_session());
+  co_return co_await read_directory_path(*session, state_.nodes, credentials, inode);
 }
 
 Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id) {
@@ -162,17 +177,15 @@ Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id) {
   std::vector<KernelName> sources = state_.nodes.get_directory(id).former_locations;
   // The kernel refuses the lookup of the source in every former parent but the right one.
   for (KernelName& source : sources) {
-    std::optional<KernelPath> source_path = state_.nodes.find_path(source.parent);
-    std::optional<KernelPath> path = state_.nodes.find_path(id);
-    if (!source_path || !path) continue;
+    if (state_.nodes.find_node(id) == nullptr) break;
     // The lookup would detach a directory that has taken the old name.
     if (state_.nodes.find_directory(source).value_or(id) != id)
       source.name = make_temporary_name(id);
     const auto walk = std::make_shared<Walk>();
-    walk->calls.path = std::move(path->names);
-    walk->calls.source_path = std::move(source_path->names);
-    walk->calls.source_path.push_back(source.name);
-    walk->substitution = {source, id, state_.nodes.get_directory(id).location};
+    const KernelName& destination = state_.nodes.get_directory(id).location;
+    walk->calls.source = make_walk_entry(state_.nodes, source);
+    walk->calls.destination = make_walk_entry(state_.nodes, destination);
+    walk->substitution = {source, id, destination};
     if (walk->find_substitute(state_.nodes) == nullptr) continue;
     if (co_await run_walk(walk) == 0) co_return true;
   }
@@ -181,12 +194,10 @@ Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id) {
 
 Task<bool> DirectoryRelocator::try_move_to_parent(KernelNodeId id) {
   const KernelName location = state_.nodes.get_directory(id).location;
-  std::optional<KernelPath> path = state_.nodes.find_path(location.parent);
-  if (!path) co_return false;
+  const KernelName temporary_name{location.parent, make_temporary_name(id)};
   const auto walk = std::make_shared<Walk>();
-  walk->calls.path = std::move(path->names);
-  walk->calls.path.push_back(make_temporary_name(id));
-  walk->substitution = {{location.parent, walk->calls.path.back()}, id, location};
+  walk->calls.destination = make_walk_entry(state_.nodes, temporary_name);
+  walk->substitution = {temporary_name, id, location};
   const absl::Cleanup end_substitution = [walk] { walk->substitution.reset(); };
   const Future<int> error_number;
   state_.requests.spawn_task(run_move_to_parent(walk, error_number));
@@ -224,8 +235,8 @@ Task<> DirectoryRelocator::wait_for_confirmation(InodeId inode) {
 Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
   walks_.push_back(walk);
   const int error_number = co_await state_.kernel.call_own_mount(
-      [walk, mount_point = state_.options.mount_point, device = state_.device] {
-        return perform_mount_walk(mount_point, device, walk->calls);
+      [walk, mount = OwnMount{state_.options.mount_point, state_.device, state_.node_generation}] {
+        return perform_mount_walk(mount, walk->calls);
       });
   std::erase(walks_, walk);
   if (error_number == 0 && !walk->is_rename())

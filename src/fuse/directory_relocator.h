@@ -51,9 +51,12 @@ class DirectoryRelocator {
   };
 
   Task<> run_relocations(InodeId inode);
-  // Without `credentials` it takes every name from the node table.
-  Task<RelocationOutcome> walk_until_relocated(InodeId inode,
-                                               std::optional<Credentials> credentials);
+  Task<RelocationOutcome> walk_until_relocated(InodeId inode, const Credentials& credentials);
+  // Returns the path that the node table has for `id`, unless that is `wrong_path`, or the
+  // cluster's.
+  Task<Result<std::vector<std::string>>> obtain_path(KernelNodeId id,
+                                                     const Credentials& credentials,
+                                                     const std::vector<std::string>& wrong_path);
   Task<bool> rename_to_expected_parent(KernelNodeId id);
   Task<> run_move_to_parent(std::shared_ptr<Walk> walk, Future<int> error_number);
   // Returns 0 or an errno.

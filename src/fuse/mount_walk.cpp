@@ -4,14 +4,16 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
+#include <sched.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
+#include "fuse/kernel_connection.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace reelfs::fuse {
@@ -21,28 +23,43 @@ constexpr int kWalkFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
 
 struct OpenedDirectory {
   FileDescriptor descriptor;
-  uint64_t inode_number = 0;
   int error_number = 0;
 };
 
 OpenedDirectory open_directory_on_device(int parent, const std::string& name, dev_t device) {
   FileDescriptor descriptor(openat(parent, name.c_str(), kWalkFlags));
-  struct statx attributes = {};
-  if (!descriptor.is_open() || statx(descriptor.get_value(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-                                     STATX_INO, &attributes) != 0) {
-    return {.error_number = errno};
-  }
-  if (makedev(attributes.stx_dev_major, attributes.stx_dev_minor) != device)
-    return {.error_number = EXDEV};
-  return {std::move(descriptor), attributes.stx_ino};
+  if (!descriptor.is_open()) return {.error_number = errno};
+  if (find_device_number(descriptor.get_value(), "") != device) return {.error_number = EXDEV};
+  return {std::move(descriptor)};
 }
 
-OpenedDirectory open_parent_directory(const std::string& mount_point, dev_t device,
-                                      const std::vector<std::string>& path) {
-  OpenedDirectory directory = open_directory_on_device(AT_FDCWD, mount_point, device);
+// Changes the working directory of the calling thread.
+FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t generation) {
+  // The format of the kernel's fuse_encode_fh.
+  constexpr int kHandleType = 0x81;
+  const std::array words = {static_cast<uint32_t>(id.value >> 32), static_cast<uint32_t>(id.value),
+                            generation};
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> buffer = {};
+  auto* handle =
+      new (buffer.data()) file_handle{.handle_bytes = sizeof(words), .handle_type = kHandleType};
+  std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
+  // open_by_handle_at accepts no O_PATH descriptor for the mount.
+  if (unshare(CLONE_FS) != 0 || fchdir(root.get_value()) != 0) return {};
+  return FileDescriptor(open_by_handle_at(AT_FDCWD, handle, kWalkFlags));
+}
+
+OpenedDirectory open_parent_directory(const OwnMount& mount, const WalkEntry& entry) {
+  OpenedDirectory directory = open_directory_on_device(AT_FDCWD, mount.mount_point, mount.device);
   if (directory.error_number != 0) return {.error_number = EXDEV};
-  for (size_t index = 0; index + 1 < path.size() && directory.error_number == 0; ++index)
-    directory = open_directory_on_device(directory.descriptor.get_value(), path[index], device);
+  if (entry.parent && entry.parent != kRootNode) {
+    FileDescriptor parent = open_node(directory.descriptor, *entry.parent, mount.node_generation);
+    if (parent.is_open()) return {std::move(parent)};
+  }
+  if (!entry.parent_path) return {.error_number = ENOENT};
+  for (const std::string& name : *entry.parent_path) {
+    if (directory.error_number != 0) break;
+    directory = open_directory_on_device(directory.descriptor.get_value(), name, mount.device);
+  }
   return directory;
 }
 
@@ -56,25 +73,24 @@ bool MountWalk::is_blocked() const {
   return fields.empty() ? thread_id != -1 : absl::StrContains(fields, ") D ");
 }
 
-int perform_mount_walk(const std::string& mount_point, dev_t device, MountWalk& walk) {
+int perform_mount_walk(const OwnMount& mount, MountWalk& walk) {
   std::error_code error;
   const std::filesystem::path proc_path = std::filesystem::read_symlink("/proc/thread-self", error);
   if (!error) walk.proc_thread_id = std::stoi(proc_path.filename());
   walk.thread_id = gettid();
   const absl::Cleanup reset_thread_id = [&walk] { walk.thread_id = -1; };
-  const OpenedDirectory parent = open_parent_directory(mount_point, device, walk.path);
+  const OpenedDirectory parent = open_parent_directory(mount, walk.destination);
   if (parent.error_number != 0) return parent.error_number;
-  const char* name = walk.path.back().c_str();
-  if (walk.source_path.empty()) {
+  const char* name = walk.destination.name.c_str();
+  if (!walk.source) {
     walk.has_opened_parents = true;
     const FileDescriptor directory(openat(parent.descriptor.get_value(), name, kWalkFlags));
     return directory.is_open() ? 0 : errno;
   }
-  const OpenedDirectory source = open_parent_directory(mount_point, device, walk.source_path);
+  const OpenedDirectory source = open_parent_directory(mount, *walk.source);
   if (source.error_number != 0) return source.error_number;
-  if (source.inode_number == parent.inode_number) return EINVAL;
   walk.has_opened_parents = true;
-  const int result = renameat(source.descriptor.get_value(), walk.source_path.back().c_str(),
+  const int result = renameat(source.descriptor.get_value(), walk.source->name.c_str(),
                               parent.descriptor.get_value(), name);
   return result == 0 ? 0 : errno;
 }

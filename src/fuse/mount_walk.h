@@ -3,20 +3,38 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "fuse/node_table.h"
+
 namespace reelfs::fuse {
+
+// The mount that a walk uses.
+struct OwnMount {
+  std::string mount_point;
+  dev_t device = 0;
+  uint32_t node_generation = 0;
+};
+
+// A directory entry. Its parent is opened by file handle, which needs CAP_DAC_READ_SEARCH but works
+// while the parent's path changes, or else by path.
+struct WalkEntry {
+  std::optional<KernelNodeId> parent;
+  // The components below the mount point.
+  std::optional<std::vector<std::string>> parent_path;
+  std::string name;
+};
 
 // System calls of the daemon on its own mount, which make the kernel move a directory's dentry.
 struct MountWalk {
   // True if the thread waits for a lock of the kernel, or if /proc does not show its state.
   [[nodiscard]] bool is_blocked() const;
 
-  // The components below the mount point.
-  std::vector<std::string> path;
-  // Unless it is empty, this path is renamed to `path`. Otherwise `path` is looked up.
-  std::vector<std::string> source_path;
+  WalkEntry destination;
+  // It is renamed to `destination`. Without it `destination` is looked up.
+  std::optional<WalkEntry> source;
   // The thread that makes the calls sets these.
   std::atomic<pid_t> thread_id = -1;
   // It differs if /proc belongs to another PID namespace.
@@ -24,7 +42,7 @@ struct MountWalk {
   std::atomic<bool> has_opened_parents = false;
 };
 
-// Returns 0 or an errno. EXDEV means that a path has left the file system `device`.
-int perform_mount_walk(const std::string& mount_point, dev_t device, MountWalk& walk);
+// Returns 0 or an errno. EXDEV means that a path has left `mount`.
+int perform_mount_walk(const OwnMount& mount, MountWalk& walk);
 
 }  // namespace reelfs::fuse

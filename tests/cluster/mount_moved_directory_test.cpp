@@ -110,6 +110,14 @@ TEST_F(GuestMountTest, LookupsWaitWhileARenameHoldsTheMutex) {
       run_in_guest(std::string("config=$OLDPWD/cluster/client.toml") + kHeldRenameMutexScript));
 }
 
+TEST_F(MovedDirectoryTest, DaemonThatMayNotOpenFileHandlesFollowsMoves) {
+  EXPECT_TRUE(run_script(R"sh(
+    umount a
+    setpriv --bounding-set -dac_read_search reelfs mount --config cluster/client.toml a
+    move_stress follow a b 36
+  )sh"));
+}
+
 TEST_F(MovedDirectoryTest, MountThatForbidsSymbolicLinksFollowsTheMove) {
   EXPECT_TRUE(run_script(std::string("mount -o remount,bind,nosymfollow a") + kMovedShotScript));
 }
