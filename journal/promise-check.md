@@ -388,8 +388,8 @@ In upgrades the path program checks moves only on the new mount, and takes no NF
 |---|---|---|
 | `fstat` returned EACCES. A lookup that raced with a remote `chmod` confirmed its dentry, and the refusal hit the thread's next call. | 2 scopes in 807,617 calls | Fixed in 24ba6b8; not seen since |
 | A rename returned EACCES, because the kernel checked its source after another client had moved it and changed its mode. | 1 scope in those calls | The same |
-| Renames, and lookups of moved directories, stall on one mount while the cluster serves. | 42 s on separate machines, while library calls took at most 6.1 s. 72 s at a load average of 90. Pinned to 2 cores, the longest `stat` took 18 s in an unoptimized build, and 7 s in 0.2.0. | Not fixed. Logging showed lookups that wait the full 10 s for a relocation. By reading, it queues with local renames on the kernel's rename lock. |
-| After a `stat` of a moved directory's new path, a descriptor still showed the old path. | 1 of 283 moves on separate machines, on that mount during its stall of 42 s | Not fixed. The lookup succeeds after its wait has timed out; this cause is inferred. |
+| Renames, and lookups of moved directories, stall on one mount while the cluster serves. | 42 s on separate machines, while library calls took at most 6.1 s. 72 s at a load average of 90. Pinned to 2 cores, the longest `stat` took 18 s in an unoptimized build, and 7 s in 0.2.0. | [Redesigned since](moved-directories.md#waiting-without-a-timeout). Logging showed lookups that wait the full 10 s for a relocation. By reading, it queues with local renames on the kernel's rename lock. |
+| After a `stat` of a moved directory's new path, a descriptor still showed the old path. | 1 of 283 moves on separate machines, on that mount during its stall of 42 s | The lookup succeeded after its wait had timed out. [Reproduced and fixed since](moved-directories.md#waiting-without-a-timeout). |
 
 The first `interrupt_voter_growth` also restarted upgraded nodes, so in one run the growth ended before any fault. It now fails in that case.
 

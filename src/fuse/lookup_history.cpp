@@ -72,8 +72,9 @@ void LookupHistory::record_assumed_source(pid_t thread_id, const CreatedFile& fi
   thread.assumed_source = file;
 }
 
-void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply) {
+void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call) {
   ThreadState& thread = obtain_thread(thread_id);
+  thread.lookups.last.ends_call = ends_call;
   thread.lookups.last.directory_reply = reply;
   thread.has_directory_lookup = true;
 }
@@ -93,11 +94,20 @@ RecentLookups LookupHistory::take_lookups(pid_t thread_id) {
 
 Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
   SystemCall call(co_await read_system_call(thread_id));
-  record_retry(thread_id, std::move(call), std::move(name));
+  obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
 }
 
-void LookupHistory::record_retry(pid_t thread_id, SystemCall call, std::string name) {
-  obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
+void LookupHistory::record_retry(pid_t thread_id, SystemCall call,
+                                 const RecentLookups::Lookup& lookup) {
+  const bool is_rmdir = call.is_removal() && call.may_delete_directory();
+  obtain_thread(thread_id).retry =
+      Retry{is_rmdir ? lookup.name.name : "", std::move(call),
+            lookup.ends_call ? std::optional(lookup.name) : std::nullopt};
+}
+
+void LookupHistory::end_retry_at(pid_t thread_id, const KernelName& name) {
+  std::optional<Retry>& retry = obtain_thread(thread_id).retry;
+  if (retry && retry->last_component == name) retry.reset();
 }
 
 bool LookupHistory::is_retried_call(pid_t thread_id, const SystemCall& call) {

@@ -34,6 +34,8 @@ struct RecentLookups {
     std::optional<DirectoryReply> directory_reply;
     // It directly follows a lookup of another name, as that of a rename's destination does.
     bool is_second_name = false;
+    // True if it was answered with kRetry and is known to be the last of its system call.
+    bool ends_call = false;
     // Of a directory, until take_rename_permissions.
     std::optional<Permissions> permissions;
   };
@@ -84,7 +86,7 @@ class LookupHistory {
     obtain_thread(thread_id).add_lookup({name});
   }
   // Describes the reply to the thread's last lookup.
-  void record_reply(pid_t thread_id, DirectoryReply reply);
+  void record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call = false);
   // Returns that lookup once.
   std::optional<RecentLookups::Lookup> take_directory_lookup(pid_t thread_id);
   // Returns the lookups that preceded the thread's rename or removal, and forgets them.
@@ -92,8 +94,11 @@ class LookupHistory {
   // Must precede an ESTALE, after which the kernel repeats the system call once. That attempt finds
   // an alias under `name`, so it needs no condition. Its parent directory may be another one.
   Task<> begin_retry(pid_t thread_id, std::string name);
-  // Like begin_retry, for a `call` that the kernel may be repeating already. `name` may be empty.
-  void record_retry(pid_t thread_id, SystemCall call, std::string name);
+  // Like begin_retry, for a `call` that the kernel is repeating after the ESTALE of `lookup`.
+  void record_retry(pid_t thread_id, SystemCall call, const RecentLookups::Lookup& lookup);
+  // Called when the thread has found a directory at `name`. If that has ended the repeated call,
+  // the next one is a first attempt, even with the same arguments.
+  void end_retry_at(pid_t thread_id, const KernelName& name);
   // True if another ESTALE could reach the program.
   [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
   [[nodiscard]] bool has_retry(pid_t thread_id);
@@ -118,6 +123,7 @@ class LookupHistory {
     std::string name;
     // The kernel can end the attempt without a request, so a later call must be recognized.
     SystemCall system_call;
+    std::optional<KernelName> last_component;
   };
   struct ThreadState {
     void add_lookup(RecentLookups::Lookup lookup);

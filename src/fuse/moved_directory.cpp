@@ -46,8 +46,8 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
   const pid_t thread_id = request.get_thread_id();
   const InodeId inode = attributes.inode;
   const SystemCall call(co_await read_system_call(thread_id));
-  const bool is_intermediate =
-      call.is_known() && KernelStack(read_kernel_stack(thread_id)).is_path_walk();
+  const KernelStack stack(call.is_known() ? read_kernel_stack(thread_id) : "");
+  const bool is_intermediate = stack.is_path_walk();
   const bool follows_symlink = call.follows_symlink(is_intermediate) &&
                                co_await may_follow_symlinks(state.inspection_pool, thread_id);
   // Any other reply than the node would detach a dentry that is in place.
@@ -68,7 +68,8 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
   }
   if (call.is_repeatable() && !state.lookups.is_retried_call(thread_id, call) &&
       last_relocation != RelocationOutcome::kUnreachable) {
-    state.lookups.record_reply(thread_id, DirectoryReply::kRetry);
+    state.lookups.record_reply(thread_id, DirectoryReply::kRetry,
+                               /*ends_call=*/stack.is_lookup_outside_walk() && !call.is_rename());
     co_return make_error(ErrorCode::kStaleInode);
   }
   const bool has_moved =
@@ -148,13 +149,15 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
     if (request.get_inode(node) != lookup->inode) co_return Status();
     co_return make_error(ErrorCode::kAccessDenied);
   }
-  if (lookup->directory_reply != DirectoryReply::kRetry) co_return Status();
   // The reply has only invalidated the dentry of another directory.
   if (lookup->name.parent == node && lookup->name.name == name) co_return Status();
+  if (lookup->directory_reply != DirectoryReply::kRetry) {
+    state.lookups.end_retry_at(thread_id, lookup->name);
+    co_return Status();
+  }
 
-  const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
-  const bool is_rmdir = call.is_removal() && call.may_delete_directory();
-  state.lookups.record_retry(thread_id, call, is_rmdir ? lookup->name.name : "");
+  SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+  state.lookups.record_retry(thread_id, std::move(call), *lookup);
   // The caller of a lookup may hold the parent's lock.
   if (!name.empty()) co_return Status();
   co_return co_await wait_for_relocation(

@@ -221,7 +221,7 @@ std::array<std::jthread, 2> hold_rename_mutex(const path& local, pid_t third_dae
   return {std::move(listing), std::move(renaming)};
 }
 
-// Each function makes one call that looks up its argument, a directory with a file named "frame".
+// Each function looks up its argument, a directory with a file named "frame".
 std::map<std::string, std::function<void(const path&)>> list_lookup_calls() {
   return {
       {"stat", [](const path& shot) { read_inode_number(AT_FDCWD, shot); }},
@@ -232,6 +232,8 @@ std::map<std::string, std::function<void(const path&)>> list_lookup_calls() {
          require_success(chdir(shot.c_str()), "chdir");
          check_handle_path(open_handle("."), shot);
        }},
+      {"realpath",
+       [](const path& shot) { require_condition(canonical(shot) == shot, "realpath differs"); }},
       {"chmod", [](const path& shot) { require_success(chmod(shot.c_str(), S_IRWXU), "chmod"); }},
       {"setxattr",
        [](const path& shot) {
@@ -259,7 +261,7 @@ void follow_blocked_moves(const path& local, const path& remote, pid_t third_dae
   auto calls = list_lookup_calls();
   // User-Mode Linux lacks this file. The mount needs it for these calls; see docs/guarantees.md.
   if (!std::filesystem::exists("/proc/self/syscall")) {
-    for (const char* call_name : {"open", "chdir", "rmdir"}) calls.erase(call_name);
+    for (const char* call_name : {"open", "chdir", "realpath", "rmdir"}) calls.erase(call_name);
   }
   for (const auto& [call_name, call] : calls) {
     for (const bool moves_parent : {false, true}) {
