@@ -95,10 +95,12 @@ struct DirectoryRelocator::Walk {
 };
 
 Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
-                                                                 Credentials credentials) {
+                                                                 Credentials credentials,
+                                                                 RelocationScope scope) {
   const auto [position, is_idle] = queued_relocations_.try_emplace(inode);
   std::optional<Relocation>& relocation = position->second;
   if (!relocation) relocation = Relocation{std::move(credentials)};
+  relocation->scope = std::max(relocation->scope, scope);
   Future<RelocationOutcome> outcome = relocation->outcome;
   if (is_idle) state_.requests.spawn_task(run_relocations(inode));
   return outcome;
@@ -106,18 +108,19 @@ Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
 
 Task<> DirectoryRelocator::run_relocations(InodeId inode) {
   while (const auto relocation = std::exchange(queued_relocations_.at(inode), std::nullopt)) {
-    const RelocationOutcome outcome = co_await walk_until_relocated(inode, relocation->credentials);
+    const RelocationOutcome outcome = co_await walk_until_relocated(inode, *relocation);
     if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
       state_.nodes.get_directory(*id).last_relocation = outcome;
     if (outcome == RelocationOutcome::kRelocated && state_.nodes.has_former_location(inode))
-      relocate_directory(inode, relocation->credentials);
+      relocate_directory(inode, relocation->credentials, RelocationScope::kDirectory);
     relocation->outcome.set_value(outcome);
   }
   queued_relocations_.erase(inode);
 }
 
 Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
-                                                                 const Credentials& credentials) {
+                                                                 const Relocation& relocation) {
+  const Credentials& credentials = relocation.credentials;
   std::vector<std::string> wrong_path;
   KernelName wrong_location;
   Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
@@ -133,8 +136,10 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     const KernelName location = state_.nodes.get_directory(*id).location;
     const auto walk = std::make_shared<Walk>();
     Result<std::vector<std::string>> path;
+    const bool is_location_known =
+        relocation.scope == RelocationScope::kDirectory || state_.nodes.has_former_location(inode);
     // A walk from the root must also move each ancestor, which other clients can move again.
-    if (state_.nodes.has_former_location(inode) && location != wrong_location &&
+    if (is_location_known && location != wrong_location &&
         !state_.nodes.may_be_ancestor(*id, location.parent)) {
       walk->calls.destination = make_walk_entry(state_.nodes, location);
     } else if (path = co_await obtain_path(*id, credentials, wrong_path); path) {

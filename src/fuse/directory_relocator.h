@@ -18,14 +18,22 @@ namespace reelfs::fuse {
 struct MountState;
 class Request;
 
+enum class RelocationScope : uint8_t {
+  // A lookup has just put the directory's location into the node table.
+  kDirectory,
+  // The directory and its ancestors may have moved without the mount's knowledge.
+  kPath,
+};
+
 class DirectoryRelocator {
  public:
   explicit DirectoryRelocator(MountState& state) : state_(state) {}
 
-  // Moves the directory `inode` and its ancestors to their current locations in the node table, or
-  // to later ones. It asks the cluster, with `credentials`, if those do not lead to `inode`. It can
+  // Moves the directory `inode` to its current location in the node table, or to a later one. It
+  // asks the cluster for the path, with `credentials`, if that location does not suffice. It can
   // need any lock of the kernel, so only a request whose caller holds none may await the result.
-  Future<RelocationOutcome> relocate_directory(InodeId inode, Credentials credentials);
+  Future<RelocationOutcome> relocate_directory(InodeId inode, Credentials credentials,
+                                               RelocationScope scope = RelocationScope::kPath);
 
   // The next two functions wait for no lock of the kernel, so every request may await them.
   // Moves the node into its expected parent under a temporary name. That is possible during a
@@ -48,10 +56,11 @@ class DirectoryRelocator {
   struct Relocation {
     Credentials credentials;
     Future<RelocationOutcome> outcome;
+    RelocationScope scope = RelocationScope::kDirectory;
   };
 
   Task<> run_relocations(InodeId inode);
-  Task<RelocationOutcome> walk_until_relocated(InodeId inode, const Credentials& credentials);
+  Task<RelocationOutcome> walk_until_relocated(InodeId inode, const Relocation& relocation);
   // Returns the path that the node table has for `id`, unless that is `wrong_path`, or the
   // cluster's.
   Task<Result<std::vector<std::string>>> obtain_path(KernelNodeId id,

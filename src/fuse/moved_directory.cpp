@@ -6,6 +6,16 @@
 namespace reelfs::fuse {
 namespace {
 
+// The node table lacks the location `name` if its parent has only an alias.
+Future<RelocationOutcome> relocate_found_directory(MountState& state, InodeId inode,
+                                                   const KernelName& name,
+                                                   Credentials credentials) {
+  return state.relocator.relocate_directory(inode, std::move(credentials),
+                                            state.nodes.has_other_location(inode, name)
+                                                ? RelocationScope::kPath
+                                                : RelocationScope::kDirectory);
+}
+
 // Answers the lookup of `name` with a new node, whose requests wait until the directory has been
 // relocated. `attributes` can describe a symbolic link instead of the directory.
 KernelNodeId reply_with_placeholder(Request& request, const KernelName& name,
@@ -17,7 +27,7 @@ KernelNodeId reply_with_placeholder(Request& request, const KernelName& name,
     state.attribute_cache.mark_referenced(request, name.parent);
   const KernelNodeId id = request.reply_with_alias(name, attributes);
   state.placeholders.add_placeholder(
-      id, {state.relocator.relocate_directory(attributes.inode, std::move(credentials)),
+      id, {relocate_found_directory(state, attributes.inode, name, std::move(credentials)),
            name.parent, thread_id});
   return id;
 }
@@ -161,7 +171,8 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
   // The caller of a lookup may hold the parent's lock.
   if (!name.empty()) co_return Status();
   co_return co_await wait_for_relocation(
-      request, state.relocator.relocate_directory(lookup->inode, request.read_credentials()));
+      request, state.relocator.relocate_directory(lookup->inode, request.read_credentials(),
+                                                  RelocationScope::kDirectory));
 }
 
 Task<Status> wait_for_relocation(Request& request, Future<RelocationOutcome> relocation) {
