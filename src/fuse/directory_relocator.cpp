@@ -71,13 +71,22 @@ struct DirectoryRelocator::Walk {
     return is_valid ? directory : nullptr;
   }
   Task<Result<Attributes>> look_up_component(Request& request, const KernelName& name) const {
+    const NodeTable& nodes = request.get_state().nodes;
     if (credentials) {
+      const std::optional<KernelNodeId> known_id = nodes.find_directory(name);
+      const LocationVersion version =
+          known_id ? nodes.find_directory_state(*known_id)->version : LocationVersion();
       Result<Attributes> attributes = co_await request.get_session()->lookup_entry(
           *credentials, request.get_entry(name), client::LookupDetail::kDirectoryPermissions);
+      // Another lookup has found the directory elsewhere, and its result may be newer.
+      const KernelDirectory* directory =
+          nodes.find_directory_state(known_id.value_or(KernelNodeId()));
+      if (directory != nullptr && directory->version != version && directory->location != name)
+        co_return make_error(ErrorCode::kNotFound);
       // A process needs no right to the ancestors of its working directory.
       if (!has_error(attributes, ErrorCode::kAccessDenied)) co_return attributes;
     }
-    const std::optional<KernelNodeId> id = request.get_state().nodes.find_directory(name);
+    const std::optional<KernelNodeId> id = nodes.find_directory(name);
     if (!id) co_return make_error(ErrorCode::kNotFound);
     co_return co_await refresh_known_attributes(request, *id);
   }
@@ -135,6 +144,8 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     if (state_.nodes.find_directory(inode) != id) continue;
     const KernelName location = state_.nodes.get_directory(*id).location;
     const auto walk = std::make_shared<Walk>();
+    // A delayed lookup can have put an older location into the node table.
+    walk->credentials = credentials;
     Result<std::vector<std::string>> path;
     const bool is_location_known =
         relocation.scope == RelocationScope::kDirectory || state_.nodes.has_former_location(inode);
@@ -143,7 +154,6 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
         !state_.nodes.may_be_ancestor(*id, location.parent)) {
       walk->calls.destination = make_walk_entry(state_.nodes, location);
     } else if (path = co_await obtain_path(*id, credentials, wrong_path); path) {
-      walk->credentials = credentials;
       walk->calls.destination = {.parent_path = std::vector(path->begin(), path->end() - 1),
                                  .name = path->back()};
     } else {
@@ -155,13 +165,14 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     if (error_number == EXDEV || error_number == EACCES) co_return RelocationOutcome::kUnreachable;
     if (was_renamed || (error_number == 0 && walk->last_node == *id))
       co_return RelocationOutcome::kRelocated;
-    if (error_number == ESTALE && co_await rename_to_expected_parent(walk->last_node)) {
+    if (error_number == ESTALE &&
+        co_await rename_to_expected_parent(walk->last_node, walk->last_version)) {
       was_renamed = walk->last_node == *id;
     } else if (error_number == ESTALE || walk->awaits_name_expiry) {
       co_await sleep_for(backoff.take_delay());
     } else {
       wrong_path = std::move(*path);
-      if (!walk->credentials) wrong_location = location;
+      if (walk->calls.destination.parent) wrong_location = location;
       ++wrong_path_count;
     }
   }
@@ -177,17 +188,18 @@ Task<Result<std::vector<std::string>>> DirectoryRelocator::obtain_path(
   co_return co_await read_directory_path(*session, state_.nodes, credentials, inode);
 }
 
-Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id) {
-  if (state_.nodes.find_node(id) == nullptr) co_return false;
-  std::vector<KernelName> sources = state_.nodes.get_directory(id).former_locations;
+Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id,
+                                                         LocationVersion verified_version) {
+  const KernelDirectory* directory = state_.nodes.find_directory_state(id);
+  if (directory == nullptr || directory->version != verified_version) co_return false;
+  const KernelName destination = directory->location;
+  std::vector<KernelName> sources = directory->former_locations;
   // The kernel refuses the lookup of the source in every former parent but the right one.
   for (KernelName& source : sources) {
-    if (state_.nodes.find_node(id) == nullptr) break;
     // The lookup would detach a directory that has taken the old name.
     if (state_.nodes.find_directory(source).value_or(id) != id)
       source.name = make_temporary_name(id);
     const auto walk = std::make_shared<Walk>();
-    const KernelName& destination = state_.nodes.get_directory(id).location;
     walk->calls.source = make_walk_entry(state_.nodes, source);
     walk->calls.destination = make_walk_entry(state_.nodes, destination);
     walk->substitution = {source, id, destination};

@@ -66,7 +66,7 @@ class DirectoryRelocator {
   Task<Result<std::vector<std::string>>> obtain_path(KernelNodeId id,
                                                      const Credentials& credentials,
                                                      const std::vector<std::string>& wrong_path);
-  Task<bool> rename_to_expected_parent(KernelNodeId id);
+  Task<bool> rename_to_expected_parent(KernelNodeId id, LocationVersion verified_version);
   Task<> run_move_to_parent(std::shared_ptr<Walk> walk, Future<int> error_number);
   // Returns 0 or an errno.
   Task<int> run_walk(std::shared_ptr<Walk> walk);
