@@ -12,8 +12,8 @@ The source read was that of Linux 6.1, and `fuse_dentry_revalidate` of older and
 | Answer with an alias, and move the real node in the background | A `cd` into the new path keeps the alias, and only one of the two can have the name. Kept as the last resort. |
 | Move the node into the new parent under a temporary name while the lookup waits | `getcwd` can show that name for a moment. A rename that holds the mutex and waits for the caller's lock makes it impossible. Kept for calls that the kernel will not repeat. |
 | Hold back new calls until the locks are free | A request does not say whether its thread holds a lock, and renames that fail send only lookups. Not built. |
-| Reach nodes with `open_by_handle_at` | Needs `CAP_DAC_READ_SEARCH`. Not built. |
-| Let the kernel try, and finish the move before its second attempt | Chosen. That attempt begins with a getattr for which no lock is held. A thread of the daemon looks the path up, and after ESTALE renames it, which waits for the locks. |
+| Reach nodes with `open_by_handle_at` | Needs `CAP_DAC_READ_SEARCH`. Not built at first. |
+| Let the kernel try, and finish the move before its second attempt | Chosen first, and [replaced](#waiting-without-a-timeout). That attempt begins with a getattr for which no lock is held. A thread of the daemon looks the path up, and after ESTALE renames it, which waits for the locks. |
 
 ## What went wrong
 
@@ -39,3 +39,54 @@ after such threads have run. A late ENOENT for the old name detaches the moved d
 With `--kernel-cache`, `follow` failed once in one run, at an `rmdir` beside local renames: a repeated call need not begin with a getattr there.
 
 The history recorder still repeats renames that the kernel refuses. Its handles are descriptors whose new path nobody has looked up.
+
+## Waiting without a timeout
+
+A promise check with failovers found 1 of 283 directories at its old path after a lookup, and a rename of 42 s.
+
+`move_stress blocked` reproduces the wrong path. A listing holds a directory's lock while its buffer is paged in from a stopped mount, and a
+rename waits for that lock with the rename mutex held. The lookup then succeeded after its timeout.
+
+The timeout also multiplied stalls, because it applied to each moved component of each attempt. With the mutex held, a rename through four moved
+directories waited three times 10 s, and only then queued on the mutex. That probably explains the 42 s; the original run has no trace. The same
+rename now waits once, and ended 0.14 s after the release. Relocations also starved: they shared four threads, dropped a rename that another
+move had overtaken, and ended only when no further lookup had arrived.
+
+The timeouts existed because the daemon could not tell whether the kernel's own attempt had succeeded, and so whether the next request held a
+lock. Now the kernel gets no attempt, and the reply determines the next request.
+
+| Reply to the lookup | Verdict |
+|---|---|
+| A symbolic link to the same name | Chosen wherever the call follows it. `pick_link` sends the readlink after the parent's lock is released. It uses one of the call's 40 links, and leaves the single retry for other races. Not used with `nosymfollow` or `openat2`. |
+| ESTALE | Chosen for other last components. The repeated call begins with a getattr under no lock. |
+| An alias whose requests wait | Chosen for the rest. It needs no inspection of the caller. |
+| ENOENT for `mkdir`'s last component, then ESTALE for the mkdir | Not built. `filename_create` would return EROFS on a read-only bind mount, and a security module EACCES, in place of EEXIST. |
+| ESTALE for the rename that holds the mutex | Not built. A rename that has been sent may still take effect, and one that waits for a lock has no request to answer. |
+
+The source read was `fs/namei.c`, `__d_unalias` and `fs/fuse/dir.c` of Linux 6.1, `__d_unalias` and `vfs_rename` of 6.12, the path walk of 4.19, and
+a recent `fs/fuse/dir.c`. Neither 4.18 nor 5.14 was read or run.
+
+### What went wrong
+
+- **A walk from the root starved** in `shuffle`: it moves every ancestor first, and has no path to an old parent that has moved too. The longest
+  `stat` took 21 s. The relocator now opens both parents by file handle where it may, and moves only the directory that was found.
+- **The node table alone is no safe source.** Without a lookup in the cluster, `follow` failed once. By reading, a delayed lookup of the old path had
+  overwritten the location.
+- **`realpath` repeats `readlink` with the same arguments**, so by reading its second moved directory looked like a last attempt. A retry now ends at
+  the call's last component.
+
+### Results
+
+Two `follow` and four `shuffle` loads shared one mount, while one of three nodes was killed every 8 s. The builds were unoptimized, and the
+load average was 60 to 120 on 32 cores, so the times are rough. Fourteen threads kept the rename mutex busy, and a rename took up to 2 s.
+
+| | Duration | Failovers | Runs of `follow` (30 moves) and `shuffle` (100) | Longest call |
+|---|---|---|---|---|
+| With timeouts | 40 s | 5 | 6 and 12 pass | 12.5 s |
+| Without | 60 s | 7 | 22 and 20 pass | 8.2 s; 15.3 s in a run before the last fix |
+
+A call in `shuffle` still queues on the mutex once for each move that it meets. On Linux 6.1 in QEMU, `blocked` passes, and so do 48 moves of `follow`
+and 30 of `shuffle` during 9 failovers.
+
+Two bounds remain, and neither is a time. A relocation fails after 32 paths that did not lead to the directory. For a caller that cannot be
+inspected, the move during the lookup is abandoned when `/proc` shows the relocating thread blocked; the caller then waits on an alias.
