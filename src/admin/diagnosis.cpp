@@ -6,6 +6,7 @@
 #include <map>
 
 #include "admin/display_text.h"
+#include "controller/node_merge.h"
 #include "controller/voter_count.h"
 #include "topology/repair_priority.h"
 
@@ -142,6 +143,13 @@ class Diagnosis {
                 fmt::format("the upgrade is unfinished: the cluster has feature version {} of {}",
                             map_.feature_version, kNewestFeatureVersion),
                 "restart every node with this release, and remove the nodes that will not return");
+  }
+
+  void examine_merges() {
+    if (!controller::is_merge_unfinished(map_)) return;
+    get_problem(Health::kHealthy,
+                "some machines still have several nodes, so file data is not rebalanced",
+                "merge the nodes of each machine with 'reelfs node merge'");
   }
 
   std::vector<Problem> take_problems() {
@@ -315,6 +323,7 @@ std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   for (const auto& replica : status.divergent_replicas)
     diagnosis.examine_divergent_replica(replica);
   diagnosis.examine_feature_version();
+  diagnosis.examine_merges();
   diagnosis.examine_disk_latencies();
   return diagnosis.take_problems();
 }

@@ -31,6 +31,9 @@ struct StoreOptions {
   // An empty segment is truncated in such steps before its removal. On a file system that discards
   // freed blocks, removing it whole delays the log's fdatasync by 10 to 30 ms.
   uint64_t removal_step_bytes = uint64_t{2} << 20;
+  // Copies the batch headers of each full segment into a file, so that a lost index is rebuilt with
+  // a few seeks per segment, and not with one per batch.
+  bool stores_header_files = false;
 };
 
 struct ClientOptions {
@@ -90,7 +93,9 @@ struct ChunkOptions {
                                   .writer_count = 1,
                                   .normal_depth_bytes = uint64_t{64} << 20,
                                   .reader_count = 3,
-                                  .queue_bytes = size_t{32} << 20};
+                                  .queue_bytes = size_t{32} << 20,
+                                  .removal_step_bytes = UINT64_MAX,
+                                  .stores_header_files = true};
   ClientOptions client;
   MaintenanceOptions maintenance;
   // The initial capacity. A server then resizes the cache to the memory that is left.

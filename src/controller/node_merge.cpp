@@ -101,6 +101,17 @@ Status finish_node_merge(ClusterMap& map, const Observation& observation, NodeId
   return {};
 }
 
+bool is_merge_unfinished(const ClusterMap& map) {
+  if (std::ranges::none_of(map.nodes,
+                           [](const NodeInfo& node) { return node.merge_target.has_value(); }))
+    return false;
+  std::set<std::string_view> machines;
+  return std::ranges::any_of(map.nodes, [&](const NodeInfo& node) {
+    return node.state != NodeState::kRemoved && !node.failure_domain.empty() &&
+           !machines.insert(node.failure_domain).second;
+  });
+}
+
 void register_former_data_directories(ClusterMap& map, const Observation& observation) {
   for (NodeInfo& node : map.nodes) {
     if (!observation.is_alive(node.id) || node.state == NodeState::kRemoved) continue;

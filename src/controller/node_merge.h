@@ -18,6 +18,10 @@ Status prepare_node_merge(ClusterMap& map, const Observation& observation, NodeI
 Status finish_node_merge(ClusterMap& map, const Observation& observation, NodeId node,
                          NodeId target);
 
+// True from the first merge until no machine has several nodes. The disks then have their chunks in
+// different storage classes, so rebalancing each class would move most of the data in vain.
+[[nodiscard]] bool is_merge_unfinished(const ClusterMap& map);
+
 // Registers each reported data disk that was the data directory of the same node, and passes the
 // chunk groups of the metadata disk to it.
 void register_former_data_directories(ClusterMap& map, const Observation& observation);

@@ -170,7 +170,8 @@ void plan_chunk_groups(ClusterMap& map, const Observation& observation,
   planner.add_groups();
   planner.evacuate_disks();
   planner.move_members_off_full_disks();
-  if (map.chunk_groups.size() == group_count) planner.rebalance_groups(round);
+  if (map.chunk_groups.size() == group_count && !is_merge_unfinished(map))
+    planner.rebalance_groups(round);
   planner.update_closed_groups();
 }
 

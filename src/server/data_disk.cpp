@@ -19,6 +19,7 @@ constexpr DiskLatencies kHardDiskLatencies{.read = 60ms, .write = 250ms};
 }  // namespace
 
 std::string make_index_prefix(DiskId disk) {
+  if (is_bug_planted("server.disks_share_index")) disk = DiskId();
   std::string prefix(1 + sizeof(disk.value), '\xfd');
   boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&prefix[1]), disk.value);
   return prefix;
@@ -126,12 +127,8 @@ Task<Status> DataDisk::open_and_serve(Attachment& attachment, DiskIdentity ident
   TaskScope monitoring_tasks;
   monitoring_tasks.spawn_task(run_disk_monitor(disk.get_monitor(), "the data disk " + path_));
   is_loading_ = true;
-  const Status status = co_await run_blocking(pool_, [this, &attachment]() -> Status {
-    ASSIGN_OR_RETURN(attachment.store, chunk::ChunkStore::open_data_disk_store(
-                                           context_.process, *attachment.disk, attachment.index,
-                                           context_.options.chunks.data_disk_store));
-    return {};
-  });
+  const Status status = co_await run_blocking(
+      pool_, [this, &attachment, identity] { return open_store(attachment, identity); });
   is_loading_ = false;
   CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(check_usable(id_));

@@ -6,6 +6,7 @@
 
 #include "admin/maintenance.h"
 #include "controller/voter_count.h"
+#include "simulation/data_disk_faults.h"
 
 namespace reelfs::simulation {
 
@@ -158,6 +159,7 @@ Status FaultInjector::heal_faults() {
   for (NodeId node; node.value < context_.nodes.size(); node = node.get_next()) {
     SimulatedHost& host = context_.cluster.get_host(node);
     heal_host(host);
+    heal_data_disks(context_.cluster, node);
     // Only corrupt metadata needs a restart. Any other failing disk must recover without one.
     if (context_.nodes[node.value].had_corrupt_rows &&
         host.get_data_disk().get_monitor().get_condition() == DiskCondition::kFailing) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "simulation/data_disk_faults.h"
+
 namespace reelfs::simulation {
 namespace {
 
@@ -379,6 +381,9 @@ std::span<const Fault> get_faults() {
       {"stall_disk", stall_disk},
       {"fill_disks", fill_disks},
       {"fail_sync", fail_sync},
+      {"degrade_data_disk", degrade_data_disk},
+      {"unmount_data_disk", unmount_data_disk},
+      {"add_data_disk", add_data_disk},
       {"cut_power", cut_power, FaultImpact::kReboot},
       {"cut_power_before_sync", cut_power_before_sync, FaultImpact::kReboot},
       {"cut_power_at_rare_path", cut_power_at_rare_path, FaultImpact::kReboot},
@@ -391,6 +396,9 @@ std::span<const Fault> get_faults() {
       {"fail_reads", fail_reads, FaultImpact::kDiskLoss},
       {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},
+      {"restore_data_disks", restore_data_disks, FaultImpact::kDiskRollback},
+      {"lose_data_disks", lose_data_disks, FaultImpact::kDiskLoss},
+      {"replace_data_disks", replace_data_disks, FaultImpact::kDiskLoss},
   });
   return kFaults;
 }

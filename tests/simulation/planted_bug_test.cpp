@@ -72,6 +72,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"raft.skip_read_index", {"namespace"}, {"partition_with_stopped_clock"}},
       {"raft.trust_joint_votes", {"append"}, {"resume_candidate_after_rollback"}},
       {"raft.trust_restored_disk", {"append"}, {"roll_back_majority_member"}},
+      {"server.disks_share_index", {"frame"}, {"replace_data_disks", "add_data_disk"}},
       {"session.reclaim_held_inode", {"frame"}, {"shift_wall_clock"}},
       {"session.skip_fencing", {"lock"}, {"shift_wall_clock"}, 1.0},
   };

@@ -18,6 +18,9 @@ void generate_chunk_options(Random& random, chunk::ChunkOptions& options) {
   options.store.segment_bytes = random.choose_value<uint64_t>({64, 1024}) * kKibibyte;
   options.store.removal_step_bytes = 2 * kKibibyte;
   options.store.checkpoint_chunk_count = random.choose_value<size_t>({3, 50, 100'000});
+  options.data_disk_store.segment_bytes = options.store.segment_bytes;
+  options.data_disk_store.removal_step_bytes = options.store.removal_step_bytes;
+  options.data_disk_store.checkpoint_chunk_count = options.store.checkpoint_chunk_count;
   options.maintenance.page_chunk_count = random.choose_value<size_t>({8, 1024});
   options.maintenance.repair_period = random.choose_value<Duration>({3s, 30s});
   options.maintenance.scrub_period = 5s;
@@ -71,6 +74,7 @@ ClusterOptions generate_cluster_options(Random& random) {
   options.node.controller.dead_node_timeout = random.choose_value<Duration>({3s, 5min});
   generate_storage_options(random, options.node);
   generate_chunk_options(random, options.node.chunks);
+  options.data_disk_count = random.choose_value<size_t>({0, 0, 0, 1, 2});
   generate_metadata_options(random, options.node.metadata);
   if (random.generate_bool(0.25)) shorten_collection_delays(options.node);
   options.node.controller.load_interval = random.choose_value<Duration>({500ms, 10s});

@@ -77,7 +77,12 @@ void SimulatedCluster::add_data_disk(NodeId node) {
   std::vector<std::string>& paths = data_disk_paths_[node];
   paths.push_back(fmt::format("/disk{}", paths.size()));
   replace_data_disk(node, paths.size() - 1);
-  if (get_host(node).get_process() != nullptr) nodes_.at(node)->set_data_disks(paths);
+  reload_node(node);
+}
+
+void SimulatedCluster::reload_node(NodeId node) {
+  if (get_host(node).get_process() != nullptr)
+    nodes_.at(node)->set_data_disks(data_disk_paths_[node]);
 }
 
 void SimulatedCluster::prepare_merge(NodeId node, const std::vector<NodeId>& other_nodes) {

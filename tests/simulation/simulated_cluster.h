@@ -58,6 +58,8 @@ class SimulatedCluster {
     return get_host(node).get_disk(data_disk_paths_.at(node).at(position));
   }
   [[nodiscard]] size_t get_data_disk_count(NodeId node) { return data_disk_paths_[node].size(); }
+  // Has the effect of SIGHUP, if the node is up.
+  void reload_node(NodeId node);
   // Formats a disk at a new path, and reloads the node if it is up.
   void add_data_disk(NodeId node);
   // Requires that `node` is down. Gives it an empty data directory, and as data disks its former

@@ -32,11 +32,12 @@ Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId>
   completion.set_value(true);
 }
 
-// Returns the groups in which a missing chunk was found. A peer whose disk cannot list its chunks
-// in time counts as unreachable; otherwise its node could be neither stopped nor drained.
+// Returns the groups in which a missing chunk was found. If a peer's disk cannot list its chunks in
+// time, it adds only `dependent_groups`; otherwise that node could be neither stopped nor drained.
 Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext& context,
                                                        std::vector<ChunkGroupId> groups,
-                                                       std::vector<StorageTarget> ignored_targets) {
+                                                       std::vector<StorageTarget> ignored_targets,
+                                                       std::set<ChunkGroupId> dependent_groups) {
   std::set<ChunkGroupId> incomplete_groups;
   GroupComparison comparison(context, [&](ChunkList chunks) {
     incomplete_groups.insert(chunks.front().group);
@@ -47,6 +48,8 @@ Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext&
   scope.spawn_task(
       compare_and_notify(comparison, std::move(groups), std::move(ignored_targets), completion));
   co_await completion.wait_for(kFaultyPeerComparisonTimeout);
+  if (!completion.is_ready() && !is_bug_planted("chunk.ignore_slow_peer"))
+    incomplete_groups.merge(dependent_groups);
   co_return incomplete_groups;
 }
 
@@ -80,6 +83,7 @@ void AntiEntropy::update_queue() {
     }
     erase_foreign_groups(queued_groups_);
     erase_foreign_groups(unfinished_groups_);
+    erase_foreign_groups(verified_groups_);
   }
   if (now < full_round_time_) return;
   full_round_time_ = now + context_.options.repair_period;
@@ -98,6 +102,22 @@ RepairPriority AntiEntropy::get_priority(ChunkGroupId group) const {
   return is_receiving_member(map, group, context_.own_target)
              ? priority
              : std::min(priority, RepairPriority::kLeastUrgentRepair);
+}
+
+bool AntiEntropy::depends_on_slow_peer(ChunkGroupId group) const {
+  const ClusterMap& map = context_.peers.get_map();
+  const ChunkGroupInfo* info = find_chunk_group(map, group);
+  if (info == nullptr || verified_groups_.contains(group)) return false;
+  // A new member has lost nothing, unless its predecessor is lost.
+  if (is_receiving_member(map, group, context_.own_target) &&
+      compute_repair_priority(map, *info) > RepairPriority::kLeastUrgentRepair) {
+    return false;
+  }
+  return std::ranges::any_of(list_member_targets(map, group), [&](StorageTarget peer) {
+    const DiskCondition condition = context_.peers.get_disk_condition(peer);
+    return peer != context_.own_target && get_target_state(map, peer) < NodeState::kDead &&
+           (condition == DiskCondition::kSlow || condition == DiskCondition::kStalled);
+  });
 }
 
 RepairPriority AntiEntropy::find_queue_priority() const {
@@ -128,7 +148,11 @@ Task<> AntiEntropy::repair_next_groups() {
     queued_groups_.merge(failed_groups);
     co_return;
   }
-  for (const ChunkGroupId group : groups) unfinished_groups_.erase(group);
+  for (const ChunkGroupId group : groups) {
+    unfinished_groups_.erase(group);
+    if (own_groups_.contains(group) && !failed_groups.contains(group))
+      verified_groups_.insert(group);
+  }
   if (failed_groups_.empty() && !failed_groups.empty())
     retry_time_ = get_loop().get_time() + retry_backoff_.take_delay();
   failed_groups_.merge(failed_groups);
@@ -160,6 +184,7 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
   const ClusterMap& map = context_.peers.get_map();
   std::set<ChunkGroupId> groups;
   std::vector<ChunkGroupId> compared_groups;
+  std::set<ChunkGroupId> dependent_groups;
   for (const ChunkGroupId group : request.groups) {
     // The controller asks every second, and a comparison would list a page and query its shards.
     const bool awaits_copying = active_.copying_group &&
@@ -169,6 +194,7 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
       groups.insert(group);
     } else {
       compared_groups.push_back(group);
+      if (depends_on_slow_peer(group)) dependent_groups.insert(group);
     }
   }
   const auto list_ignored_targets = [&](bool is_faulty) {
@@ -183,8 +209,8 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
   GroupComparison comparison(context_, reject_missing_chunks);
   std::set<ChunkGroupId> differing_groups =
       co_await comparison.compare_groups(compared_groups, list_ignored_targets(/*is_faulty=*/true));
-  differing_groups.merge(
-      co_await compare_with_faulty_peers(context_, compared_groups, std::move(working_targets)));
+  differing_groups.merge(co_await compare_with_faulty_peers(
+      context_, compared_groups, std::move(working_targets), std::move(dependent_groups)));
   for (const ChunkGroupId group : differing_groups) {
     if (own_groups_.contains(group)) queued_groups_.insert(group);
     groups.insert(group);

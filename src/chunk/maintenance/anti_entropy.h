@@ -29,6 +29,8 @@ class AntiEntropy {
   void update_queue();
   void erase_foreign_groups(std::set<ChunkGroupId>& groups) const;
   [[nodiscard]] RepairPriority get_priority(ChunkGroupId group) const;
+  // True if a slow or stalled peer may have the last copy of a chunk of `group`.
+  [[nodiscard]] bool depends_on_slow_peer(ChunkGroupId group) const;
   // Returns the most urgent priority in the queue.
   [[nodiscard]] RepairPriority find_queue_priority() const;
   // Takes the most urgent groups from the queue, and restores the chunks that they lack.
@@ -48,6 +50,9 @@ class AntiEntropy {
   std::set<ChunkGroupId> failed_groups_;
   // Those that are being copied, or have not been compared since their entry changed.
   std::set<ChunkGroupId> unfinished_groups_;
+  // Those that have been compared with every holder since the store was opened. Of their
+  // acknowledged chunks, this disk lacks only some that a majority of the others has.
+  std::set<ChunkGroupId> verified_groups_;
   TimePoint full_round_time_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();
   Backoff retry_backoff_{context_.options.repair_retry_delay, context_.options.repair_period};

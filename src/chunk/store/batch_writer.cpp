@@ -113,6 +113,9 @@ Status BatchWriter::write_batch(const std::vector<Request>& requests) {
   // Recovery cannot read past a partial batch, so nothing is appended behind one.
   if (!status || segment.size >= options_.segment_bytes ||
       should_force_path("chunk.seal_segment_early")) {
+    // Without the file, recovery reads the headers in the segment.
+    if (status && options_.stores_header_files)
+      static_cast<void>(files_.write_header_file(segment.id, segment.headers));
     seal_segment(segment.id);
   } else {
     const std::lock_guard lock(mutex_);
@@ -151,6 +154,7 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
     }
   }
   segment.size = batch.end_offset;
+  if (options_.stores_header_files) segment.headers += encoded_header;
   RETURN_IF_ERROR(index_.add_batch(segment.id, batch, is_relocation));
   const std::lock_guard lock(mutex_);
   std::vector<ChunkReference>& new_chunks = new_chunks_[segment.id];
@@ -182,7 +186,7 @@ Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment(bool holds_fragmen
     seal_segment(id);
     return make_error(std::move(file.error()));
   }
-  return OpenSegment{id, std::move(*file), 0, holds_fragments};
+  return OpenSegment{id, std::move(*file), 0, {}, holds_fragments};
 }
 
 void BatchWriter::seal_segment(SegmentId segment) {

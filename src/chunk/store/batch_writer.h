@@ -52,6 +52,8 @@ class BatchWriter {
     SegmentId id;
     std::shared_ptr<File> file;
     uint64_t size = 0;
+    // Only with StoreOptions::stores_header_files.
+    std::string headers;
     // Fragments outlive the copies that they replace, so the two never share a segment.
     bool holds_fragments = false;
   };

@@ -48,6 +48,21 @@ Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
   return {};
 }
 
+// Returns false if the segment has no header file that fits it. That file is written after the last
+// batch is durable, so none is torn.
+Result<bool> replay_header_file(SegmentFiles& files, File& file, SegmentId segment,
+                                ChunkIndex& index) {
+  const auto batches = files.read_header_file(segment).and_then(
+      [&](const Bytes& headers) { return parse_batch_headers(headers, segment); });
+  if (!batches || batches->empty() || batches->back().end_offset != file.get_size()) return false;
+  record_coverage("chunk.header_file_replayed");
+  for (const StoredBatch& batch : *batches) {
+    if (batch.end_offset > index.get_segment(segment).size)
+      RETURN_IF_ERROR(index.add_batch(segment, batch));
+  }
+  return true;
+}
+
 // Anti-entropy restores the chunks of a lost file once the index no longer lists them.
 Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, ChunkIndex& index) {
   std::vector<SegmentId> missing_segments;
@@ -65,14 +80,11 @@ Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, Chu
   return index.erase_segments(missing_segments);
 }
 
-// An older copy of a data disk has only a prefix of the segments that were open at the time. Those
-// are among its newest.
+// An older copy of a data disk has only a prefix of the segments that were open at the time.
 Result<std::vector<SegmentId>> omit_truncated_segments(std::vector<SegmentId> segments,
                                                        SegmentFiles& files, ChunkIndex& index) {
-  constexpr size_t kCheckedSegmentCount = 64;
   std::set<SegmentId> truncated_segments;
-  for (const SegmentId segment :
-       std::span(segments).last(std::min(segments.size(), kCheckedSegmentCount))) {
+  for (const SegmentId segment : segments) {
     const SegmentSummary summary = index.get_segment(segment);
     if (summary.chunk_count == 0) continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
@@ -94,12 +106,12 @@ Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
   if (!segments.empty()) used_ids.insert(segments.back());
 
   ASSIGN_OR_RETURN(const auto whole_segments, omit_truncated_segments(segments, files, index));
-  if (!is_bug_planted("chunk.trust_index_of_older_disk"))
-    RETURN_IF_ERROR(forget_lost_segments(whole_segments, index));
+  RETURN_IF_ERROR(forget_lost_segments(whole_segments, index));
   for (const SegmentId segment : segments) {
     if (index.get_segment(segment).is_sealed) continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
-    RETURN_IF_ERROR(replay_segment(*file, segment, index));
+    ASSIGN_OR_RETURN(const bool is_replayed, replay_header_file(files, *file, segment, index));
+    if (!is_replayed) RETURN_IF_ERROR(replay_segment(*file, segment, index));
     RETURN_IF_ERROR(index.seal_segment(segment));
   }
   return used_ids.empty() ? SegmentId(1) : used_ids.rbegin()->get_next();

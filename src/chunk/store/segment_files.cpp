@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/hash.h"
+
 namespace reelfs::chunk {
 namespace {
 
@@ -16,8 +18,17 @@ std::string format_segment_path(SegmentId segment) {
   return fmt::format("{}/{}", kSegmentDirectory, format_segment_name(segment));
 }
 
-}  // namespace
+std::string format_header_file_path(SegmentId segment) {
+  return fmt::format("{}/{:016x}.headers", kSegmentDirectory, segment.value);
+}
 
+constexpr size_t kHeaderFileChecksumSize = 8;
+
+std::string format_header_file_checksum(std::string_view headers) {
+  return fmt::format("{:08x}", compute_crc32c(headers));
+}
+
+}  // namespace
 Result<std::vector<SegmentId>> SegmentFiles::open_directory() {
   RETURN_IF_ERROR(disk_.create_directory(kSegmentDirectory));
   RETURN_IF_ERROR(disk_.sync_directory(""));
@@ -60,6 +71,25 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
   return position->second.file;
 }
 
+Status SegmentFiles::write_header_file(SegmentId segment, std::string_view headers) {
+  RETURN_IF_ERROR(check_open());
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                   disk_.open_file(format_header_file_path(segment), OpenMode::kCreateIfMissing));
+  const std::string checksum = format_header_file_checksum(headers);
+  return file->write_at(0, std::array{std::string_view(checksum), headers});
+}
+
+Result<Bytes> SegmentFiles::read_header_file(SegmentId segment) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                   disk_.open_file(format_header_file_path(segment), OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  ASSIGN_OR_RETURN(const Bytes checksum, file->read_at(0, kHeaderFileChecksumSize));
+  ASSIGN_OR_RETURN(Bytes headers, file->read_at(kHeaderFileChecksumSize, size));
+  if (checksum.get_view() != format_header_file_checksum(headers.get_view()))
+    return make_error(ErrorCode::kCorruptData);
+  return headers;
+}
+
 void SegmentFiles::close_directory() {
   is_closed_ = true;
   const std::lock_guard lock(mutex_);
@@ -74,8 +104,11 @@ Status SegmentFiles::check_open() const {
 Status SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
   RETURN_IF_ERROR(check_open());
   for (const SegmentId segment : segments) {
-    Status status = disk_.remove_file(format_segment_path(segment));
-    if (!status && !has_error(status, ErrorCode::kNotFound)) return status;
+    for (const std::string& path :
+         {format_header_file_path(segment), format_segment_path(segment)}) {
+      Status status = disk_.remove_file(path);
+      if (!status && !has_error(status, ErrorCode::kNotFound)) return status;
+    }
     // Closing a removed file frees its blocks, which is slow, so it happens after the unlock.
     decltype(open_files_)::node_type cached_file;
     const std::lock_guard lock(mutex_);

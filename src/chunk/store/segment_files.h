@@ -23,6 +23,10 @@ class SegmentFiles {
   // The new directory entry is durable.
   Result<std::shared_ptr<File>> create_segment(SegmentId segment);
   Result<std::shared_ptr<File>> open_segment(SegmentId segment);
+  // The concatenated batch headers of a sealed segment. The file is not synced, so reading it fails
+  // unless it is whole.
+  Status write_header_file(SegmentId segment, std::string_view headers);
+  Result<Bytes> read_header_file(SegmentId segment);
   // Durable on return. Ignores files that are missing.
   Status remove_segments(const std::vector<SegmentId>& segments);
   // Afterwards no segment can be created, opened or removed.

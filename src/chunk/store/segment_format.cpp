@@ -66,14 +66,19 @@ StoredBatch locate_chunks(BatchHeader header, size_t header_size) {
   return batch;
 }
 
-Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uint64_t offset) {
-  ASSIGN_OR_RETURN(const Bytes prefix_bytes, file.read_at(offset, kPrefixSize));
+namespace {
+
+// Each call of `read_next` returns up to the given number of further bytes of the header.
+template <typename Reader>
+Result<std::optional<StoredBatch>> parse_batch(SegmentId segment, uint64_t offset,
+                                               Reader read_next) {
+  ASSIGN_OR_RETURN(const Bytes prefix_bytes, read_next(kPrefixSize));
   const std::string_view prefix = prefix_bytes.get_view();
   if (prefix.size() < kPrefixSize) return std::nullopt;
   const size_t body_size = load_prefix_field(prefix, kBodySizePosition);
   if (body_size == 0 || body_size > kMaximumBodySize) return std::nullopt;
 
-  ASSIGN_OR_RETURN(const Bytes body, file.read_at(offset + kPrefixSize, body_size));
+  ASSIGN_OR_RETURN(const Bytes body, read_next(body_size));
   const uint32_t checksum =
       compute_crc32c(body.get_view(), compute_crc32c(prefix.substr(kVersionPosition)));
   if (checksum != load_prefix_field(prefix, kChecksumPosition)) return std::nullopt;
@@ -90,6 +95,31 @@ Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uin
     return std::nullopt;
   }
   return locate_chunks(std::move(*header), kPrefixSize + body_size);
+}
+
+}  // namespace
+
+Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uint64_t offset) {
+  return parse_batch(segment, offset, [&](size_t length) {
+    return file.read_at(std::exchange(offset, offset + length), length);
+  });
+}
+
+Result<std::vector<StoredBatch>> parse_batch_headers(const Bytes& headers, SegmentId segment) {
+  std::vector<StoredBatch> batches;
+  size_t position = 0;
+  const auto read_next = [&](size_t length) -> Result<Bytes> {
+    length = std::min(length, headers.size() - position);
+    return headers.get_slice(std::exchange(position, position + length), length);
+  };
+  while (position < headers.size()) {
+    ASSIGN_OR_RETURN(
+        std::optional<StoredBatch> batch,
+        parse_batch(segment, batches.empty() ? 0 : batches.back().end_offset, read_next));
+    if (!batch) return make_error(ErrorCode::kCorruptData);
+    batches.push_back(std::move(*batch));
+  }
+  return batches;
 }
 
 Result<Bytes> read_verified_range(File& file, const ChunkLocation& location, uint32_t offset,

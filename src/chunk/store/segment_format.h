@@ -61,6 +61,8 @@ StoredBatch locate_chunks(BatchHeader header, size_t header_size);
 // Reads the header at `offset`, and no chunk data. Returns nothing at the end of the file and at a
 // torn or damaged header. Fails with kNotSupported for a newer format.
 Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uint64_t offset);
+// Returns the batches that the concatenated `headers` of `segment` describe.
+Result<std::vector<StoredBatch>> parse_batch_headers(const Bytes& headers, SegmentId segment);
 
 // Reads part of a chunk. Fails with kCorruptData if a block that overlaps the range is damaged.
 Result<Bytes> read_verified_range(File& file, const ChunkLocation& location, uint32_t offset,

@@ -178,5 +178,39 @@ TEST_P(FaultyDiskTest, EquallySlowDisksKeepTheirLeadersAndCommitTransactions) {
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, FaultyDiskTest, testing::Values(3, 5));
 
+using LastCopyTest = ClusterTest;
+
+TEST_F(LastCopyTest, StalledDiskWithTheLastCopyIsNotSafeToStop) {
+  start_cluster(make_options(3));
+  // Node 0 acknowledges the chunk, and is the only one to keep it. The shards stay complete.
+  const auto remove_segments = [&](NodeId node) {
+    SimulatedHost& host = cluster_->get_host(node);
+    host.kill_process();
+    for (const std::string& path : host.get_data_disk().list_file_paths()) {
+      if (!path.ends_with(".segment")) continue;
+      ASSERT_TRUE(is_ok(host.get_data_disk().remove_file(path)));
+    }
+    cluster_->start_node(node);
+  };
+  ASSERT_TRUE(is_ok(run_client(publish_file("/shot/frame", kChunkedFileSize))));
+  simulator_.run_for(1s);
+  cluster_->get_host(NodeId(0)).set_disk_stalled(true);
+  remove_segments(NodeId(1));
+  remove_segments(NodeId(2));
+  simulator_.run_for(20s);
+  EXPECT_FALSE(admin::check_safe_to_stop(collect_status(), NodeId(0)));
+  simulator_.get_hooks().plant_bug("chunk.ignore_slow_peer");
+  EXPECT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), NodeId(0))));
+  simulator_.get_hooks().plant_bug("");
+
+  cluster_->get_host(NodeId(0)).set_disk_latency(3s);
+  cluster_->get_host(NodeId(0)).set_disk_stalled(false);
+  ASSERT_TRUE(wait_for_status([](const admin::ClusterStatus& status) {
+    return admin::check_safe_to_stop(status, NodeId(0)).has_value();
+  }));
+  cluster_->get_host(NodeId(0)).cut_power();
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
 }  // namespace
 }  // namespace reelfs::simulation

@@ -1,0 +1,157 @@
+// Three machines with a node per disk become three nodes with data disks, under load.
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+// The parameter is the seed. Node i is on machine i modulo kMachineCount.
+class NodeMergeTest : public testing::WithParamInterface<uint64_t>, public ClusterTest {
+ protected:
+  static constexpr uint32_t kMachineCount = 3;
+
+  NodeMergeTest() : ClusterTest(GetParam()) {
+    ClusterOptions options = make_options(size_t{3} * kMachineCount);
+    options.rack_count = kMachineCount;
+    options.specification.shards_per_node = 1;
+    options.specification.metadata_lane_count = 1;
+    options.node.chunks.cache_bytes = 0;
+    options.node.chunks.client.minimum_bulk_bytes = 1;
+    options.node.chunks.store.checkpoint_chunk_count = 1;
+    start_cluster(options);
+    start_load(200ms);
+    simulator_.run_for(30s);
+  }
+
+  static std::vector<NodeId> list_other_nodes(NodeId node) {
+    return {NodeId(node.value + kMachineCount), NodeId(node.value + (2 * kMachineCount))};
+  }
+  void cut_machine_power(NodeId node) {
+    cluster_->get_host(node).cut_power();
+    for (const NodeId other_node : list_other_nodes(node)) {
+      cluster_->get_host(other_node).cut_power();
+      // The interrupted work item of `node` continues, and must have no effect.
+      cluster_->get_host(other_node).get_data_disk().set_offline(true);
+    }
+  }
+  // The service manager also starts the nodes that have been merged.
+  void start_machine(NodeId node) {
+    simulator_.run_for(100ms);
+    for (const NodeId other_node : list_other_nodes(node)) {
+      cluster_->get_host(other_node).get_data_disk().set_offline(false);
+      cluster_->start_node(other_node);
+    }
+    cluster_->start_node(node);
+  }
+  void reconfigure_node(NodeId node) {
+    ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+    cluster_->get_host(node).kill_process();
+    cluster_->prepare_merge(node, list_other_nodes(node));
+    cluster_->start_node(node);
+  }
+  Status advance_merge(NodeId node) {
+    return simulator_.run_task(admin::advance_merge(cluster_->get_admin_connection(), node));
+  }
+  void finish_merge(NodeId node, const std::function<void()>& inject_fault) {
+    const Duration deadline = simulator_.get_time() + 10min;
+    Status status;
+    do {
+      inject_fault();
+      simulator_.run_for(simulator_.get_random().generate_duration({}, 2s));
+      if (cluster_->get_host(node).get_process() == nullptr) start_machine(node);
+      status = advance_merge(node);
+    } while (has_error(status, ErrorCode::kNotEmpty) && simulator_.get_time() < deadline);
+    ASSERT_TRUE(is_ok(status)) << admin::format_status_text(collect_status());
+  }
+  void expect_merged_cluster() {
+    ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+    const admin::ClusterStatus status = collect_status();
+    EXPECT_THAT(admin::format_status_text(status),
+                testing::ContainsRegex("3 of 3 answer\ndata disks: +9 of 9 serve"));
+    for (NodeId node; node.value < kMachineCount; node = node.get_next()) {
+      for (size_t position = 0; position < cluster_->get_data_disk_count(node); ++position) {
+        EXPECT_THAT(cluster_->get_data_disk(node, position).list_directory("").value(),
+                    testing::Each(testing::AllOf(testing::Ne("raft"), testing::Ne("manifest"))));
+      }
+    }
+    expect_intact_files();
+  }
+  // May cut the power at each sync of `node` on `disk`, up to the first after the adoption.
+  void interrupt_adoption(NodeId node, SimulatedDisk& disk) {
+    disk.call_before_next_sync([this, node, &disk] {
+      if (disk.open_file("manifest", OpenMode::kExisting)) interrupt_adoption(node, disk);
+      if (&get_simulated_loop().get_process() != cluster_->get_host(node).get_process() ||
+          !simulator_.get_random().generate_bool(0.3))
+        return;
+      ++interrupted_adoption_count_;
+      cut_machine_power(node);
+    });
+  }
+
+  int interrupted_adoption_count_ = 0;
+};
+
+using UninterruptedMergeTest = NodeMergeTest;
+
+TEST_P(UninterruptedMergeTest, StoredChunksStayInPlace) {
+  expect_intact_files();
+  // Lets the garbage of the load be collected.
+  simulator_.run_for(2min);
+  const auto list_segments = [](const SimulatedDisk& disk) {
+    std::vector<std::string> paths = disk.list_file_paths();
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".segment"); });
+    return paths;
+  };
+  std::vector<std::vector<std::string>> expected;
+  for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next())
+    expected.push_back(list_segments(cluster_->get_host(node).get_data_disk()));
+  for (NodeId node; node.value < kMachineCount; node = node.get_next()) {
+    ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
+    ASSERT_NO_FATAL_FAILURE(finish_merge(node, [] {}));
+  }
+  for (size_t index = 0; index < expected.size(); ++index) {
+    EXPECT_EQ(list_segments(
+                  cluster_->get_data_disk(NodeId(index % kMachineCount), index / kMachineCount)),
+              expected[index]);
+  }
+  expect_merged_cluster();
+}
+
+TEST_P(UninterruptedMergeTest, NodeOfAnotherMachineIsRefused) {
+  EXPECT_TRUE(has_error(advance_merge(NodeId(0)), ErrorCode::kInvalidArgument));
+  cluster_->get_host(NodeId(0)).kill_process();
+  cluster_->prepare_merge(NodeId(0), {NodeId(4)});
+  cluster_->start_node(NodeId(0));
+  simulator_.run_for(10s);
+  const Status status = advance_merge(NodeId(0));
+  ASSERT_TRUE(has_error(status, ErrorCode::kInvalidArgument));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("different failure domains"));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_P(NodeMergeTest, SurvivesPowerLossAtRandomPoints) {
+  Random& random = simulator_.get_random();
+  for (NodeId node; node.value < kMachineCount; node = node.get_next()) {
+    ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
+    for (size_t position = 0; position < cluster_->get_data_disk_count(node); ++position)
+      interrupt_adoption(node, cluster_->get_data_disk(node, position));
+    int remaining_fault_count = 3;
+    ASSERT_NO_FATAL_FAILURE(finish_merge(node, [&] {
+      if (remaining_fault_count == 0 || !random.generate_bool(0.2)) return;
+      --remaining_fault_count;
+      simulator_.run_for(random.generate_duration({}, random.choose_value<Duration>({2ms, 2s})));
+      cut_machine_power(node);
+    }));
+  }
+  EXPECT_GT(interrupted_adoption_count_, 0);
+  expect_merged_cluster();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UninterruptedMergeTest, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeMergeTest, testing::Range<uint64_t>(1, 7));
+
+}  // namespace
+}  // namespace reelfs::simulation
