@@ -33,7 +33,9 @@ MetadataCache::MetadataCache(Client& client, Route& route)
     : client_(client),
       route_(route),
       reservation_(client.get_metadata_budget()),
-      lease_(client, route, values_, std::bind_front(&MetadataCache::handle_recalls, this)) {}
+      lease_(
+          client, route, values_, [this](auto keys) { path_refresher_.start_refreshes(keys); },
+          std::bind_front(&MetadataCache::handle_recalls, this)) {}
 
 template <typename Request>
 Task<Result<LeasedResponse<typename Request::Response>>> MetadataCache::call_with_lease(
@@ -78,18 +80,13 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
     co_return cached->make_reply(request.credentials);
   }
   const uint64_t name_hash = compute_crc32c(name.name);
-  const LeaseOptions options{scope, recent_reads_.contains({name.directory, name_hash})};
+  const LeaseOptions options{scope, recent_reads_.contains({name.directory, name_hash}),
+                             should_force_path("lease.request_absence_key")};
   const LeaseEpoch epoch = lease_.get_holder().epoch;
   CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(request, options, subject));
   const std::optional<Attributes>& found = response.read_response;
-  if (response.grant) {
-    values_.store_entry(make_entry_lease_key(name, found ? found->type : std::optional<FileType>()),
-                        response.grant->directory_permissions, name.name,
-                        found ? found->inode : InodeId());
-    if (found) store_found_inode(*found, scope, response);
-  } else if (!found && !response.is_refused) {
-    record_read(name.directory, name_hash);
-  }
+  store_lookup(name, scope, response);
+  if (!response.grant && !found && !response.is_refused) record_read(name.directory, name_hash);
   // The gateway may combine an entry that it has just read with cached permissions. Those were
   // current at that time only if the lease has lasted until then.
   if (found && found->type == FileType::kDirectory && scope == LeaseScope::kPath &&
@@ -100,15 +97,29 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   co_return take_read_response(response);
 }
 
-void MetadataCache::store_found_inode(const Attributes& found, LeaseScope directory_scope,
-                                      const LeasedResponse<Attributes>& response) {
-  values_.store_inode(found, directory_scope);
-  for (const auto& [name, attributes] : response.descendants) {
+Task<> MetadataCache::lease_absence(LookupRequest request) {
+  if (!co_await lease_.acquire_lease()) co_return;
+  const auto response = co_await call_with_lease(
+      request, {.directory_scope = LeaseScope::kPath, .leases_absence = true},
+      {request.entry.directory, ReadKind::kEntries});
+  if (response) store_lookup(request.entry, LeaseScope::kPath, *response);
+}
+
+void MetadataCache::store_lookup(const EntryName& name, LeaseScope directory_scope,
+                                 const LeasedResponse<Attributes>& response) {
+  if (!response.grant) return;
+  const std::optional<Attributes>& found = response.read_response;
+  const CachedLookup lookup{response.grant->directory_permissions, found,
+                            response.grant->has_absence_key};
+  values_.store_entry(lookup.make_key(name), lookup.directory_permissions, name.name,
+                      found ? found->inode : InodeId());
+  if (found) values_.store_inode(*found, directory_scope);
+  for (const auto& [child_name, attributes] : response.descendants) {
     const CachedInode* parent = values_.find_inode(attributes.parent, LeaseScope::kPath);
     if (parent == nullptr) continue;
     record_coverage("lease.descendant_prefetched");
-    values_.store_entry({attributes.parent, LeaseScope::kPath, name},
-                        get_permissions(parent->attributes), name, attributes.inode);
+    values_.store_entry({attributes.parent, LeaseScope::kPath, child_name},
+                        get_permissions(parent->attributes), child_name, attributes.inode);
     values_.store_inode(attributes, LeaseScope::kPath);
   }
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "client/path_refresher.h"
 #include "client/prefetch_planner.h"
 #include "client/session_lease.h"
 #include "protocol/data_operations.h"
@@ -41,6 +42,9 @@ class MetadataCache {
   // A page with attributes comes from the cluster, and is cached for the lookups that usually
   // follow. One without them is read again with attributes if such lookups do follow.
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
+  // Caches that request.entry does not exist, if that is so, even while its directory changes.
+  Task<> lease_absence(LookupRequest request);
+  [[nodiscard]] PathRefresher& get_path_refresher() { return path_refresher_; }
   Task<> release_leases() { return lease_.release_lease(); }
 
   // `handler` gets each key that is recalled or evicted. A cached value does not change before the
@@ -63,8 +67,9 @@ class MetadataCache {
 
   Task<Result<Attributes>> read_attributes(InodeId inode, LeaseScope directory_scope);
   Task<Result<ReadDirectoryResponse>> read_and_store_page(ReadDirectoryRequest request);
-  void store_found_inode(const Attributes& found, LeaseScope directory_scope,
-                         const LeasedResponse<Attributes>& response);
+  // Has no effect without a grant.
+  void store_lookup(const EntryName& name, LeaseScope directory_scope,
+                    const LeasedResponse<Attributes>& response);
   void store_listed_entries(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
                             const LeaseGrant& grant);
   // Requires acquire_lease. The caller stores the response at once if it has a grant. A refusal is
@@ -93,6 +98,7 @@ class MetadataCache {
   absl::flat_hash_map<RefusalSubject, Refusal> refusals_;
   std::vector<RecallHandler> recall_handlers_;
   SessionLease lease_;
+  PathRefresher path_refresher_{client_, route_, *this};
 };
 
 }  // namespace reelfs::client

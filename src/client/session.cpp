@@ -191,6 +191,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
                                                     .open_access_mask = options.open.access_mask,
                                                     .is_anonymous = options.is_anonymous}));
     const Attributes& attributes = response.attributes;
+    cache_.get_path_refresher().record_create(entry.directory, credentials);
     if (response.was_created && response.token) {
       // Another file of this session may have opened the inode, and changed it, before this reply.
       std::optional<Bytes> content;

@@ -23,10 +23,11 @@ constexpr Duration kReleaseTimeout = 250ms;
 }  // namespace
 
 SessionLease::SessionLease(Client& client, Route& route, LeasedValues& values,
-                           RecallHandler on_recalled)
+                           RecallHandler before_recall, RecallHandler on_recalled)
     : client_(client),
       route_(route),
       values_(values),
+      before_recall_(std::move(before_recall)),
       on_recalled_(std::move(on_recalled)),
       is_enabled_(client.get_options().metadata_cache_bytes > 0),
       holder_{LeaseHolderId(get_loop().generate_random())},
@@ -129,7 +130,10 @@ void SessionLease::apply_recalls(const RecallBatch& batch) {
   if (batch.first_index > applied_count_) return start_renewal();
   const uint64_t end_index = batch.first_index + batch.keys.size();
   if (end_index <= applied_count_) return;
-  erase_keys(std::span(batch.keys).last(end_index - std::exchange(applied_count_, end_index)));
+  const auto keys =
+      std::span(batch.keys).last(end_index - std::exchange(applied_count_, end_index));
+  before_recall_(keys);
+  erase_keys(keys);
   tasks_.spawn_task(acknowledge_recalls());
 }
 

@@ -15,7 +15,9 @@ using RecallHandler = std::function<void(std::span<const LeaseKey>)>;
 // recalled keys from the session's values.
 class SessionLease {
  public:
-  SessionLease(Client& client, Route& route, LeasedValues& values, RecallHandler on_recalled);
+  // `before_recall` precedes the erasure of recalled keys, and `on_recalled` follows every erasure.
+  SessionLease(Client& client, Route& route, LeasedValues& values, RecallHandler before_recall,
+               RecallHandler on_recalled);
   SessionLease(const SessionLease&) = delete;
   SessionLease& operator=(const SessionLease&) = delete;
   ~SessionLease() { client_.get_recall_listeners().erase(holder_.epoch); }
@@ -47,6 +49,7 @@ class SessionLease {
   Client& client_;
   Route& route_;
   LeasedValues& values_;
+  RecallHandler before_recall_;
   RecallHandler on_recalled_;
   bool is_enabled_;
   LeaseHolder holder_;

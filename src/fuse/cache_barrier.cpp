@@ -22,7 +22,7 @@ void CacheBarrier::attach_session(Request& request) {
     if (state_.is_stopping) return;
     for (const LeaseKey& key : keys) {
       const std::optional<KernelNodeId> id = state_.nodes.find_directory(key.directory);
-      if (!id) continue;
+      if (!id || key.scope == LeaseScope::kAbsence) continue;
       state_.attribute_cache.invalidate_node(*id);
       state_.entry_cache.handle_recall(*id, key, cache.get_values());
     }

@@ -75,16 +75,18 @@ Task<Result<LeasedResponse<Attributes>>> NamespaceReader::read_with_lease(
     lookup = {details.directory_permissions, details.attributes};
     const std::optional<CachedLookup> held = find_lookup();
     is_held = held && get_version(*held) == get_version(*lookup);
+    lookup->has_absence_key = held && held->has_absence_key;
   }
   CO_RETURN_IF_ERROR(check_access(request.read_request.credentials, lookup->directory_permissions,
                                   FileType::kDirectory, kAccessExecute));
   const std::optional<Attributes>& found = response.read_response = lookup->attributes;
   if (!is_held) co_return response;
-  std::vector keys{make_entry_lease_key(name, found ? found->type : std::optional<FileType>())};
+  std::vector keys{lookup->make_key(name)};
   if (found) keys.push_back(make_inode_lease_key(*found, scope));
   if (found && scope == LeaseScope::kPath) add_descendants(request.holder.id, response, keys);
   response.grant = broker_.grant_keys(request.holder, keys,
-                                      {.directory_permissions = lookup->directory_permissions});
+                                      {.directory_permissions = lookup->directory_permissions,
+                                       .has_absence_key = lookup->has_absence_key});
   co_return response;
 }
 
@@ -145,7 +147,9 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::read_partition_entry(
                                                                 std::move(request), &shard));
   if (!options || details.entry_grant != metadata::GrantOutcome::kGranted) co_return details;
   const metadata::EntryTarget target = details.target.value_or(metadata::EntryTarget());
-  const LeaseKey key = make_entry_lease_key({name.directory, name.name}, target.type);
+  const LeaseKey key = make_entry_lease_key(
+      {name.directory, name.name}, details.target ? target.type : std::optional<FileType>(),
+      options->leases_absence);
   if (broker_.accept_grant(start, key, {&shard, 1}))
     broker_.get_values().store_entry(key, details.directory_permissions, name.name, target.inode);
   if (details.attributes && details.attributes_grant == metadata::GrantOutcome::kGranted)

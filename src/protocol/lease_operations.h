@@ -26,6 +26,8 @@ enum class LeaseScope : uint8_t {
   kContent,
   // Its permissions, and the subdirectory entry LeaseKey::name unless that is empty.
   kPath,
+  // Its permissions, and that LeaseKey::name does not exist.
+  kAbsence,
 };
 
 struct LeaseKey {
@@ -42,7 +44,9 @@ struct LeaseKey {
 };
 
 // `type` is that of the entry's target, or absent for a miss.
-inline LeaseKey make_entry_lease_key(const EntryName& entry, std::optional<FileType> type) {
+inline LeaseKey make_entry_lease_key(const EntryName& entry, std::optional<FileType> type,
+                                     bool leases_absence = false) {
+  if (!type && leases_absence) return {entry.directory, LeaseScope::kAbsence, entry.name};
   if (type == FileType::kDirectory) return {entry.directory, LeaseScope::kPath, entry.name};
   return {entry.directory, LeaseScope::kContent};
 }
@@ -109,12 +113,15 @@ struct LeaseOptions {
   LeaseScope directory_scope = LeaseScope::kContent;
   // Otherwise a miss is granted only if its key has other holders: most misses precede a create.
   bool leases_miss = false;
+  // A miss requests the key of its name instead of the directory's content.
+  bool leases_absence = false;
 
   friend bool operator==(const LeaseOptions&, const LeaseOptions&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash,
                             const LeaseOptions& options) {  // NOLINT(readability-identifier-naming)
-    return Hash::combine(std::move(hash), options.directory_scope, options.leases_miss);
+    return Hash::combine(std::move(hash), options.directory_scope, options.leases_miss,
+                         options.leases_absence);
   }
 };
 
@@ -125,6 +132,8 @@ struct LeaseGrant {
   Permissions directory_permissions;
   // A listing's grant covers the attributes of the directory's files on these shards only.
   std::vector<ShardId> shards;
+  // A miss is covered by LeaseScope::kAbsence.
+  bool has_absence_key = false;
 };
 
 template <typename Response>

@@ -23,10 +23,19 @@ Result<Attributes> CachedLookup::make_reply(const Credentials& credentials) cons
   return *attributes;
 }
 
+LeaseKey CachedLookup::make_key(const EntryName& name) const {
+  return make_entry_lease_key(name, attributes ? attributes->type : std::optional<FileType>(),
+                              has_absence_key);
+}
+
 std::optional<CachedLookup> LeasedValues::find_lookup(const EntryName& name,
                                                       LeaseScope directory_scope) const {
   const Group* group = find_mapped_value(groups_, make_entry_lease_key(name, FileType::kDirectory));
-  if (group == nullptr) group = find_mapped_value(groups_, {name.directory, LeaseScope::kContent});
+  if (group == nullptr) {
+    group = find_mapped_value(groups_, {name.directory, LeaseScope::kAbsence, name.name});
+    if (group != nullptr) return CachedLookup{group->directory_permissions, std::nullopt, true};
+    group = find_mapped_value(groups_, {name.directory, LeaseScope::kContent});
+  }
   if (group == nullptr) return std::nullopt;
   const InodeId* inode = find_mapped_value(group->entries, name.name);
   if (inode == nullptr && !(group->has_all_entries && check_name(name.name))) return std::nullopt;

@@ -13,10 +13,13 @@ namespace reelfs {
 struct CachedLookup {
   // Returns what the cluster would answer to `credentials`.
   [[nodiscard]] Result<Attributes> make_reply(const Credentials& credentials) const;
+  // Returns the key that covers the entry `name`.
+  [[nodiscard]] LeaseKey make_key(const EntryName& name) const;
 
   Permissions directory_permissions;
   // Absent for a name that does not exist.
   std::optional<Attributes> attributes;
+  bool has_absence_key = false;
 };
 
 struct CachedInode {

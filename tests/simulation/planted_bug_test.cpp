@@ -39,6 +39,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"lease.change_skips_recall", {"lease"}, {"isolate_client"}},
       {"lease.client_ignores_expiry", {"lease"}, {"isolate_client"}},
       {"lease.client_keeps_overtaken_grant", {"lease"}, {"degrade_network"}},
+      {"lease.create_keeps_absence", {"lease"}, {"degrade_network"}},
       {"lease.fence_backdates_countdown", {"lease"}, {"kill_node", "isolate_node"}},
       {"lease.fence_skips_wait", {"lease"}, {"isolate_node", "pause_node"}},
       {"lease.fenced_broker_resumes", {"lease"}, {"block_random_links", "partition_cluster"}},

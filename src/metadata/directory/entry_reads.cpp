@@ -53,7 +53,7 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
 void grant_entry(LeaseTable& leases, storage::View& view, const HashedName& name,
                  const KeyRequest& request, EntryDetails& details) {
   if (!details.target) {
-    details.entry_grant = leases.grant_miss(view, name.directory, request);
+    details.entry_grant = leases.grant_miss(view, {name.directory, name.name}, request);
     return;
   }
   const LeaseKey key = make_entry_lease_key({name.directory, name.name}, details.target->type);

@@ -17,9 +17,16 @@ LeaseKey make_content_key(InodeId inode, const InodeRow& row) {
                               LeaseScope::kContent);
 }
 
+void add_permission_keys(InodeId directory, LeaseKeyList& keys) {
+  keys.push_back({directory, LeaseScope::kPath});
+  keys.push_back({directory, LeaseScope::kAbsence});
+}
+
 struct ChangedLeaseCollector {
   void operator()(const SetEntry& effect) const {
     keys.push_back({effect.entry.directory, LeaseScope::kContent});
+    if (effect.target && !is_bug_planted("lease.create_keeps_absence"))
+      keys.push_back({effect.entry.directory, LeaseScope::kAbsence, effect.entry.name});
     if (!excludes_subdirectory(steps, effect.entry) && !is_bug_planted("lease.move_keeps_path")) {
       keys.push_back({effect.entry.directory, LeaseScope::kPath, effect.entry.name});
     }
@@ -47,7 +54,7 @@ struct ChangedLeaseCollector {
   void operator()(const MarkPartitionIdle& /*effect*/) const {}
   void operator()(const auto& effect) const {
     keys.push_back({effect.directory, LeaseScope::kContent});
-    keys.push_back({effect.directory, LeaseScope::kPath});
+    add_permission_keys(effect.directory, keys);
   }
 
   storage::View& view;
@@ -69,7 +76,7 @@ LeaseKeyList list_changed_leases(storage::View& view, InodeId inode) {
   const Result<InodeRow> row = load_inode(view, inode);
   if (!row.has_value()) return {};
   LeaseKeyList keys = {make_content_key(inode, *row)};
-  if (row->type == FileType::kDirectory) keys.push_back({inode, LeaseScope::kPath});
+  if (row->type == FileType::kDirectory) add_permission_keys(inode, keys);
   return keys;
 }
 

@@ -36,7 +36,8 @@ Key make_mark_row_key(const LeaseKey& key) {
 
 LeaseKey parse_mark_row_key(std::string_view row_key) {
   LeaseKey mark{InodeId(Key::parse_integer(row_key, 0)), LeaseScope::kContent};
-  if (row_key != std::string_view(make_mark_row_key(mark))) mark.scope = LeaseScope::kPath;
+  if (row_key != std::string_view(make_mark_row_key(mark)))
+    mark.scope = static_cast<LeaseScope>(Key::parse_integer(row_key, 1));
   return mark;
 }
 
@@ -106,10 +107,10 @@ GrantOutcome LeaseTable::grant_key(storage::View& view, const LeaseKey& key,
   return GrantOutcome::kGranted;
 }
 
-GrantOutcome LeaseTable::grant_miss(storage::View& view, InodeId directory,
+GrantOutcome LeaseTable::grant_miss(storage::View& view, const EntryName& name,
                                     const KeyRequest& request) {
-  const LeaseKey key{directory, LeaseScope::kContent};
-  if (request.options.leases_miss || granted_keys_.contains(key))
+  const LeaseKey key = make_entry_lease_key(name, std::nullopt, request.options.leases_absence);
+  if (request.options.leases_miss || request.options.leases_absence || granted_keys_.contains(key))
     return grant_key(view, key, request.broker);
   return is_changing(key) ? GrantOutcome::kRefused : GrantOutcome::kNotRequested;
 }

@@ -16,7 +16,7 @@ namespace reelfs::metadata {
 // list the brokers, which a new leader asks for their keys, and mark the directories whose changes
 // have to wait for the answers.
 //
-// A change of a path key without a name also changes every other path key of its directory.
+// A change of a key without a name also changes the named keys of its directory and scope.
 class LeaseTable {
  public:
   // Refuses its keys while it exists. An intent has one until it is resolved.
@@ -38,7 +38,7 @@ class LeaseTable {
 
   // Called in the step that reads what the key covers.
   GrantOutcome grant_key(storage::View& view, const LeaseKey& key, const BrokerId& broker);
-  GrantOutcome grant_miss(storage::View& view, InodeId directory, const KeyRequest& request);
+  GrantOutcome grant_miss(storage::View& view, const EntryName& name, const KeyRequest& request);
   GrantOutcome grant_inode(storage::View& view, const Attributes& attributes,
                            const KeyRequest& request);
 

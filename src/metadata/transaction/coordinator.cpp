@@ -103,6 +103,10 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
     status = co_await locks.acquire_locks(std::move(claims), policy, kLockTimeout);
   }
   if (status.has_value() && is_distributed) {
+    // The local recalls run in parallel with those of the participants. The commit waits for them.
+    static_cast<void>(co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
+      return leases_.admit_change(list_changed_leases(view, plan.local_steps_));
+    }));
     status = co_await prepare_intents(plan, attempt, locks.get_age(), record.intents);
     reach_crash_point("metadata.before_commit");
   }

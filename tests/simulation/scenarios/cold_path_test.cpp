@@ -92,6 +92,78 @@ TEST_F(ColdPathTest, MovedDirectoryIsLeasedAtItsNewPathByTheFirstLookup) {
   EXPECT_EQ(count_walk_requests(reader_, "/new/shot"), 0);
 }
 
+class PathRefreshTest : public ColdPathTest {
+ protected:
+  void SetUp() override {
+    create_cached_directories({"/old/shot", "/old/input", "/new"});
+    parents_ = {find_directory("/old"), find_directory("/new")};
+    ASSERT_TRUE(is_ok(reader_.run_task(create_frame(find_directory("/old/shot")))));
+    move_directory("shot", 0);
+  }
+
+  Task<Status> create_frame(InodeId shot) {
+    CO_ASSIGN_OR_RETURN(const auto file,
+                        co_await reader_.get_session().create_file({}, {shot, "frame"}, {}));
+    co_return co_await file->close_file();
+  }
+
+  // Both parents keep changing afterwards, so that their content is not leased.
+  void move_directory(const std::string& name, size_t source_index) {
+    ASSERT_TRUE(is_ok(client_.run_task(session_.rename_entry({}, {parents_[source_index], name},
+                                                             {parents_[1 - source_index], name}))));
+    for (int count = 0; count < 10; ++count) {
+      for (const InodeId parent : parents_) {
+        client_.create_file(parent, "file");
+        ASSERT_TRUE(is_ok(
+            client_.run_task(session_.remove_entry({}, {parent, "file"}, RemoveKind::kFile))));
+      }
+      simulator_.run_for(100ms);
+    }
+  }
+
+  std::array<InodeId, 2> parents_;
+};
+
+TEST_F(PathRefreshTest, BothPathsOfAMovedOutputDirectoryAreCached) {
+  for (size_t round = 0; round < 4; ++round) {
+    const uint64_t hit_count = get_coverage("lease.lookup_from_cache");
+    const size_t current_index = 1 - round % 2;
+    EXPECT_TRUE(has_error(walk_entry(reader_, {parents_[1 - current_index], "shot"}),
+                          ErrorCode::kNotFound));
+    EXPECT_TRUE(is_ok(walk_entry(reader_, {parents_[current_index], "shot"})));
+    EXPECT_EQ(get_coverage("lease.lookup_from_cache") - hit_count, 2);
+    simulator_.run_for(2s);
+    move_directory("shot", current_index);
+  }
+}
+
+TEST_F(PathRefreshTest, OtherDirectoriesAndOldOutputsAreNotRefreshed) {
+  move_directory("input", 0);
+  simulator_.run_for(11min);
+  move_directory("shot", 1);
+  EXPECT_EQ(get_coverage("lease.path_refreshed"), 1);
+}
+
+TEST_F(PathRefreshTest, CreateOfAFileRecallsTheAbsence) {
+  const InodeId file = client_.create_file(parents_[0], "shot");
+  EXPECT_EQ(walk_entry(reader_, {parents_[0], "shot"}).value().inode, file);
+}
+
+TEST_F(PathRefreshTest, ChangeOfPermissionsRecallsTheAbsence) {
+  ASSERT_TRUE(
+      is_ok(client_.run_task(session_.set_attributes({.inode = parents_[0], .mode = 0700}))));
+  EXPECT_TRUE(has_error(reader_.run_task(reader_.get_session().lookup_entry({UserId(7), GroupId(7)},
+                                                                            {parents_[0], "shot"})),
+                        ErrorCode::kAccessDenied));
+}
+
+TEST_F(PathRefreshTest, SplitRecallsTheAbsence) {
+  const LeaseKey key{parents_[0], LeaseScope::kAbsence, "shot"};
+  EXPECT_TRUE(reader_.get_session().get_cache().get_values().contains_key(key));
+  split_directory(parents_[0]);
+  EXPECT_FALSE(reader_.get_session().get_cache().get_values().contains_key(key));
+}
+
 class FencedGatewayTest : public ColdPathTest {
  protected:
   // The lookups start under a valid lease, and reach their shards after the broker has been fenced.
