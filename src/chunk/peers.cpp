@@ -78,7 +78,8 @@ std::vector<ChunkGroupId> list_groups_of_target(const ClusterMap& map, StorageTa
   std::vector<ChunkGroupId> groups;
   for (const ChunkGroupInfo& group : map.chunk_groups) {
     for (size_t index = 0; index < group.members.size(); ++index) {
-      if (group.get_member_target(index) == target)
+      // The first condition spares most groups the cache miss on their disks.
+      if (group.members[index] == target.node && group.get_member_target(index) == target)
         groups.push_back(get_stored_group(group, index));
     }
   }

@@ -14,6 +14,18 @@ class RebuildTimeTest : public RepairFixture {
     double utilization = 0;
   };
 
+  void print_progress(Duration elapsed_time) {
+    uint64_t read_bytes = 0;
+    for (const SimulatedDisk* disk : list_data_disks())
+      read_bytes += disk->get_hard_disk_model()->get_read_bytes();
+    const auto has_handover = [](const ChunkGroupInfo& group) {
+      return !group.leaving_members.empty();
+    };
+    fmt::print(stderr, "seconds={} read_fragment_count={} handover_count={}\n", elapsed_time / 1s,
+               read_bytes / (kFragmentBytes + chunk::kFragmentTrailerSize),
+               std::ranges::count_if(map_.chunk_groups, has_handover));
+  }
+
   // Fills the encoded groups of `lost_disk_count` disks of one machine, and then loses the disks.
   Rebuild run_rebuild(size_t machine_count, size_t disk_count, size_t lost_disk_count,
                       size_t stripe_count, uint32_t groups_per_disk = 8) {
@@ -42,7 +54,10 @@ class RebuildTimeTest : public RepairFixture {
     EXPECT_TRUE(wait_for_map([&] { return !is_repair_finished(); }));
     const Duration start_time = simulator_.get_time();
     const MapVersion start_version = map_.version;
-    EXPECT_TRUE(wait_for_map([&] { return is_repair_finished(); }, 30min));
+    for (int step = 0; step < 100 && !wait_for_map([&] { return is_repair_finished(); }, 5s);
+         ++step)
+      print_progress(simulator_.get_time() - start_time);
+    EXPECT_TRUE(is_repair_finished());
     const std::chrono::duration<double> duration = simulator_.get_time() - start_time;
 
     const size_t lost_count = lost_members.size() * stripe_count;

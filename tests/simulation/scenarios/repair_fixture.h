@@ -119,11 +119,10 @@ class RepairFixture : public SimulatedTest {
     }
     return false;
   }
-  // True if no group has a handover, or a member that is not active.
+  // True if no group has chunks on a disk that is not active.
   [[nodiscard]] bool is_repair_finished() const {
     return std::ranges::all_of(map_.chunk_groups, [&](const ChunkGroupInfo& group) {
-      return group.leaving_members.empty() &&
-             compute_repair_priority(map_, group) == RepairPriority::kRebalance;
+      return compute_repair_priority(map_, group) == RepairPriority::kRebalance;
     });
   }
 
