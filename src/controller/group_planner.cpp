@@ -18,6 +18,10 @@ constexpr size_t kGroupSurplusFactor = 3;
 // applies to the reopening of a group.
 constexpr uint64_t kFlashReservePercent = 25;
 constexpr uint64_t kFlashReopeningPercent = 30;
+// A move takes at least two rounds, so a disk may receive more of those that are copied faster. A
+// move costs one unit per kBytesPerMoveUnit, from 1 to kUnitsPerMove.
+constexpr uint64_t kBytesPerMoveUnit = uint64_t{16} << 20;
+constexpr uint32_t kUnitsPerMove = 16;
 
 auto list_member_indexes(const ChunkGroupInfo& group) {
   return std::views::iota(size_t{0}, group.members.size());
@@ -281,15 +285,16 @@ RepairPriority GroupPlanner::get_move_priority(const ChunkGroupInfo& group,
 bool GroupPlanner::try_move(ChunkGroupInfo& group, size_t index, const TargetFilter& is_allowed) {
   const StorageTarget source = group.get_member_target(index);
   const auto priority = static_cast<size_t>(get_move_priority(group, source));
-  const auto count_moves = [&](StorageTarget target) {
-    return get_budget(target).incoming_move_counts[priority];
+  const auto count_move_units = [&](StorageTarget target) {
+    return get_budget(target).incoming_move_units[priority];
   };
   GroupPlacement& placement = get_placement(group);
   const std::optional<StorageTarget> destination =
       placement.choose_target(group, index, [&](StorageTarget target) {
-        return is_allowed(target) ? std::optional(count_moves(target)) : std::nullopt;
+        return is_allowed(target) ? std::optional(count_move_units(target)) : std::nullopt;
       });
-  if (!destination || count_moves(*destination) >= maximum_moves_per_disk_) return false;
+  if (!destination || count_move_units(*destination) >= maximum_moves_per_disk_ * kUnitsPerMove)
+    return false;
   record_coverage("controller.start_handover");
   placement.move_member(group, index, *destination, member_sizes_[group.id.value]);
   count_move(group, group.get_successor_index(group.leaving_members.size() - 1), source);
@@ -310,8 +315,9 @@ void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, Storage
   const TargetStatus& destination = get_member_status(group, index);
   MoveBudget& budget = get_budget(destination.target);
   for (uint32_t& count :
-       std::span(budget.incoming_move_counts).subspan(static_cast<size_t>(priority))) {
-    ++count;
+       std::span(budget.incoming_move_units).subspan(static_cast<size_t>(priority))) {
+    count +=
+        std::min<uint64_t>(1 + member_sizes_[group.id.value] / kBytesPerMoveUnit, kUnitsPerMove);
   }
   // The reported space already reflects the part that has been copied.
   budget.remaining_bytes -=

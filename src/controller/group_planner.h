@@ -44,7 +44,7 @@ class GroupPlanner {
   struct MoveBudget {
     int64_t remaining_bytes = 0;
     // Indexed by priority. A count includes the more urgent moves, for which alone a move waits.
-    std::array<uint32_t, kPriorityCount> incoming_move_counts{};
+    std::array<uint32_t, kPriorityCount> incoming_move_units{};
     // True for the members of a group that is being repaired.
     bool serves_repair = false;
   };

@@ -11,7 +11,8 @@ struct ControllerOptions {
   Duration report_interval = 1s;
   // A node that is silent for this long has its replicas and chunks rebuilt on other nodes.
   Duration dead_node_timeout = 5min;
-  // The number of shards that one node, and of chunk groups that one disk, may receive at a time.
+  // The number of shards that one node, and of large chunk groups that one disk, may receive at a
+  // time.
   uint32_t maximum_moves_per_node = 2;
   // The period of request rate measurements.
   Duration load_interval = 10s;

@@ -182,6 +182,7 @@ TEST_F(GroupPlannerTest, DiskOf576IsRebuiltOnAHundredDisksFromMostOthers) {
   EXPECT_EQ(memberships.size(), 576);
   for (const auto& [target, count] : memberships) EXPECT_NEAR(count, 96, 8);
 
+  fill_groups(kDiskBytes / 200);
   const ClusterMap original = map_;
   finishes_moves_ = false;
   failed_disks_[kFirstDisk] = options_.dead_node_timeout - 1s;
@@ -222,6 +223,7 @@ TEST_F(GroupPlannerTest, WithoutASpareMachineOtherDisksAreUsedUntilOneIsAdded) {
 
 TEST_F(GroupPlannerTest, GroupsWithTheFewestSurvivorsWaitForNoOtherRepair) {
   create_cluster(16, 4, 4);
+  fill_groups(kDiskBytes / 200);
   finishes_moves_ = false;
   failed_disks_[kFirstDisk] = options_.dead_node_timeout;
   plan_until_stable();

@@ -212,6 +212,7 @@ TEST_F(PlannerTest, FeatureVersion1MovesOneMemberOfAGroupAndStartsWithTheMostDeg
   specification.feature_version = kFeatureVersion1;
   map_ = create_initial_map(specification).value();
   plan_until_stable();
+  for (const ChunkGroupInfo& group : map_.chunk_groups) group_sizes_[group.id] = 1 << 30;
   options_.maximum_moves_per_node = 1;
   finishes_chunk_moves_ = false;
   silences_ = {{NodeId(0), options_.dead_node_timeout}, {NodeId(4), options_.dead_node_timeout}};
