@@ -50,7 +50,8 @@ Status ChunkService::check_membership(const Request& request) const {
 }
 
 Task<Semaphore::Permit> ChunkService::acquire_repair_permit(DiskIndex disk) {
-  if (disk == kMetadataDisk) co_return Semaphore::Permit();
+  if (disk == kMetadataDisk || is_bug_planted("chunk.unlimited_repair_reads"))
+    co_return Semaphore::Permit();
   co_return co_await repair_mutexes_.try_emplace(disk, 1).first->second.acquire();
 }
 

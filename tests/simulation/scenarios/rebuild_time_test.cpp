@@ -6,12 +6,17 @@ namespace {
 
 class RebuildTimeTest : public RepairFixture {
  protected:
+  // An idle disk reads a fragment in 14 ms.
+  static constexpr Duration kReadTimeLimit = 100ms;
+
   struct Rebuild {
     double scaled_hours = 0;
     // The disks that have read or written fragments.
     size_t active_disk_count = 0;
     // The mean part of the time for which the remaining disks were busy.
     double utilization = 0;
+    // Of whole fragments that a client reads meanwhile.
+    Duration p99_read_time{};
   };
 
   void print_progress(Duration elapsed_time) {
@@ -54,8 +59,14 @@ class RebuildTimeTest : public RepairFixture {
     EXPECT_TRUE(wait_for_map([&] { return !is_repair_finished(); }));
     const Duration start_time = simulator_.get_time();
     const MapVersion start_version = map_.version;
-    for (int step = 0; step < 100 && !wait_for_map([&] { return is_repair_finished(); }, 5s);
-         ++step)
+    std::vector<Duration> read_times;
+    const auto read_and_check = [&] {
+      const auto& [group, index] = lost_members[read_times.size() * 7 % lost_members.size()];
+      const size_t member_count = map_.chunk_groups[group.value].members.size();
+      read_times.push_back(time_fragment_read(group, (index + 1) % member_count));
+      return is_repair_finished();
+    };
+    for (int step = 0; step < 100 && !wait_for_map(read_and_check, 5s); ++step)
       print_progress(simulator_.get_time() - start_time);
     EXPECT_TRUE(is_repair_finished());
     const std::chrono::duration<double> duration = simulator_.get_time() - start_time;
@@ -73,6 +84,10 @@ class RebuildTimeTest : public RepairFixture {
       rebuild.utilization += utilization / static_cast<double>(remaining_disk_count);
       highest_utilization = std::max(highest_utilization, utilization);
     }
+    std::ranges::sort(read_times);
+    rebuild.p99_read_time = read_times[read_times.size() * 99 / 100];
+    fmt::print("read_p50_ms={} read_p99_ms={}\n", read_times[read_times.size() / 2] / 1ms,
+               rebuild.p99_read_time / 1ms);
     fmt::print(
         "lost_fragment_count={} seconds={:.1f} scaled_hours={:.2f} active_disks={}/{} "
         "mean_utilization={:.2f} highest_utilization={:.2f} map_change_count={}\n",
@@ -90,6 +105,12 @@ TEST_F(RebuildTimeTest, EveryDiskOfASmallClusterRebuildsAMachine) {
   const Rebuild rebuild = run_rebuild(18, 2, 2, 100, 2);
   EXPECT_EQ(rebuild.active_disk_count, 34);
   EXPECT_GT(rebuild.utilization, 0.5);
+  EXPECT_LT(rebuild.p99_read_time, kReadTimeLimit);
+}
+
+TEST_F(RebuildTimeTest, ClientReadsWaitWithoutTheLimitOnRepairReads) {
+  simulator_.get_hooks().plant_bug("chunk.unlimited_repair_reads");
+  EXPECT_GT(run_rebuild(18, 2, 2, 40, 2).p99_read_time, kReadTimeLimit);
 }
 
 // The following take minutes and several GiB of memory.

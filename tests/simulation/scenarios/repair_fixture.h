@@ -110,6 +110,16 @@ class RepairFixture : public SimulatedTest {
         target.node, chunk::VerifyChunksRequest{list_fragments(group, index), target.disk}));
     return states ? std::ranges::count(*states, chunk::CopyState::kIntact) : 0;
   }
+  // Reads one fragment of member `index` as a gateway does.
+  Duration time_fragment_read(ChunkGroupId id, size_t index) {
+    const ChunkGroupInfo& group = map_.chunk_groups[id.value];
+    const StorageTarget target = group.get_member_target(index);
+    const chunk::ReadChunkRequest request{list_fragments(group, index).front(), 0, kFragmentBytes,
+                                          target.disk};
+    const Duration start_time = simulator_.get_time();
+    EXPECT_TRUE(is_ok(run_as_node(call_node(target.node, request))));
+    return simulator_.get_time() - start_time;
+  }
   // Polls the map, and returns false after `timeout`.
   bool wait_for_map(const std::function<bool()>& condition, Duration timeout = 5min) {
     for (const Duration end = simulator_.get_time() + timeout; simulator_.get_time() < end;) {
