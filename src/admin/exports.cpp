@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
+#include "admin/map_change.h"
 #include "controller/requests.h"
 #include "protocol/namespace_operations.h"
-#include "runtime/concurrency_limit.h"
 
 namespace reelfs::admin {
 namespace {
-
-// Covers an election of the controller.
-constexpr Duration kExportChangeTimeout = 10s;
-constexpr Duration kExportPollInterval = 10ms;
 
 Task<Result<Attributes>> look_up_as_root(ClusterConnection& connection, EntryName entry) {
   Result<Attributes> attributes = make_error(ErrorCode::kUnavailable);
@@ -38,31 +34,6 @@ Task<Result<InodeId>> resolve_export_root(ClusterConnection& connection, std::st
   co_return directory;
 }
 
-// Gives up on a node that does not answer; it gets the map when it returns.
-Task<> wait_for_map_version(rpc::Channel& channel, MapVersion version) {
-  const controller::GetClusterMapRequest request{MapVersion(version.value - 1)};
-  const TimePoint deadline = get_loop().get_time() + kNodeCallTimeout;
-  while (get_loop().get_time() < deadline) {
-    const auto map = co_await channel.call(request, kNodeCallTimeout);
-    if (!map || map->has_value()) co_return;
-    co_await sleep_for(kExportPollInterval);
-  }
-}
-
-Task<Status> change_exports(ClusterConnection& connection,
-                            controller::ChangeExportsRequest request) {
-  CO_ASSIGN_OR_RETURN(const MapVersion version,
-                      co_await connection.get_router().call_leader(
-                          kControllerShard, std::move(request), kExportChangeTimeout));
-  std::vector<Task<>> waits;
-  for (const NodeInfo& node : connection.get_map().nodes) {
-    if (node.state == NodeState::kRemoved || node.state == NodeState::kDead) continue;
-    waits.push_back(wait_for_map_version(connection.get_channel(node.id), version));
-  }
-  co_await wait_for_all_with_limit(std::move(waits), kNodeCallConcurrency);
-  co_return co_await connection.refresh_map();
-}
-
 }  // namespace
 
 Task<Status> add_export(ClusterConnection& connection, Export added) {
@@ -71,14 +42,16 @@ Task<Status> add_export(ClusterConnection& connection, Export added) {
                          "resolving groups requires feature version 2; upgrade every node first");
   }
   CO_ASSIGN_OR_RETURN(added.root, co_await resolve_export_root(connection, added.path));
-  co_return co_await change_exports(connection, {.added = std::move(added)});
+  co_return co_await change_cluster_map(
+      connection, controller::ChangeExportsRequest{.added = std::move(added)});
 }
 
 Task<Status> remove_export(ClusterConnection& connection, std::string path) {
   if (std::ranges::count(connection.get_map().exports, path, &Export::path) == 0) {
     co_return make_error(ErrorCode::kNotFound, "{} is not exported", path);
   }
-  co_return co_await change_exports(connection, {.removed_path = std::move(path)});
+  co_return co_await change_cluster_map(
+      connection, controller::ChangeExportsRequest{.removed_path = std::move(path)});
 }
 
 }  // namespace reelfs::admin

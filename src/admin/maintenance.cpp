@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/display_text.h"
+#include "admin/map_change.h"
 #include "controller/disk_states.h"
 #include "controller/requests.h"
 #include "server/requests.h"
@@ -197,10 +198,21 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
   if (plans.empty())
     return make_error(ErrorCode::kInvalidArgument,
                       "no shard waits only for those nodes; see 'reelfs status'");
+  const auto other_plans = std::ranges::partition(
+      plans, [](const RecoveryPlan& plan) { return plan.shard == kControllerShard; });
+  if (!other_plans.empty())
+    other_plans.front().clears_client_caches = status.map->feature_version >= kFeatureVersion2;
   return plans;
 }
 
 Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
+  if (plan.clears_client_caches) {
+    const Status status =
+        co_await change_cluster_map(connection, controller::AnnounceRecoveryRequest());
+    if (!status)
+      co_return make_error(status.error().code, "a recovery requires the controller: {}",
+                           describe_error(status.error()));
+  }
   rpc::Channel& channel =
       connection.get_channel(plan.survivor, connection.get_map().get_lane(plan.shard));
   CO_RETURN_IF_ERROR(

@@ -34,6 +34,9 @@ struct RecoveryPlan {
   ShardId shard;
   // The replica with the most complete log among those that answer.
   NodeId survivor;
+  // Set in the first plan after the controller's. The survivor may not know which clients cache its
+  // rows.
+  bool clears_client_caches = false;
 };
 
 // Returns a plan for each shard that has no leader and waits only for `lost_nodes`. Fails if there

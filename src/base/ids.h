@@ -43,8 +43,13 @@ using WriteEpoch = StrongId<struct WriteEpochTag, uint64_t>;
 // The top 20 bits of an InodeId or SessionId name the shard that stores it.
 using InodeId = StrongId<struct InodeIdTag, uint64_t>;
 using SessionId = StrongId<struct SessionIdTag, uint64_t>;
+// Which snapshot an InodeId refers to. 0 is the live tree. A tag is reused after all others were.
+using SnapshotTag = StrongId<struct SnapshotTagTag, uint16_t>;
 
 inline constexpr int kIdCounterBits = 44;
+// An InodeId has its SnapshotTag in the top 5 bits of its shard and the top 6 bits of its counter.
+inline constexpr int kInodeCounterBits = 38;
+inline constexpr int kInodeShardBits = 15;
 inline constexpr ShardId kRootShard{0};
 inline constexpr ShardId kControllerShard{(1U << (64 - kIdCounterBits)) - 1};
 inline constexpr InodeId kRootInode{1};
@@ -55,7 +60,26 @@ template <typename Id>
 constexpr Id make_shard_scoped_id(ShardId shard, uint64_t counter) {
   return Id((uint64_t{shard.value} << kIdCounterBits) | counter);
 }
-constexpr ShardId get_home_shard(InodeId inode) { return ShardId(inode.value >> kIdCounterBits); }
+constexpr InodeId assign_snapshot_tag(InodeId inode, SnapshotTag tag) {
+  constexpr int kLowTagBits = kIdCounterBits - kInodeCounterBits;
+  const auto spread_tag = [](uint64_t value) {
+    return (value >> kLowTagBits << (kIdCounterBits + kInodeShardBits)) |
+           (value % (1U << kLowTagBits) << kInodeCounterBits);
+  };
+  return InodeId((inode.value & ~spread_tag(UINT16_MAX)) | spread_tag(tag.value));
+}
+constexpr SnapshotTag get_snapshot_tag(InodeId inode) {
+  constexpr int kLowTagBits = kIdCounterBits - kInodeCounterBits;
+  return SnapshotTag((inode.value >> (kIdCounterBits + kInodeShardBits) << kLowTagBits) |
+                     ((inode.value >> kInodeCounterBits) % (1U << kLowTagBits)));
+}
+constexpr InodeId get_live_inode(InodeId inode) {
+  return assign_snapshot_tag(inode, SnapshotTag());
+}
+constexpr bool is_snapshot_inode(InodeId inode) { return get_live_inode(inode) != inode; }
+constexpr ShardId get_home_shard(InodeId inode) {
+  return ShardId(get_live_inode(inode).value >> kIdCounterBits);
+}
 constexpr ShardId get_home_shard(SessionId session) {
   return ShardId(session.value >> kIdCounterBits);
 }

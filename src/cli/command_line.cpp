@@ -71,6 +71,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_node_command(app);
   add_disk_command(app);
   add_export_command(app);
+  add_snapshot_command(app);
   add_recover_command(app);
   add_init_command(app);
   add_format_command(app);

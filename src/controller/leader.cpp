@@ -145,12 +145,31 @@ Task<Result<rpc::Empty>> Leader::change_membership(
 }
 
 Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
-  CO_RETURN_IF_ERROR(co_await wait_for_map());
-  CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) {
+  co_return co_await confirm_map_change(change_map([&](ClusterMap& map) {
     std::erase_if(map.exports,
                   [&](const Export& entry) { return entry.path == request.removed_path; });
     return request.added ? add_export(map.exports, *request.added) : Status();
   }));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(CreateSnapshotRequest request) {
+  return confirm_map_change(snapshots_.create_snapshot(std::move(request)));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(ChangeSnapshotsRequest request) {
+  return confirm_map_change(snapshots_.change_catalog(std::move(request)));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest /*request*/) {
+  return confirm_map_change(change_map([](ClusterMap& map) {
+    if (map.feature_version >= kFeatureVersion2) map.recovery_nonce = get_loop().generate_random();
+    return Status();
+  }));
+}
+
+Task<Result<MapVersion>> Leader::confirm_map_change(Task<Status> change) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change);
   // A request that changes nothing commits nothing, and a deposed leader would not notice.
   CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));
   co_return get_map().version;
@@ -218,6 +237,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(store_balanced_rates());
   tasks_.spawn_task(watch_latencies());
   tasks_.spawn_task(raise_feature_version());
+  tasks_.spawn_task(snapshots_.run_schedules());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_awaited_node_reports()) continue;

@@ -14,6 +14,7 @@
 #include "controller/requests.h"
 #include "controller/silent_nodes.h"
 #include "controller/slow_nodes.h"
+#include "controller/snapshot_coordinator.h"
 #include "runtime/semaphore.h"
 #include "storage/leadership.h"
 #include "topology/shard_router.h"
@@ -39,6 +40,9 @@ class Leader {
   Task<Result<rpc::Empty>> handle_request(SetDiskStateRequest request);
   Task<Result<rpc::Empty>> handle_request(MergeNodeRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
+  Task<Result<MapVersion>> handle_request(CreateSnapshotRequest request);
+  Task<Result<MapVersion>> handle_request(ChangeSnapshotsRequest request);
+  Task<Result<MapVersion>> handle_request(AnnounceRecoveryRequest request);
   Task<Result<rpc::Empty>> handle_request(RevokeCredentialRequest request);
   Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
 
@@ -61,6 +65,8 @@ class Leader {
   // Like change_map, for a change that depends on the reports of the nodes.
   Task<Result<rpc::Empty>> change_membership(
       std::function<Status(ClusterMap&, const Observation&)> change);
+  // Runs `change` once the map is loaded, and returns a version that includes it.
+  Task<Result<MapVersion>> confirm_map_change(Task<Status> change);
   void publish_map(ClusterMap map);
   MapUpdate get_update(MapVersion base_version);
 
@@ -108,6 +114,8 @@ class Leader {
   RequestRates peak_rates_;
   BalancedRates balanced_rates_;
   SlowNodeDetector slow_nodes_;
+  SnapshotCoordinator snapshots_{router_, std::bind_front(&Leader::get_map, this),
+                                 std::bind_front(&Leader::change_map, this)};
   TaskScope tasks_;
 };
 

@@ -154,4 +154,10 @@ struct ChangeExportsRequest {
   std::optional<std::string> removed_path;
 };
 
+// Changes ClusterMap::recovery_nonce. From feature version 2.
+struct AnnounceRecoveryRequest {
+  static constexpr MethodId kMethod{564};
+  using Response = MapVersion;
+};
+
 }  // namespace reelfs::controller

@@ -96,6 +96,7 @@ Task<Result<Attributes>> Gateway::execute_request(SetAttributesRequest request) 
 }
 
 Task<Result<rpc::Empty>> Gateway::execute_request(CheckAccessRequest request) {
+  if ((request.access_mask & kAccessWrite) != 0) CO_RETURN_IF_ERROR(check_is_live(request.inode));
   CO_RETURN_IF_ERROR(check_common_fields(request));
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await reader_.read_partial_attributes(request.inode));
@@ -104,7 +105,15 @@ Task<Result<rpc::Empty>> Gateway::execute_request(CheckAccessRequest request) {
   co_return rpc::Empty();
 }
 
+// Nobody gets an exclusive lock in a snapshot, so the shared ones need no record.
+Task<Result<SetLockRequest::Response>> Gateway::execute_request(SetLockRequest request) {
+  if (is_snapshot_inode(request.inode) && request.lock.type != LockType::kExclusive)
+    co_return std::nullopt;
+  co_return co_await forward_request(request);
+}
+
 Task<Result<OpenResponse>> Gateway::execute_request(OpenRequest request) {
+  if ((request.access_mask & kAccessWrite) != 0) CO_RETURN_IF_ERROR(check_is_live(request.inode));
   CO_RETURN_IF_ERROR(check_common_fields(request));
   co_return co_await data_path_.open_file(std::move(request));
 }

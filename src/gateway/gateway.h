@@ -39,6 +39,7 @@ class Gateway {
   Task<Result<Attributes>> execute_request(GetAttributesRequest request);
   Task<Result<Attributes>> execute_request(SetAttributesRequest request);
   Task<Result<rpc::Empty>> execute_request(CheckAccessRequest request);
+  Task<Result<SetLockRequest::Response>> execute_request(SetLockRequest request);
   Task<Result<OpenResponse>> execute_request(OpenRequest request);
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);
@@ -95,7 +96,14 @@ class Gateway {
 
   template <typename Request>
   Status check_common_fields(const Request& request) const {
-    if constexpr (requires { request.id; }) RETURN_IF_ERROR(check_request_id(request.id));
+    if constexpr (requires { request.id; }) {
+      RETURN_IF_ERROR(check_request_id(request.id));
+      if constexpr (requires { request.entry; })
+        RETURN_IF_ERROR(check_is_live(request.entry.directory));
+      if constexpr (requires { request.source; })
+        RETURN_IF_ERROR(check_is_live(request.source.directory));
+      if constexpr (requires { request.inode; }) RETURN_IF_ERROR(check_is_live(request.inode));
+    }
     if constexpr (requires { request.credentials; })
       RETURN_IF_ERROR(check_credentials(request.credentials));
     if constexpr (requires { request.entry; }) RETURN_IF_ERROR(check_name(request.entry.name));
@@ -105,6 +113,9 @@ class Gateway {
     return {};
   }
 
+  static Status check_is_live(InodeId inode) {
+    return is_snapshot_inode(inode) ? make_error(ErrorCode::kReadOnly) : Status();
+  }
   // Until feature version 2, nodes store only times in the range of WallTime.
   void clamp_unsupported_time(std::optional<FileTime>& time) const;
   // Replaces `attributes` by the current ones, if they can be read.

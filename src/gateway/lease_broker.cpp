@@ -132,11 +132,14 @@ LeaseBroker::Holder* LeaseBroker::find_holder(LeaseHolder holder) const {
 
 Task<> LeaseBroker::run_confirmations() {
   bool has_registry = false;
+  uint64_t registered_recovery_nonce = 0;
   while (true) {
     if (!next_confirmation_) co_await renewal_arrivals_.wait();
     const auto confirmation = std::exchange(next_confirmation_, std::nullopt).value();
     const TimePoint start_time = get_loop().get_time();
     metadata::BrokerId id = id_;
+    const uint64_t recovery_nonce = router_.get_map().recovery_nonce;
+    if (recovery_nonce != registered_recovery_nonce) id.incarnation = {};
     if (!has_registry) id.registry_shard = choose_registry_shard();
     const Result<metadata::BrokerIncarnation> incarnation =
         co_await router_.call_leader(id.registry_shard, metadata::ConfirmBrokerRequest{id});
@@ -146,6 +149,7 @@ Task<> LeaseBroker::run_confirmations() {
       ended_incarnations_[id_.incarnation] = get_loop().get_time() + kLeaseExpiryWait;
       id.incarnation = *incarnation;
       id_ = id;
+      registered_recovery_nonce = recovery_nonce;
       holders_.clear();
       keys_.clear();
       grant_count_ = 0;

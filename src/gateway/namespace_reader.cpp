@@ -39,6 +39,7 @@ NamespaceReader::NamespaceReader(ShardRouter& router, metadata::DirectoryRouter&
       directory_router_(directory_router),
       broker_(broker),
       attributes_([this](InodeId inode) {
+        if (is_snapshot_directory(inode)) return describe_snapshot_directory(inode);
         return router_.call_leader(get_home_shard(inode), GetAttributesRequest{inode});
       }),
       partial_attributes_([this](InodeId inode) { return fetch_partial_attributes(inode); }),
@@ -159,6 +160,7 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::read_partition_entry(
 
 Task<Result<Attributes>> NamespaceReader::fetch_leased_attributes(InodeKey key) {
   const auto [inode, scope] = key;
+  if (is_snapshot_directory(inode)) co_return co_await describe_snapshot_directory(inode);
   const LeaseBroker::ReadStart start = broker_.begin_read();
   CO_ASSIGN_OR_RETURN(
       const metadata::LeasedAttributes leased,
@@ -179,6 +181,8 @@ void NamespaceReader::store_attributes(const LeaseBroker::ReadStart& start,
 
 Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
   auto& [directory, entry_name, requests_keys, lease_options] = key;
+  if (is_snapshot_directory(directory))
+    co_return co_await look_up_snapshot({directory, entry_name});
   const auto options = requests_keys ? std::optional(lease_options) : std::nullopt;
   const metadata::HashedName name =
       directory_router_.hash_entry({directory, std::move(entry_name)});
@@ -186,6 +190,10 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
   for (int attempt = 0; attempt < kLookupAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
                         co_await read_partition_entry(name, options));
+    if (!details.target && name.name == kSnapshotDirectoryName && !is_snapshot_inode(directory) &&
+        !router_.get_map().snapshot_catalog.snapshots.empty()) {
+      CO_ASSIGN_OR_RETURN(details.attributes, co_await describe_snapshot_directory(directory));
+    }
     if (!details.target || details.attributes) co_return details;
     // The key of a directory's permissions outlasts its move.
     if (options && options->directory_scope == LeaseScope::kPath &&
@@ -219,6 +227,7 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
 }
 
 Task<Result<Attributes>> NamespaceReader::fetch_partial_attributes(InodeId inode) {
+  if (is_snapshot_directory(inode)) co_return co_await describe_snapshot_directory(inode);
   CO_ASSIGN_OR_RETURN(
       const auto attributes,
       co_await router_.call_leader(get_home_shard(inode), metadata::ReadInodesRequest{{inode}}));
@@ -234,6 +243,10 @@ Task<Result<ReadDirectoryResponse>> NamespaceReader::read_directory(ReadDirector
 
 Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_lease(
     LeasedRequest<ReadDirectoryRequest> request) {
+  if (is_snapshot_directory(request.read_request.directory)) {
+    CO_ASSIGN_OR_RETURN(auto page, co_await list_snapshots(std::move(request.read_request)));
+    co_return LeasedResponse<ReadDirectoryResponse>{.read_response = std::move(page)};
+  }
   const LeaseBroker::ReadStart read_start = broker_.begin_read();
   metadata::ListPartitionRequest partition_request{std::move(request.read_request)};
   if (broker_.has_holder(request.holder)) partition_request.broker = read_start.broker;

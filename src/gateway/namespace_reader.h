@@ -47,6 +47,11 @@ class NamespaceReader {
   using NameKey = std::tuple<InodeId, std::string, bool, LeaseOptions>;
   using InodeKey = std::pair<InodeId, LeaseScope>;
 
+  // `directory` is a `.snapshot` or its parent.
+  Task<Result<Attributes>> describe_snapshot_directory(InodeId directory);
+  Task<Result<metadata::EntryDetails>> look_up_snapshot(EntryName entry);
+  Task<Result<ReadDirectoryResponse>> list_snapshots(ReadDirectoryRequest request);
+
   // Returns the entry, with attributes if it exists.
   Task<Result<metadata::EntryDetails>> fetch_entry(NameKey key);
   Task<Result<metadata::EntryDetails>> read_partition_entry(const metadata::HashedName& name,

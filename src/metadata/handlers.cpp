@@ -10,6 +10,7 @@
 #include "metadata/repair/handlers.h"
 #include "metadata/service.h"
 #include "metadata/session/handlers.h"
+#include "metadata/snapshot/snapshot_manager.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
 
@@ -56,6 +57,17 @@ void register_lease_handlers(MetadataService& service) {
   service.register_handler(lease_inode);
 }
 
+void register_snapshot_handlers(MetadataService& service) {
+  service.register_handler<snapshot::EnterBarrierRequest>(
+      [](ShardLeader& leader, snapshot::EnterBarrierRequest request) {
+        return leader.get_snapshots().enter_barrier(request);
+      });
+  service.register_handler<snapshot::LeaveBarrierRequest>(
+      [](ShardLeader& leader, snapshot::LeaveBarrierRequest request) {
+        return leader.get_snapshots().leave_barrier(request);
+      });
+}
+
 void register_namespace_handlers(MetadataService& service) {
   service.register_handler<GetAttributesRequest>(
       [](ShardLeader& leader, GetAttributesRequest request) {
@@ -85,6 +97,7 @@ void register_handlers(MetadataService& service) {
   register_transaction_handlers(service);
   register_namespace_handlers(service);
   register_lease_handlers(service);
+  register_snapshot_handlers(service);
   file::register_handlers(service);
   session::register_handlers(service);
   nfs::register_handlers(service);

@@ -9,6 +9,10 @@ namespace {
 // Counter 1 of the root's shard is the root.
 constexpr uint64_t kFirstInodeCounter = 2;
 
+uint64_t load_inode_counter(storage::View& view) {
+  return view.get_row<uint64_t>(Key(Table::kInodeCounter)).value_or(kFirstInodeCounter);
+}
+
 }  // namespace
 
 Task<Result<InodeId>> InodeAllocator::allocate_inode(ShardId shard) {
@@ -34,15 +38,19 @@ Task<Result<InodeId>> InodeAllocator::reserve_range() {
       [this](storage::View& view) { return advance_counter(view); });
 }
 
+InodeId InodeAllocator::skip_reserved_numbers(storage::View& view) {
+  local_range_ = {};
+  return make_shard_scoped_id<InodeId>(leader_.get_shard_id(), load_inode_counter(view));
+}
+
 Result<InodeId> InodeAllocator::advance_counter(storage::View& view) const {
-  const Key key(Table::kInodeCounter);
-  const uint64_t first = view.get_row<uint64_t>(key).value_or(kFirstInodeCounter);
+  const uint64_t first = load_inode_counter(view);
   const uint64_t end = first + ReserveInodesRequest::kCount;
-  if (end >> kIdCounterBits != 0) {
+  if (end >> kInodeCounterBits != 0 || leader_.get_shard_id().value >> kInodeShardBits != 0) {
     return make_error(ErrorCode::kNoSpace, "shard {} has no inode numbers left",
                       leader_.get_shard_id());
   }
-  view.put_row(key, end);
+  view.put_row(Key(Table::kInodeCounter), end);
   return make_shard_scoped_id<InodeId>(leader_.get_shard_id(), first);
 }
 

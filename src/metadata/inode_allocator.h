@@ -29,6 +29,8 @@ class InodeAllocator {
   Task<Result<InodeId>> allocate_inode(ShardId shard);
   // Serves ReserveInodesRequest.
   Task<Result<InodeId>> reserve_range();
+  // Returns the first number that is not reserved. This leader then issues none below it.
+  InodeId skip_reserved_numbers(storage::View& view);
 
  private:
   Result<InodeId> advance_counter(storage::View& view) const;

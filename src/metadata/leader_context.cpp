@@ -9,4 +9,19 @@ Task<Result<std::vector<storage::Row>>> LeaderContext::scan_table(Table table) {
       });
 }
 
+void LeaderContext::set_snapshot_state(snapshot::SnapshotState state) {
+  snapshot_state_ = std::move(state);
+  ++snapshot_state_version_;
+  leadership_->set_interceptor(snapshot_state_.snapshots.empty() ? nullptr : &history_);
+}
+
+void LeaderContext::set_changes_suspended(bool are_suspended) {
+  are_changes_suspended_ = are_suspended;
+  if (!are_suspended) resumption_waiters_.notify_all();
+}
+
+Task<> LeaderContext::wait_for_resumption() {
+  while (are_changes_suspended_) co_await resumption_waiters_.wait();
+}
+
 }  // namespace reelfs::metadata

@@ -7,6 +7,7 @@
 #include "metadata/inode_row.h"
 #include "metadata/options.h"
 #include "metadata/session/expired_sessions.h"
+#include "metadata/snapshot/history.h"
 #include "metadata/transaction/rows.h"
 #include "runtime/task_scope.h"
 #include "storage/leadership.h"
@@ -28,6 +29,7 @@ class LeaderContext {
         leadership_(std::move(leadership)),
         shard_(leadership_->get_shard_id()),
         tasks_(tasks) {}
+  ~LeaderContext() { leadership_->set_interceptor(nullptr); }
 
   // Runs `body`, a function Result<T>(View&), as a linearizable read of `inode`.
   template <typename Body>
@@ -61,6 +63,21 @@ class LeaderContext {
   [[nodiscard]] LockTable& get_locks() { return locks_; }
   [[nodiscard]] session::ExpiredSessions& get_expired_sessions() { return expired_sessions_; }
 
+  // As proposed.
+  [[nodiscard]] const snapshot::SnapshotState& get_snapshot_state() const {
+    return snapshot_state_;
+  }
+  // Advances with each call of set_snapshot_state.
+  [[nodiscard]] uint64_t get_snapshot_state_version() const { return snapshot_state_version_; }
+  void set_snapshot_state(snapshot::SnapshotState state);
+  [[nodiscard]] const snapshot::History& get_history() const { return history_; }
+
+  // While this is true, no step may log an intent or make a change that a client could observe,
+  // except the resolution of an intent.
+  [[nodiscard]] bool are_changes_suspended() const { return are_changes_suspended_; }
+  void set_changes_suspended(bool are_suspended);
+  Task<> wait_for_resumption();
+
  private:
   ShardRouter& router_;
   const Options& options_;
@@ -71,6 +88,11 @@ class LeaderContext {
   uint64_t last_issued_counter_ = 0;
   LockTable locks_;
   session::ExpiredSessions expired_sessions_;
+  snapshot::SnapshotState snapshot_state_;
+  uint64_t snapshot_state_version_ = 0;
+  snapshot::History history_{snapshot_state_};
+  bool are_changes_suspended_ = false;
+  WaitList resumption_waiters_;
 };
 
 }  // namespace reelfs::metadata

@@ -6,6 +6,7 @@
 #include "metadata/lane_resources.h"
 #include "metadata/nfs/leader_state.h"
 #include "metadata/session/leader_state.h"
+#include "metadata/snapshot/snapshot_manager.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
 
@@ -26,11 +27,14 @@ ShardLeader::ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadershi
       directory_reader_(std::make_unique<DirectoryReader>(*this)),
       files_(std::make_unique<file::LeaderState>(*this, lane.chunk_client)),
       sessions_(std::make_unique<session::LeaderState>(*this, *files_)),
-      nfs_(std::make_unique<nfs::LeaderState>(*this, sessions_->get_registry())) {}
+      nfs_(std::make_unique<nfs::LeaderState>(*this, sessions_->get_registry())),
+      snapshots_(std::make_unique<snapshot::SnapshotManager>(
+          *this, *participant_, *inode_allocator_, files_->get_maintenance())) {}
 
 ShardLeader::~ShardLeader() = default;
 
 Task<Status> ShardLeader::recover_state() {
+  CO_RETURN_IF_ERROR(co_await snapshots_->recover_state());
   CO_RETURN_IF_ERROR(co_await initialize_shard());
   CO_RETURN_IF_ERROR(co_await leases_.recover_state());
   CO_RETURN_IF_ERROR(co_await participant_->recover_state());
@@ -44,6 +48,7 @@ Task<Status> ShardLeader::recover_state() {
 
 void ShardLeader::stop_tasks() {
   tasks_.cancel_tasks();
+  set_changes_suspended(false);
   participant_->release_intents();
   leases_.wake_waiters();
   partitions_->wake_waiters();

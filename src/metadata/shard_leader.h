@@ -28,6 +28,9 @@ class LeaderState;
 namespace session {
 class LeaderState;
 }
+namespace snapshot {
+class SnapshotManager;
+}
 
 // The components of a metadata shard during one term of leadership. Only request handlers use it.
 class ShardLeader final : public LeaderContext, public EffectObserver {
@@ -50,7 +53,10 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
                                                    WaitPolicy::kWaitForAny, kLockTimeout));
     storage::StepReceipt receipt;
     bool is_leased = false;
+    bool was_suspended = false;
     const auto run_body = [&](storage::View& view) -> Result<Reply> {
+      was_suspended = are_changes_suspended();
+      if (was_suspended) return make_error(ErrorCode::kConflict);
       is_leased = !leases_.admit_change(list_changed_leases(view, inode));
       if (is_leased) return make_error(ErrorCode::kConflict);
       Reply new_reply = body(view);
@@ -60,7 +66,9 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
     };
     const auto step = [&](storage::View& view) { return evaluate_once(*this, view, id, run_body); };
     Result<Reply> reply = co_await get_leadership().evaluate_step(step, &receipt);
-    while (std::exchange(is_leased, false) && co_await leases_.wait_for_recall()) {
+    while (std::exchange(was_suspended, false) ||
+           (std::exchange(is_leased, false) && co_await leases_.wait_for_recall())) {
+      co_await wait_for_resumption();
       reply = co_await get_leadership().evaluate_step(step, &receipt);
     }
     lock.release_locks();
@@ -84,6 +92,7 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
   [[nodiscard]] file::LeaderState& get_files() const { return *files_; }
   [[nodiscard]] session::LeaderState& get_sessions() const { return *sessions_; }
   [[nodiscard]] nfs::LeaderState& get_nfs() const { return *nfs_; }
+  [[nodiscard]] snapshot::SnapshotManager& get_snapshots() const { return *snapshots_; }
 
  private:
   Task<Status> initialize_shard();
@@ -103,6 +112,7 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
   std::unique_ptr<file::LeaderState> files_;
   std::unique_ptr<session::LeaderState> sessions_;
   std::unique_ptr<nfs::LeaderState> nfs_;
+  std::unique_ptr<snapshot::SnapshotManager> snapshots_;
   TaskScope tasks_;
 };
 

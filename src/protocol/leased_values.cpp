@@ -30,6 +30,8 @@ LeaseKey CachedLookup::make_key(const EntryName& name) const {
 
 std::optional<CachedLookup> LeasedValues::find_lookup(const EntryName& name,
                                                       LeaseScope directory_scope) const {
+  // No key covers the creation of the first snapshot.
+  if (name.name == kSnapshotDirectoryName) return std::nullopt;
   const Group* group = find_mapped_value(groups_, make_entry_lease_key(name, FileType::kDirectory));
   if (group == nullptr) {
     group = find_mapped_value(groups_, {name.directory, LeaseScope::kAbsence, name.name});

@@ -44,6 +44,9 @@ constexpr LinkId assign_replacement_flag(LinkId link, bool is_set) {
 // A MAC that a gateway gave to a client, and that the client hands back; see protocol/proofs.h.
 using Proof = StrongId<struct ProofTag, uint64_t>;
 
+// Is in every directory while snapshots exist, unless that has an entry with this name.
+inline constexpr std::string_view kSnapshotDirectoryName = ".snapshot";
+
 inline constexpr UserId kRootUser{0};
 
 // The client library fills these in. Only requests with the role kClient need the proofs.

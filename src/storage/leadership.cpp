@@ -73,7 +73,9 @@ void Leadership::detach_from_group() {
 Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
   Status status;
   StepReceipt outcome{view_.newest_read_index_};
-  if (keeps_writes && !view_.writes_.empty()) {
+  if (view_.has_written_virtual_key_) {
+    status = make_error(ErrorCode::kReadOnly);
+  } else if (keeps_writes && !view_.writes_.empty()) {
     Bytes payload = view_.encode_writes();
     if (payload.size() <= raft::kMaximumPayloadSize) {
       outcome = {group_->propose_entry(std::move(payload)), true};

@@ -50,6 +50,9 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool has_healthy_successor() const;
 
+  // Applies to all later reads and writes. nullptr ends the interception.
+  void set_interceptor(const RowInterceptor* interceptor) { view_.set_interceptor(interceptor); }
+
   // Runs `body` without waiting for replication, so the result is a hint until confirm_step.
   template <typename Body>
   Task<std::invoke_result_t<Body&, View&>> evaluate_step(Body body, StepReceipt* receipt = nullptr);

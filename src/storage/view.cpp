@@ -1,5 +1,7 @@
 #include "storage/view.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "storage/applied_row_reader.h"
@@ -59,8 +61,19 @@ class View::StagedCursor final : public RowCursor {
   std::vector<const StagedWrite*> remaining_writes_;
 };
 
+template <typename Function>
+auto View::call_interceptor(Function function) {
+  const RowInterceptor* const interceptor = std::exchange(interceptor_, nullptr);
+  const absl::Cleanup restore_interceptor = [&] { interceptor_ = interceptor; };
+  return function(*interceptor);
+}
+
 const std::optional<Bytes>& View::find_value(std::string_view key) {
   REELFS_CHECK(!has_ended_reads_, "a step read a row after end_reads");
+  if (interceptor_ != nullptr && interceptor_->is_virtual_key(key)) {
+    return virtual_value_ = call_interceptor(
+               [&](const auto& rows) { return rows.read_virtual_row(*this, key); });
+  }
   const RowCache::HashedKey hashed_key(key);
   if (CachedRow* row = cache_.find_row(hashed_key)) {
     row->is_recently_used = true;
@@ -77,6 +90,10 @@ const std::optional<Bytes>& View::find_value(std::string_view key) {
 std::vector<Row> View::scan_rows(std::string_view begin, std::string_view end, size_t limit) {
   REELFS_CHECK(!has_ended_reads_, "a step scanned rows after end_reads");
   if (limit == 0 || begin >= end) return {};
+  if (interceptor_ != nullptr && interceptor_->is_virtual_key(begin)) {
+    return call_interceptor(
+        [&](const auto& rows) { return rows.scan_virtual_rows(*this, begin, end, limit); });
+  }
   RowCursors cursors;
   if (!writes_.empty()) cursors.push_back(std::make_unique<StagedCursor>(writes_, begin, end));
   cursors.push_back(cache_.create_pending_cursor(begin, newest_read_index_));
@@ -108,7 +125,7 @@ void View::discard_writes() {
 void View::begin_step(AppliedRowReader& reader) {
   REELFS_CHECK(reader_ == nullptr, "a step was started inside another step of the same shard");
   reader_ = &reader;
-  has_ended_reads_ = false;
+  has_ended_reads_ = has_written_virtual_key_ = false;
   newest_read_index_ = LogIndex();
 }
 
@@ -134,6 +151,11 @@ void View::move_writes_to_cache(LogIndex index) {
 }
 
 void View::stage_write(std::string_view key, std::optional<Bytes> value, bool is_known_absent) {
+  if (interceptor_ != nullptr) {
+    has_written_virtual_key_ |= interceptor_->is_virtual_key(key);
+    if (has_written_virtual_key_) return;
+    call_interceptor([&](const auto& rows) { rows.prepare_write(*this, key, value); });
+  }
   const RowCache::HashedKey hashed_key(key);
   CachedRow* row = cache_.find_row(hashed_key);
   if (row == nullptr) row = &cache_.add_row(hashed_key);

@@ -25,12 +25,31 @@ T decode_row(const Bytes& value) {
   return std::move(*row);
 }
 
+class View;
+
+// Gives the steps of a shard versioned rows. Its own calls of the View are not intercepted.
+class RowInterceptor {
+ public:
+  virtual ~RowInterceptor() = default;
+
+  // True if `key` is not stored, so that the next two methods compute its rows.
+  [[nodiscard]] virtual bool is_virtual_key(std::string_view key) const = 0;
+  virtual std::optional<Bytes> read_virtual_row(View& view, std::string_view key) const = 0;
+  virtual std::vector<Row> scan_virtual_rows(View& view, std::string_view begin,
+                                             std::string_view end, size_t limit) const = 0;
+  // Precedes each write of a key that is not virtual. It may read, and so restart the step.
+  virtual void prepare_write(View& view, std::string_view key,
+                             const std::optional<Bytes>& value) const = 0;
+};
+
 // One atomic step on the rows of a shard, at its leader. It sees every write proposed so far,
 // committed or not, and its own writes. A read that needs the disk aborts the step with an internal
 // exception, and the step runs again when the data is cached.
 class View {
  public:
   explicit View(RowCache& cache) : cache_(cache) {}
+
+  void set_interceptor(const RowInterceptor* interceptor) { interceptor_ = interceptor; }
 
   std::optional<Bytes> get_value(std::string_view key) { return find_value(key); }
   // Returns up to `limit` rows with begin <= key < end, in key order.
@@ -71,8 +90,11 @@ class View {
     bool was_absent = false;
   };
 
-  // The reference is valid until the next write.
+  // The reference is valid until the next read or write.
   const std::optional<Bytes>& find_value(std::string_view key);
+
+  template <typename Function>
+  auto call_interceptor(Function function);
 
   // A leadership reuses one View, and with it these buffers, for all of its steps.
   void begin_step(AppliedRowReader& reader);
@@ -93,6 +115,9 @@ class View {
   std::vector<StagedWrite> writes_;
   LogIndex newest_read_index_;
   bool has_ended_reads_ = false;
+  const RowInterceptor* interceptor_ = nullptr;
+  std::optional<Bytes> virtual_value_;
+  bool has_written_virtual_key_ = false;
   std::string encoding_buffer_;
 };
 

@@ -16,6 +16,7 @@
 #include "topology/export.h"
 #include "topology/feature_version.h"
 #include "topology/revocation.h"
+#include "topology/snapshots.h"
 
 namespace reelfs {
 
@@ -107,6 +108,10 @@ struct ClusterMap {
   FeatureVersion feature_version = kFeatureVersion1;
   // Replaces the controller's choice of the code. From feature version 2.
   std::optional<ErasureCode> erasure_code;
+  // From feature version 2.
+  SnapshotCatalog snapshot_catalog;
+  // Changes before each forced recovery, which can lose the rows that say who caches what.
+  uint64_t recovery_nonce = 0;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

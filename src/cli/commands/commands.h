@@ -15,6 +15,7 @@ void add_echo_server_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_disk_command(CLI::App& app);
 void add_export_command(CLI::App& app);
+void add_snapshot_command(CLI::App& app);
 void add_format_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_init_command(CLI::App& app);

@@ -31,8 +31,12 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
       .may_read_attributes = listing.with_attributes && check_directory_access(kAccessExecute)};
   // The first bucket may have no entry after the cookie, and one more row shows that a page is
   // full.
-  for (const storage::Row& row :
-       scan_buckets(view, listing.directory, start, partition.end, listing.entry_limit + 2)) {
+  const size_t row_limit = listing.entry_limit + 2;
+  const auto rows = scan_buckets(view, listing.directory, start, partition.end, row_limit);
+  // The buckets of a snapshot can be empty.
+  if (rows.size() == row_limit)
+    page.next_cookie = make_cookie_before(parse_bucket_hash(rows.back().key).get_next());
+  for (const storage::Row& row : rows) {
     for (BucketEntry& entry : storage::decode_row<BucketRow>(row.value)) {
       const DirectoryCookie cookie = make_cookie(parse_bucket_hash(row.key), entry.collision_index);
       if (cookie <= listing.cookie) continue;

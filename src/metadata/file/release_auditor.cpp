@@ -52,7 +52,8 @@ Task<Status> ReleaseAuditor::audit_page(const std::vector<storage::Row>& rows) {
     stored_indexes.push_back(index);
     query.chunks.push_back(chunks[index].id);
   }
-  // The adjacent block may still use the chunk, and adds its own row when it releases it.
+  // The adjacent block or a snapshot may still use the chunk, and adds a row when it releases it.
+  const uint64_t snapshot_version = leader_.get_snapshot_state_version();
   CO_ASSIGN_OR_RETURN(const auto verdicts, co_await classifier_.classify_chunks(query));
   for (size_t position = 0; position < verdicts.size(); ++position) {
     if (verdicts[position] == chunk::ChunkVerdict::kReferenced) {
@@ -63,6 +64,10 @@ Task<Status> ReleaseAuditor::audit_page(const std::vector<storage::Row>& rows) {
     }
   }
   co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) {
+    if (leader_.get_snapshot_state_version() != snapshot_version) {
+      is_audit_due_ = true;
+      return Status();
+    }
     for (size_t index = 0; index < rows.size(); ++index) {
       if (is_finished[index]) view.erase_row(rows[index].key);
     }

@@ -25,6 +25,13 @@ ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
                                                        : ChunkVerdict::kUndecided;
 }
 
+bool is_chunk_in_snapshot(storage::View& view, const snapshot::History& history,
+                          const chunk::ChunkId& chunk) {
+  return (history.has_retained_value(view, make_chunk_use_key(chunk, 0)) ||
+          history.has_retained_value(view, make_chunk_use_key(chunk, 1))) &&
+         !is_bug_planted("snapshot.collect_retained_chunk");
+}
+
 }  // namespace
 
 WriteEpochs load_write_epochs(storage::View& view) {
@@ -72,6 +79,9 @@ Task<Result<std::vector<ChunkVerdict>>> ChunkClassifier::classify_chunks(
     const auto classify_batch = [&](storage::View& view) -> Status {
       for (size_t index = begin; index < end; ++index) {
         verdicts[index] = classify_chunk(view, request.chunks[index]);
+        if (verdicts[index] != ChunkVerdict::kReferenced &&
+            is_chunk_in_snapshot(view, leader_.get_history(), request.chunks[index]))
+          verdicts[index] = ChunkVerdict::kReferenced;
       }
       return {};
     };

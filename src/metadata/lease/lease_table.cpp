@@ -88,6 +88,8 @@ Task<Status> LeaseTable::recover_state() {
 
 GrantOutcome LeaseTable::grant_key(storage::View& view, const LeaseKey& key,
                                    const BrokerId& broker) {
+  // The deletion of a snapshot recalls nothing.
+  if (is_snapshot_inode(key.directory)) return GrantOutcome::kRefused;
   const auto state = granted_keys_.find(key);
   if ((state != granted_keys_.end() && state->second.is_recalling) || is_changing(key) ||
       (!key.name.empty() && is_changing(make_mark(key)))) {

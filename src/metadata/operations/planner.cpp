@@ -53,6 +53,7 @@ struct ProposedReply {
 Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestId& id, Age age,
                                              PlanFunction plan_function, TimePoint start_time,
                                              std::optional<Plan>& failed_plan) {
+  if (leader.are_changes_suspended()) co_await leader.wait_for_resumption();
   storage::StepReceipt receipt;
   CO_ASSIGN_OR_RETURN(RequestHistory history,
                       co_await leader.get_leadership().evaluate_step(

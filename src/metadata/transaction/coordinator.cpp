@@ -120,6 +120,8 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
     record.commit_time = leader_.get_time();
     status = co_await leader_.get_leadership().evaluate_step(
         [&](storage::View& view) -> Status {
+          // Waiting here would keep intents for which the barrier waits.
+          if (leader_.are_changes_suspended()) return make_error(ErrorCode::kConflict);
           RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
           check_transaction_invariants(plan.local_steps_, plan.remote_steps_, record.intents);
           RETURN_IF_ERROR(leases_.admit_change(list_changed_leases(view, plan.local_steps_)));

@@ -24,6 +24,7 @@ class Participant {
   Task<Result<IntentId>> prepare_intent(PrepareRequest request);
   Task<Result<rpc::Empty>> validate_steps(ValidateRequest request);
   Task<Result<rpc::Empty>> resolve_intent(ResolveRequest request);
+  [[nodiscard]] bool has_intents() const { return !intents_.empty(); }
 
  private:
   struct Intent {

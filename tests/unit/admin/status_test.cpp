@@ -115,6 +115,7 @@ TEST_F(StatusTest, RecoveryRestartsShardsFromTheLastReplica) {
   const auto plans = plan_recovery(collect_status(), lost_nodes);
   ASSERT_TRUE(is_ok(plans)) << format_status_text(collect_status());
   EXPECT_EQ(plans->size(), 7);
+  EXPECT_TRUE(plans->at(1).clears_client_caches);
   for (const RecoveryPlan& plan : *plans) {
     EXPECT_EQ(plan.survivor, NodeId(0));
     EXPECT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));

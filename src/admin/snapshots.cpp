@@ -1,0 +1,43 @@
+#include "admin/snapshots.h"
+
+#include <algorithm>
+
+#include "admin/map_change.h"
+#include "controller/snapshot_requests.h"
+
+namespace reelfs::admin {
+namespace {
+
+// Longer than the controller tries.
+constexpr Duration kSnapshotRequestTimeout = 30s;
+
+}  // namespace
+
+Task<Status> create_snapshot(ClusterConnection& connection, std::string name) {
+  CO_RETURN_IF_ERROR(co_await connection.refresh_map());
+  const controller::CreateSnapshotRequest request{std::move(name),
+                                                  connection.get_map().snapshot_catalog.last_epoch};
+  co_return co_await change_cluster_map(connection, request, kSnapshotRequestTimeout);
+}
+
+Task<Status> delete_snapshot(ClusterConnection& connection, std::string name) {
+  if (connection.get_map().snapshot_catalog.find_snapshot(name) == nullptr)
+    co_return make_error(ErrorCode::kNotFound, "no snapshot has that name");
+  co_return co_await change_cluster_map(
+      connection, controller::ChangeSnapshotsRequest{.deleted_snapshot = std::move(name)});
+}
+
+Task<Status> set_snapshot_schedule(ClusterConnection& connection, SnapshotSchedule schedule) {
+  return change_cluster_map(
+      connection, controller::ChangeSnapshotsRequest{.added_schedule = std::move(schedule)});
+}
+
+Task<Status> remove_snapshot_schedule(ClusterConnection& connection, std::string name) {
+  if (std::ranges::count(connection.get_map().snapshot_catalog.schedules, name,
+                         &SnapshotSchedule::name) == 0)
+    co_return make_error(ErrorCode::kNotFound, "no schedule has that name");
+  co_return co_await change_cluster_map(
+      connection, controller::ChangeSnapshotsRequest{.removed_schedule = std::move(name)});
+}
+
+}  // namespace reelfs::admin

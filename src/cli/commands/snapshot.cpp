@@ -1,0 +1,91 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "admin/display_text.h"
+#include "admin/snapshots.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+
+namespace reelfs::cli {
+namespace {
+
+struct SnapshotArguments {
+  std::string config_path;
+  std::string name;
+  uint32_t interval_minutes = 0;
+  uint32_t retained_count = 0;
+};
+
+using SnapshotAction = Task<Status> (*)(admin::ClusterConnection&, const SnapshotArguments&);
+
+Task<Status> print_snapshots(admin::ClusterConnection& connection,
+                             const SnapshotArguments& /*arguments*/) {
+  const SnapshotCatalog& catalog = connection.get_map().snapshot_catalog;
+  if (catalog.snapshots.empty()) fmt::print("There are no snapshots.\n");
+  for (const SnapshotInfo& snapshot : catalog.snapshots) {
+    fmt::print("{:%Y-%m-%dT%H:%M:%SZ}  {}\n",
+               fmt::gmtime(time_t{snapshot.creation_time.time_since_epoch() / 1s}),
+               admin::escape_control_characters(snapshot.name));
+  }
+  for (const SnapshotSchedule& schedule : catalog.schedules) {
+    fmt::print("schedule {}: every {} min, keeps {}\n",
+               admin::escape_control_characters(schedule.name), schedule.interval / 1min,
+               schedule.retained_count);
+  }
+  co_return Status();
+}
+
+CLI::App& add_snapshot_action(CLI::App& parent, const std::string& name,
+                              const std::string& description,
+                              const std::shared_ptr<SnapshotArguments>& arguments,
+                              SnapshotAction action) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_config_option(command, arguments->config_path, "An administrator's client.toml");
+  if (action != print_snapshots)
+    command.add_option("--name", arguments->name, "Its name")->required();
+  set_command_action(command, [arguments, action]() -> Status {
+    ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
+    return client->run_task(action(client->get_connection(), *arguments));
+  });
+  return command;
+}
+
+}  // namespace
+
+void add_snapshot_command(CLI::App& app) {
+  using Connection = admin::ClusterConnection;
+  auto arguments = std::make_shared<SnapshotArguments>();
+  CLI::App& command = *app.add_subcommand("snapshot", "Keep read-only states of the whole tree.");
+  command.require_subcommand(1);
+  add_snapshot_action(command, "create", "Create .snapshot/NAME in every directory.", arguments,
+                      [](Connection& connection, const SnapshotArguments& values) {
+                        return admin::create_snapshot(connection, values.name);
+                      });
+  add_snapshot_action(command, "delete", "Delete a snapshot.", arguments,
+                      [](Connection& connection, const SnapshotArguments& values) {
+                        return admin::delete_snapshot(connection, values.name);
+                      });
+  add_snapshot_action(command, "list", "Print the snapshots and schedules.", arguments,
+                      print_snapshots);
+  CLI::App& schedule = add_snapshot_action(
+      command, "schedule", "Add or change a schedule.", arguments,
+      [](Connection& connection, const SnapshotArguments& values) {
+        return admin::set_snapshot_schedule(
+            connection, {values.name, values.interval_minutes * 1min, values.retained_count});
+      });
+  constexpr uint32_t kMinutesPerDay = 24 * 60;
+  const std::map<std::string, uint32_t> units{{"min", 1}, {"h", 60}, {"d", kMinutesPerDay}};
+  schedule
+      .add_option("--every", arguments->interval_minutes, "The interval, such as 15min, 1h or 7d")
+      ->required()
+      ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED))
+      ->check(CLI::Range(1U, 366 * kMinutesPerDay));
+  schedule.add_option("--keep", arguments->retained_count, "The number of its snapshots to keep")
+      ->required();
+  add_snapshot_action(command, "unschedule", "Remove a schedule. Its snapshots stay.", arguments,
+                      [](Connection& connection, const SnapshotArguments& values) {
+                        return admin::remove_snapshot_schedule(connection, values.name);
+                      });
+}
+
+}  // namespace reelfs::cli

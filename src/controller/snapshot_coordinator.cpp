@@ -1,0 +1,186 @@
+#include "controller/snapshot_coordinator.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/messages.h"
+#include "metadata/snapshot/messages.h"
+#include "runtime/backoff.h"
+#include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::controller {
+namespace {
+
+// No further attempt starts after this time.
+constexpr Duration kSnapshotCreationTimeout = 20s;
+constexpr Duration kSchedulePollInterval = 5s;
+constexpr Duration kMinimumScheduleInterval = 1min;
+constexpr size_t kMaximumScheduleNameLength = 200;
+constexpr size_t kMaximumScheduleCount = 16;
+
+Status check_snapshot_support(const ClusterMap& map) {
+  if (map.feature_version >= kFeatureVersion2) return {};
+  return make_error(ErrorCode::kNotSupported,
+                    "snapshots require feature version 2; upgrade every node first");
+}
+
+Status check_snapshot_name(std::string_view name, size_t maximum_length) {
+  if (check_name(name) && name.size() <= maximum_length) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the name must be a file name of at most {} bytes, without '/'",
+                    maximum_length);
+}
+
+Status add_schedule(SnapshotCatalog& catalog, const SnapshotSchedule& schedule) {
+  RETURN_IF_ERROR(check_snapshot_name(schedule.name, kMaximumScheduleNameLength));
+  std::erase_if(catalog.schedules, [&](const auto& other) { return other.name == schedule.name; });
+  catalog.schedules.push_back(schedule);
+  size_t retained_count = 0;
+  for (const SnapshotSchedule& other : catalog.schedules) retained_count += other.retained_count;
+  if (schedule.interval < kMinimumScheduleInterval || schedule.retained_count == 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "a schedule needs an interval of at least a minute, and must keep at least one snapshot");
+  }
+  if (retained_count < kMaximumSnapshotCount && catalog.schedules.size() <= kMaximumScheduleCount)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "at most {} schedules can keep at most {} snapshots together",
+                    kMaximumScheduleCount, kMaximumSnapshotCount - 1);
+}
+
+void remove_expired_snapshots(SnapshotCatalog& catalog, const std::string& schedule_name) {
+  const auto schedule =
+      std::ranges::find(catalog.schedules, schedule_name, &SnapshotSchedule::name);
+  if (schedule == catalog.schedules.end()) return;
+  auto& snapshots = catalog.snapshots;
+  while (std::ranges::count(snapshots, schedule_name, &SnapshotInfo::schedule_name) >
+         schedule->retained_count) {
+    snapshots.erase(std::ranges::find(snapshots, schedule_name, &SnapshotInfo::schedule_name));
+  }
+}
+
+SnapshotTag choose_tag(const SnapshotCatalog& catalog) {
+  SnapshotTag tag = catalog.last_tag;
+  do {
+    tag = tag.get_next() == kSnapshotDirectoryTag ? SnapshotTag(1) : tag.get_next();
+  } while (std::ranges::count(catalog.snapshots, tag, &SnapshotInfo::tag) > 0);
+  return tag;
+}
+
+Status abandon_attempt(ClusterMap& map) {
+  map.snapshot_catalog.has_pending_attempt = false;
+  return {};
+}
+
+}  // namespace
+
+Task<Status> SnapshotCoordinator::create_snapshot(CreateSnapshotRequest request,
+                                                  std::string schedule_name) {
+  CO_RETURN_IF_ERROR(check_snapshot_support(get_map_()));
+  CO_RETURN_IF_ERROR(check_snapshot_name(request.name, kMaximumNameLength));
+  const TimePoint deadline = get_loop().get_time() + kSnapshotCreationTimeout;
+  const Semaphore::Permit permit = co_await creation_mutex_.acquire();
+  if (const SnapshotInfo* existing = get_map_().snapshot_catalog.find_snapshot(request.name)) {
+    if (existing->epoch > request.known_epoch) co_return Status();
+    co_return make_error(ErrorCode::kAlreadyExists, "a snapshot of that name exists");
+  }
+  if (get_map_().snapshot_catalog.snapshots.size() >= kMaximumSnapshotCount) {
+    co_return make_error(ErrorCode::kNoSpace, "the cluster has the maximum of {} snapshots",
+                         kMaximumSnapshotCount);
+  }
+  // The changes that one attempt has delayed finish before the next.
+  Backoff backoff(500ms, 2s);
+  while (true) {
+    Status status =
+        co_await attempt_snapshot({.name = request.name, .schedule_name = schedule_name});
+    if (status) co_return status;
+    record_coverage("snapshot.attempt_failed");
+    CO_RETURN_IF_ERROR(co_await change_map_(abandon_attempt));
+    if (get_loop().get_time() >= deadline) {
+      co_return make_error(ErrorCode::kIoError, "no attempt succeeded within {} s: {}",
+                           kSnapshotCreationTimeout / 1s, describe_error(status.error()));
+    }
+    co_await sleep_for(backoff.take_delay());
+  }
+}
+
+template <typename Request>
+Task<Status> SnapshotCoordinator::call_shards(Request request, Duration timeout) {
+  std::vector<Task<Result<typename Request::Response>>> calls;
+  for (const ShardInfo& shard : get_map_().shards) {
+    if (!shard.is_abandoned) calls.push_back(router_.call_leader(shard.id, request, timeout));
+  }
+  for (const auto& result : co_await wait_for_all(std::move(calls))) CO_RETURN_IF_ERROR(result);
+  co_return Status();
+}
+
+Task<Status> SnapshotCoordinator::attempt_snapshot(SnapshotInfo snapshot) {
+  namespace barrier = metadata::snapshot;
+  // Finds the leaders and connects to them, and spares the clients a barrier that cannot succeed.
+  CO_RETURN_IF_ERROR(co_await call_shards(metadata::ProbeShardRequest(), kDefaultShardTimeout));
+  CO_RETURN_IF_ERROR(co_await change_map_([&](ClusterMap& map) {
+    SnapshotCatalog& catalog = map.snapshot_catalog;
+    snapshot.epoch = catalog.last_epoch = catalog.last_epoch.get_next();
+    snapshot.tag = choose_tag(catalog);
+    catalog.has_pending_attempt = true;
+    return Status();
+  }));
+  const size_t shard_count = get_map_().shards.size();
+  const Status entry_status = co_await call_shards(
+      barrier::EnterBarrierRequest{snapshot.epoch, snapshot.tag}, barrier::kMaximumSuspension);
+  snapshot.creation_time = get_time();
+  const Status exit_status =
+      co_await call_shards(barrier::LeaveBarrierRequest{snapshot.epoch},
+                           entry_status ? kDefaultShardTimeout : barrier::kMaximumSuspension);
+  CO_RETURN_IF_ERROR(entry_status);
+  CO_RETURN_IF_ERROR(exit_status);
+  co_return co_await change_map_([&](ClusterMap& map) -> Status {
+    SnapshotCatalog& catalog = map.snapshot_catalog;
+    if (map.shards.size() != shard_count || catalog.has_epoch_ended(snapshot.epoch)) {
+      return make_error(ErrorCode::kConflict, "shards were added during the barrier");
+    }
+    catalog.has_pending_attempt = false;
+    catalog.last_tag = snapshot.tag;
+    catalog.snapshots.push_back(snapshot);
+    remove_expired_snapshots(catalog, snapshot.schedule_name);
+    return {};
+  });
+}
+
+Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request) {
+  co_return co_await change_map_([&](ClusterMap& map) -> Status {
+    RETURN_IF_ERROR(check_snapshot_support(map));
+    SnapshotCatalog& catalog = map.snapshot_catalog;
+    std::erase_if(catalog.snapshots,
+                  [&](const auto& snapshot) { return snapshot.name == request.deleted_snapshot; });
+    std::erase_if(catalog.schedules,
+                  [&](const auto& schedule) { return schedule.name == request.removed_schedule; });
+    return request.added_schedule ? add_schedule(catalog, *request.added_schedule) : Status();
+  });
+}
+
+Task<> SnapshotCoordinator::run_schedules() {
+  if (get_map_().snapshot_catalog.has_pending_attempt) {
+    const Semaphore::Permit permit = co_await creation_mutex_.acquire();
+    static_cast<void>(co_await change_map_(abandon_attempt));
+  }
+  while (true) {
+    co_await sleep_for(kSchedulePollInterval);
+    for (const SnapshotSchedule& schedule : std::vector(get_map_().snapshot_catalog.schedules)) {
+      const Duration now = get_time().time_since_epoch();
+      const std::string name =
+          fmt::format("{}-{:%Y-%m-%dT%H%MZ}", schedule.name,
+                      fmt::gmtime(time_t{(now - now % schedule.interval) / 1s}));
+      // An existing snapshot of this name is a success.
+      if (const Status status = co_await create_snapshot({name}, schedule.name); !status) {
+        spdlog::warn("a scheduled snapshot failed: {}", describe_error(status.error()));
+      }
+    }
+  }
+}
+
+}  // namespace reelfs::controller

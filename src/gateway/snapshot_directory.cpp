@@ -1,0 +1,68 @@
+// The directory `.snapshot`, which no shard stores.
+#include "gateway/namespace_reader.h"
+
+namespace reelfs::gateway {
+namespace {
+
+constexpr uint16_t kSnapshotDirectoryModeMask = 0555;
+
+}  // namespace
+
+Task<Result<Attributes>> NamespaceReader::describe_snapshot_directory(InodeId directory) {
+  const InodeId parent = get_live_inode(directory);
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await read_partial_attributes(parent));
+  if (attributes.type != FileType::kDirectory || attributes.link_count == 0)
+    co_return make_error(ErrorCode::kStaleInode);
+  const ClusterMap& map = router_.get_map();
+  const auto& snapshots = map.snapshot_catalog.snapshots;
+  attributes.inode = assign_snapshot_tag(parent, kSnapshotDirectoryTag);
+  attributes.parent = parent;
+  attributes.mode &= kSnapshotDirectoryModeMask;
+  attributes.link_count = 1;
+  attributes.change_time = snapshots.empty() ? WallTime() : snapshots.back().creation_time;
+  attributes.modification_time = attributes.change_time;
+  attributes.change_counter = map.version.value;
+  attributes.has_partial_times = false;
+  co_return attributes;
+}
+
+Task<Result<metadata::EntryDetails>> NamespaceReader::look_up_snapshot(EntryName entry) {
+  CO_ASSIGN_OR_RETURN(const Attributes directory,
+                      co_await describe_snapshot_directory(entry.directory));
+  metadata::EntryDetails details{get_permissions(directory)};
+  const SnapshotInfo* const snapshot = router_.get_map().snapshot_catalog.find_snapshot(entry.name);
+  if (snapshot == nullptr) co_return details;
+  Result<Attributes> attributes =
+      co_await read_attributes(assign_snapshot_tag(entry.directory, snapshot->tag));
+  if (has_error(attributes, ErrorCode::kStaleInode)) co_return details;
+  CO_ASSIGN_OR_RETURN(details.attributes, std::move(attributes));
+  co_return details;
+}
+
+// Omits the snapshots that are older than the directory.
+Task<Result<ReadDirectoryResponse>> NamespaceReader::list_snapshots(ReadDirectoryRequest request) {
+  CO_ASSIGN_OR_RETURN(const Attributes directory,
+                      co_await describe_snapshot_directory(request.directory));
+  CO_RETURN_IF_ERROR(
+      check_access(request.credentials, get_permissions(directory), directory.type, kAccessRead));
+  ReadDirectoryResponse page{.is_last_page = true};
+  metadata::ReadInodesRequest query;
+  std::vector<DirectoryEntry> candidates;
+  for (const SnapshotInfo& snapshot : router_.get_map().snapshot_catalog.snapshots) {
+    const DirectoryCookie cookie = make_cookie(NameHash(snapshot.epoch.value), 0);
+    if (cookie <= request.cookie) continue;
+    query.inodes.push_back(assign_snapshot_tag(request.directory, snapshot.tag));
+    candidates.push_back({snapshot.name, query.inodes.back(), FileType::kDirectory, {}, cookie});
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto attributes,
+      co_await router_.call_leader(get_home_shard(request.directory), std::move(query)));
+  for (size_t index = 0; index < candidates.size() && page.is_last_page; ++index) {
+    if (!attributes.at(index)) continue;
+    page.is_last_page = page.entries.size() < std::max(request.entry_limit, 1U);
+    if (page.is_last_page) page.entries.push_back(std::move(candidates[index]));
+  }
+  co_return page;
+}
+
+}  // namespace reelfs::gateway

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "metadata/file/content_maintenance.h"
+#include "metadata/inode_allocator.h"
+#include "metadata/snapshot/messages.h"
+#include "metadata/transaction/participant.h"
+
+namespace reelfs::metadata::snapshot {
+
+// Adds snapshots to a shard, and removes those that the cluster map no longer has.
+class SnapshotManager {
+ public:
+  SnapshotManager(LeaderContext& leader, const Participant& participant, InodeAllocator& allocator,
+                  file::ContentMaintenance& maintenance)
+      : leader_(leader),
+        participant_(participant),
+        allocator_(allocator),
+        maintenance_(maintenance) {}
+
+  // Precedes every write of the term.
+  Task<Status> recover_state();
+
+  Task<Result<rpc::Empty>> enter_barrier(EnterBarrierRequest request);
+  Task<Result<rpc::Empty>> leave_barrier(LeaveBarrierRequest request);
+
+ private:
+  Task<> limit_suspension(SnapshotEpoch epoch);
+  void store_state(storage::View& view, SnapshotState state);
+  Task<Status> run_removals();
+  Task<Status> purge_history();
+
+  LeaderContext& leader_;
+  const Participant& participant_;
+  InodeAllocator& allocator_;
+  file::ContentMaintenance& maintenance_;
+  // The newest epoch that a request of this term has named.
+  SnapshotEpoch requested_epoch_;
+  // The newest epoch whose barrier lasted from its log entry until its LeaveBarrierRequest.
+  SnapshotEpoch completed_epoch_;
+};
+
+}  // namespace reelfs::metadata::snapshot

@@ -1,0 +1,61 @@
+// The snapshots of the file system.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace reelfs {
+
+// Numbers the attempts to create a snapshot, from 1.
+using SnapshotEpoch = StrongId<struct SnapshotEpochTag, uint64_t>;
+
+// With this tag, an InodeId names the directory `.snapshot` of the live directory.
+inline constexpr SnapshotTag kSnapshotDirectoryTag{2047};
+inline constexpr size_t kMaximumSnapshotCount = 1024;
+
+constexpr bool is_snapshot_directory(InodeId inode) {
+  return get_snapshot_tag(inode) == kSnapshotDirectoryTag;
+}
+
+struct SnapshotInfo {
+  std::string name;
+  SnapshotEpoch epoch;
+  SnapshotTag tag;
+  WallTime creation_time;
+  // Empty unless a schedule created it.
+  std::string schedule_name;
+
+  friend bool operator==(const SnapshotInfo&, const SnapshotInfo&) = default;
+};
+
+// Creates one snapshot in each multiple of `interval` since 1970, UTC.
+struct SnapshotSchedule {
+  std::string name;
+  Duration interval{};
+  uint32_t retained_count = 0;
+
+  friend bool operator==(const SnapshotSchedule&, const SnapshotSchedule&) = default;
+};
+
+struct SnapshotCatalog {
+  // Ordered by epoch.
+  std::vector<SnapshotInfo> snapshots;
+  std::vector<SnapshotSchedule> schedules;
+  SnapshotEpoch last_epoch;
+  // True while the attempt of last_epoch can still succeed.
+  bool has_pending_attempt = false;
+  SnapshotTag last_tag;
+
+  // Returns nullptr for an unknown name.
+  [[nodiscard]] const SnapshotInfo* find_snapshot(std::string_view name) const;
+  // True if the attempt has failed or its snapshot was deleted. That is final.
+  [[nodiscard]] bool has_epoch_ended(SnapshotEpoch epoch) const;
+
+  friend bool operator==(const SnapshotCatalog&, const SnapshotCatalog&) = default;
+};
+
+}  // namespace reelfs

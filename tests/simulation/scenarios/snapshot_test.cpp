@@ -1,0 +1,265 @@
+#include <random>
+
+#include "admin/row_scan.h"
+#include "admin/snapshots.h"
+#include "client/open_file.h"
+#include "client/path.h"
+#include "metadata/snapshot/messages.h"
+#include "simulation/scenarios/file_system_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class SnapshotTest : public FileSystemTest {
+ protected:
+  // The content of each file, by path.
+  using Tree = std::map<std::string, std::string>;
+
+  static constexpr size_t kLargestFileSize = 400'000;
+
+  SnapshotTest() : FileSystemTest(3) { EXPECT_TRUE(is_ok(cluster_.wait_until_healthy())); }
+
+  Status create_snapshot(const std::string& name) {
+    return simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), name));
+  }
+  Status delete_snapshot(const std::string& name) {
+    return simulator_.run_task(admin::delete_snapshot(cluster_.get_admin_connection(), name));
+  }
+  Result<Attributes> resolve_path(const std::string& path) {
+    return client_.run_task(client::resolve_path(session_, {}, path));
+  }
+  EntryName make_entry(const std::string& path) {
+    return {resolve_path(path.substr(0, path.rfind('/') + 1)).value().inode,
+            path.substr(path.rfind('/') + 1)};
+  }
+
+  Task<Status> write_and_truncate(std::string path, size_t offset, std::string data) {
+    CO_ASSIGN_OR_RETURN(const auto file, co_await client::open_path(session_, {}, path,
+                                                                    {.access_mask = kAccessWrite}));
+    CO_RETURN_IF_ERROR(co_await file->truncate_file(offset + data.size()));
+    CO_RETURN_IF_ERROR(co_await file->write_at(offset, Bytes(std::move(data))));
+    co_return co_await file->close_file();
+  }
+  Task<Result<Tree>> read_tree(std::string root, std::string path = "/") {
+    CO_ASSIGN_OR_RETURN(const Attributes directory,
+                        co_await client::resolve_path(session_, {}, root + path));
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await client::list_directory(session_, {}, directory.inode));
+    Tree tree;
+    for (const DirectoryEntry& entry : entries) {
+      if (entry.type == FileType::kDirectory) {
+        CO_ASSIGN_OR_RETURN(Tree subtree, co_await read_tree(root, path + entry.name + "/"));
+        tree.merge(subtree);
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const auto file,
+                          co_await client::open_path(session_, {}, root + path + entry.name,
+                                                     {.access_mask = kAccessRead}));
+      CO_ASSIGN_OR_RETURN(const Bytes content, co_await file->read_at(0, kLargestFileSize));
+      CO_RETURN_IF_ERROR(co_await file->close_file());
+      tree[path + entry.name] = content.get_view();
+    }
+    co_return tree;
+  }
+
+  void change_random_file(Tree& tree) {
+    const auto choose_path = [&] { return fmt::format("/d{}/f{}", random_() % 2, random_() % 30); };
+    const std::string path = choose_path();
+    const uint64_t choice = random_() % 6;
+    if (tree.try_emplace(path).second) {
+      client_.create_file(make_entry(path).directory, make_entry(path).name);
+    } else if (choice == 0) {
+      EXPECT_TRUE(is_ok(client_.run_task(session_.call(RemoveRequest{.entry = make_entry(path)}))));
+      tree.erase(path);
+      return;
+    } else if (choice == 1) {
+      const std::string destination = choose_path();
+      EXPECT_TRUE(is_ok(
+          client_.run_task(session_.rename_entry({}, make_entry(path), make_entry(destination)))));
+      tree[destination] = tree.extract(path).mapped();
+      return;
+    }
+    const size_t size_limit = random_() % 3 == 0 ? kLargestFileSize / 2 : 3000;
+    const size_t offset = random_() % size_limit;
+    const std::string data(1 + (random_() % size_limit), static_cast<char>(random_()));
+    EXPECT_TRUE(is_ok(client_.run_task(write_and_truncate(path, offset, data))));
+    tree[path].resize(offset);
+    tree[path] += data;
+  }
+
+  // Changes files, creates and deletes snapshots and restarts nodes. Returns false as soon as a
+  // snapshot differs from the tree of its time.
+  bool compare_snapshots_with_model() {
+    for (const char* name : {"d0", "d1"}) client_.create_directory(kRootInode, name);
+    Tree tree;
+    for (int round = 0; round < 14; ++round) {
+      for (int change_count = 0; change_count < 15; ++change_count) change_random_file(tree);
+      const std::string name = fmt::format("s{:02}", round);
+      EXPECT_TRUE(is_ok(create_snapshot(name)));
+      expected_trees_[name] = tree;
+      for (int change_count = 0; change_count < 15; ++change_count) change_random_file(tree);
+      if (round % 2 == 1) {
+        const size_t count = expected_trees_.size();
+        const auto index = static_cast<int>(round % 4 == 1 ? count - 1 : random_() % count);
+        EXPECT_TRUE(is_ok(delete_snapshot(
+            expected_trees_.extract(std::next(expected_trees_.begin(), index)).key())));
+      }
+      if (round % 4 == 2) cluster_.get_host(NodeId(round % 3)).kill_process();
+      restart_dead_nodes();
+      simulator_.run_for(15s);
+      for (const auto& [snapshot, expected] : expected_trees_) {
+        if (client_.run_task(read_tree("/.snapshot/" + snapshot)) != expected) return false;
+      }
+    }
+    return client_.run_task(read_tree("")) == tree;
+  }
+
+  // Publishes a frame and then, on another shard, its marker, and moves the directory of the
+  // frames.
+  Task<Status> publish_and_move(std::array<InodeId, 2> parents, InodeId shot, InodeId markers) {
+    for (size_t index = 0; !should_stop_; ++index) {
+      for (const InodeId directory : {shot, markers}) {
+        CO_RETURN_IF_ERROR(co_await session_.rename_entry({}, {directory, std::to_string(index)},
+                                                          {directory, std::to_string(index + 1)}));
+      }
+      CO_RETURN_IF_ERROR(co_await session_.rename_entry({}, {parents[index % 2], "shot"},
+                                                        {parents[1 - (index % 2)], "shot"}));
+    }
+    co_return Status();
+  }
+
+  // Returns the number of snapshots that do not have the shot once, or have a marker without its
+  // frame.
+  size_t count_inconsistent_snapshots() {
+    const std::array parents{client_.create_directory(kRootInode, "a"),
+                             client_.create_directory(kRootInode, "b")};
+    const InodeId shot = client_.create_directory(parents[0], "shot");
+    const InodeId markers = client_.create_directory(kRootInode, "markers");
+    for (const InodeId directory : {shot, markers}) client_.create_file(directory, "0");
+    const auto worker = client_.start_task(publish_and_move(parents, shot, markers));
+    const auto get_number = [](const auto& file) {
+      return std::stoul(file.first.substr(file.first.rfind('/') + 1));
+    };
+    size_t inconsistent_count = 0;
+    for (int index = 0; index < 30; ++index) {
+      EXPECT_TRUE(is_ok(create_snapshot(std::to_string(index))));
+      const Tree tree =
+          client_.run_task(read_tree(fmt::format("/.snapshot/{}", index))).value_or(Tree());
+      inconsistent_count +=
+          tree.size() != 2 || get_number(*tree.begin()) - get_number(*tree.rbegin()) > 1;
+    }
+    should_stop_ = true;
+    EXPECT_TRUE(is_ok(wait_for_value(worker)));
+    return inconsistent_count;
+  }
+
+  std::mt19937_64 random_{1};
+  std::map<std::string, Tree> expected_trees_;
+  bool should_stop_ = false;
+};
+
+TEST_F(SnapshotTest, EachKeepsItsTreeAndDeletingAllReturnsTheSpace) {
+  ASSERT_TRUE(compare_snapshots_with_model());
+  EXPECT_GT(get_coverage("metadata.directory_split"), 0);
+  const Tree tree = client_.run_task(read_tree("")).value();
+  for (const auto& [path, content] : tree)
+    ASSERT_TRUE(is_ok(client_.run_task(session_.call(RemoveRequest{.entry = make_entry(path)}))));
+  simulator_.run_for(1min);
+  for (const auto& [name, expected] : expected_trees_) {
+    EXPECT_TRUE(client_.run_task(read_tree("/.snapshot/" + name)) == expected) << name;
+    ASSERT_TRUE(is_ok(delete_snapshot(name)));
+  }
+  simulator_.run_for(1min);
+  const admin::ClusterStatus status = cluster_.collect_status().value();
+  for (const auto& node : status.nodes) EXPECT_EQ(node.value().disk_usage.chunk_count, 0);
+  size_t history_row_count = 0;
+  for (const ShardInfo& shard : status.map->shards) {
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::visit_rows(
+        cluster_.get_admin_connection(), shard.id, metadata::Key(metadata::Table::kHistory), 5s,
+        [&](const storage::Row& /*row*/) { return ++history_row_count > 0; }))));
+  }
+  EXPECT_EQ(history_row_count, 0);
+}
+
+TEST_F(SnapshotTest, ModelFindsHistoryInTheWrongEpoch) {
+  simulator_.get_hooks().plant_bug("snapshot.reuse_earlier_epoch");
+  EXPECT_FALSE(compare_snapshots_with_model());
+}
+
+TEST_F(SnapshotTest, ModelFindsACollectedChunk) {
+  simulator_.get_hooks().plant_bug("snapshot.collect_retained_chunk");
+  EXPECT_FALSE(compare_snapshots_with_model());
+}
+
+TEST_F(SnapshotTest, IsConsistentAcrossShards) {
+  EXPECT_EQ(count_inconsistent_snapshots(), 0);
+  EXPECT_GT(get_coverage("snapshot.intent_awaited"), 0);
+}
+
+TEST_F(SnapshotTest, IsInconsistentIfIntentsAreIgnored) {
+  simulator_.get_hooks().plant_bug("snapshot.ignore_intents");
+  EXPECT_GT(count_inconsistent_snapshots(), 0);
+}
+
+TEST_F(SnapshotTest, ShardEndsAnAbandonedBarrierAndReportsThat) {
+  namespace barrier = metadata::snapshot;
+  ShardRouter& router = cluster_.get_admin_connection().get_router();
+  const Duration start_time = simulator_.get_time();
+  ASSERT_TRUE(is_ok(simulator_.run_task(router.call_leader(
+      kRootShard, barrier::EnterBarrierRequest{SnapshotEpoch(1), SnapshotTag(1)}))));
+  client_.create_file(kRootInode, "frame");
+  EXPECT_GE(simulator_.get_time() - start_time, barrier::kMaximumSuspension);
+  EXPECT_LT(simulator_.get_time() - start_time, 250ms);
+  EXPECT_TRUE(has_error(simulator_.run_task(router.call_leader(
+                            kRootShard, barrier::LeaveBarrierRequest{SnapshotEpoch(1)})),
+                        ErrorCode::kConflict));
+}
+
+TEST_F(SnapshotTest, IsHiddenReadOnlyAndObeysPermissions) {
+  const InodeId shot = client_.create_directory(kRootInode, "shot");
+  client_.create_file(shot, "frame");
+  const InodeId real_entry =
+      client_.create_file(client_.create_directory(kRootInode, "old"), ".snapshot");
+  ASSERT_TRUE(
+      is_ok(client_.run_task(session_.call(SetAttributesRequest{.inode = shot, .mode = 0700}))));
+  EXPECT_EQ(client_.find_inode(shot, ".snapshot"), InodeId());
+  ASSERT_TRUE(is_ok(create_snapshot("night")));
+  EXPECT_TRUE(has_error(create_snapshot("night"), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(create_snapshot("a/b"), ErrorCode::kInvalidArgument));
+  ASSERT_TRUE(
+      is_ok(client_.run_task(session_.call(SetAttributesRequest{.inode = shot, .mode = 0777}))));
+
+  using Names = std::multiset<std::string>;
+  EXPECT_EQ(client_.list_names(shot), Names{"frame"});
+  EXPECT_EQ(client_.list_names(client_.find_inode(shot, ".snapshot")), Names{"night"});
+  EXPECT_EQ(
+      client_.list_names(client_.find_inode(client_.create_directory(shot, "new"), ".snapshot")),
+      Names());
+  EXPECT_EQ(resolve_path("/old/.snapshot").value().inode, real_entry);
+  const EntryName frame = make_entry("/shot/.snapshot/night/frame");
+  EXPECT_TRUE(
+      has_error(client_.run_task(session_.lookup_entry({UserId(1000), GroupId(1000)}, frame)),
+                ErrorCode::kAccessDenied));
+  EXPECT_TRUE(has_error(client_.run_task(write_and_truncate("/shot/.snapshot/night/frame", 0, "x")),
+                        ErrorCode::kReadOnly));
+  EXPECT_TRUE(has_error(client_.run_task(session_.rename_entry({}, frame, {shot, "restored"})),
+                        ErrorCode::kReadOnly));
+  EXPECT_TRUE(has_error(client_.run_task(session_.call(RemoveRequest{.entry = frame})),
+                        ErrorCode::kReadOnly));
+}
+
+TEST_F(SnapshotTest, ScheduleKeepsItsNewestSnapshotsAndNoOtherIsDeleted) {
+  admin::ClusterConnection& connection = cluster_.get_admin_connection();
+  ASSERT_TRUE(is_ok(create_snapshot("manual")));
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::set_snapshot_schedule(connection, {"often", 1min, 2}))));
+  simulator_.run_for(4min);
+  const auto snapshots = cluster_.collect_status().value().map->snapshot_catalog.snapshots;
+  ASSERT_EQ(snapshots.size(), 3);
+  EXPECT_EQ(snapshots[0].name, "manual");
+  EXPECT_GE(snapshots[1].epoch.value, 4);
+  EXPECT_EQ(snapshots[2].epoch, snapshots[1].epoch.get_next());
+}
+
+}  // namespace
+}  // namespace reelfs::simulation
