@@ -14,8 +14,6 @@ struct CallTraits {
   Duration server_wait{};
   // Set if the request goes to the lane and, first, to the leader of this shard.
   std::optional<ShardId> shard;
-  // The shard that probably executes the request, if one is predicted.
-  std::optional<ShardId> executing_shard;
   // Consecutive for the transfers of a stream, which are striped over gateways by it.
   uint64_t piece_index = 0;
   size_t transfer_size = 0;

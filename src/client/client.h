@@ -110,10 +110,6 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   router_.count_request();
   CallTraits traits = get_call_traits(request);
   if (!traits.is_bulk) traits.shard = router_.locate_request(request);
-  traits.executing_shard = traits.shard;
-  if constexpr (Mutation<Request>) {
-    if (!traits.shard) traits.executing_shard = request.id.prior_owner;
-  }
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   if (*final_reply) {
     proofs_->record_proofs(**final_reply);

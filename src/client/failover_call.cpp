@@ -10,7 +10,7 @@ namespace {
 // Bounds the connections that a request to an unavailable shard opens in a large cluster.
 constexpr size_t kMaximumTriedNodes = 8;
 constexpr size_t kMaximumPostponements = 3;
-constexpr size_t kMaximumHedgedCallsPerShard = 4;
+constexpr size_t kMaximumHedgedCallsPerNode = 4;
 constexpr int kAdmissionChecksPerHedgeDelay = 4;
 constexpr ptrdiff_t kFailedNodesForShortHedgeDelay = 2;
 constexpr int kShortHedgeDelayDivisor = 4;
@@ -26,7 +26,7 @@ constexpr int kLargeUploadHedgeDelayFactor = 6;
 }  // namespace
 
 FailoverCall::~FailoverCall() {
-  if (is_hedge_admitted_) --shared_.hedged_call_counts[*traits_.executing_shard];
+  if (hedged_node_index_) --nodes_.get_health(*hedged_node_index_).hedged_call_count;
 }
 
 Duration FailoverCall::start_due_attempt(TimePoint now) {
@@ -90,38 +90,27 @@ bool FailoverCall::would_hedge_wait(size_t node_index) {
          shared_.transfer_limiter.is_window_full(get_channel(node_index));
 }
 
-std::optional<TimePoint> FailoverCall::find_last_reply_time(size_t node_index) {
-  if (traits_.is_bulk)
-    return shared_.transfer_limiter.find_last_reply_time(get_channel(node_index));
-  if (!traits_.shard) return std::nullopt;
-  const auto entry = shared_.last_reply_times.find({node_index, *traits_.shard});
-  return entry == shared_.last_reply_times.end() ? std::nullopt : std::optional(entry->second);
-}
-
-// A shard that is answering other requests through the same node, or a connection that is
-// completing other transfers, has a backlog, which a hedge would join and so double.
+// A node that is answering other requests of the same kind works. The call waits for an election or
+// in a backlog, which a hedge would join and so double.
 bool FailoverCall::try_postpone_hedge(TimePoint now) {
   if (pending_nodes_.size() != 1 || postponement_count_ == kMaximumPostponements) return false;
-  const std::optional<TimePoint> reply_time = find_last_reply_time(pending_nodes_.front());
-  const Duration maximum_age = get_minimum_hedge_delay() / 2;
-  if (!reply_time || now - *reply_time > maximum_age) return false;
+  const NodeHealth& health = nodes_.get_health(pending_nodes_.front());
+  if (health.last_reply_times[traits_.is_bulk ? 1 : 0] < now - get_minimum_hedge_delay() / 2)
+    return false;
   ++postponement_count_;
   return true;
 }
 
-// A few hedges show whether another node does better, and then make the first one suspected. If the
-// shard itself is slow, more would only multiply its backlog.
+// A few hedges show whether another node does better, and then make the first one suspected. If a
+// shard is slow instead, more would only multiply its backlog.
 bool FailoverCall::try_admit_hedge() {
-  const auto is_suspected = [this](size_t index) {
-    return nodes_.get_selector().is_suspected(index);
-  };
-  if (is_hedge_admitted_ || !traits_.executing_shard ||
-      std::ranges::all_of(pending_nodes_, is_suspected))
+  if (hedged_node_index_ || pending_nodes_.empty() ||
+      nodes_.get_selector().is_suspected(pending_nodes_.front()))
     return true;
-  size_t& call_count = shared_.hedged_call_counts[*traits_.executing_shard];
-  if (call_count == kMaximumHedgedCallsPerShard) return false;
+  size_t& call_count = nodes_.get_health(pending_nodes_.front()).hedged_call_count;
+  if (call_count == kMaximumHedgedCallsPerNode) return false;
   ++call_count;
-  is_hedge_admitted_ = true;
+  hedged_node_index_ = pending_nodes_.front();
   return true;
 }
 
@@ -131,7 +120,7 @@ Task<> FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
   pending_nodes_.erase(std::ranges::find(pending_nodes_, node_index));
   if (status) {
     const TimePoint now = get_loop().get_time();
-    if (traits_.shard) shared_.last_reply_times[{node_index, *traits_.shard}] = now;
+    nodes_.get_health(node_index).last_reply_times[traits_.is_bulk ? 1 : 0] = now;
     handle_final_reply(node_index, now - start_time);
   } else {
     if (channel.has_failed()) nodes_.suspect_node(node_index, route_);

@@ -20,10 +20,6 @@ struct FailoverState {
   Duration minimum_hedge_delay{};
   // Moving averages, indexed by CallTraits::is_bulk.
   std::array<Duration, 2> average_latencies{};
-  // By node index and shard, for the requests that are routed directly.
-  absl::flat_hash_map<std::pair<size_t, ShardId>, TimePoint> last_reply_times;
-  // By CallTraits::executing_shard.
-  absl::flat_hash_map<ShardId, size_t> hedged_call_counts;
   TransferLimiter transfer_limiter;
 };
 
@@ -61,7 +57,6 @@ class FailoverCall {
   [[nodiscard]] Duration get_hedge_delay() const;
   Duration choose_hedge_delay();
   bool would_hedge_wait(size_t node_index);
-  std::optional<TimePoint> find_last_reply_time(size_t node_index);
   bool try_postpone_hedge(TimePoint now);
   bool try_admit_hedge();
   Task<> run_attempt(size_t node_index, TimePoint start_time);
@@ -84,7 +79,8 @@ class FailoverCall {
   TimePoint next_attempt_time_ = TimePoint::min();
   std::optional<Error> last_error_;
   bool has_final_reply_ = false;
-  bool is_hedge_admitted_ = false;
+  // The node whose NodeHealth::hedged_call_count includes this call.
+  std::optional<size_t> hedged_node_index_;
   WaitList outcome_waiters_;
   TaskScope scope_;
 };

@@ -14,6 +14,7 @@ namespace {
 constexpr int kBulkSilenceTimeoutFactor = 4;
 // A blocked call has up to three attempts, whose probes would otherwise be 24 packets per second.
 constexpr Duration kProbePause = 750ms;
+constexpr Duration kFirstProbeDelay = 250ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 // How long a node is suspected if it is not probed.
@@ -62,22 +63,21 @@ rpc::Channel& NodePool::get_channel(const std::string& address, const Route& rou
 // If every client probed every failed node, each node would get a handshake from every client in
 // its first second after a restart.
 void NodePool::suspect_node(size_t node_index, const Route& route) {
+  if (selector_.is_suspected(node_index)) return;
   const TimePoint now = get_loop().get_time();
   const bool requires_probe = uses_all_lanes_ || selector_.is_home_node(route, node_index);
   if (!requires_probe && suspicion_budget_time_ > now + kSuspicionBurstCount * kSuspicionInterval)
     return;
-  const std::optional<Duration> duration = selector_.suspect_node(node_index, now);
-  if (!duration) return;
+  selector_.set_suspected(node_index, true);
   record_coverage("client.suspected_node");
   if (!requires_probe)
     suspicion_budget_time_ = std::max(suspicion_budget_time_, now) + kSuspicionInterval;
-  scope_.spawn_task(restore_node(
-      node_index, route, requires_probe ? *duration : kUnprobedSuspicionDuration, requires_probe));
+  scope_.spawn_task(restore_node_later(node_index, route, requires_probe));
 }
 
-Task<> NodePool::restore_node(size_t node_index, Route route, Duration delay, bool requires_probe) {
-  co_await sleep_for(add_jitter(delay));
-  while (requires_probe && selector_.is_member(node_index)) {
+Task<> NodePool::restore_node_later(size_t node_index, Route route, bool requires_probe) {
+  co_await sleep_for(add_jitter(requires_probe ? kFirstProbeDelay : kUnprobedSuspicionDuration));
+  while (requires_probe && selector_.is_suspected(node_index) && selector_.is_member(node_index)) {
     // The probe is a read that needs a quorum, so a node in a minority fails it.
     CheckAccessRequest request{.inode = kRootInode};
     proofs_.attach_proofs(request);
@@ -86,7 +86,7 @@ Task<> NodePool::restore_node(size_t node_index, Route route, Duration delay, bo
     if (reply || !is_transient(reply.error().code)) break;
     co_await sleep_for(add_jitter(kProbeInterval));
   }
-  selector_.restore_node(node_index, get_loop().get_time());
+  restore_node(node_index);
 }
 
 }  // namespace reelfs::client

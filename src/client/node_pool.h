@@ -29,9 +29,11 @@ class NodePool {
 
   // Avoids a node at which a request of `route` has failed.
   void suspect_node(size_t node_index, const Route& route);
+  void restore_node(size_t node_index) { selector_.set_suspected(node_index, false); }
+  NodeHealth& get_health(size_t node_index) { return selector_.get_health(node_index); }
 
  private:
-  Task<> restore_node(size_t node_index, Route route, Duration delay, bool requires_probe);
+  Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
 
   const ClientOptions& options_;
   ProofTable& proofs_;

@@ -1,17 +1,13 @@
 #include "client/node_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/hash.h"
 
 namespace reelfs::client {
 namespace {
-
-constexpr Duration kMinimumSuspicion = 250ms;
-constexpr Duration kMaximumSuspicion = 30s;
-// The suspicion duration is reset once a node has worked for this long.
-constexpr Duration kStableDuration = 10s;
 
 // Multiplication by an odd constant and a fold of the high bits, twice, mix every input bit.
 uint64_t compute_weight(uint64_t seed, uint64_t address_hash) {
@@ -87,21 +83,8 @@ std::tuple<bool, bool, uint64_t> NodeSelector::rank_node(const Route& route, con
   return {node.is_member, node.is_preferred, compute_weight(route.seed, node.address_hash)};
 }
 
-std::optional<Duration> NodeSelector::suspect_node(size_t index, TimePoint now) {
-  Node& node = nodes_[index];
-  if (node.is_suspected) return std::nullopt;
-  const bool is_flapping = node.restore_time && now - *node.restore_time < kStableDuration;
-  node.suspicion_duration =
-      is_flapping ? std::min(2 * node.suspicion_duration, kMaximumSuspicion) : kMinimumSuspicion;
-  node.is_suspected = true;
-  ++version_;
-  return node.suspicion_duration;
-}
-
-void NodeSelector::restore_node(size_t index, TimePoint now) {
-  nodes_[index].is_suspected = false;
-  nodes_[index].restore_time = now;
-  ++version_;
+void NodeSelector::set_suspected(size_t index, bool is_suspected) {
+  if (std::exchange(nodes_[index].is_suspected, is_suspected) != is_suspected) ++version_;
 }
 
 std::optional<size_t> NodeSelector::find_node(const std::string& address) const {

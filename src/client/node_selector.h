@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -24,6 +25,14 @@ struct Route {
   std::optional<size_t> holder_index;
 };
 
+// What the calls of one client share about a node, to limit their hedges.
+struct NodeHealth {
+  // Indexed by CallTraits::is_bulk.
+  std::array<TimePoint, 2> last_reply_times{TimePoint::min(), TimePoint::min()};
+  // The calls that were slow at this node, and are also being sent through another.
+  size_t hedged_call_count = 0;
+};
+
 // Chooses nodes by rendezvous hashing: the sessions of a suspected node spread evenly over the
 // others, and return to it when it is restored. Node indexes never change. Performs no I/O.
 class NodeSelector {
@@ -46,10 +55,8 @@ class NodeSelector {
   // True for the first choice of `route` while no node is suspected.
   [[nodiscard]] bool is_home_node(const Route& route, size_t index) const;
 
-  // Returns how long to avoid the node before probing it, or nothing if it is already suspected.
-  // The duration grows for a node that fails again soon after it was restored.
-  std::optional<Duration> suspect_node(size_t index, TimePoint now);
-  void restore_node(size_t index, TimePoint now);
+  void set_suspected(size_t index, bool is_suspected);
+  NodeHealth& get_health(size_t index) { return nodes_[index].health; }
 
   [[nodiscard]] const std::string& get_address(size_t index) const { return nodes_[index].address; }
   [[nodiscard]] std::optional<size_t> find_node(const std::string& address) const;
@@ -63,8 +70,7 @@ class NodeSelector {
     bool is_member = true;
     bool is_preferred = false;
     bool is_suspected = false;
-    Duration suspicion_duration{};
-    std::optional<TimePoint> restore_time;
+    NodeHealth health;
   };
 
   static std::tuple<bool, bool, uint64_t> rank_node(const Route& route, const Node& node);

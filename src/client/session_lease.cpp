@@ -36,7 +36,7 @@ SessionLease::SessionLease(Client& client, Route& route, LeasedValues& values,
 bool SessionLease::use_lease() {
   if (!is_enabled_ || !client_.get_features().has_leases) return false;
   const TimePoint now = get_loop().get_time();
-  if (now + kRenewalMargin > expiry_) start_renewal();
+  if (now + kRenewalMargin > expiry_ || is_gateway_suspected()) start_renewal();
   return now < expiry_ || is_bug_planted("lease.client_ignores_expiry");
 }
 
@@ -67,8 +67,15 @@ rpc::Channel& SessionLease::get_gateway_channel() {
   return client_.get_nodes().get_channel(route_.lease_node_index.value_or(0), route_);
 }
 
+bool SessionLease::is_gateway_suspected() const {
+  return route_.lease_node_index &&
+         client_.get_nodes().get_selector().is_suspected(*route_.lease_node_index);
+}
+
 Task<Result<RecallBatch>> SessionLease::send_renewal() {
   NodePool& nodes = client_.get_nodes();
+  if (is_gateway_suspected() && get_gateway_channel().has_failed())
+    follow_route_time_ = TimePoint::min();
   while (true) {
     const TimePoint now = get_loop().get_time();
     if (const size_t best_index = nodes.get_selector().select_best_node(route_);
@@ -80,7 +87,11 @@ Task<Result<RecallBatch>> SessionLease::send_renewal() {
     const size_t gateway_index = route_.lease_node_index.value_or(0);
     Result<RecallBatch> batch = co_await get_gateway_channel().call(
         RenewLeaseRequest{holder_, applied_count_}, std::max(kRenewalTimeout, renewal_wait_));
-    if (batch) co_return batch;
+    if (batch) {
+      // A renewal needs a quorum, as a probe does. Reads through another node would get no keys.
+      nodes.restore_node(gateway_index);
+      co_return batch;
+    }
     follow_route_time_ = TimePoint::min();
     if (get_gateway_channel().has_failed() || has_error(batch, ErrorCode::kTimeout))
       nodes.suspect_node(gateway_index, route_);

@@ -42,6 +42,7 @@ class SessionLease {
   // Tries further gateways while they are unreachable.
   Task<Result<RecallBatch>> send_renewal();
   rpc::Channel& get_gateway_channel();
+  [[nodiscard]] bool is_gateway_suspected() const;
   void apply_recalls(const RecallBatch& batch);
   void erase_keys(std::span<const LeaseKey> keys);
   Task<> acknowledge_recalls();

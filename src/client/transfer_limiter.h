@@ -24,44 +24,34 @@ class TransferLimiter {
   Task<Result<Response>> call(rpc::Channel& channel, Request request, size_t transfer_size,
                               Duration timeout) {
     const bool must_wait = is_window_full(channel);
-    Semaphore::Permit permit = co_await get_window(channel).bytes.acquire(transfer_size);
+    Semaphore::Permit permit = co_await get_window(channel).acquire(transfer_size);
     if (must_wait && !channel.is_healthy()) {
       co_return make_error(ErrorCode::kUnavailable, "the connection failed before the request");
     }
     const Future<Result<Response>> reply;
-    transfers_.spawn_task(complete_transfer(
-        get_window(channel), channel.call(std::move(request), timeout), std::move(permit), reply));
+    transfers_.spawn_task(
+        complete_transfer(channel.call(std::move(request), timeout), std::move(permit), reply));
     co_return co_await reply.take_value();
   }
 
   // True if a transfer on `channel` may have to wait.
   bool is_window_full(const rpc::Channel& channel) {
-    return get_window(channel).bytes.get_available_count() < kMaximumTransferSize;
-  }
-
-  // Returns when a transfer on `channel` last succeeded.
-  std::optional<TimePoint> find_last_reply_time(const rpc::Channel& channel) {
-    return get_window(channel).last_reply_time;
+    return get_window(channel).get_available_count() < kMaximumTransferSize;
   }
 
  private:
-  struct Window {
-    Semaphore bytes{kWindowBytes};
-    std::optional<TimePoint> last_reply_time;
-  };
-
-  Window& get_window(const rpc::Channel& channel) { return windows_[&channel]; }
+  Semaphore& get_window(const rpc::Channel& channel) {
+    return windows_.try_emplace(&channel, kWindowBytes).first->second;
+  }
 
   template <typename Reply>
-  static Task<> complete_transfer(Window& window, Task<Reply> call, Semaphore::Permit /*permit*/,
+  static Task<> complete_transfer(Task<Reply> call, Semaphore::Permit /*permit*/,
                                   Future<Reply> reply) {
-    Reply result = co_await call;
-    if (result) window.last_reply_time = get_loop().get_time();
-    reply.set_value(std::move(result));
+    reply.set_value(co_await call);
   }
 
   // Never iterated.
-  absl::node_hash_map<const rpc::Channel*, Window> windows_;
+  absl::node_hash_map<const rpc::Channel*, Semaphore> windows_;
   TaskScope transfers_;
 };
 

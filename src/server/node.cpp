@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "nfs/node_services.h"
+#include "runtime/backoff.h"
 #include "server/call_on_loop.h"
 #include "server/data_directory.h"
 #include "server/disk_prober.h"
@@ -145,8 +146,7 @@ class AssembledNode final : public Node {
   // An exit would soon exhaust the restarts that systemd allows, and then need an operator.
   Task<Status> retry_while_disk_is_full(std::function<Status()> step) {
     TimePoint warning_time = get_loop().get_time();
-    for (Duration delay = kStartupRetryDelay;;
-         delay = std::min(2 * delay, kMaximumStartupRetryDelay)) {
+    for (Backoff backoff(kStartupRetryDelay, kMaximumStartupRetryDelay);;) {
       const Status status =
           raft::release_space_for_startup(context_.process.get_data_disk(), context_.options.log)
               .and_then(step);
@@ -156,7 +156,7 @@ class AssembledNode final : public Node {
         spdlog::warn("the node starts when its data directory has free space: {}",
                      describe_error(status.error()));
       }
-      co_await sleep_for(delay);
+      co_await sleep_for(backoff.take_delay());
     }
   }
 

@@ -83,6 +83,20 @@ TEST_F(LeaseTest, NewLeaderAdoptsTheKeysAndRecallsThemBeforeAChange) {
   EXPECT_EQ(reader.find_inode(directory_, "texture"), InodeId());
 }
 
+TEST_F(LeaseTest, RenewalRestoresASuspectedGateway) {
+  warm_cache();
+  client::Session& session = reader_.get_session();
+  client::NodePool& nodes = session.get_client().get_nodes();
+  const std::string gateway_address = session.get_current_address();
+  reader_.get_process().get_main_loop().call_function(
+      [&] { nodes.suspect_node(nodes.get_selector().find_node(gateway_address).value_or(0), {}); });
+  EXPECT_NE(session.get_current_address(), gateway_address);
+  EXPECT_EQ(reader_.find_inode(directory_, "texture"), texture_);
+  simulator_.run_for(50ms);
+  EXPECT_EQ(session.get_current_address(), gateway_address);
+  EXPECT_EQ(get_coverage("lease.epoch_started"), 1);
+}
+
 // Such a mark names no broker from which the lease could be recalled.
 TEST_F(LeaseTest, NewLeaderWaitsForTheLeaseOfAnOlderRelease) {
   const ShardId shard = get_home_shard(directory_);

@@ -187,7 +187,7 @@ TEST(NodeSelectorTest, SpreadsSessionsOfSuspectedNodeAndMovesNoOthers) {
   for (uint64_t seed = 0; seed < 12000; ++seed) {
     home_indexes.push_back(selector.select_first_node(routes.emplace_back(seed)));
   }
-  ASSERT_TRUE(selector.suspect_node(0, TimePoint()));
+  selector.set_suspected(0, true);
   std::vector<int> moved_counts(addresses.size());
   for (size_t index = 0; index < routes.size(); ++index) {
     const size_t node_index = selector.select_first_node(routes[index]);
@@ -205,11 +205,10 @@ TEST(NodeSelectorTest, UsesPreferredNodeUnlessSuspected) {
   Route route{.seed = 5};
   const size_t preferred_index = selector.select_first_node(route);
   EXPECT_EQ(selector.get_address(preferred_index), "c:1");
-  const auto first_duration = selector.suspect_node(preferred_index, TimePoint());
+  selector.set_suspected(preferred_index, true);
   EXPECT_NE(selector.select_first_node(route), preferred_index);
-  selector.restore_node(preferred_index, TimePoint(1s));
+  selector.set_suspected(preferred_index, false);
   EXPECT_EQ(selector.select_first_node(route), preferred_index);
-  EXPECT_GT(selector.suspect_node(preferred_index, TimePoint(2s)), first_duration);
 }
 
 }  // namespace
