@@ -20,8 +20,12 @@ constexpr Duration kFollowRouteDelay = 3s;
 constexpr Duration kFollowRouteJitter = 30s;
 constexpr Duration kReleaseTimeout = 250ms;
 
-}  // namespace
+Task<> release_holder(rpc::Channel& channel, LeaseHolder holder) {
+  static_cast<void>(co_await channel.call(
+      AcknowledgeRecallsRequest{.holder = holder, .is_final = true}, kReleaseTimeout));
+}
 
+}  // namespace
 SessionLease::SessionLease(Client& client, Route& route, LeasedValues& values,
                            RecallHandler before_recall, RecallHandler on_recalled)
     : client_(client),
@@ -30,7 +34,6 @@ SessionLease::SessionLease(Client& client, Route& route, LeasedValues& values,
       before_recall_(std::move(before_recall)),
       on_recalled_(std::move(on_recalled)),
       is_enabled_(client.get_options().metadata_cache_bytes > 0),
-      holder_{LeaseHolderId(get_loop().generate_random())},
       renewal_wait_(kMinimumRenewalWait) {}
 
 bool SessionLease::use_lease() {
@@ -57,10 +60,9 @@ bool SessionLease::is_grant_current(LeaseHolder holder, const LeaseGrant& grant)
 
 Task<> SessionLease::release_lease() {
   is_enabled_ = false;
-  if (!route_.lease_node_index) co_return;
+  if (epoch_channel_ == nullptr) co_return;
   erase_all_values();
-  static_cast<void>(co_await get_gateway_channel().call(
-      AcknowledgeRecallsRequest{.holder = holder_, .is_final = true}, kReleaseTimeout));
+  co_await release_holder(*epoch_channel_, holder_);
 }
 
 rpc::Channel& SessionLease::get_gateway_channel() {
@@ -85,9 +87,14 @@ Task<Result<RecallBatch>> SessionLease::send_renewal() {
                            Duration(get_loop().generate_random() % kFollowRouteJitter.count());
     }
     const size_t gateway_index = route_.lease_node_index.value_or(0);
+    // With a new id, a delayed release of an earlier lease at that gateway cannot end this one.
+    const LeaseHolder holder = &get_gateway_channel() == epoch_channel_
+                                   ? holder_
+                                   : LeaseHolder{LeaseHolderId(get_loop().generate_random())};
     Result<RecallBatch> batch = co_await get_gateway_channel().call(
-        RenewLeaseRequest{holder_, applied_count_}, std::max(kRenewalTimeout, renewal_wait_));
+        RenewLeaseRequest{holder, applied_count_}, std::max(kRenewalTimeout, renewal_wait_));
     if (batch) {
+      holder_.id = holder.id;
       // A renewal needs a quorum, as a probe does. Reads through another node would get no keys.
       nodes.restore_node(gateway_index);
       co_return batch;
@@ -111,6 +118,7 @@ void SessionLease::start_renewal() {
 Task<> SessionLease::renew_lease() {
   const TimePoint send_time = get_loop().get_time();
   renewal_wait_end_ = send_time + renewal_wait_;
+  const LeaseHolder previous_holder = holder_;
   const Result<RecallBatch> batch = co_await send_renewal();
   const TimePoint now = get_loop().get_time();
   if (batch) {
@@ -122,6 +130,10 @@ Task<> SessionLease::renew_lease() {
       applied_count_ = batch->first_index;
       if (!is_bug_planted("lease.values_outlast_epoch")) erase_all_values();
       if (applied_count_ > 0) tasks_.spawn_task(acknowledge_recalls());
+      // Changes would otherwise wait until the lease at the previous gateway has expired.
+      rpc::Channel* previous = std::exchange(epoch_channel_, &get_gateway_channel());
+      if (previous != nullptr && previous != epoch_channel_ && !previous->has_failed())
+        tasks_.spawn_task(release_holder(*previous, previous_holder));
     }
     record_coverage("lease.renewed");
     apply_recalls(*batch);

@@ -54,6 +54,8 @@ class SessionLease {
   RecallHandler on_recalled_;
   bool is_enabled_;
   LeaseHolder holder_;
+  // To the gateway that issued holder_.epoch.
+  rpc::Channel* epoch_channel_ = nullptr;
   TimePoint expiry_ = TimePoint::min();
   // From this time on, a renewal goes to the route's best node instead of the current gateway.
   TimePoint follow_route_time_ = TimePoint::min();

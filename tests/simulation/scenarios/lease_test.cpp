@@ -97,6 +97,21 @@ TEST_F(LeaseTest, RenewalRestoresASuspectedGateway) {
   EXPECT_EQ(get_coverage("lease.epoch_started"), 1);
 }
 
+TEST_F(LeaseTest, ReturnToARestoredGatewayDelaysNoChange) {
+  const NodeId home(4);
+  TestClient reader(cluster_, {.preferred_address = cluster_.get_address(home)});
+  cluster_.get_host(home).kill_process();
+  simulator_.run_for(2s);
+  for (int round = 0; get_coverage("lease.epoch_started") < 2; ++round) {
+    ASSERT_LT(round, 500);
+    EXPECT_EQ(reader.find_inode(directory_, "texture"), texture_);
+    restart_dead_nodes();
+    simulator_.run_for(100ms);
+  }
+  EXPECT_EQ(reader.get_session().get_current_address(), cluster_.get_address(home));
+  EXPECT_LT(create_override(), kLeaseDuration / 10);
+}
+
 // Such a mark names no broker from which the lease could be recalled.
 TEST_F(LeaseTest, NewLeaderWaitsForTheLeaseOfAnOlderRelease) {
   const ShardId shard = get_home_shard(directory_);
