@@ -92,7 +92,7 @@ Task<Result<RecallBatch>> SessionLease::send_renewal() {
                                    ? holder_
                                    : LeaseHolder{LeaseHolderId(get_loop().generate_random())};
     Result<RecallBatch> batch = co_await get_gateway_channel().call(
-        RenewLeaseRequest{holder, applied_count_}, std::max(kRenewalTimeout, renewal_wait_));
+        RenewLeaseRequest{holder, applied_count_}, kRenewalTimeout);
     if (batch) {
       holder_.id = holder.id;
       // A renewal needs a quorum, as a probe does. Reads through another node would get no keys.
@@ -100,8 +100,7 @@ Task<Result<RecallBatch>> SessionLease::send_renewal() {
       co_return batch;
     }
     follow_route_time_ = TimePoint::min();
-    if (get_gateway_channel().has_failed() || has_error(batch, ErrorCode::kTimeout))
-      nodes.suspect_node(gateway_index, route_);
+    if (get_gateway_channel().has_failed()) nodes.suspect_node(gateway_index, route_);
     const size_t next_index = nodes.get_selector().select_best_node(route_);
     if (next_index == gateway_index || nodes.get_selector().is_suspected(next_index))
       co_return batch;
