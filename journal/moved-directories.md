@@ -72,6 +72,8 @@ a recent `fs/fuse/dir.c`. Neither 4.18 nor 5.14 was read or run.
   `stat` took 21 s. The relocator now opens both parents by file handle where it may, and moves only the directory that was found.
 - **The node table alone is no safe source.** Without a lookup in the cluster, `follow` failed once. By reading, a delayed lookup of the old path had
   overwritten the location.
+- **The getattr after ESTALE can hold a lock.** If ESTALE answers the revalidation of another dentry in `lookup_open`, `may_o_create` checks the parent
+  before the real lookup. That deadlocked in `scripts/check-promises`. A call with `O_CREAT` now gets ESTALE only for the real lookup.
 - **`realpath` repeats `readlink` with the same arguments**, so by reading its second moved directory looked like a last attempt. A retry now ends at
   the call's last component.
 

@@ -76,7 +76,10 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
     reply_with_symlink_to_name(request, name, inode);
     co_return Status();
   }
-  if (call.is_repeatable() && !state.lookups.is_retried_call(thread_id, call) &&
+  // If ESTALE only invalidates another dentry, lookup_open next sends a getattr under its lock.
+  const bool may_keep_lock = call.may_have_create_flag() && !is_intermediate &&
+                             !stack.is_atomic_open() && !stack.is_lookup_outside_walk();
+  if (call.is_repeatable() && !may_keep_lock && !state.lookups.is_retried_call(thread_id, call) &&
       last_relocation != RelocationOutcome::kUnreachable) {
     state.lookups.record_reply(thread_id, DirectoryReply::kRetry,
                                /*ends_call=*/stack.is_lookup_outside_walk() && !call.is_rename());

@@ -88,6 +88,10 @@ bool SystemCall::may_keep_hidden_reference() const {
          is_one_of(number_, {SYS_chdir, SYS_fchdir, SYS_openat2}) || stack_pointer_ <= UINT32_MAX;
 }
 
+bool SystemCall::may_have_create_flag() const {
+  return may_create_file() || number_ == SYS_openat2;
+}
+
 bool SystemCall::is_repeatable() const {
   return is_stat() || (needs_only_permissions() && !creates_name());
 }

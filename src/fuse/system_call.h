@@ -23,6 +23,8 @@ class SystemCall {
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
+  // Also true for openat2, whose flags are unknown.
+  [[nodiscard]] bool may_have_create_flag() const;
   [[nodiscard]] bool creates_name() const;
   // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
   [[nodiscard]] bool may_keep_hidden_reference() const;

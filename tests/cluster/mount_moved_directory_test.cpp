@@ -110,6 +110,18 @@ TEST_F(GuestMountTest, LookupsWaitWhileARenameHoldsTheMutex) {
       run_in_guest(std::string("config=$OLDPWD/cluster/client.toml") + kHeldRenameMutexScript));
 }
 
+TEST_F(MovedDirectoryTest, ExclusiveCreateFindsADirectoryThatHasReplacedAFile) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -p a/{wip/shot,final}
+    touch a/final/shot
+    exec 3<a/wip/shot
+    rm b/final/shot; mv b/wip/shot b/final
+    timeout -s KILL 60 dd if=/dev/null of=a/final/shot conv=excl 2>&1 || true
+    test "$(readlink /proc/self/fd/3)" = "$PWD"/a/final/shot
+  )sh",
+                         "File exists"));
+}
+
 TEST_F(MovedDirectoryTest, DaemonThatMayNotOpenFileHandlesFollowsMoves) {
   EXPECT_TRUE(run_script(R"sh(
     umount a
