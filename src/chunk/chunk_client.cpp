@@ -96,6 +96,10 @@ Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offse
 
 const ClientOptions& ChunkClient::get_options() const { return components_->options; }
 
+ClientCounters ChunkClient::get_counters() const {
+  return {components_->rewriter.get_rewritten_bytes(), components_->reader.get_decoded_bytes()};
+}
+
 void ChunkClient::send_garbage_hints(std::span<const ChunkReference> chunks) {
   for (const auto& [member, member_chunks] :
        group_chunks_by_member(components_->peers.get_map(), chunks)) {

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "chunk/chunk_cache.h"
 #include "chunk/chunk_reference.h"
+#include "chunk/client_counters.h"
 #include "chunk/options.h"
 #include "rpc/endpoint.h"
 #include "runtime/task.h"
@@ -44,6 +45,7 @@ class ChunkClient {
   void send_garbage_hints(std::span<const ChunkReference> chunks);
 
   [[nodiscard]] const ClientOptions& get_options() const;
+  [[nodiscard]] ClientCounters get_counters() const;
 
  private:
   struct Components;

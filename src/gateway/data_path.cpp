@@ -92,8 +92,10 @@ Task<Result<ReadResponse>> DataPath::read_file(ReadRequest request) {
     Result<Bytes> data = co_await metadata::file::read_range(
         chunk_client_, {begin, std::min(begin + request.length, attributes.size)}, layout.range);
     if (data) co_return ReadResponse{std::move(*data), attributes.size, attributes.change_counter};
-    if (data.error().code != ErrorCode::kNotFound) co_return make_error(std::move(data.error()));
-    // The chunk may have been replaced and collected since the layout was read.
+    if (!has_error(data, ErrorCode::kNotFound) && !has_error(data, ErrorCode::kCorruptData)) {
+      co_return make_error(std::move(data.error()));
+    }
+    // The chunk may have been replaced since the layout was read, and its intact parts collected.
     record_coverage("gateway.extents_refetched");
     unreadable_extents = std::move(layout.range.extents);
   }

@@ -78,7 +78,8 @@ controller::NodeStatus Lane::get_status() const {
 NodeActivity Lane::get_activity() {
   NodeActivity activity{.requests = gateway_.get_meter().get_activity(),
                         .won_election_count = won_election_count_,
-                        .method_call_counts = endpoint_.count_calls_by_method()};
+                        .method_call_counts = endpoint_.count_calls_by_method(),
+                        .chunk_client = chunk_client_.get_counters()};
   if (chunk_maintenance_) activity.maintenance = chunk_maintenance_->get_counters();
   return activity;
 }

@@ -1,6 +1,7 @@
 // The counters of a node, for monitoring. Unlike its status, they are collected only on request.
 #pragma once
 
+#include "chunk/client_counters.h"
 #include "chunk/maintenance_counters.h"
 #include "gateway/activity.h"
 
@@ -14,6 +15,8 @@ struct NodeActivity {
   uint64_t won_election_count = 0;
   // From any peer. Empty in a response, because release 0.2.0 would refuse it.
   std::map<MethodId, uint64_t> method_call_counts;
+  // Zero below feature version 2.
+  chunk::ClientCounters chunk_client;
 };
 
 // To lane 0, from an administrator.

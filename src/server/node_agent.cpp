@@ -77,6 +77,8 @@ Task<Result<NodeActivity>> NodeAgent::collect_activity() {
   for (const NodeActivity& part : parts) {
     activity.requests.merge_activity(part.requests);
     activity.won_election_count += part.won_election_count;
+    activity.chunk_client.rewritten_bytes += part.chunk_client.rewritten_bytes;
+    activity.chunk_client.decoded_bytes += part.chunk_client.decoded_bytes;
     for (const auto& [method, count] : part.method_call_counts)
       activity.method_call_counts[method] += count;
   }

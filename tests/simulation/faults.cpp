@@ -92,6 +92,26 @@ void cut_all_power(FaultContext& context) {
   }
 }
 
+// Returns soon after a node has reached `site_name`, or after a few seconds.
+void run_until_site(FaultContext& context, std::string_view site_name) {
+  Simulator& simulator = context.cluster.get_simulator();
+  const uint64_t count = simulator.get_hooks().get_coverage_count(site_name);
+  if (!simulator.run_until(
+          [&] { return simulator.get_hooks().get_coverage_count(site_name) > count; }, 3s)) {
+    return;
+  }
+  record_coverage(fmt::format("fault.at.{}", site_name));
+  context.wait_randomly(context.get_random().choose_value<Duration>({100us, 1ms, 5ms}));
+}
+
+void cut_power_while_encoding(FaultContext& context) {
+  Random& random = context.get_random();
+  run_until_site(context,
+                 random.choose_value<std::string_view>(
+                     {"chunk.rewrite_started", "chunk.stripe_written", "file.window_encoded"}));
+  random.generate_bool() ? cut_all_power(context) : cut_power(context);
+}
+
 void isolate_node(FaultContext& context) {
   context.get_network().isolate_host(context.choose_host());
 }
@@ -306,8 +326,32 @@ void corrupt_chunks(FaultContext& context) {
   context.has_unscrubbed_damage = true;
 }
 
-}  // namespace
+// Removes about half of the segment files of a minority, and returns those nodes, stopped.
+std::vector<NodeId> remove_segments(FaultContext& context) {
+  const std::vector<NodeId> nodes = context.choose_minority();
+  for (const NodeId node : nodes) {
+    SimulatedDisk& disk = stop_node(context, node);
+    for (const std::string& path : disk.list_file_paths()) {
+      if (path.ends_with(".segment") && context.get_random().generate_bool()) {
+        REELFS_CHECK(disk.remove_file(path) && disk.sync_directory("chunks"),
+                     "cannot remove path={}", path);
+      }
+    }
+    context.nodes[node.value].backup.reset();
+  }
+  return nodes;
+}
 
+void lose_segments(FaultContext& context) { remove_segments(context); }
+
+void cut_power_while_repairing(FaultContext& context) {
+  const std::vector<NodeId> nodes = remove_segments(context);
+  for (const NodeId node : nodes) context.cluster.start_node(node);
+  run_until_site(context, "chunk.fragment_reconstructed");
+  for (const NodeId node : nodes) context.cluster.get_host(node).cut_power();
+}
+
+}  // namespace
 std::vector<NodeId> FaultContext::choose_nodes(size_t count) const {
   std::vector<NodeId> chosen;
   while (chosen.size() < count) {
@@ -388,11 +432,14 @@ std::span<const Fault> get_faults() {
       {"cut_power_before_sync", cut_power_before_sync, FaultImpact::kReboot},
       {"cut_power_at_rare_path", cut_power_at_rare_path, FaultImpact::kReboot},
       {"cut_all_power", cut_all_power, FaultImpact::kReboot},
+      {"cut_power_while_encoding", cut_power_while_encoding, FaultImpact::kReboot},
       {"restore_disks", restore_disks, FaultImpact::kDiskRollback},
       {"roll_back_majority_member", roll_back_majority_member, FaultImpact::kDiskRollback},
       {"resume_candidate_after_rollback", resume_candidate_after_rollback,
        FaultImpact::kDiskRollback},
       {"corrupt_chunks", corrupt_chunks, FaultImpact::kDiskLoss},
+      {"lose_segments", lose_segments, FaultImpact::kDiskLoss},
+      {"cut_power_while_repairing", cut_power_while_repairing, FaultImpact::kDiskLoss},
       {"fail_reads", fail_reads, FaultImpact::kDiskLoss},
       {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},

@@ -27,6 +27,8 @@ void PrintTo(const PlantedBug& bug,
 std::vector<PlantedBug> list_planted_bugs() {
   return {
       {"chunk.acknowledge_before_sync", {"frame"}, {"cut_all_power"}},
+      {"chunk.decode_ignores_offset", {"content", "append"}, {"kill_node"}},
+      {"chunk.replace_copies_by_partial_stripe", {"frame"}, {"fill_disks"}},
       {"chunk.skip_checksum", {"frame"}, {"corrupt_chunks"}},
       {"client.drop_refused_uploads", {"frame", "lock"}, {"degrade_network"}},
       {"client.new_identity_on_resend", {"append"}, {"block_client_links"}},
@@ -36,6 +38,7 @@ std::vector<PlantedBug> list_planted_bugs() {
        {"partition_cluster", "stall_disk", "degrade_network"}},
       {"file.erasure_skips_tail", {"content"}, {"shift_wall_clock"}},
       {"file.ignore_lock_conflict", {"lock"}, {"shift_wall_clock"}},
+      {"file.rewrite_replaces_changed_extent", {"content"}, {"slow_disk"}},
       {"lease.change_skips_recall", {"lease"}, {"isolate_client"}},
       {"lease.client_ignores_expiry", {"lease"}, {"isolate_client"}},
       {"lease.client_keeps_overtaken_grant", {"lease"}, {"degrade_network"}},

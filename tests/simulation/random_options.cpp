@@ -57,8 +57,22 @@ void shorten_collection_delays(server::NodeOptions& options) {
   options.metadata.files.epoch_grace_period = 20ms;
 }
 
-}  // namespace
+// Narrow codes and tiny stripes, so that small clusters and files reach erasure coding.
+void generate_erasure_options(Random& random, ClusterOptions& options) {
+  chunk::ClientOptions& client = options.node.chunks.client;
+  client.minimum_stripe_bytes = random.choose_value<size_t>({100, 5000, 20'000});
+  client.minimum_bulk_bytes = random.choose_value<size_t>({100, 5000});
+  options.node.metadata.files.encoding_delay = random.choose_value<Duration>({50ms, 300ms, 2s});
+  const size_t minimum_parity_count = options.specification.replica_count - 1;
+  if (options.node_count < 2 + minimum_parity_count || random.generate_bool(0.2)) return;
+  const size_t fragment_count =
+      random.generate_between(2 + minimum_parity_count, options.node_count);
+  const size_t parity_count = random.generate_between(minimum_parity_count, fragment_count - 2);
+  options.specification.erasure_code = {static_cast<uint8_t>(fragment_count - parity_count),
+                                        static_cast<uint8_t>(parity_count)};
+}
 
+}  // namespace
 ClusterOptions generate_cluster_options(Random& random) {
   ClusterOptions options;
   options.specification.exports = {make_loopback_export()};
@@ -82,6 +96,7 @@ ClusterOptions generate_cluster_options(Random& random) {
   options.node.controller.overloaded_node_request_rate =
       options.node.controller.busy_node_request_rate - 1;
   options.node.metadata.lease_limit = random.choose_value<size_t>({4, 1 << 20, 1 << 20});
+  generate_erasure_options(random, options);
   return options;
 }
 

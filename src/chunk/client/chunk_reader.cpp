@@ -169,6 +169,7 @@ Task<Result<Bytes>> ChunkReader::decode_from_siblings(ChunkReference fragment, u
   if (is_bug_planted("chunk.decode_ignores_offset")) offset = 0;
   CO_ASSIGN_OR_RETURN(const FragmentMap siblings, co_await read_siblings(fragment, offset, length));
   record_coverage("chunk.degraded_read");
+  decoded_bytes_ += length;
   co_return decode_range(siblings, get_fragment_index(fragment.group).value_or(0));
 }
 

@@ -22,6 +22,7 @@ class ChunkReader {
   // Returns what the holder of a replicated chunk or of a fragment stores. A fragment is verified
   // against the checksum that the other fragments record.
   Task<Result<Bytes>> read_stored_chunk(ChunkReference chunk);
+  [[nodiscard]] uint64_t get_decoded_bytes() const { return decoded_bytes_; }
 
  private:
   // Succeeds if some copy, or enough fragments, are intact in the whole range.
@@ -41,6 +42,7 @@ class ChunkReader {
   const ClientOptions options_;
   const RepairHints repair_hints_;
   HolderReader holders_;
+  uint64_t decoded_bytes_ = 0;
   // Grows with each decode that only hedges a healthy holder, and shrinks with each read.
   uint64_t hedge_debt_bytes_ = 0;
 };

@@ -55,6 +55,7 @@ Task<Result<std::vector<ChunkReference>>> ChunkRewriter::copy_slices(
   }
   CO_ASSIGN_OR_RETURN(Bytes data, co_await concatenate_reads(std::move(reads)));
   record_coverage("chunk.rewrite_started");
+  rewritten_bytes_ += data.size();
   if (should_force_path("chunk.delay_rewrite")) co_await sleep_for(kMaximumRewritePause);
   co_return co_await writer_.write_to_class(request.inode, request.epoch, request.storage_class,
                                             std::move(data));

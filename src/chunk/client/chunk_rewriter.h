@@ -13,12 +13,14 @@ class ChunkRewriter {
   ChunkRewriter(ChunkReader& reader, ChunkWriter& writer) : reader_(reader), writer_(writer) {}
 
   Task<Result<std::vector<ChunkReference>>> rewrite_chunks(RewriteChunksRequest request);
+  [[nodiscard]] uint64_t get_rewritten_bytes() const { return rewritten_bytes_; }
 
  private:
   Task<Result<std::vector<ChunkReference>>> copy_slices(const RewriteChunksRequest& request);
 
   ChunkReader& reader_;
   ChunkWriter& writer_;
+  uint64_t rewritten_bytes_ = 0;
   Semaphore mutex_{1};
   TimePoint next_start_time_ = TimePoint::min();
 };

@@ -57,8 +57,7 @@ bool GroupWriter::is_durable(const WriteAttempt& attempt) const {
   for (const WriteAttempt::Member& member : attempt.members) {
     if (member.outcome == Outcome::kStored) holders.push_back(member.target.node);
   }
-  return is_stripe_durable(peers_.get_map(), holders, attempt.chunk.data_fragment_count) ||
-         is_bug_planted("chunk.acknowledge_partial_stripe");
+  return is_stripe_durable(peers_.get_map(), holders, attempt.chunk.data_fragment_count);
 }
 
 bool GroupWriter::is_acceptable(const WriteAttempt& attempt) const {

@@ -128,6 +128,10 @@ void add_activity_metrics(const server::NodeActivity& activity, MetricSamples& s
   }
   samples.add_counter("elections_won_total", "Raft elections won, including leadership transfers.",
                       activity.won_election_count);
+  samples.add_counter("rewritten_bytes_total", "File data read here for the background encoder.",
+                      activity.chunk_client.rewritten_bytes);
+  samples.add_counter("decoded_bytes_total", "File data that reads computed from other fragments.",
+                      activity.chunk_client.decoded_bytes);
   const chunk::MaintenanceCounters& maintenance = activity.maintenance;
   samples.add_counter("restored_chunks_total", "Chunks copied here for repair or rebalancing.",
                       maintenance.restored_chunk_count);

@@ -27,7 +27,7 @@ struct Options {
   // Above chunk::MaintenanceOptions::compaction_period, so that few chunks are audited twice.
   Duration release_audit_period = 20s;
   // The background encoder leaves a window alone until it has not changed for this long.
-  Duration encoding_delay = 20s;
+  Duration encoding_delay = 15s;
   size_t lock_limit_per_inode = 16384;
 };
 
