@@ -54,8 +54,6 @@ struct ClientOptions {
   size_t minimum_bulk_bytes = size_t{256} << 10;
   // A smaller write is stored as copies, and a smaller file is never encoded.
   size_t minimum_stripe_bytes = size_t{2} << 20;
-  // If false, every write is stored as copies, and only the background encoder creates stripes.
-  bool encodes_on_write = false;
 };
 
 struct MaintenanceOptions {

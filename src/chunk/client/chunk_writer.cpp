@@ -32,8 +32,7 @@ Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_data(
     InodeId inode, WriteEpoch epoch, std::optional<uint64_t> file_offset, Bytes data) {
   CO_RETURN_IF_ERROR(check_chunk_size(data.size(), kMaximumStripeSize));
   const Write write = begin_write(inode, epoch, WriteQuorum::kDurable);
-  if (options_.encodes_on_write && file_offset &&
-      *file_offset % kMaximumStripeSize + data.size() <= kMaximumStripeSize &&
+  if (file_offset && *file_offset % kMaximumStripeSize + data.size() <= kMaximumStripeSize &&
       data.size() >= options_.minimum_stripe_bytes && selector_.get_erasure_code()) {
     Result<std::vector<ChunkReference>> stripes = co_await write_stripes(write, data);
     if (stripes) co_return stripes;
