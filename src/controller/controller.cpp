@@ -1,6 +1,8 @@
 #include "controller/controller.h"
 
 #include "controller/leader.h"
+#include "controller/space_probe.h"
+#include "topology/space_query.h"
 
 namespace reelfs::controller {
 
@@ -21,7 +23,14 @@ void Controller::register_handler(PeerRole minimum_role) {
 
 Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
                        const ControllerOptions& options)
-    : replicas_(replicas), router_(router), options_(options) {
+    : replicas_(replicas),
+      router_(router),
+      options_(options),
+      full_cluster_checks_([&router](std::monostate) { return confirm_full_cluster(router); }) {
+  router.get_endpoint().register_handler<ShardRequest<ConfirmFullClusterRequest>>(
+      PeerRole::kNode, [this](const auto& /*message*/, rpc::CallContext /*context*/) {
+        return full_cluster_checks_.read_value({});
+      });
   register_handler<ReportNodeRequest>(PeerRole::kNode);
   register_handler<ReportRequestRatesRequest>(PeerRole::kNode);
   register_handler<ReportLatencyRequest>(PeerRole::kNode);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "controller/options.h"
+#include "runtime/read_coalescer.h"
 #include "storage/replica_set.h"
 #include "topology/shard_router.h"
 
@@ -27,6 +28,7 @@ class Controller {
   ControllerOptions options_;
   // Running handlers share it.
   std::shared_ptr<Leader> leader_;
+  ReadCoalescer<std::monostate, Result<bool>> full_cluster_checks_;
 };
 
 }  // namespace reelfs::controller

@@ -51,6 +51,12 @@ struct GetSupportedVersionRequest {
   using Response = FeatureVersion;
 };
 
+// From the controller to lane 0 of a node, which measures its disks first. From feature version 2.
+struct MeasureSpaceRequest {
+  static constexpr MethodId kMethod{142};
+  using Response = NodeStatus;
+};
+
 // From a lane to the controller shard, for the shards that the lane leads.
 struct ReportRequestRatesRequest {
   static constexpr MethodId kMethod{115};

@@ -1,5 +1,7 @@
 #include "metadata/space_admission.h"
 
+#include "topology/space_query.h"
+
 namespace reelfs::metadata {
 namespace {
 
@@ -37,6 +39,12 @@ bool has_space_shortage(const LeaderContext& leader) {
 Task<> confirm_space_shortage(const LeaderContext& leader) {
   const ShardRouter& router = leader.get_router();
   const TimePoint confirmation_time = get_loop().get_time() + kMaximumMeasurementAge;
+  if (router.get_map().feature_version >= kFeatureVersion2 && router.get_available_bytes() == 0) {
+    const Result<bool> is_full = co_await leader.get_router().call_leader(
+        kControllerShard, ConfirmFullClusterRequest(), kFullClusterQueryTimeout);
+    if (is_full.value_or(false)) co_return;
+  }
+  // Space has returned, or a node does not answer. The periodic summaries decide.
   while (has_space_shortage(leader)) {
     // Without a summary, the leader's own disk decides.
     const TimePoint update_time =

@@ -55,6 +55,9 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSe
       PeerRole::kNode, [](controller::GetSupportedVersionRequest, rpc::CallContext) {
         return get_supported_version();
       });
+  router_.get_endpoint().register_handler<controller::MeasureSpaceRequest>(
+      PeerRole::kNode,
+      [this](controller::MeasureSpaceRequest, rpc::CallContext) { return measure_space(); });
   tasks_.spawn_task(refresh_statistics());
   tasks_.spawn_task(run_reports());
 }
@@ -116,6 +119,16 @@ Task<NodeStatus> NodeAgent::collect_status() {
   context_.statistics.set_value(status);
   if (router_.get_map().feature_version < kFeatureVersion2) status.disk_report = {};
   co_return status;
+}
+
+Task<Result<NodeStatus>> NodeAgent::measure_space() {
+  for (const auto& [disk, store] : context_.chunk_stores->list_stores()) {
+    if (is_disk_faulty(store->get_disk_monitor().get_condition())) {
+      co_return make_error(ErrorCode::kUnavailable, "disk {} is faulty", disk);
+    }
+    CO_RETURN_IF_ERROR(co_await store->refresh_usage());
+  }
+  co_return co_await collect_status();
 }
 
 Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request) {

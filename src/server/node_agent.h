@@ -23,6 +23,7 @@ class NodeAgent {
 
  private:
   Task<controller::NodeStatus> collect_status();
+  Task<Result<controller::NodeStatus>> measure_space();
   Task<Result<controller::NodeStatus>> get_status(GetNodeStatusRequest request);
   Task<Result<std::optional<ClusterMap>>> get_map(MapVersion known_version, PeerRole role);
 

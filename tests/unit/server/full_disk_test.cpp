@@ -111,6 +111,17 @@ TEST_F(FullDiskTest, FullRackIsNamedAndOneNewNodeInItEndsTheErrors) {
   expect_intact_files();
 }
 
+TEST_F(FullDiskTest, FullClusterRefusesWithoutWaitingForTheNextReport) {
+  start_cluster(make_options(3));
+  const auto file = run_client(session_->create_file({}, {kRootInode, "frame"})).value();
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  const Duration start_time = simulator_.get_time();
+  EXPECT_TRUE(has_error(run_client(write_and_close_file(*file)), ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(run_client(publish_file("/refused", 1)), ErrorCode::kNoSpace));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 100);
+}
+
 TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
   start_cluster(make_options(3));
   fill_and_free_disks({2});
