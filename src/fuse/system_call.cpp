@@ -89,7 +89,7 @@ bool SystemCall::may_keep_hidden_reference() const {
 }
 
 bool SystemCall::may_have_create_flag() const {
-  return may_create_file() || number_ == SYS_openat2;
+  return may_create_file() || number_ == SYS_openat2 || stack_pointer_ <= UINT32_MAX;
 }
 
 bool SystemCall::is_repeatable() const {

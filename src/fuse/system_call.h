@@ -23,7 +23,7 @@ class SystemCall {
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
-  // Also true for openat2, whose flags are unknown.
+  // Also true for openat2 and for the calls of 32-bit programs, whose flags are unknown.
   [[nodiscard]] bool may_have_create_flag() const;
   [[nodiscard]] bool creates_name() const;
   // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
