@@ -277,7 +277,7 @@ Task<> NodeAgent::install_map(ClusterMap map) {
 Task<> NodeAgent::install_usage(FileSystemUsage usage) {
   context_.usage.set_value(usage);
   co_await call_on_lanes(lanes_, [usage](Lane& lane) {
-    lane.get_router().set_available_bytes(usage.available_bytes);
+    lane.get_router().set_available_bytes(usage.available_bytes, usage.total_bytes);
     return true;
   });
 }

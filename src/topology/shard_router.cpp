@@ -63,7 +63,8 @@ TimePoint ShardRouter::get_available_bytes_time() const {
   return available_bytes_expiry_time_ - kAvailableBytesLifetime;
 }
 
-void ShardRouter::set_available_bytes(uint64_t byte_count) {
+void ShardRouter::set_available_bytes(uint64_t byte_count, uint64_t total_bytes) {
+  total_bytes_ = total_bytes;
   available_bytes_ = byte_count;
   available_bytes_expiry_time_ = get_loop().get_time() + kAvailableBytesLifetime;
 }

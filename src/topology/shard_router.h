@@ -103,7 +103,8 @@ class ShardRouter {
     return get_loop().get_time() < available_bytes_expiry_time_ ? std::optional(available_bytes_)
                                                                 : std::nullopt;
   }
-  void set_available_bytes(uint64_t byte_count);
+  [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
+  void set_available_bytes(uint64_t byte_count, uint64_t total_bytes);
   // The time of the last set_available_bytes.
   [[nodiscard]] TimePoint get_available_bytes_time() const;
   // True if the cluster has space, so that the controller is about to route around full disks.
@@ -189,6 +190,7 @@ class ShardRouter {
   // Index 0 is the controller, and index 1 + id a metadata shard. Filled on first use.
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<NodeId> silent_nodes_;
+  uint64_t total_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   TimePoint available_bytes_expiry_time_;
   TaskScope searches_;

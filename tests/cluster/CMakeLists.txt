@@ -25,7 +25,10 @@ if(NOT REELFS_SANITIZERS)
   add_test(NAME promises_hold COMMAND ${check_promises} --rate 1 ${CMAKE_CURRENT_BINARY_DIR})
   add_test(NAME promise_check_detects_rollback
     COMMAND ${check_promises} --rate 0 ${CMAKE_CURRENT_BINARY_DIR}/rollback restore_every_disk)
-  set_tests_properties(promises_hold promise_check_detects_rollback PROPERTIES
+  add_test(NAME promises_hold_with_stripes
+    COMMAND ${check_promises} --nodes 12 --rate 0 ${CMAKE_CURRENT_BINARY_DIR}/stripes
+            lose_fragments corrupt_fragments reboot_while_encoding)
+  set_tests_properties(promises_hold promises_hold_with_stripes promise_check_detects_rollback PROPERTIES
     PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
   set_tests_properties(promise_check_detects_rollback PROPERTIES
     PASS_REGULAR_EXPRESSION "violation in scope 'library-.*violation in scope 'nfs-")

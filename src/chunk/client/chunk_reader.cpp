@@ -42,7 +42,7 @@ Error summarize_failures(const ChunkReference& chunk, const ReadAnswers& answers
 }
 
 // An error that a retry may cure takes precedence, and then one that shows damage.
-const Error& choose_error(const Error& first, const Error& second) {
+Error choose_error(const Error& first, const Error& second) {
   if (is_transient(first.code)) return first;
   return is_transient(second.code) || first.code == ErrorCode::kNotFound ? second : first;
 }

@@ -66,7 +66,8 @@ std::vector<Bytes> encode_stripe(std::string_view data, ErasureCode code) {
   std::vector<FragmentBuffer> buffers;
   std::vector<CodeInput> inputs;
   std::vector<CodeOutput> outputs;
-  for (FragmentIndex index = 0; index < code.get_fragment_count(); ++index) {
+  const auto fragment_count = static_cast<uint8_t>(code.get_fragment_count());
+  for (FragmentIndex index = 0; index < fragment_count; ++index) {
     char* payload = buffers.emplace_back(payload_size + kFragmentTrailerSize).get_data();
     if (index >= code.data_count) {
       outputs.push_back({index, payload});
@@ -83,7 +84,7 @@ std::vector<Bytes> encode_stripe(std::string_view data, ErasureCode code) {
                           .stripe_size = static_cast<uint32_t>(data.size()),
                           .version = kFragmentFormatVersion,
                           .data_fragment_count = code.data_count,
-                          .fragment_count = static_cast<uint8_t>(code.get_fragment_count()),
+                          .fragment_count = fragment_count,
                           .index = 0};
   for (size_t index = 0; index < buffers.size(); ++index) {
     trailer.checksums[index] = compute_crc32c({buffers[index].get_data(), payload_size});

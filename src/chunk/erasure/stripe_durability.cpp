@@ -41,9 +41,10 @@ std::optional<ErasureCode> get_writable_code(const ChunkGroupInfo& group) {
 }
 
 std::optional<ErasureCode> find_current_code(const ClusterMap& map) {
-  const auto group =
-      std::find_if(map.chunk_groups.rbegin(), map.chunk_groups.rend(), get_writable_code);
-  return group == map.chunk_groups.rend() ? std::nullopt : get_writable_code(*group);
+  for (size_t index = map.chunk_groups.size(); index > 0; --index) {
+    if (const auto code = get_writable_code(map.chunk_groups[index - 1])) return code;
+  }
+  return std::nullopt;
 }
 
 bool is_stripe_durable(const ClusterMap& map, std::span<const NodeId> holders,

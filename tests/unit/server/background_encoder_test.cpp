@@ -1,4 +1,5 @@
 // Large files end up as stripes, however they were written.
+#include "admin/snapshots.h"
 #include "chunk/peers.h"
 #include "support/cluster_test.h"
 
@@ -172,6 +173,40 @@ TEST_F(BackgroundEncoderTest, OldFilesAreScannedOnceWhenTheClusterHasGrown) {
   }
   simulator_.run_for(20s);
   EXPECT_EQ(get_coverage_count("file.old_block_queued"), 1);
+}
+
+TEST_F(BackgroundEncoderTest, FileInASnapshotWaitsWhileTheClusterIsNearlyFull) {
+  start_cluster(make_encoding_options());
+  for (uint32_t node = 0; node < 5; ++node) {
+    SimulatedDisk& disk = cluster_->get_host(NodeId(node)).get_data_disk();
+    ASSERT_TRUE(is_ok(
+        disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(uint64_t{8} << 30)));
+    disk.set_capacity(uint64_t{10} << 30);
+  }
+  simulator_.run_for(5s);
+  create_file("frame");
+  write_range(0, kFileSize);
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_coverage_count("chunk.rewrite_started"), 0);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
+  expect_raw_bytes(kOverhead * kFileSize);
+}
+
+TEST_F(BackgroundEncoderTest, StripesBecomeCopiesWhenTheClusterHasShrunk) {
+  simulation::ClusterOptions options = make_encoding_options();
+  options.data_disk_count = 2;
+  options.node.controller.dead_node_timeout = 5s;
+  start_cluster(options);
+  create_file("frame");
+  write_range(0, kFileSize);
+  run_until_next("file.window_encoded");
+  cluster_->get_host(NodeId(4)).cut_power();
+  run_until_next("file.window_moved");
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_coverage_count("file.window_moved"), 1);
+  expect_intact_files();
 }
 
 TEST_F(BackgroundEncoderTest, BulkDataLeavesFlashInAClusterTooSmallToEncode) {
