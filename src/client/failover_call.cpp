@@ -33,6 +33,7 @@ Duration FailoverCall::start_due_attempt(TimePoint now) {
   if (now < next_attempt_time_) return next_attempt_time_ - now;
   if (!try_admit_hedge()) return get_minimum_hedge_delay() / kAdmissionChecksPerHedgeDelay;
   const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
+  if (hedges_early) postponement_count_ = kMaximumPostponements;
   next_attempt_time_ = now + (hedges_early ? Duration(100us) : choose_hedge_delay());
   if (const std::optional<size_t> node_index = select_next_node();
       node_index && !would_hedge_wait(*node_index) && !try_postpone_hedge(now)) {
@@ -71,7 +72,7 @@ Duration FailoverCall::get_minimum_hedge_delay() const {
 
 Duration FailoverCall::get_hedge_delay() const {
   return traits_.server_wait +
-         std::max(get_minimum_hedge_delay(),
+         std::max(get_minimum_hedge_delay() + nodes_.get_timeout_extension(),
                   kHedgeLatencyFactor * shared_.average_latencies[traits_.is_bulk ? 1 : 0]);
 }
 
@@ -138,6 +139,7 @@ void FailoverCall::handle_final_reply(size_t node_index, Duration latency) {
       nodes_.suspect_node(earlier_index, route_);
     }
   }
+  nodes_.reduce_timeouts(kHedgeLatencyFactor * latency);
   Duration& average = shared_.average_latencies[traits_.is_bulk ? 1 : 0];
   average += (latency - average) / kLatencyAverageWeight;
 }

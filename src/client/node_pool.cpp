@@ -14,6 +14,8 @@ namespace {
 constexpr int kBulkSilenceTimeoutFactor = 4;
 // A blocked call has up to three attempts, whose probes would otherwise be 24 packets per second.
 constexpr Duration kProbePause = 750ms;
+constexpr int kMaximumTimeoutFactor = 32;
+constexpr int kTimeoutDecayDivisor = 8;
 constexpr Duration kFirstProbeDelay = 250ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
@@ -29,7 +31,9 @@ constexpr int kSuspicionBurstCount = 2;
 NodePool::NodePool(Network& network, const ClientOptions& options, ProofTable& proofs)
     : options_(options),
       proofs_(proofs),
-      endpoint_(network, {.silence_timeout = options.silence_timeout, .probe_pause = kProbePause}),
+      endpoint_(network, {.silence_timeout = options.silence_timeout,
+                          .probe_pause = kProbePause,
+                          .on_late_answer = [this] { double_timeouts(); }}),
       bulk_endpoint_(network,
                      {.silence_timeout = kBulkSilenceTimeoutFactor * options.silence_timeout}),
       selector_(options.addresses, options.preferred_address) {}
@@ -58,6 +62,20 @@ rpc::Channel& NodePool::get_channel(const std::string& address, const Route& rou
   return (traits.is_bulk ? bulk_endpoint_ : endpoint_)
       .get_channel(address, LaneIndex(static_cast<uint16_t>(lane)),
                    traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
+}
+
+// Under overload every node seems silent. With fixed timeouts, the clients would discard each reply
+// and open further connections, until nothing is served.
+void NodePool::double_timeouts() {
+  record_coverage("client.timeouts_doubled");
+  endpoint_.set_silence_timeout(std::min(2 * endpoint_.get_silence_timeout(),
+                                         kMaximumTimeoutFactor * options_.silence_timeout));
+}
+
+void NodePool::reduce_timeouts(Duration sufficient_timeout) {
+  const Duration timeout = endpoint_.get_silence_timeout();
+  const Duration excess = timeout - std::max(sufficient_timeout, options_.silence_timeout);
+  if (excess > Duration()) endpoint_.set_silence_timeout(timeout - excess / kTimeoutDecayDivisor);
 }
 
 // If every client probed every failed node, each node would get a handshake from every client in

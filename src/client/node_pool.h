@@ -31,8 +31,15 @@ class NodePool {
   void suspect_node(size_t node_index, const Route& route);
   void restore_node(size_t node_index) { selector_.set_suspected(node_index, false); }
   NodeHealth& get_health(size_t node_index) { return selector_.get_health(node_index); }
+  // Returns what late answers have added to ClientOptions::silence_timeout.
+  [[nodiscard]] Duration get_timeout_extension() const {
+    return endpoint_.get_silence_timeout() - options_.silence_timeout;
+  }
+  // Called for each reply, with the timeout that its latency suggests.
+  void reduce_timeouts(Duration sufficient_timeout);
 
  private:
+  void double_timeouts();
   Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
 
   const ClientOptions& options_;

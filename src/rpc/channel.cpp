@@ -142,9 +142,9 @@ void Channel::receive_frame(const Bytes& frame) {
                      fmt::format("connection to {}: {}", address_, header.error().message)});
     return;
   }
-  if (silence_doubling_count_ > 0 &&
-      (failure_ || silent_tick_count_ >= kTicksPerSilenceTimeout / 2)) {
+  if (silence_timeout_count_ > 0 || silent_tick_count_ >= kTicksPerSilenceTimeout / 2) {
     slow_answer_time_ = environment_.loop.get_time();
+    if (environment_.on_late_answer) environment_.on_late_answer();
   }
   failure_.reset();
   reconnect_backoff_.reset();

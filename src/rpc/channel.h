@@ -26,6 +26,7 @@ struct ChannelEnvironment {
   Duration silence_timeout;
   Duration probe_pause;
   size_t maximum_unsent_bytes;
+  const std::function<void()>& on_late_answer;
 };
 
 // A lazily connected, automatically reconnected path to one lane of one node. While calls are

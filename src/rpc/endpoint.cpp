@@ -32,7 +32,8 @@ Endpoint::Endpoint(Network& network, Options options)
                            .own_address = options_.own_address,
                            .silence_timeout = options_.silence_timeout,
                            .probe_pause = options_.probe_pause,
-                           .maximum_unsent_bytes = options_.limits.maximum_unsent_bytes} {
+                           .maximum_unsent_bytes = options_.limits.maximum_unsent_bytes,
+                           .on_late_answer = options_.on_late_answer} {
   if (!options_.lane) return;
   register_handler<RelayRequest>(PeerRole::kNode, [this](RelayRequest request, CallContext) {
     Channel& channel = get_channel(request.address, *options_.lane, TrafficClass::kMetadata);

@@ -24,6 +24,8 @@ class Endpoint {
     // How long an answered probe suspends the detection of silence, unless a request follows.
     Duration probe_pause{};
     ConnectionLimits limits;
+    // Called when a connection answers after half of its silence timeout or more.
+    std::function<void()> on_late_answer;
   };
 
   Endpoint(Network& network, Options options);
@@ -53,6 +55,10 @@ class Endpoint {
   // it destroys the services that the handlers use.
   void cancel_handlers() { server_->get_handler_scope().cancel_tasks(); }
 
+  [[nodiscard]] Duration get_silence_timeout() const {
+    return channel_environment_.silence_timeout;
+  }
+  void set_silence_timeout(Duration timeout) { channel_environment_.silence_timeout = timeout; }
   ClusterClock& get_clock() { return clock_; }
   [[nodiscard]] std::optional<LaneIndex> get_lane() const { return options_.lane; }
   [[nodiscard]] size_t get_accepted_connection_count() const {

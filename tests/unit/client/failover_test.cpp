@@ -77,6 +77,23 @@ CO_TEST_F(FailoverTest, StopsHedgingWhenEveryRequestIsSlow) {
   EXPECT_EQ(state.remove_ids.size(), 20);
 }
 
+CO_TEST_F(FailoverTest, TimeoutsExceedALongRoundTripOnlyWhileItLasts) {
+  simulator_.get_network().set_conditions({.minimum_delay = 600ms, .maximum_delay = 600ms});
+  for (int index = 0; index < 20; ++index) {
+    if (index == 10) state.remove_ids.clear();
+    CO_ASSERT_OK(co_await remove_file());
+    co_await sleep_for(3s);
+  }
+  EXPECT_EQ(state.remove_ids.size(), 10);
+
+  simulator_.get_network().set_conditions({});
+  for (int index = 0; index < 50; ++index) CO_ASSERT_OK(co_await remove_file());
+  get_current_host().cut_power();
+  const Duration start_time = simulator_.get_time();
+  CO_ASSERT_OK(co_await remove_file());
+  EXPECT_LT(simulator_.get_time() - start_time, 350ms);
+}
+
 CO_TEST_F(FailoverTest, HedgesFewOfTheCallsToASlowShard) {
   constexpr size_t kCallCount = 50;
   state.mutation_delay = 1s;
