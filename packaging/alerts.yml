@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk {{ $labels.path }} of {{ $labels.instance }} returns errors; reelfs status shows the last."
+      - alert: ReelfsDataDiskUnavailable
+        expr: reelfs_disk_serving == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} {{ $labels.path }} of {{ $labels.instance }} does not serve."
       - alert: ReelfsDiskFilling
         expr: reelfs_disk_available_bytes / reelfs_disk_size_bytes < 0.15
         for: 5m

@@ -38,8 +38,8 @@ std::string format_disk_summary(const ClusterStatus& status) {
   size_t disk_count = 0;
   size_t serving_count = 0;
   for (const NodeInfo& node : status.map->nodes) {
-    for (StorageTarget target{node.id, DiskIndex(1)}; target.disk.value <= node.data_disks.size();
-         ++target.disk.value) {
+    for (size_t index = 1; index <= node.data_disks.size(); ++index) {
+      const StorageTarget target{node.id, DiskIndex(index)};
       if (get_target_state(*status.map, target) == NodeState::kRemoved) continue;
       ++disk_count;
       if (status.is_serving(target)) ++serving_count;

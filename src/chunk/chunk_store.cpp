@@ -15,6 +15,7 @@
 namespace reelfs::chunk {
 namespace {
 
+constexpr size_t kMaximumWaitingRequestCount = 4096;
 constexpr Duration kTruncationPause = 2ms;
 // The remaining segments are then removed whole, so that removal keeps up with any rate of writes.
 constexpr Duration kTruncationTimeout = 10s;
@@ -64,6 +65,19 @@ struct ChunkStore::Components {
                                            options, std::move(count_log_entries));
     reclaimer = std::make_unique<SegmentReclaimer>(files, index, space, *writer, options);
     return {};
+  }
+
+  // Like run_blocking, for the requests of peers, which keep arriving while the disk hangs.
+  template <typename Work>
+  Task<std::invoke_result_t<Work&>> run_request(WorkerPool& pool, Work work) {
+    if (request_count >= kMaximumWaitingRequestCount)
+      co_return make_error(ErrorCode::kUnavailable, "{} requests are waiting for the disk",
+                           request_count.load());
+    ++request_count;
+    co_return co_await run_blocking(pool, [this, work = std::move(work)] {
+      --request_count;
+      return work();
+    });
   }
 
   // Returns read_file(file, location) for the current location of `chunk`. Blocks.
@@ -123,6 +137,7 @@ struct ChunkStore::Components {
   std::unique_ptr<SegmentReclaimer> reclaimer;
 
   std::atomic<uint64_t> write_count = 0;
+  std::atomic<size_t> request_count = 0;
   BoundedChunkList damaged_chunks;
 };
 
@@ -175,12 +190,13 @@ Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
 
 Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length) {
   CO_RETURN_IF_ERROR(check_chunk_range(chunk, offset, length));
-  Result<Bytes> data = co_await run_blocking(components_->read_pool, [=, this] {
+  Result<Bytes> data = co_await components_->run_request(components_->read_pool, [=, this] {
     return components_->read_location(chunk, [=](File& file, const ChunkLocation& location) {
       return read_verified_range(file, location, offset, length);
     });
   });
-  if (!data && !has_error(data, ErrorCode::kNotFound)) {
+  if (!data && !has_error(data, ErrorCode::kNotFound) &&
+      !has_error(data, ErrorCode::kUnavailable)) {
     components_->damaged_chunks.append_chunk(chunk);
   }
   co_return data;
@@ -189,14 +205,16 @@ Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset
 Task<CopyState> ChunkStore::verify_chunk(ChunkReference chunk) {
   const Result<Bytes> data = co_await read_chunk(chunk, 0, chunk.size);
   if (data) co_return CopyState::kIntact;
+  if (has_error(data, ErrorCode::kUnavailable)) co_return CopyState::kUnreachable;
   co_return has_error(data, ErrorCode::kNotFound) ? CopyState::kMissing : CopyState::kCorrupt;
 }
 
 Task<Result<UndeletedChunks>> ChunkStore::find_undeleted_chunks(
     std::vector<ChunkReference> chunks) {
-  return run_blocking(components_->maintenance_pool, [this, chunks = std::move(chunks)] {
-    return components_->reclaimer->find_undeleted_chunks(chunks);
-  });
+  return components_->run_request(components_->maintenance_pool,
+                                  [this, chunks = std::move(chunks)] {
+                                    return components_->reclaimer->find_undeleted_chunks(chunks);
+                                  });
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::delete_chunks(
@@ -207,8 +225,8 @@ Task<Result<std::vector<ChunkReference>>> ChunkStore::delete_chunks(
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::list_chunks(ChunkRange range, size_t limit) {
-  return run_blocking(components_->read_pool,
-                      [=, this] { return components_->index.list_chunks(range, limit); });
+  return components_->run_request(
+      components_->read_pool, [=, this] { return components_->index.list_chunks(range, limit); });
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::find_missing_chunks(

@@ -33,7 +33,11 @@ bool DiskTable::record_report(const NodeStatus& status, TimePoint now) {
   record_condition(kMetadataDisk, status.disk_report.condition);
   for (const DataDiskStatus& disk : status.data_disks) {
     if (disk.index == kMetadataDisk) continue;
-    record_condition(disk.index, disk.report.condition);
+    // Every request to it uses its index on the metadata disk.
+    const DiskCondition index_condition = status.disk_report.condition;
+    record_condition(disk.index, is_disk_faulty(index_condition)
+                                     ? std::max(disk.report.condition, index_condition)
+                                     : disk.report.condition);
     record.data_disk_latencies.push_back(disk.report.latencies);
   }
   if (status.node.value >= records_.size()) records_.resize(status.node.value + 1);

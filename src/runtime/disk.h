@@ -51,6 +51,8 @@ class File {
 struct DiskUsage {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
+  // Zero if unknown.
+  uint64_t file_system_id = 0;
 };
 
 enum class OpenMode : uint8_t { kExisting, kCreateIfMissing };

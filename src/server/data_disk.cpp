@@ -127,6 +127,8 @@ Task<Status> DataDisk::open_and_serve(Attachment& attachment, DiskIdentity ident
   TaskScope monitoring_tasks;
   monitoring_tasks.spawn_task(run_disk_monitor(disk.get_monitor(), "the data disk " + path_));
   is_loading_ = true;
+  file_system_id_ = co_await run_blocking(
+      pool_, [&disk] { return disk.get_usage().value_or(DiskUsage()).file_system_id; });
   const Status status = co_await run_blocking(
       pool_, [this, &attachment, identity] { return open_store(attachment, identity); });
   is_loading_ = false;

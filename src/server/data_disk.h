@@ -24,6 +24,10 @@ class DataDisk {
   [[nodiscard]] DiskId get_id() const { return id_; }
   // Returns nullptr unless the disk serves.
   [[nodiscard]] chunk::ChunkStore* get_store() const { return store_; }
+  [[nodiscard]] bool shares_file_system_with(const DataDisk& other) const {
+    return other.store_ != nullptr && file_system_id_ != 0 &&
+           file_system_id_ == other.file_system_id_;
+  }
   [[nodiscard]] bool is_configured() const { return is_configured_; }
   // False until the first attempt to open the disk has ended.
   [[nodiscard]] bool was_examined() const { return store_ != nullptr || !error_.empty(); }
@@ -67,6 +71,7 @@ class DataDisk {
   bool is_configured_ = true;
   DiskId id_;
   std::optional<NodeId> former_node_;
+  uint64_t file_system_id_ = 0;
   int failure_count_ = 0;
   std::string last_failure_;
   std::string error_;

@@ -44,7 +44,13 @@ std::vector<controller::DataDiskStatus> DataDiskSet::get_statuses() const {
   using controller::DataDiskStatus;
   std::vector<DataDiskStatus> statuses;
   for (const DataDisk& disk : disks_) {
-    if (disk.is_configured()) statuses.push_back(disk.get_status());
+    if (!disk.is_configured()) continue;
+    chunk::ChunkUsage& usage = statuses.emplace_back(disk.get_status()).usage;
+    const auto share_count = std::max<uint64_t>(
+        1, std::ranges::count_if(
+               disks_, [&](const DataDisk& other) { return disk.shares_file_system_with(other); }));
+    usage.total_bytes /= share_count;
+    usage.available_bytes /= share_count;
   }
   // A path that has lost its disk keeps the id only until the disk appears at another path.
   std::ranges::sort(statuses, std::greater(), &DataDiskStatus::phase);

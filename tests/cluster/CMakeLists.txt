@@ -28,7 +28,11 @@ if(NOT REELFS_SANITIZERS)
   add_test(NAME promises_hold_with_stripes
     COMMAND ${check_promises} --nodes 12 --rate 0 ${CMAKE_CURRENT_BINARY_DIR}/stripes
             lose_fragments corrupt_fragments reboot_while_encoding)
-  set_tests_properties(promises_hold promises_hold_with_stripes promise_check_detects_rollback PROPERTIES
+  add_test(NAME promises_hold_with_data_disks
+    COMMAND ${check_promises} --disks 2 --rate 1 ${CMAKE_CURRENT_BINARY_DIR}
+            unmount_data_disks restore_data_disks empty_disks)
+  set_tests_properties(promises_hold promises_hold_with_data_disks promises_hold_with_stripes
+    promise_check_detects_rollback PROPERTIES
     PROCESSORS 6 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
   set_tests_properties(promise_check_detects_rollback PROPERTIES
     PASS_REGULAR_EXPRESSION "violation in scope 'library-.*violation in scope 'nfs-")

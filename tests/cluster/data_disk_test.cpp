@@ -23,6 +23,7 @@ TEST_F(DataDiskCommandTest, DisksAreReplacedAddedAndRemovedWhileTheNodeServes) {
     [[ $(jq -r .nodes[1].data_disks[1] cluster/cluster.json) == $node/disk-2 ]]
     wait_for_row() { until reelfs disk list "${config[@]}" | grep -E "^ +1 +$1"; do sleep 0.1; done; }
     get_index() { wait_for_row "[0-9]+ .*/$1$" | awk '{print $2}'; }
+    until (($(df --output=size mount | tail -n 1) <= $(df --output=size . | tail -n 1))); do sleep 0.1; done
     head -c 12M /dev/urandom >expected
     cp expected mount/frame
 

@@ -57,8 +57,9 @@ class MetricSamples {
   prometheus::Registry registry_;
 };
 
-void add_disk_metrics(const chunk::ChunkUsage& usage, const DiskReport& report,
+void add_disk_metrics(bool is_serving, const chunk::ChunkUsage& usage, const DiskReport& report,
                       const prometheus::Labels& labels, MetricSamples& samples) {
+  samples.add_gauge("disk_serving", "1 if the disk is open.", is_serving, labels);
   samples.add_gauge("disk_size_bytes", "Size of the disk, less the reserve.", usage.total_bytes,
                     labels);
   samples.add_gauge("disk_available_bytes", "Free space, less the reserve.", usage.available_bytes,
@@ -167,13 +168,12 @@ std::string format_metrics(const controller::NodeStatus& status,
   samples.add_gauge("divergent_replicas", "Shard replicas that the node found to differ.",
                     divergent_replica_count);
   samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
-  add_disk_metrics(status.disk_usage, status.disk_report, {}, samples);
+  add_disk_metrics(/*is_serving=*/true, status.disk_usage, status.disk_report, {}, samples);
   for (const controller::DataDiskStatus& disk : status.data_disks) {
     const prometheus::Labels labels = {{"disk", admin::format_disk_index(disk.index)},
                                        {"path", disk.path}};
-    samples.add_gauge("disk_serving", "1 if the data disk is open.",
-                      disk.phase == controller::DataDiskPhase::kServing, labels);
-    add_disk_metrics(disk.usage, disk.report, labels, samples);
+    add_disk_metrics(disk.phase == controller::DataDiskPhase::kServing, disk.usage, disk.report,
+                     labels, samples);
   }
   for (const controller::ReplicaStatus& replica : status.replicas) {
     add_replica_metrics(replica, samples);

@@ -304,7 +304,8 @@ Result<DiskUsage> PosixDisk::get_usage() {
                                                 : statvfs(root_.c_str(), &usage);
   RETURN_IF_ERROR(check_disk_call(result, "read the usage of", root_.native()));
   return DiskUsage{.total_bytes = usage.f_blocks * usage.f_frsize,
-                   .available_bytes = usage.f_bavail * usage.f_frsize};
+                   .available_bytes = usage.f_bavail * usage.f_frsize,
+                   .file_system_id = usage.f_fsid};
 }
 
 Status PosixDisk::lock_root() {

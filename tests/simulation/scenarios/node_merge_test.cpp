@@ -1,4 +1,4 @@
-// Three machines with a node per disk become three nodes with data disks, under load.
+// Machines with a node per disk become single nodes with data disks, under load.
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
@@ -7,26 +7,30 @@
 namespace reelfs::simulation {
 namespace {
 
-// The parameter is the seed. Node i is on machine i modulo kMachineCount.
+constexpr uint64_t kLastMergeSeed = 6;
+
+// The parameter is the seed. Node i is on machine i modulo machine_count_.
 class NodeMergeTest : public testing::WithParamInterface<uint64_t>, public ClusterTest {
  protected:
-  static constexpr uint32_t kMachineCount = 3;
+  // The last seed has enough machines for erasure coding.
+  const uint32_t machine_count_ = GetParam() == kLastMergeSeed ? 7 : 3;
 
   NodeMergeTest() : ClusterTest(GetParam()) {
-    ClusterOptions options = make_options(size_t{3} * kMachineCount);
-    options.rack_count = kMachineCount;
+    ClusterOptions options = make_options(size_t{3} * machine_count_);
+    options.rack_count = machine_count_;
     options.specification.shards_per_node = 1;
     options.specification.metadata_lane_count = 1;
     options.node.chunks.cache_bytes = 0;
     options.node.chunks.client.minimum_bulk_bytes = 1;
+    options.node.chunks.client.minimum_stripe_bytes = kChunkedFileSize;
     options.node.chunks.store.checkpoint_chunk_count = 1;
     start_cluster(options);
     start_load(200ms);
     simulator_.run_for(30s);
   }
 
-  static std::vector<NodeId> list_other_nodes(NodeId node) {
-    return {NodeId(node.value + kMachineCount), NodeId(node.value + (2 * kMachineCount))};
+  [[nodiscard]] std::vector<NodeId> list_other_nodes(NodeId node) const {
+    return {NodeId(node.value + machine_count_), NodeId(node.value + (2 * machine_count_))};
   }
   void cut_machine_power(NodeId node) {
     cluster_->get_host(node).cut_power();
@@ -68,9 +72,11 @@ class NodeMergeTest : public testing::WithParamInterface<uint64_t>, public Clust
   void expect_merged_cluster() {
     ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
     const admin::ClusterStatus status = collect_status();
-    EXPECT_THAT(admin::format_status_text(status),
-                testing::ContainsRegex("3 of 3 answer\ndata disks: +9 of 9 serve"));
-    for (NodeId node; node.value < kMachineCount; node = node.get_next()) {
+    EXPECT_THAT(
+        admin::format_status_text(status),
+        testing::ContainsRegex(fmt::format("{0} of {0} answer\ndata disks: +{1} of {1} serve",
+                                           machine_count_, 3 * machine_count_)));
+    for (NodeId node; node.value < machine_count_; node = node.get_next()) {
       for (size_t position = 0; position < cluster_->get_data_disk_count(node); ++position) {
         EXPECT_THAT(cluster_->get_data_disk(node, position).list_directory("").value(),
                     testing::Each(testing::AllOf(testing::Ne("raft"), testing::Ne("manifest"))));
@@ -107,13 +113,13 @@ TEST_P(UninterruptedMergeTest, StoredChunksStayInPlace) {
   std::vector<std::vector<std::string>> expected;
   for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next())
     expected.push_back(list_segments(cluster_->get_host(node).get_data_disk()));
-  for (NodeId node; node.value < kMachineCount; node = node.get_next()) {
+  for (NodeId node; node.value < machine_count_; node = node.get_next()) {
     ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
     ASSERT_NO_FATAL_FAILURE(finish_merge(node, [] {}));
   }
   for (size_t index = 0; index < expected.size(); ++index) {
     EXPECT_EQ(list_segments(
-                  cluster_->get_data_disk(NodeId(index % kMachineCount), index / kMachineCount)),
+                  cluster_->get_data_disk(NodeId(index % machine_count_), index / machine_count_)),
               expected[index]);
   }
   expect_merged_cluster();
@@ -134,7 +140,7 @@ TEST_P(UninterruptedMergeTest, NodeOfAnotherMachineIsRefused) {
 
 TEST_P(NodeMergeTest, SurvivesPowerLossAtRandomPoints) {
   Random& random = simulator_.get_random();
-  for (NodeId node; node.value < kMachineCount; node = node.get_next()) {
+  for (NodeId node; node.value < machine_count_; node = node.get_next()) {
     ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
     for (size_t position = 0; position < cluster_->get_data_disk_count(node); ++position)
       interrupt_adoption(node, cluster_->get_data_disk(node, position));
@@ -147,11 +153,14 @@ TEST_P(NodeMergeTest, SurvivesPowerLossAtRandomPoints) {
     }));
   }
   EXPECT_GT(interrupted_adoption_count_, 0);
+  if (GetParam() == kLastMergeSeed) {
+    EXPECT_GT(simulator_.get_hooks().get_coverage_count("chunk.stripe_written"), 0);
+  }
   expect_merged_cluster();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UninterruptedMergeTest, testing::Values(1));
-INSTANTIATE_TEST_SUITE_P(Seeds, NodeMergeTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeMergeTest, testing::Range<uint64_t>(1, kLastMergeSeed + 1));
 
 }  // namespace
 }  // namespace reelfs::simulation

@@ -108,6 +108,18 @@ class ChunkStoreTest : public SimulatedTest {
   ChunkStore* store_ = nullptr;
 };
 
+TEST_F(ChunkStoreTest, HungDiskRefusesReadsBeyondItsBacklog) {
+  const ChunkReference chunk = write_chunks(1, 100).front();
+  host_.set_disk_stalled(true);
+  for (int count = 0; count < 5000; ++count)
+    start_on_loop(get_store_loop(), store_->read_chunk(chunk, 0, 1));
+  EXPECT_TRUE(has_error(read_content(chunk), ErrorCode::kUnavailable));
+  host_.set_disk_stalled(false);
+  simulator_.run_for(1s);
+  expect_intact({chunk});
+  EXPECT_TRUE(store_->take_damaged_chunks().empty());
+}
+
 TEST_F(ChunkStoreTest, ReadsRangesAtBlockBoundaries) {
   for (const uint32_t size : {1U, kBlockSize, kBlockSize + 1, kMaximumChunkSize}) {
     const ChunkReference chunk = write_chunks(1, size).front();

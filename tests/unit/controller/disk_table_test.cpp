@@ -44,5 +44,15 @@ TEST(DiskTableTest, DisksAreComparedWithTheirOwnKind) {
   EXPECT_EQ(table.summarize_disks(NodeId(2), now).peer_latencies.write, 60ms);
 }
 
+TEST(DiskTableTest, DataDisksShareTheFaultsOfTheMetadataDisk) {
+  DiskTable table(4s);
+  const TimePoint now(100s);
+  table.record_report(make_disk_status(0, {DiskCondition::kStalled}, {{}}), now);
+  table.record_report(make_disk_status(1, {DiskCondition::kFull}, {{}}), now);
+  const UnhealthyDisks disks = table.summarize_disks(NodeId(0), now).unhealthy_disks;
+  EXPECT_TRUE(disks.contains({NodeId(0), DiskIndex(1)}));
+  EXPECT_FALSE(disks.contains({NodeId(1), DiskIndex(1)}));
+}
+
 }  // namespace
 }  // namespace reelfs::controller
