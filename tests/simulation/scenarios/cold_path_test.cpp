@@ -69,6 +69,12 @@ TEST_F(ColdPathTest, NarrowTreeTakesOneRequestAndIsRecalled) {
   EXPECT_TRUE(has_error(walk_entry(*cold_reader_, {asset, "maps"}), ErrorCode::kNotFound));
 }
 
+TEST_F(ColdPathTest, SubdirectoryThatIsNewerThanTheCachedParentIsPrefetched) {
+  create_cached_directories({"/assets"});
+  create_cached_directories({"/assets/maps"});
+  EXPECT_EQ(count_walk_requests(*cold_reader_, "/assets/maps"), 1);
+}
+
 TEST_F(ColdPathTest, ReplyHasAtMost128Descendants) {
   std::vector<std::string> paths(64);
   for (size_t index = 0; index < paths.size(); ++index)
