@@ -7,9 +7,15 @@
 
 namespace reelfs::raft {
 
+// Small batches would save few packets, and each commit would depend on two particular followers.
+bool Leader::should_batch_entries() const {
+  constexpr uint64_t kMinimumEntriesPerTick = 4;
+  return log_.get_configuration().voters.size() > kMaximumUnbatchedVoterCount &&
+         last_index_at_tick_.value - last_index_at_previous_tick_.value >= kMinimumEntriesPerTick;
+}
+
 void Leader::choose_batched_followers() {
-  if (log_.get_configuration().voters.size() <= kMaximumUnbatchedVoterCount ||
-      should_force_path("raft.send_to_all_voters")) {
+  if (!should_batch_entries() || should_force_path("raft.send_to_all_voters")) {
     suspend_batching();
     return;
   }

@@ -12,7 +12,7 @@
 namespace reelfs::raft {
 namespace {
 
-// A read round and an entry go to all followers this often, which shows the ones that answer first.
+// A read round goes to all followers this often, which shows the ones that answer first.
 constexpr TickCount kFullRoundTicks = 20;
 // A transfer waits this long for an instant without uncommitted entries, whose proposers would not
 // learn their outcome.
@@ -127,7 +127,7 @@ void Leader::advance_tick() {
   sent_round_at_tick_ = sent_round_;
   ++ticks_since_full_round_;
   release_batch();
-  if (++tick_count_ % kFullRoundTicks == 0) suspend_batching();
+  if (!should_batch_entries()) suspend_batching();
   if (transfer_ && ++transfer_->elapsed_ticks > kTransferTicks) transfer_.reset();
 }
 

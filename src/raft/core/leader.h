@@ -106,6 +106,7 @@ class Leader {
   [[nodiscard]] bool has_lost_electors() const;
   void verify_electors();
 
+  [[nodiscard]] bool should_batch_entries() const;
   void choose_batched_followers();
   void release_batch();
   [[nodiscard]] LogIndex get_last_sendable_index(const Progress& follower) const;
@@ -127,8 +128,6 @@ class Leader {
   // The end of the latest batch, and the size of the entries after it.
   LogIndex released_index_;
   size_t unreleased_byte_count_ = 0;
-  TickCount tick_count_ = 0;
-
   ReadRound requested_round_;
   ReadRound sent_round_;
   ReadRound confirmed_round_;

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "raft/core/log_state.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::raft {
 namespace {
@@ -31,6 +32,7 @@ bool has_body(const GroupMessage& message) {
 }
 
 bool can_hold_batch(const Peer& peer) {
+  if (should_force_path("raft.send_without_holding")) return false;
   return std::ranges::all_of(peer.batch.messages, [&](const GroupMessage& message) {
     if (has_body<ReadRequest>(message)) return !peer.latest_reads.empty();
     return has_body<AppendRequest>(message) && peer.is_entry_rate_high &&

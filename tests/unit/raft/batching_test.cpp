@@ -15,6 +15,8 @@ struct Load {
   Duration disk_latency = 300us;
   // Per operation, with five voters.
   double packet_limit = 0;
+  // The forced path that turns off the mechanism under test.
+  const char* disabling_path = "raft.send_to_all_voters";
 };
 
 void PrintTo(const Load& load, std::ostream* stream) {  // NOLINT(readability-identifier-naming)
@@ -23,12 +25,13 @@ void PrintTo(const Load& load, std::ostream* stream) {  // NOLINT(readability-id
 }
 
 // Returns the packets that the leader of all groups sends and receives per entry or read.
-double measure_packets_per_operation(size_t voter_count, bool uses_batches, const Load& load) {
+double measure_packets_per_operation(bool is_mechanism_enabled, const Load& load, uint64_t seed) {
   constexpr int kEntryCount = 2000;
-  HostCluster cluster(voter_count);
+  constexpr size_t kVoterCount = 5;
+  HostCluster cluster(kVoterCount, seed);
   Simulator& simulator = cluster.get_simulator();
-  simulator.get_hooks().set_path_probability("raft.send_to_all_voters", uses_batches ? 0 : 1);
-  std::vector<size_t> nodes(voter_count);
+  simulator.get_hooks().set_path_probability(load.disabling_path, is_mechanism_enabled ? 0 : 1);
+  std::vector<size_t> nodes(kVoterCount);
   std::iota(nodes.begin(), nodes.end(), 0);
   for (uint32_t shard = 0; shard < load.group_count; ++shard)
     cluster.bootstrap_group(ShardId(shard), nodes);
@@ -36,7 +39,11 @@ double measure_packets_per_operation(size_t voter_count, bool uses_batches, cons
   PacketQueue& queue = cluster.get_machine(0).get_packet_queue();
   queue.set_costs({.packet = 1us});
   const int period = 1 + load.reads_per_entry;
-  for (int index = 0; index < kEntryCount * period; ++index) {
+  // Batching starts after a tick with many entries.
+  const auto warm_up_entry_count = static_cast<int>(200ms / load.entry_interval);
+  uint64_t start_count = 0;
+  for (int index = -warm_up_entry_count * period; index < kEntryCount * period; ++index) {
+    if (index == 0) start_count = queue.get_packet_count();
     const ShardId shard(simulator.get_random().generate_below(load.group_count));
     if (index % period == 0) {
       cluster.propose_payload(0, shard, "entry");
@@ -46,32 +53,39 @@ double measure_packets_per_operation(size_t voter_count, bool uses_batches, cons
     simulator.run_for(
         simulator.get_random().generate_duration({}, 2 * load.entry_interval / period));
   }
-  return static_cast<double>(queue.get_packet_count()) / (kEntryCount * period);
+  return static_cast<double>(queue.get_packet_count() - start_count) / (kEntryCount * period);
 }
 
 using PacketCountTest = testing::TestWithParam<Load>;
 
-// Each limit but the last is below the unbatched count. In the last load, the entries already share
-// the packets of ReadIndex rounds, and batches save nothing.
-TEST_P(PacketCountTest, FiveVotersStayBelowThePacketLimit) {
-  const double three_voters = measure_packets_per_operation(3, /*uses_batches=*/true, GetParam());
-  const double unbatched = measure_packets_per_operation(5, /*uses_batches=*/false, GetParam());
-  const double batched = measure_packets_per_operation(5, /*uses_batches=*/true, GetParam());
-  fmt::print(
-      "packets per operation: three_voters={:.2f} five_unbatched={:.2f} five_batched={:.2f}\n",
-      three_voters, unbatched, batched);
-  EXPECT_LT(batched, GetParam().packet_limit);
+// The means over several seeds do not depend on the sequence of random numbers.
+TEST_P(PacketCountTest, FiveVotersStayBelowThePacketLimitOnlyWithTheMechanism) {
+  constexpr int kSeedCount = 4;
+  double disabled = 0;
+  double enabled = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    disabled += measure_packets_per_operation(/*is_mechanism_enabled=*/false, GetParam(), seed);
+    enabled += measure_packets_per_operation(/*is_mechanism_enabled=*/true, GetParam(), seed);
+  }
+  fmt::print("packets per operation: disabled={:.2f} enabled={:.2f}\n", disabled / kSeedCount,
+             enabled / kSeedCount);
+  EXPECT_LT(enabled / kSeedCount, GetParam().packet_limit);
+  EXPECT_GT(disabled / kSeedCount, GetParam().packet_limit);
 }
 
 INSTANTIATE_TEST_SUITE_P(
     , PacketCountTest,
-    testing::Values(Load{.packet_limit = 4.2}, Load{.disk_latency = 8ms, .packet_limit = 1.1},
-                    Load{.group_count = 4, .entry_interval = 100us, .packet_limit = 2},
+    testing::Values(Load{.packet_limit = 4.2},
+                    Load{.group_count = 4, .entry_interval = 100us, .packet_limit = 1.5},
                     Load{.group_count = 4, .reads_per_entry = 5, .packet_limit = 3.4},
+                    Load{.disk_latency = 8ms,
+                         .packet_limit = 1.2,
+                         .disabling_path = "raft.send_without_holding"},
                     Load{.group_count = 4,
                          .entry_interval = 200us,
                          .reads_per_entry = 5,
-                         .packet_limit = 1.05}),
+                         .packet_limit = 1.05,
+                         .disabling_path = "raft.send_without_holding"}),
     testing::PrintToStringParamName());
 
 class BatchingTest : public testing::Test {
@@ -81,21 +95,37 @@ class BatchingTest : public testing::Test {
   BatchingTest() { cluster_.bootstrap_group(kShard, {0, 1, 2, 3, 4}); }
   void TearDown() override { EXPECT_EQ(cluster_.get_violation(), ""); }
 
-  // Commits an entry, and returns the followers that hold it at that instant.
+  // Commits entries until the leader batches, and returns the followers that hold the last one.
   std::vector<size_t> find_quorum_followers() {
-    EXPECT_TRUE(cluster_.commit_payload(kShard, "first") &&
-                cluster_.commit_payload(kShard, "second"));
+    const Duration end_time = cluster_.get_simulator().get_time() + 200ms;
+    while (cluster_.get_simulator().get_time() < end_time)
+      EXPECT_TRUE(cluster_.commit_payload(kShard, "warm-up"));
+    std::vector<size_t> nodes = find_holders_of_new_entry();
+    // A tick has sent a batch.
+    for (int count = 0; count < 2 && nodes.size() > 2; ++count) nodes = find_holders_of_new_entry();
+    EXPECT_EQ(nodes.size(), 2);
+    return nodes;
+  }
+
+  std::vector<size_t> find_holders_of_new_entry() {
+    EXPECT_TRUE(cluster_.commit_payload(kShard, "entry"));
+    cluster_.get_simulator().run_for(2ms);
     const GroupStatus status = cluster_.get_status(0, kShard);
     std::vector<size_t> nodes;
     for (const FollowerStatus& follower : status.followers) {
       if (follower.match_index == status.commit_index) nodes.push_back(follower.member.node.value);
     }
-    EXPECT_EQ(nodes.size(), 2);
     return nodes;
   }
 
   HostCluster cluster_{5};
 };
+
+TEST_F(BatchingTest, QuietGroupSendsEachEntryToAllFollowers) {
+  find_quorum_followers();
+  cluster_.get_simulator().run_for(110ms);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(find_holders_of_new_entry().size(), 4);
+}
 
 TEST_F(BatchingTest, CommitDoesNotWaitForATickWhenBothQuorumFollowersDie) {
   for (const size_t node : find_quorum_followers()) cluster_.get_machine(node).cut_power();
