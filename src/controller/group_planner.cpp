@@ -290,8 +290,12 @@ bool GroupPlanner::try_move(ChunkGroupInfo& group, size_t index, const TargetFil
   };
   GroupPlacement& placement = get_placement(group);
   const std::optional<StorageTarget> destination =
-      placement.choose_target(group, index, [&](StorageTarget target) {
-        return is_allowed(target) ? std::optional(count_move_units(target)) : std::nullopt;
+      placement.choose_target(group, index, [&](StorageTarget target) -> std::optional<uint32_t> {
+        if (!is_allowed(target)) return std::nullopt;
+        // A disk that would become nearly full is the last resort, however idle it is.
+        return can_hold(target, group, get_nearly_full_limit(target))
+                   ? count_move_units(target)
+                   : std::numeric_limits<uint32_t>::max() / 2 + count_move_units(target);
       });
   if (!destination || count_move_units(*destination) >= maximum_moves_per_disk_ * kUnitsPerMove)
     return false;

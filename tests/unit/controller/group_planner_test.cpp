@@ -270,7 +270,8 @@ TEST_F(GroupPlannerTest, AddedDisksGetMembersInProportionToTheirCapacity) {
   plan_until_stable();
   for (const NodeStatus& status : statuses_) {
     for (const DataDiskStatus& disk : status.data_disks)
-      EXPECT_NEAR(100 * disk.usage.available_bytes / disk.usage.total_bytes, 76, 5);
+      EXPECT_THAT(100 * disk.usage.available_bytes / disk.usage.total_bytes,
+                  testing::AllOf(testing::Ge(71), testing::Le(81)));
   }
 }
 
@@ -285,6 +286,17 @@ TEST_F(GroupPlannerTest, DrainingDiskAndFullDiskLoseMembers) {
   EXPECT_FALSE(count_encoded_memberships().contains(kFirstDisk));
   EXPECT_LT(count_encoded_memberships().at(full_disk), 45);
   EXPECT_EQ(find_highest_member_counts(), (std::array{4, 1, 1}));
+}
+
+TEST_F(GroupPlannerTest, RepairDoesNotFillASmallDiskWhileOthersHaveSpace) {
+  create_cluster(12, 3, 3);
+  fill_groups(kDiskBytes / 200);
+  const StorageTarget small_disk{NodeId(0), DiskIndex(2)};
+  const int member_count = count_encoded_memberships().at(small_disk);
+  disk_sizes_[small_disk] = (member_count + 3) * member_bytes_;
+  failed_disks_[kFirstDisk] = options_.dead_node_timeout;
+  plan_round();
+  EXPECT_LE(count_encoded_memberships().at(small_disk), member_count);
 }
 
 TEST_F(GroupPlannerTest, GrowthToTwelveMachinesClosesTheNarrowGroups) {
