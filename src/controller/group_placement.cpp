@@ -118,7 +118,8 @@ std::optional<StorageTarget> GroupPlacement::choose_target(const ChunkGroupInfo&
     if (group.get_successor_index(leaving_index) != index)
       is_excluded[targets_.get_index(group.get_leaving_target(leaving_index))] = true;
   }
-  const std::vector<uint16_t> overlaps = find_overlaps(group, index);
+  // Most attempts at rebalancing find no target, and need no overlaps.
+  std::vector<uint16_t> overlaps;
   const double high_load = get_mean_load() + static_cast<double>(2 * base_weight_);
   const uint64_t salt = mix_bits((uint64_t{group.id.value} << 32) + index);
   std::optional<StorageTarget> best_target;
@@ -134,6 +135,7 @@ std::optional<StorageTarget> GroupPlacement::choose_target(const ChunkGroupInfo&
     if (best_target && conflicts > std::get<0>(best_rank)) continue;
     const std::optional<uint32_t> cost = get_cost ? get_cost(target) : 0;
     if (!cost) continue;
+    if (overlaps.empty()) overlaps = find_overlaps(group, index);
     const double load = entries_[target_index].get_relative_load(base_weight_);
     const uint16_t overlap =
         load > high_load ? std::numeric_limits<uint16_t>::max() : overlaps[target_index];
