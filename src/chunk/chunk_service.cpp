@@ -9,6 +9,9 @@
 namespace reelfs::chunk {
 namespace {
 
+// Nobody waits for a repair, so a slow member is not a reason to read twice.
+constexpr Duration kRepairHedgeDelay = 1s;
+
 template <typename Request>
 void register_service_method(
     rpc::Endpoint& endpoint, PeerRole minimum_role, ChunkService* service,
@@ -22,7 +25,13 @@ void register_service_method(
 
 ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder,
                            NodeId own_node, const ChunkStoreSet& stores)
-    : map_holder_(map_holder), own_node_(own_node), stores_(stores) {
+    : map_holder_(map_holder),
+      own_node_(own_node),
+      stores_(stores),
+      peers_(endpoint, map_holder, own_node, get_maintenance_lane(map_holder.get_map())),
+      repair_reader_(peers_, {.hedge_delay = kRepairHedgeDelay, .is_repair = true},
+                     ChunkReader::RepairHints::kOmit) {
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::restore_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::write_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::read_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
@@ -82,6 +91,15 @@ Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
                          own_node_, request.chunk.group);
   }
   co_return data;
+}
+
+Task<Result<rpc::Empty>> ChunkService::restore_chunk(RestoreChunkRequest request) {
+  CO_RETURN_IF_ERROR(check_chunk_size(request.chunk.size, get_stored_size_limit(request.chunk)));
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  CO_ASSIGN_OR_RETURN(Bytes data, co_await repair_reader_.read_stored_chunk(request.chunk));
+  record_coverage("chunk.copy_restored");
+  CO_RETURN_IF_ERROR(co_await store->write_restored_chunk(request.chunk, std::move(data)));
+  co_return rpc::Empty();
 }
 
 Task<Result<std::vector<Digest>>> ChunkService::get_group_digests(GetGroupDigestsRequest request) {

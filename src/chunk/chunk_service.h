@@ -3,6 +3,7 @@
 #include <map>
 
 #include "chunk/chunk_store_set.h"
+#include "chunk/client/chunk_reader.h"
 #include "chunk/messages.h"
 #include "rpc/endpoint.h"
 #include "runtime/semaphore.h"
@@ -27,7 +28,8 @@ class ChunkService {
   Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
   Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);
   Task<Result<bool>> confirm_copy(ConfirmCopyRequest request);
-  // See ReadChunkRequest::is_repair. All such requests arrive at the maintenance lane.
+  Task<Result<rpc::Empty>> restore_chunk(RestoreChunkRequest request);
+  // See ReadChunkRequest::is_repair and Peers::get_repair_channel.
   Task<Semaphore::Permit> acquire_repair_permit(DiskIndex disk);
   template <typename Request>
   [[nodiscard]] Status check_membership(const Request& request) const;
@@ -35,6 +37,8 @@ class ChunkService {
   const ClusterMapHolder& map_holder_;
   const NodeId own_node_;
   const ChunkStoreSet& stores_;
+  Peers peers_;
+  ChunkReader repair_reader_;
   std::map<DiskIndex, Semaphore> repair_mutexes_;
 };
 

@@ -177,6 +177,10 @@ bool ChunkStore::has_failed() { return components_->writer->has_failed(); }
 
 Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
   ++components_->write_count;
+  return write_restored_chunk(chunk, std::move(data));
+}
+
+Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data) {
   CO_RETURN_IF_ERROR(check_chunk_size(data.size(), get_stored_size_limit(chunk)));
   if (const std::optional<FragmentIndex> index = get_fragment_index(chunk.group)) {
     CO_RETURN_IF_ERROR(verify_fragment(data.get_view(), *index));

@@ -38,6 +38,8 @@ class ChunkStore {
   // Stores `data` durably, in place of an existing copy. Fails with kNoSpace rather than use the
   // reserve, and with kUnavailable if the backlog is full.
   Task<Status> write_chunk(ChunkReference chunk, Bytes data);
+  // The same, but get_write_count omits it.
+  Task<Status> write_restored_chunk(ChunkReference chunk, Bytes data);
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
   Task<CopyState> verify_chunk(ChunkReference chunk);

@@ -125,6 +125,16 @@ struct ConfirmCopyRequest {
   std::vector<DiskIndex> member_disks;
 };
 
+// From a node to itself. Reads or reconstructs the chunk from other holders, and stores it. The
+// errors are those of ChunkClient::read_chunk and ChunkStore::write_chunk.
+struct RestoreChunkRequest {
+  static constexpr MethodId kMethod{215};
+  using Response = rpc::Empty;
+
+  ChunkReference chunk;
+  DiskIndex disk;
+};
+
 // Methods of the maintenance lane.
 
 // The chunks have probably become unreferenced.

@@ -114,6 +114,13 @@ rpc::Channel& Peers::get_data_channel(NodeId node) const {
   return endpoint_.get_channel(map.nodes.at(node.value).address, lane, rpc::TrafficClass::kBulk);
 }
 
+rpc::Channel& Peers::get_repair_channel(StorageTarget target) const {
+  const ClusterMap& map = get_map();
+  const LaneIndex lane(map.metadata_lane_count + target.disk.value % map.data_lane_count);
+  return endpoint_.get_channel(map.nodes.at(target.node.value).address, lane,
+                               rpc::TrafficClass::kBulk);
+}
+
 rpc::Channel& Peers::get_maintenance_channel(NodeId node) const {
   return chunk::get_maintenance_channel(endpoint_, get_map(), node);
 }

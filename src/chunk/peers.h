@@ -76,6 +76,8 @@ class Peers {
   // it has one connection per peer.
   [[nodiscard]] rpc::Channel& get_data_channel(NodeId node) const;
   [[nodiscard]] rpc::Channel& get_maintenance_channel(NodeId node) const;
+  // One data lane handles the repair traffic of a disk. That of twelve disks would saturate a core.
+  [[nodiscard]] rpc::Channel& get_repair_channel(StorageTarget target) const;
 
  private:
   rpc::Endpoint& endpoint_;

@@ -34,8 +34,13 @@ std::vector<StoredChunk> HolderReader::list_sources(const ChunkReference& chunk)
   return sources;
 }
 
+rpc::Channel& HolderReader::get_channel(StorageTarget target) const {
+  return options_.is_repair ? peers_.get_repair_channel(target)
+                            : peers_.get_data_channel(target.node);
+}
+
 bool HolderReader::is_healthy(const StoredChunk& source) const {
-  return peers_.get_data_channel(source.target.node).is_healthy() &&
+  return get_channel(source.target).is_healthy() &&
          !is_disk_faulty(peers_.get_disk_condition(source.target));
 }
 
@@ -77,7 +82,7 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
   const auto end_call = absl::MakeCleanup(std::function<void()>(
       [counts = outstanding_counts_, target = source.target] { --(*counts)[target]; }));
   Result<Bytes> data =
-      co_await peers_.get_data_channel(source.target.node)
+      co_await get_channel(source.target)
           .call(ReadChunkRequest{source.chunk, read.offset, read.length, source.target.disk,
                                  options_.is_repair && source.target.disk != kMetadataDisk},
                 options_.call_timeout);

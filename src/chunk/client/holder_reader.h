@@ -36,6 +36,7 @@ class HolderReader {
  private:
   struct Read;
 
+  [[nodiscard]] rpc::Channel& get_channel(StorageTarget target) const;
   void order_sources(std::vector<StoredChunk>& sources);
   Task<> call_source(StoredChunk source, Read& read);
 

@@ -2,32 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/test_hooks.h"
-
 namespace reelfs::chunk {
 namespace {
 
 constexpr size_t kMaximumSuspectCount = 1U << 16;
-// Nobody waits for a repair, so a slow member is not a reason to read twice.
-constexpr Duration kRepairHedgeDelay = 1s;
+// Covers the timeouts of several holders in a row.
+constexpr Duration kRestoreTimeout = 1min;
 // Repair runs at its full rate when the node has stored nothing else for this long.
 constexpr Duration kClientWriteLifetime = 1s;
 
 }  // namespace
 
 CopyRepairer::CopyRepairer(const MaintenanceContext& context)
-    : context_(context),
-      reader_(context.peers,
-              {.call_timeout = context.options.call_timeout,
-               .hedge_delay = kRepairHedgeDelay,
-               .is_repair = true},
-              ChunkReader::RepairHints::kOmit),
-      throttle_(context.options.repair_bytes_per_second,
-                [this] { return has_recent_client_writes(); }) {}
+    : context_(context), throttle_(context.options.repair_bytes_per_second, [this] {
+        return has_recent_client_writes();
+      }) {}
 
 bool CopyRepairer::has_recent_client_writes() {
   const TimePoint now = get_loop().get_time();
-  const uint64_t count = context_.store.get_write_count() - own_write_count_;
+  const uint64_t count = context_.store.get_write_count();
   if (std::exchange(client_write_count_, count) != count) quiet_time_ = now + kClientWriteLifetime;
   return now < quiet_time_;
 }
@@ -39,10 +32,9 @@ Task<Status> CopyRepairer::restore_chunks(std::span<const ChunkReference> chunks
 }
 
 Task<Status> CopyRepairer::restore_chunk(ChunkReference chunk) {
-  CO_ASSIGN_OR_RETURN(Bytes data, co_await reader_.read_stored_chunk(chunk));
-  record_coverage("chunk.copy_restored");
-  ++own_write_count_;
-  CO_RETURN_IF_ERROR(co_await context_.store.write_chunk(chunk, std::move(data)));
+  const StorageTarget target = context_.own_target;
+  CO_RETURN_IF_ERROR(co_await context_.peers.get_repair_channel(target).call(
+      RestoreChunkRequest{chunk, target.disk}, kRestoreTimeout));
   ++context_.counters.restored_chunk_count;
   context_.counters.restored_bytes += chunk.size;
   co_return Status();

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "chunk/client/chunk_reader.h"
 #include "chunk/maintenance/context.h"
 #include "chunk/maintenance/transfer_window.h"
 
@@ -35,10 +34,8 @@ class CopyRepairer {
   Task<bool> verify_replacement();
 
   const MaintenanceContext& context_;
-  ChunkReader reader_;
   Throttle throttle_;
   TransferWindow window_{context_.own_target.disk, throttle_};
-  uint64_t own_write_count_ = 0;
   uint64_t client_write_count_ = 0;
   TimePoint quiet_time_ = TimePoint::min();
   // The time of the next attempt; none before the first.

@@ -75,7 +75,7 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
 
 Task<Status> GroupHandover::ensure_copy(StorageTarget member, ChunkReference chunk,
                                         const ChunkGroupInfo& group) {
-  rpc::Channel& channel = context_.peers.get_maintenance_channel(member.node);
+  rpc::Channel& channel = context_.peers.get_repair_channel(member);
   const Duration timeout = context_.options.call_timeout;
   CO_ASSIGN_OR_RETURN(
       const bool has_copy,

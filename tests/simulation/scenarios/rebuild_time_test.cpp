@@ -36,6 +36,7 @@ class RebuildTimeTest : public RepairFixture {
                       size_t stripe_count, uint32_t groups_per_disk = 8) {
     constexpr double kFullDiskFragmentCount = 20e12 / chunk::kMaximumChunkSize;
     ClusterOptions options = make_options(machine_count, disk_count);
+    options.specification.data_lane_count = 2;
     options.rack_count = 6;
     options.has_host_domains = true;
     options.specification.chunk_groups_per_node = groups_per_disk;
