@@ -37,10 +37,9 @@ inline CallTraits get_call_traits(const WriteRequest& request) {
           .transfer_size = request.data.size()};
 }
 inline CallTraits get_call_traits(const UploadRequest& request) {
-  const size_t piece_size = request.data.size() > kMaximumTransferSize ? UploadRequest::kWindowSize
-                                                                       : kMaximumTransferSize;
   return {.is_bulk = request.data.size() > kMaximumMetadataLaneTransfer,
-          .piece_index = request.ranges.empty() ? 0 : request.ranges.front().offset / piece_size,
+          .piece_index =
+              request.ranges.empty() ? 0 : request.ranges.front().offset / kMaximumTransferSize,
           .transfer_size = request.data.size()};
 }
 inline CallTraits get_call_traits(const TestLockRequest& request) {

@@ -60,11 +60,24 @@ void Client::plant_new_identity(RequestId& id) {
   }
 }
 
+uint64_t Client::select_stripe(Route& route, const CallTraits& traits) {
+  // All reads from one holder share a connection.
+  if (!traits.is_bulk || route.holder_index) return 0;
+  if (traits.transfer_size <= kMaximumTransferSize) return traits.piece_index % kStripeCount;
+  // In a fixed rotation, the slowest gateway would limit the stream.
+  std::array<const rpc::Channel*, kStripeCount> channels{};
+  const NodeSelector& selector = nodes_.get_selector();
+  for (uint64_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    channels[stripe] =
+        &nodes_.get_channel(selector.get_address(selector.select_bulk_node(route, stripe)),
+                            {.seed = route.seed + stripe}, traits);
+  }
+  return failover_.transfer_limiter.select_upload_channel(channels, traits.transfer_size);
+}
+
 Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                                   AttemptFunction attempt) {
-  // All reads from one holder share a connection.
-  const uint64_t stripe =
-      traits.is_bulk && !route.holder_index ? traits.piece_index % kStripeCount : 0;
+  const uint64_t stripe = select_stripe(route, traits);
   Route stripe_route{.seed = route.seed + stripe};
   Route& call_route = stripe == 0 ? route : stripe_route;
   FailoverCall call(nodes_, failover_, call_route, traits,

@@ -72,6 +72,8 @@ class Client {
                             std::optional<Result<typename Request::Response>>& final_reply);
   static void plant_new_identity(RequestId& id);
 
+  // Returns which of the connections of `route` a transfer uses.
+  uint64_t select_stripe(Route& route, const CallTraits& traits);
   Task<Status> run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                             AttemptFunction attempt);
   Task<Status> fetch_node_directory(std::optional<Duration> timeout);

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/node_hash_map.h>
+
+#include <span>
 
 #include "protocol/data_operations.h"
 #include "rpc/channel.h"
@@ -24,25 +27,46 @@ class TransferLimiter {
   Task<Result<Response>> call(rpc::Channel& channel, Request request, size_t transfer_size,
                               Duration timeout) {
     const bool must_wait = is_window_full(channel);
-    Semaphore::Permit permit = co_await get_window(channel).acquire(transfer_size);
+    Window& window = windows_[&channel];
+    const size_t backlog_bytes = window.pending_bytes += transfer_size;
+    const absl::Cleanup subtract_bytes = [&] { window.pending_bytes -= transfer_size; };
+    const TimePoint start_time = get_loop().get_time();
+    // One large upload is sent while the gateway stores the previous one.
+    Semaphore::Permit permit =
+        co_await window.bytes.acquire(std::min(transfer_size, kWindowBytes / 2));
     if (must_wait && !channel.is_healthy()) {
       co_return make_error(ErrorCode::kUnavailable, "the connection failed before the request");
     }
     const Future<Result<Response>> reply;
     transfers_.spawn_task(
         complete_transfer(channel.call(std::move(request), timeout), std::move(permit), reply));
-    co_return co_await reply.take_value();
+    Result<Response> result = co_await reply.take_value();
+    if (result && transfer_size > kMaximumTransferSize) {
+      window.sample_time = get_loop().get_time();
+      window.time_per_byte = TimePerByte(window.sample_time - start_time) / backlog_bytes;
+    }
+    co_return result;
   }
+
+  // Returns the index of the channel on which a large upload would probably finish first.
+  size_t select_upload_channel(std::span<const rpc::Channel* const> channels, size_t transfer_size);
 
   // True if a transfer on `channel` may have to wait.
   bool is_window_full(const rpc::Channel& channel) {
-    return get_window(channel).get_available_count() < kMaximumTransferSize;
+    return windows_[&channel].bytes.get_available_count() < kMaximumTransferSize;
   }
 
  private:
-  Semaphore& get_window(const rpc::Channel& channel) {
-    return windows_.try_emplace(&channel, kWindowBytes).first->second;
-  }
+  using TimePerByte = std::chrono::duration<double>;
+
+  struct Window {
+    Semaphore bytes{kWindowBytes};
+    // Of the calls that are waiting or sent.
+    size_t pending_bytes = 0;
+    // Of the latest large upload, which finished at sample_time.
+    std::optional<TimePerByte> time_per_byte;
+    TimePoint sample_time;
+  };
 
   template <typename Reply>
   static Task<> complete_transfer(Task<Reply> call, Semaphore::Permit /*permit*/,
@@ -51,7 +75,7 @@ class TransferLimiter {
   }
 
   // Never iterated.
-  absl::node_hash_map<const rpc::Channel*, Semaphore> windows_;
+  absl::node_hash_map<const rpc::Channel*, Window> windows_;
   TaskScope transfers_;
 };
 

@@ -33,7 +33,7 @@ class WriteBuffer {
  public:
   // A writer waits while this much data, or kUnstoredPieceCount pieces, is not durable on nodes.
   static constexpr size_t kMinimumUnstoredBytes = size_t{16} << 20;
-  static constexpr size_t kUnstoredPieceCount = 6;
+  static constexpr size_t kUnstoredPieceCount = 8;
   static constexpr size_t kMaximumCommitBytes = size_t{128} << 20;
   static constexpr size_t kMaximumBufferedBytes = size_t{192} << 20;
   // The longest time for which a write waits to be coalesced or committed with later ones.

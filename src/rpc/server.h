@@ -19,7 +19,7 @@ struct ConnectionLimits {
   size_t maximum_unsent_bytes = size_t{64} << 20;
   // The other limits apply to the role kClient, on one endpoint. Further connections are refused.
   size_t maximum_client_connection_count = 32768;
-  size_t maximum_connection_count_per_name = 8192;
+  size_t maximum_connection_count_per_name = 16384;
   // Of requests and responses. Above it, each connection of that name is limited to 1 MiB.
   size_t maximum_bytes_per_name = size_t{1} << 30;
 };

@@ -44,6 +44,9 @@ struct FakeState {
   size_t maximum_pending_write_count = 0;
   bool has_overlapping_writes = false;
   int read_count = 0;
+  // Uploads to this address take ten times as long.
+  std::string slow_upload_address;
+  std::map<std::string, int> upload_counts;
 
   std::optional<FileLock> conflicting_lock;
   std::vector<FileLock> applied_locks;
@@ -72,7 +75,7 @@ class FakeNode {
       register_handlers<LookupRequest, ReadSymlinkRequest, ListNodesRequest, CreateSessionRequest,
                         KeepAliveRequest, CloseSessionRequest, CheckAccessRequest,
                         GetAttributesRequest, SetAttributesRequest, CreateRequest, RemoveRequest,
-                        ReadDirectoryRequest, OpenRequest, ReadRequest, WriteRequest,
+                        ReadDirectoryRequest, OpenRequest, ReadRequest, WriteRequest, UploadRequest,
                         SetLockRequest, TestLockRequest>(*endpoints_.back());
     }
     EXPECT_TRUE(process.get_network().listen_on(address_));
@@ -159,6 +162,11 @@ class FakeNode {
     co_return ReadResponse{
         Bytes::copy_from(content.substr(std::min(request.offset, content.size()), request.length)),
         content.size(), state_.change_counter};
+  }
+  Task<UploadResponse> answer_request(UploadRequest /*request*/) {
+    ++state_.upload_counts[address_];
+    co_await sleep_for(address_ == state_.slow_upload_address ? 500ms : 50ms);
+    co_return {};
   }
   Task<Result<WriteResponse>> answer_request(WriteRequest request) {
     const uint64_t offset = request.offset.value_or(state_.content.size());

@@ -70,6 +70,23 @@ CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
   EXPECT_EQ(client_.get_write_budget().get_used_bytes(), 0);
 }
 
+CO_TEST_F(OpenFileTest, LargeUploadsAvoidASlowGatewayUntilItRecovers) {
+  const UploadRequest upload{.data = Bytes(std::string(2 * kMebibyte, 'x'))};
+  const std::string address = state.slow_upload_address = session_->get_current_address();
+  for (int round = 0; round < 20; ++round) {
+    std::vector<Task<Result<UploadResponse>>> uploads;
+    uploads.reserve(kNodeCount);
+    for (size_t count = 0; count < kNodeCount; ++count) uploads.push_back(session_->call(upload));
+    co_await wait_for_all(std::move(uploads));
+  }
+  EXPECT_EQ(state.upload_counts.size(), kNodeCount);
+  EXPECT_LE(std::exchange(state.upload_counts[address], 0), 2);
+  state.slow_upload_address.clear();
+  co_await sleep_for(11s);
+  CO_ASSERT_OK(co_await session_->call(upload));
+  EXPECT_EQ(state.upload_counts[address], 1);
+}
+
 CO_TEST_F(OpenFileTest, RandomOperationsMatchModelAndWritesNeverOverlapInFlight) {
   state.mutation_delay = 5ms;
   CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());

@@ -1,0 +1,31 @@
+#include "client/transfer_limiter.h"
+
+#include <algorithm>
+
+namespace reelfs::client {
+namespace {
+
+// A channel that was slow is tried again after this time.
+constexpr Duration kSampleLifetime = 10s;
+
+}  // namespace
+
+size_t TransferLimiter::select_upload_channel(std::span<const rpc::Channel* const> channels,
+                                              size_t transfer_size) {
+  TimePerByte shortest_time = 1s;
+  for (const rpc::Channel* channel : channels) {
+    Window& window = windows_[channel];
+    if (get_loop().get_time() - window.sample_time > kSampleLifetime) window.time_per_byte.reset();
+    shortest_time = std::min(shortest_time, window.time_per_byte.value_or(shortest_time));
+  }
+  // A channel without a sample counts as the fastest, and wins a tie.
+  const auto estimate_duration = [&](const rpc::Channel* channel) {
+    const Window& window = windows_[channel];
+    return std::pair(
+        window.time_per_byte.value_or(shortest_time) * (window.pending_bytes + transfer_size),
+        window.time_per_byte.has_value());
+  };
+  return std::ranges::min_element(channels, {}, estimate_duration) - channels.begin();
+}
+
+}  // namespace reelfs::client
