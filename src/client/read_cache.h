@@ -26,7 +26,7 @@ class ReadCache : public boost::intrusive::list_base_hook<> {
   using FetchFunction = std::function<Task<Result<ReadResponse>>(uint64_t offset, uint32_t length)>;
 
   static constexpr uint64_t kBlockSize = kMaximumTransferSize;
-  static constexpr uint64_t kMaximumReadAheadBlocks = 16;
+  static constexpr uint64_t kMaximumReadAheadBlocks = 32;
 
   ReadCache(ReadCachePool& pool, FetchFunction fetch_range, ContentGeneration generation,
             std::optional<Bytes> whole_content);

@@ -26,6 +26,15 @@ TEST_F(MountBenchTest, TwoProcessesRunTheFarmAndLeaveNoMount) {
     rmdir mounts)"));
 }
 
+TEST_F(MountBenchTest, LargeFramesAreWrittenAndPlayedBack) {
+  ASSERT_TRUE(start_cluster(3));
+  EXPECT_TRUE(run_script(R"(
+    for workload in stream playback; do
+      reelfs bench $workload --config cluster/client.toml --sessions 2 --rate 8 --duration 1 \
+        --frame-size 20MB --frame-space 40MB --json | jq --exit-status '.operation_count > 0'
+    done)"));
+}
+
 TEST_F(MountBenchTest, StormPassesAndDetectsAForeignChange) {
   ASSERT_TRUE(start_cluster(3));
   const std::string storm =

@@ -10,8 +10,9 @@ namespace {
 
 using Outcome = WriteAttempt::Outcome;
 
-// Longer than a commit takes, so that the repair finds the chunk referenced.
-constexpr Duration kRepairRequestDelay = 500ms;
+// Longer than a client delays the commit of an upload, so that the repair finds the chunk
+// referenced.
+constexpr Duration kRepairRequestDelay = 1250ms;
 // A member that lags by this multiple of outstanding_write_bytes is not sent further chunks.
 constexpr size_t kLagLimitFactor = 2;
 

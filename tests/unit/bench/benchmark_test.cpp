@@ -86,6 +86,31 @@ CO_TEST_F(BenchmarkTest, EveryWorkloadPassesOnCorrectFileSystem) {
   }
 }
 
+CO_TEST_F(BenchmarkTest, StreamAndPlaybackVerifyTheirFrames) {
+  options_.frame_size = 1'500'000;
+  options_.frame_space_limit = 300'000'000;
+  options_.duration = 100ms;
+  for (const char* workload : {"stream", "playback"}) {
+    EXPECT_EQ(co_await count_violations(workload), 0);
+    EXPECT_GT(co_await count_violations(workload, Defect::kCorruptWrite), 0);
+  }
+}
+
+CO_TEST_F(BenchmarkTest, TileReadsAndSideStreamsHaveTheirOwnMetrics) {
+  options_.tile_read_count = 3;
+  options_.large_texture_size = options_.stream_frame_size = ContentPattern::kBlockSize;
+  options_.stream_rate = 50;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("render"));
+  const auto get_count = [&](Metric metric) {
+    return result.measurements.get_metric(metric).latency.get_count();
+  };
+  EXPECT_EQ(result.measurements.violations.count, 0);
+  EXPECT_GT(get_count(Metric::kStreamFrame), 0);
+  EXPECT_EQ(get_count(Metric::kTileReads), get_count(Metric::kOperation));
+  EXPECT_EQ(get_count(Metric::kPublishCalls), get_count(Metric::kOperation));
+  EXPECT_TRUE(has_error(co_await run_workload("hot-create"), ErrorCode::kInvalidArgument));
+}
+
 CO_TEST_F(BenchmarkTest, WarmUpIsNotMeasured) {
   options_.rate = 1000;
   options_.warm_up = 2s;

@@ -1,6 +1,8 @@
 // Uploads, located reads and small writes through the client library, with the default limits.
 #include <random>
 
+#include "admin/snapshots.h"
+#include "client/path.h"
 #include "client/write_buffer.h"
 #include "simulation/scenarios/file_system_test.h"
 
@@ -208,6 +210,22 @@ TEST_F(DataPathTest, ReaderWithOldLocationsSeesNewDataAfterAnOpen) {
   flush_writes();
   open_file(reader);
   EXPECT_TRUE(reads_expected_data(reader, file));
+}
+
+TEST_F(DataPathTest, SnapshotKeepsUploadedDataAndTheTail) {
+  write_data(0, 9 * kMebibyte);
+  append_data(100);
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), "old"))));
+  const std::string old_content = expected_;
+  write_data(0, 10 * kMebibyte);
+  simulator_.run_for(1min);
+  EXPECT_TRUE(has_expected_content());
+  expected_ = old_content;
+  inode_ =
+      client_.run_task(client::resolve_path(session_, {}, "/.snapshot/old/file")).value().inode;
+  EXPECT_TRUE(has_expected_content());
+  EXPECT_EQ(get_coverage("gateway.ticket_outdated"), 0);
 }
 
 TEST_F(DataPathTest, TicketOfCollectedDataReturnsTheCurrentData) {
