@@ -122,3 +122,8 @@ The first policy made 32 partitions, and split each again at either threshold. U
 Their splits conflicted on the layout at the home shard, most of them several times, and each attempt blocked its partition
 for 30 to 210 ms. Now one split makes all the partitions that its cause can use: the logs of the 48 nodes show no conflict.
 Its effect on latency was not measured alone. The price is that `stat` of a busy directory asks 64 shards from the start.
+
+## A partition above 32,768 entries stays whole
+
+A split is one transaction, and blocks its partition for a time that follows the moved entries. A partition reaches that size only after its directory
+has split into 32, or into as many as the cluster had shards, so the load of uniform names is already spread that far. An incremental split was not built.

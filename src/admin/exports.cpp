@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/gateway_caller.h"
 #include "admin/map_change.h"
 #include "controller/requests.h"
 #include "protocol/namespace_operations.h"
@@ -9,21 +10,13 @@
 namespace reelfs::admin {
 namespace {
 
-Task<Result<Attributes>> look_up_as_root(ClusterConnection& connection, EntryName entry) {
-  Result<Attributes> attributes = make_error(ErrorCode::kUnavailable);
-  for (NodeId node; node.value < connection.get_map().nodes.size(); node = node.get_next()) {
-    attributes =
-        co_await connection.get_channel(node).call(LookupRequest{.entry = entry}, kNodeCallTimeout);
-    if (attributes || !is_transient(attributes.error().code)) break;
-  }
-  co_return attributes;
-}
-
 Task<Result<InodeId>> resolve_export_root(ClusterConnection& connection, std::string path) {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, split_export_path(path));
+  GatewayCaller caller(connection);
   InodeId directory = kRootInode;
   for (const std::string& name : names) {
-    Result<Attributes> found = co_await look_up_as_root(connection, {directory, name});
+    Result<Attributes> found =
+        co_await caller.call_gateway(LookupRequest{.entry = {directory, name}});
     if (found && found->type != FileType::kDirectory) found = make_error(ErrorCode::kNotDirectory);
     if (!found) {
       co_return make_error(found.error().code, "cannot export {}: \"{}\": {}", path, name,

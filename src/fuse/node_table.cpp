@@ -36,14 +36,16 @@ NodeTable::NodeTable() {
 
 KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
-  const bool is_below_alias = is_directory && is_alias(name.parent);
+  // A directory of a snapshot has a path through the `.snapshot` of each of its ancestors.
+  const bool needs_alias =
+      is_directory && (is_alias(name.parent) || is_snapshot_inode(attributes.inode));
   std::optional<KernelNodeId> id =
-      is_below_alias ? find_directory(name) : find_inode(attributes.inode);
+      needs_alias ? find_directory(name) : find_inode(attributes.inode);
   if (id && get_node(*id).inode == attributes.inode) {
     ++get_node(*id).lookup_count;
   } else {
     id = add_alias(name, attributes);
-    if (!is_below_alias) ids_by_inode_[attributes.inode] = *id;
+    if (!needs_alias) ids_by_inode_[attributes.inode] = *id;
   }
   if (is_directory) {
     get_directory(*id).attributes = attributes;

@@ -58,6 +58,10 @@ enum class Table : uint8_t {
 class Key {
  public:
   explicit Key(Table table) { bytes_[0] = static_cast<unsigned char>(table); }
+  // The prefix of the rows that `table` keeps for keys of `inner_table`.
+  Key(Table table, Table inner_table) : Key(table) {
+    bytes_[size_++] = static_cast<unsigned char>(inner_table);
+  }
   Key(Table table, uint64_t first) : Key(table) { append_integer(first); }
   Key(Table table, uint64_t first, uint64_t second) : Key(table, first) { append_integer(second); }
 

@@ -81,7 +81,13 @@ const PseudoDirectory* ExportView::find_pseudo_directory(InodeId id) const {
 
 FileHandle ExportView::make_child_handle(const FileHandle& directory, InodeId inode,
                                          FileType type) const {
-  return {rules_.contains(inode) ? inode : directory.export_root, inode, type};
+  FileHandle child{
+      rules_.contains(get_live_inode(inode)) ? get_live_inode(inode) : directory.export_root, inode,
+      type};
+  if (type == FileType::kDirectory)
+    child.snapshot_origin =
+        is_snapshot_directory(inode) ? directory.inode : directory.snapshot_origin;
+  return child;
 }
 
 }  // namespace reelfs::nfs

@@ -8,7 +8,8 @@ namespace {
 
 constexpr uint32_t kHandleVersion = 1;
 constexpr int kHandleTypeBits = 8;
-// Differs from the size of an open token's message, which is signed with the same key.
+// With or without snapshot_origin, it differs from the size of an open token's message, which is
+// signed with the same key.
 constexpr size_t kSignedHandleSize = 20;
 constexpr size_t kHandleSize = kSignedHandleSize + sizeof(uint64_t);
 
@@ -20,6 +21,7 @@ std::string encode_file_handle(const HashKey& key, const FileHandle& handle) {
   XdrEncoder encoder(bytes);
   encoder.write_values((kHandleVersion << kHandleTypeBits) | static_cast<uint32_t>(handle.type),
                        handle.export_root, handle.inode);
+  if (handle.snapshot_origin != InodeId()) encoder.write_values(handle.snapshot_origin);
   encoder.write_values(compute_keyed_hash(key, bytes));
   return bytes;
 }
@@ -29,11 +31,14 @@ Result<FileHandle> decode_file_handle(const HashKey& key, std::string_view bytes
   uint32_t header = 0;
   FileHandle handle;
   uint64_t signature = 0;
-  decoder.transfer_values(header, handle.export_root, handle.inode, signature);
-  if (bytes.size() != kHandleSize || header >> kHandleTypeBits != kHandleVersion) {
+  decoder.transfer_values(header, handle.export_root, handle.inode);
+  if (bytes.size() > kHandleSize) decoder.transfer_values(handle.snapshot_origin);
+  decoder.transfer_values(signature);
+  if (!decoder.is_valid() || !decoder.get_remaining_input().empty() ||
+      header >> kHandleTypeBits != kHandleVersion) {
     return make_error(NfsStatus::kBadHandle);
   }
-  if (signature != compute_keyed_hash(key, bytes.substr(0, kSignedHandleSize))) {
+  if (signature != compute_keyed_hash(key, bytes.substr(0, bytes.size() - sizeof(signature)))) {
     return make_error(NfsStatus::kStale);
   }
   handle.type = static_cast<FileType>(static_cast<uint8_t>(header));

@@ -16,6 +16,9 @@ struct FileHandle {
   InodeId export_root;
   InodeId inode;
   FileType type = FileType::kDirectory;
+  // Set for a directory at or below a `.snapshot`: the parent of that. A client takes two paths to
+  // one handle for a move.
+  InodeId snapshot_origin;
 
   [[nodiscard]] bool is_pseudo_directory() const { return export_root == InodeId(); }
   friend bool operator==(const FileHandle&, const FileHandle&) = default;

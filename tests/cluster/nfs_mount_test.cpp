@@ -169,6 +169,35 @@ TEST_F(NfsMountTest, WaitingLockIsNotified) {
   EXPECT_TRUE(guest.get());
 }
 
+TEST_F(NfsMountTest, DeletedShotIsRestoredFromASnapshotThroughBothProtocols) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -p shot/frames native/show
+    head -c 3000000 /dev/urandom >shot/frames/1.exr
+    echo scene >shot/scene
+    ln -s scene shot/latest
+    cp -a shot native/show
+    reelfs snapshot create --config cluster/client.toml --name night
+    rm -r native/show/shot
+    cat >restore <<'END'
+    set -eux
+    test -z "$(ls -A "$1"/show)"
+    test "$(ls "$1"/show/.snapshot)" = night
+    cp -a "$1"/show/.snapshot/night/shot "$1"/show
+    diff -r --no-dereference shot "$1"/show/shot
+    rm -r "$1"/show/shot
+    cd "$1"/.snapshot/night/show/shot
+    ls "$1"/show/.snapshot/night/shot
+    test "$(env pwd -P)" = "$1"/.snapshot/night/show/shot
+    for change in 'rm -f scene' 'mkdir new' 'truncate -s 0 scene' 'chmod 600 scene'; do
+      $change 2>&1 | grep 'Read-only file system'
+    done
+END
+    sh restore "$PWD"/native
+  )sh"));
+  EXPECT_TRUE(run_in_guest("/", "sh restore /mnt"));
+  EXPECT_TRUE(run_fsck());
+}
+
 TEST_F(NfsMountTest, ExportsAreReadOnlyAndSquashRootByDefault) {
   ASSERT_TRUE(run_script(R"sh(
     mkdir -p native/show/textures

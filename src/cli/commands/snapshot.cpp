@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "admin/display_text.h"
+#include "admin/snapshot_diff.h"
+#include "admin/snapshot_history.h"
 #include "admin/snapshots.h"
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
@@ -12,6 +14,9 @@ namespace {
 struct SnapshotArguments {
   std::string config_path;
   std::string name;
+  std::string earlier_name;
+  bool lists_removals = false;
+  bool uses_null_separator = false;
   uint32_t interval_minutes = 0;
   uint32_t retained_count = 0;
 };
@@ -20,11 +25,14 @@ using SnapshotAction = Task<Status> (*)(admin::ClusterConnection&, const Snapsho
 
 Task<Status> print_snapshots(admin::ClusterConnection& connection,
                              const SnapshotArguments& /*arguments*/) {
-  const SnapshotCatalog& catalog = connection.get_map().snapshot_catalog;
+  const SnapshotCatalog catalog = connection.get_map().snapshot_catalog;
+  // The names are listed even if a shard is unavailable.
+  const auto held_bytes = co_await admin::measure_held_bytes(connection);
   if (catalog.snapshots.empty()) fmt::print("There are no snapshots.\n");
   for (const SnapshotInfo& snapshot : catalog.snapshots) {
-    fmt::print("{:%Y-%m-%dT%H:%M:%SZ}  {}\n",
+    fmt::print("{:%Y-%m-%dT%H:%M:%SZ}  holds {:>10}  {}\n",
                fmt::gmtime(time_t{snapshot.creation_time.time_since_epoch() / 1s}),
+               held_bytes ? admin::format_byte_count(held_bytes->at(snapshot.epoch)) : "unknown",
                admin::escape_control_characters(snapshot.name));
   }
   for (const SnapshotSchedule& schedule : catalog.schedules) {
@@ -32,6 +40,26 @@ Task<Status> print_snapshots(admin::ClusterConnection& connection,
                admin::escape_control_characters(schedule.name), schedule.interval / 1min,
                schedule.retained_count);
   }
+  CO_RETURN_IF_ERROR(held_bytes);
+  co_return Status();
+}
+
+Task<Status> print_diff(admin::ClusterConnection& connection, const SnapshotArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(
+      const admin::SnapshotDiff diff,
+      co_await admin::compare_snapshots(connection, arguments.earlier_name, arguments.name));
+  const auto& paths = arguments.lists_removals ? diff.removed_paths : diff.changed_paths;
+  const auto has_line_break = [](const std::string& path) {
+    return path.find_first_of("\r\n") != std::string::npos;
+  };
+  if (const auto path = std::ranges::find_if(paths, has_line_break);
+      path != paths.end() && !arguments.uses_null_separator) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the path {:?} has a line break; use --null",
+                         *path);
+  }
+  // rsync takes a line that begins with '#' or ';' for a comment.
+  for (const std::string& path : paths)
+    fmt::print("./{}{}", path, arguments.uses_null_separator ? '\0' : '\n');
   co_return Status();
 }
 
@@ -41,7 +69,7 @@ CLI::App& add_snapshot_action(CLI::App& parent, const std::string& name,
                               SnapshotAction action) {
   CLI::App& command = *parent.add_subcommand(name, description);
   add_config_option(command, arguments->config_path, "An administrator's client.toml");
-  if (action != print_snapshots)
+  if (action != print_snapshots && action != print_diff)
     command.add_option("--name", arguments->name, "Its name")->required();
   set_command_action(command, [arguments, action]() -> Status {
     ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
@@ -67,6 +95,14 @@ void add_snapshot_command(CLI::App& app) {
                       });
   add_snapshot_action(command, "list", "Print the snapshots and schedules.", arguments,
                       print_snapshots);
+  CLI::App& diff = add_snapshot_action(command, "diff",
+                                       "Print the new and changed paths, for rsync --files-from.",
+                                       arguments, print_diff);
+  diff.add_option("--from", arguments->earlier_name, "The earlier snapshot")->required();
+  diff.add_option("--to", arguments->name, "The later snapshot")->required();
+  diff.add_flag("--removed", arguments->lists_removals, "Print the removed paths instead");
+  diff.add_flag("--null", arguments->uses_null_separator,
+                "End each path with NUL instead of a newline");
   CLI::App& schedule = add_snapshot_action(
       command, "schedule", "Add or change a schedule.", arguments,
       [](Connection& connection, const SnapshotArguments& values) {

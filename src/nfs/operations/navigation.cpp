@@ -100,6 +100,17 @@ Task<Status> execute_operation(Compound& compound, const LookupParentOperation& 
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   CO_RETURN_IF_ERROR(check_access(compound.get_credentials(), get_permissions(attributes),
                                   FileType::kDirectory, kAccessExecute));
+  if (const InodeId origin = directory.snapshot_origin;
+      origin != InodeId() && !is_snapshot_directory(directory.inode)) {
+    const bool is_top = get_live_inode(directory.inode) == origin;
+    if (!is_top && get_live_inode(directory.inode) == directory.export_root)
+      co_return make_error(NfsStatus::kNotFound);
+    compound.current_file = {
+        FileHandle{directory.export_root,
+                   is_top ? assign_snapshot_tag(origin, kSnapshotDirectoryTag) : attributes.parent,
+                   FileType::kDirectory, origin}};
+    co_return Status();
+  }
   CO_RETURN_IF_ERROR(
       co_await check_is_inside_export(compound, attributes.parent, directory.export_root));
   compound.current_file = {FileHandle{directory.export_root, attributes.parent}};

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "admin/row_scan.h"
+#include "admin/snapshot_diff.h"
 #include "admin/snapshots.h"
 #include "client/open_file.h"
 #include "client/path.h"
@@ -161,6 +162,19 @@ class SnapshotTest : public FileSystemTest {
 TEST_F(SnapshotTest, EachKeepsItsTreeAndDeletingAllReturnsTheSpace) {
   ASSERT_TRUE(compare_snapshots_with_model());
   EXPECT_GT(get_coverage("metadata.directory_split"), 0);
+  const auto& [first_name, first_tree] = *expected_trees_.begin();
+  for (const auto& [name, expected] : expected_trees_) {
+    const auto diff =
+        simulator_
+            .run_task(admin::compare_snapshots(cluster_.get_admin_connection(), first_name, name))
+            .value();
+    Tree backup = first_tree;
+    for (const std::string& path : diff.removed_paths) backup.erase("/" + path);
+    for (const std::string& path : diff.changed_paths) {
+      if (expected.contains("/" + path)) backup["/" + path] = expected.at("/" + path);
+    }
+    EXPECT_TRUE(backup == expected) << name;
+  }
   const Tree tree = client_.run_task(read_tree("")).value();
   for (const auto& [path, content] : tree)
     ASSERT_TRUE(is_ok(client_.run_task(session_.call(RemoveRequest{.entry = make_entry(path)}))));
@@ -246,6 +260,20 @@ TEST_F(SnapshotTest, IsHiddenReadOnlyAndObeysPermissions) {
                         ErrorCode::kReadOnly));
   EXPECT_TRUE(has_error(client_.run_task(session_.call(RemoveRequest{.entry = frame})),
                         ErrorCode::kReadOnly));
+}
+
+TEST_F(SnapshotTest, DiffListsOnlyTheAncestorsOfAChange) {
+  for (int index = 0; index < 20; ++index)
+    client_.create_file(client_.create_directory(kRootInode, std::to_string(index)), "scene");
+  ASSERT_TRUE(is_ok(create_snapshot("before")));
+  ASSERT_TRUE(is_ok(client_.run_task(write_and_truncate("/7/scene", 0, "edit"))));
+  ASSERT_TRUE(is_ok(create_snapshot("after")));
+  const auto diff =
+      simulator_
+          .run_task(admin::compare_snapshots(cluster_.get_admin_connection(), "before", "after"))
+          .value();
+  EXPECT_EQ(diff.changed_paths, std::vector<std::string>{"7/scene"});
+  EXPECT_EQ(diff.listed_directory_count, 2);
 }
 
 TEST_F(SnapshotTest, ScheduleKeepsItsNewestSnapshotsAndNoOtherIsDeleted) {

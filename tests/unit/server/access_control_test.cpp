@@ -21,6 +21,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
        205,  206,  223,                     // Chunk verification and usage
        1111, 1112, 1150, 1151, 125,         // Membership and forced recovery
        1342, 1453, 1490, 1491, 1492, 1493,  // Evicting and listing sessions
+       1562, 1563, 1564,                    // Snapshots, and the announcement of a recovery
        1130, 1530});                        // Revocations and exports
   EXPECT_EQ(list_allowed_methods(PeerRole::kClient), client_methods);
   EXPECT_THAT(list_allowed_methods(PeerRole::kAdministrator),

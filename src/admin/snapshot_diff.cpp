@@ -1,0 +1,136 @@
+#include "admin/snapshot_diff.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "admin/gateway_caller.h"
+#include "admin/snapshot_history.h"
+#include "protocol/inode_operations.h"
+#include "protocol/namespace_operations.h"
+#include "runtime/concurrency_limit.h"
+
+namespace reelfs::admin {
+namespace {
+
+class SnapshotComparison {
+ public:
+  SnapshotComparison(ClusterConnection& connection, SnapshotInfo earlier, SnapshotInfo later)
+      : connection_(connection), earlier_(std::move(earlier)), later_(std::move(later)) {}
+
+  Task<Result<SnapshotDiff>> compute_diff() {
+    for (const auto table : {metadata::Table::kInode, metadata::Table::kPartitionCounters}) {
+      CO_RETURN_IF_ERROR(co_await visit_history(connection_, table, [this](const auto& row) {
+        if (earlier_.epoch <= row.epoch && row.epoch < later_.epoch)
+          changed_inodes_.emplace(metadata::Key::parse_integer(row.key, 0));
+      }));
+    }
+    std::vector<Task<Status>> searches;
+    searches.reserve(changed_inodes_.size());
+    for (const InodeId inode : changed_inodes_) searches.push_back(select_ancestors(inode));
+    for (const Status& status :
+         co_await wait_for_all_with_limit(std::move(searches), kNodeCallConcurrency))
+      CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, "", /*is_new_path=*/false));
+    if (std::ranges::any_of(unfound_link_counts_,
+                            [](const auto& file) { return file.second > 0; })) {
+      lists_all_directories_ = true;
+      diff_ = {};
+      CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, "", /*is_new_path=*/false));
+    }
+    // A deletion erases history, so the result may lack changes.
+    CO_RETURN_IF_ERROR(co_await connection_.refresh_map());
+    for (const SnapshotEpoch epoch : {earlier_.epoch, later_.epoch}) {
+      if (connection_.get_map().snapshot_catalog.has_epoch_ended(epoch))
+        co_return make_error(ErrorCode::kNotFound, "a snapshot was deleted during the comparison");
+    }
+    co_return std::move(diff_);
+  }
+
+ private:
+  using Entries = std::map<std::string, DirectoryEntry>;
+
+  Task<Status> select_ancestors(InodeId inode) {
+    while (selected_inodes_.insert(inode).second) {
+      const Result<Attributes> attributes = co_await caller_.call_gateway(
+          GetAttributesRequest{assign_snapshot_tag(inode, later_.tag)});
+      if (!has_error(attributes, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(attributes);
+      if (!attributes || attributes->link_count == 0) break;
+      if (attributes->type != FileType::kDirectory)
+        unfound_link_counts_[inode] = attributes->link_count;
+      inode = get_live_inode(attributes->parent);
+    }
+    co_return Status();
+  }
+
+  Task<Result<Entries>> list_entries(InodeId directory, SnapshotTag tag) {
+    ReadDirectoryRequest request{.directory = assign_snapshot_tag(directory, tag)};
+    Entries entries;
+    for (bool is_last_page = false; !is_last_page;) {
+      CO_ASSIGN_OR_RETURN(const ReadDirectoryResponse page, co_await caller_.call_gateway(request));
+      for (const DirectoryEntry& entry : page.entries) {
+        entries[entry.name] = entry;
+        request.cookie = entry.cookie;
+      }
+      is_last_page = page.is_last_page;
+    }
+    co_return entries;
+  }
+
+  // `prefix` is empty or ends with a slash.
+  Task<Status> compare_directory(InodeId directory, std::string prefix, bool is_new_path) {
+    ++diff_.listed_directory_count;
+    Entries old_entries;
+    if (!is_new_path) {
+      CO_ASSIGN_OR_RETURN(old_entries, co_await list_entries(directory, earlier_.tag));
+    }
+    CO_ASSIGN_OR_RETURN(const Entries entries, co_await list_entries(directory, later_.tag));
+    for (const auto& [name, entry] : entries) {
+      const InodeId inode = get_live_inode(entry.inode);
+      const auto old_entry = old_entries.extract(name);
+      const bool is_same = old_entry && get_live_inode(old_entry.mapped().inode) == inode;
+      const bool is_directory = entry.type == FileType::kDirectory;
+      if (old_entry && !is_same && old_entry.mapped().type == FileType::kDirectory)
+        diff_.removed_paths.push_back(prefix + name);
+      if (!is_same || changed_inodes_.contains(inode)) diff_.changed_paths.push_back(prefix + name);
+      if (const auto file = unfound_link_counts_.find(inode); file != unfound_link_counts_.end())
+        --file->second;
+      if (is_directory &&
+          (!is_same || lists_all_directories_ || selected_inodes_.contains(inode))) {
+        CO_RETURN_IF_ERROR(co_await compare_directory(inode, prefix + name + "/", !is_same));
+      }
+    }
+    for (const auto& [name, entry] : old_entries) diff_.removed_paths.push_back(prefix + name);
+    co_return Status();
+  }
+
+  ClusterConnection& connection_;
+  GatewayCaller caller_{connection_};
+  const SnapshotInfo earlier_;
+  const SnapshotInfo later_;
+  // Those that are newer than earlier_ need not be here.
+  absl::flat_hash_set<InodeId> changed_inodes_;
+  // changed_inodes_ and their ancestors in later_.
+  absl::flat_hash_set<InodeId> selected_inodes_;
+  absl::flat_hash_map<InodeId, int64_t> unfound_link_counts_;
+  bool lists_all_directories_ = false;
+  SnapshotDiff diff_;
+};
+
+}  // namespace
+
+Task<Result<SnapshotDiff>> compare_snapshots(ClusterConnection& connection,
+                                             std::string earlier_name, std::string later_name) {
+  const SnapshotInfo* const earlier =
+      connection.get_map().snapshot_catalog.find_snapshot(earlier_name);
+  const SnapshotInfo* const later = connection.get_map().snapshot_catalog.find_snapshot(later_name);
+  if (earlier == nullptr || later == nullptr)
+    co_return make_error(ErrorCode::kNotFound, "no snapshot has the name {:?}",
+                         earlier == nullptr ? earlier_name : later_name);
+  if (earlier->epoch > later->epoch)
+    co_return make_error(ErrorCode::kInvalidArgument, "snapshot {:?} is newer than {:?}",
+                         earlier_name, later_name);
+  SnapshotComparison comparison(connection, *earlier, *later);
+  co_return co_await comparison.compute_diff();
+}
+
+}  // namespace reelfs::admin

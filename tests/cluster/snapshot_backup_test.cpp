@@ -1,0 +1,35 @@
+// The incremental backup of docs/snapshots.md.
+#include "cluster/cluster_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using SnapshotBackupTest = ClusterFixture;
+
+TEST_F(SnapshotBackupTest, DiffBringsACopyUpToDate) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    config=(--config "$PWD"/cluster/client.toml)
+    mkdir -p studio/{wip/shot/frames,final,scratch/cache,library,untouched}
+    for name in wip/shot/frames/1 scratch/{a,cache/b} '#notes' untouched/c; do echo old >"studio/$name"; done
+    head -c 2MiB /dev/urandom >studio/plate
+    mv studio/scratch/a studio/library
+    reelfs snapshot create "${config[@]}" --name monday
+    rsync -a studio/.snapshot/monday/ backup
+
+    mv studio/wip/shot studio/final
+    rm -r studio/scratch/cache
+    for name in scratch/cache library/a '#notes' plate $'two\nlines'; do echo newer >"studio/$name"; done
+    reelfs snapshot create "${config[@]}" --name tuesday
+    diff=(reelfs snapshot diff "${config[@]}" --from monday --to tuesday --null)
+    "${diff[@]}" --removed | (cd backup && xargs -0 rm -rf)
+    "${diff[@]}" | rsync -aX --ignore-times --from0 --files-from=- studio/.snapshot/tuesday backup
+    diff -r studio/.snapshot/tuesday backup
+    if "${diff[@]}" | grep -z untouched; then exit 1; fi
+    reelfs snapshot list "${config[@]}" | grep -E 'holds +2(.0+)? MiB  monday'
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
