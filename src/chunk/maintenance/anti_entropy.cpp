@@ -14,8 +14,8 @@ std::vector<StorageTarget> list_targets_if(const ClusterMap& map,
                                            const std::function<bool(StorageTarget)>& matches) {
   std::vector<StorageTarget> targets;
   for (const NodeInfo& node : map.nodes) {
-    for (StorageTarget target{node.id}; target.disk.value <= node.data_disks.size();
-         ++target.disk.value) {
+    for (size_t index = 0; index <= node.data_disks.size(); ++index) {
+      const StorageTarget target{node.id, DiskIndex(index)};
       if (matches(target)) targets.push_back(target);
     }
   }
