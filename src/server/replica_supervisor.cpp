@@ -10,6 +10,8 @@ namespace {
 
 // The preferred replica is examined this many times during leadership_return_delay.
 constexpr int kChecksPerReturnDelay = 10;
+// The changes that wait for the leases of a failed node finish before its shards move again.
+constexpr int kChecksPerFallbackDelay = 3;
 constexpr int kReportIntervalsPerStorageCheck = 3;
 
 bool is_reachable(const raft::GroupStatus& status, NodeId node) {
@@ -116,7 +118,7 @@ void ReplicaSupervisor::supervise_leadership(const raft::GroupStatus& status) {
       preferred_terms_[status.shard] = status.term;
     } else if (!is_reachable(status, preferred_node) && shard->replicas.size() > 1) {
       preferred_node = choose_fallback_leader(router_.get_map(), *shard);
-      delay /= kChecksPerReturnDelay;
+      delay = delay * kChecksPerFallbackDelay / kChecksPerReturnDelay;
     } else if (preferred_terms_[status.shard] == status.term) {
       // The controller has chosen another leader, to which the clients already send.
       delay /= kChecksPerReturnDelay;
