@@ -33,7 +33,7 @@ Each has a planted bug that the random seeds find (`planted_bug_test`).
 | A lease counts from the request, and needs a confirmation that started later. | `timed_from_reply`, `client_ignores_expiry`, `renewal_skips_confirmation` |
 | A renewal delivers missed recalls, or a new epoch. | `renewal_omits_recalls`, `values_outlast_epoch` |
 | A broker waits for its clients, and a shard for a fenced broker's leases. | `gateway_skips_wait`, `fence_skips_wait`, `fence_backdates_countdown`, `fenced_broker_resumes` |
-| A new leader recalls all keys of its shard, and delays marked directories until then. | `keys_outlast_leader`, `new_leader_skips_wait` |
+| A new leader [adopts](farm-faults.md#the-second-dip) all keys of its shard, and delays marked directories until then. | `keys_outlast_leader`, `new_leader_skips_wait` |
 
 A call may use the cache if it *started* before the lease's expiry. A call that waits for a renewal is therefore answered from the cache even if
 the renewal takes over a second. The wait is four times the last renewal's latency, and at least 250 ms.
