@@ -19,6 +19,20 @@ class RebuildTimeTest : public RepairFixture {
     Duration p99_read_time{};
   };
 
+  // Occupies random disks with client_reads_per_millisecond_ reads of one fragment.
+  Task<> generate_client_reads() {
+    const std::vector<SimulatedDisk*> disks = list_data_disks();
+    while (client_reads_per_millisecond_ > 0 && disks.front()->get_hard_disk_model() != nullptr) {
+      for (int count = 0; count < client_reads_per_millisecond_; ++count) {
+        HardDiskModel& model =
+            *disks[get_loop().generate_random() % disks.size()]->get_hard_disk_model();
+        model.record_read(this, 0, kFragmentBytes);
+        model.queue_accesses(simulator_.get_time());
+      }
+      co_await sleep_for(1ms);
+    }
+  }
+
   void print_progress(Duration elapsed_time) {
     uint64_t read_bytes = 0;
     for (const SimulatedDisk* disk : list_data_disks())
@@ -57,6 +71,7 @@ class RebuildTimeTest : public RepairFixture {
       get_disk({node, DiskIndex(1)}).set_offline(true);
     }
     enable_hard_disk_model();
+    start_on_loop(simulator_.get_test_process().get_main_loop(), generate_client_reads());
     EXPECT_TRUE(wait_for_map([&] { return !is_repair_finished(); }));
     const Duration start_time = simulator_.get_time();
     const MapVersion start_version = map_.version;
@@ -100,6 +115,8 @@ class RebuildTimeTest : public RepairFixture {
       EXPECT_EQ(count_intact_fragments(group, index), stripe_count);
     return rebuild;
   }
+
+  int client_reads_per_millisecond_ = 0;
 };
 
 TEST_F(RebuildTimeTest, EveryDiskOfASmallClusterRebuildsAMachine) {
@@ -120,6 +137,17 @@ TEST_F(RebuildTimeTest, DISABLED_DiskOf576) {
 }
 
 TEST_F(RebuildTimeTest, DISABLED_MachineOf48) {
+  EXPECT_LE(run_rebuild(48, 12, 12, 200).scaled_hours, 48);
+}
+
+// The farm reads 18 GB/s.
+TEST_F(RebuildTimeTest, DISABLED_DiskBesideClientReads) {
+  client_reads_per_millisecond_ = 17;
+  EXPECT_LE(run_rebuild(48, 12, 1, 2000).scaled_hours, 4);
+}
+
+TEST_F(RebuildTimeTest, DISABLED_MachineBesideClientReads) {
+  client_reads_per_millisecond_ = 17;
   EXPECT_LE(run_rebuild(48, 12, 12, 200).scaled_hours, 48);
 }
 

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "controller/balancer.h"
 #include "controller/capacity.h"
 #include "runtime/simulated/random.h"
 #include "unit/controller/map_fixtures.h"
@@ -168,6 +169,21 @@ TEST_F(PlannerTest, DropsFullVotersOnlyWhileThreeOthersHaveSpace) {
   expect_voter_count({NodeId(0), NodeId(1)}, 3);
   expect_voter_count({NodeId(0), NodeId(1), NodeId(2)}, 3);
   expect_voter_count({}, 5);
+}
+
+TEST_F(PlannerTest, ShrinkingShardDoesNotDelayAMoveToItsLastReplica) {
+  create_map(4);
+  map_.nodes[3].state = NodeState::kDraining;
+  ShardInfo shrinking{.replicas = {NodeId(0), NodeId(1), NodeId(2)},
+                      .leaving_replicas = {NodeId(3)}};
+  ShardInfo moving{.replicas = {NodeId(0), NodeId(1), NodeId(3)}};
+  const Observation observation = observe_cluster();
+  Balancer balancer(map_, observation,
+                    {{&shrinking.replicas, &shrinking.leaving_replicas, 0, true},
+                     {&moving.replicas, &moving.leaving_replicas, 0, true}},
+                    /*member_count=*/3, /*maximum_moves_per_node=*/1);
+  balancer.evacuate_nodes();
+  EXPECT_EQ(moving.replicas, shrinking.replicas);
 }
 
 TEST_F(PlannerTest, MovesChunkGroupsOffASmallDiskAndNotBack) {
