@@ -44,7 +44,7 @@ foreach(directory
     src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
     src/metadata src/controller src/gateway src/nfs src/failover src/server src/client src/admin
     src/fuse src/nfs_client src/bench src/cli tools/checker tools/posix_bench tools/history
-    tools/soak tests/simulation tests/fuzz tests/cluster)
+    tools/soak tools/fill_index tests/simulation tests/fuzz tests/cluster)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -72,6 +72,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} returned damaged data."
+      - alert: ReelfsScrubOverdue
+        expr: reelfs_disk_scrub_age_seconds > 60 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk {{ $labels.path }} of {{ $labels.instance }} has data that was not verified for 60 days."
       - alert: ReelfsDivergentReplicas
         expr: reelfs_divergent_replicas > 0
         labels: {severity: critical}

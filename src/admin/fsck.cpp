@@ -92,6 +92,10 @@ std::string format_fsck_text(const FsckReport& report) {
     text += fmt::format("  and {} more\n", report.omitted_finding_count);
   if (!report.remedy.empty()) text += fmt::format("remedy: {}\n", report.remedy);
   if (!report.repairs.empty()) text += fmt::format("made {} repairs\n", report.repairs.size());
+  if (report.maximum_scrub_age.count() > 0) {
+    text += fmt::format("did not read file data that was scrubbed or written in the last {} days\n",
+                        report.maximum_scrub_age.count());
+  }
   return text +
          fmt::format(
              "checked {} inodes ({} directories), {} entries, {} shard replicas and {} chunks\n",

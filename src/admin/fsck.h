@@ -45,6 +45,9 @@ struct FsckOptions {
   // The number of shards that are scanned at a time, or one per four nodes if that is more.
   size_t parallel_shard_count = 16;
   size_t maximum_finding_count = 1000;
+  // The chunks of a disk whose last complete scrub began within this time are only looked up in its
+  // index, unless they are in a segment where damage was found.
+  std::chrono::days maximum_scrub_age{};
   // Receives one line of text at a time, about once per second.
   std::function<void(const std::string&)> report_progress;
   // If false, nothing is changed.
@@ -65,6 +68,8 @@ struct FsckReport {
   uint64_t entry_count = 0;
   uint64_t chunk_count = 0;
   uint64_t replica_count = 0;
+  // That of the options.
+  std::chrono::days maximum_scrub_age{};
   std::vector<std::string> repairs;
   // Empty unless some of the findings can be repaired.
   std::string remedy;

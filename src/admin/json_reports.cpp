@@ -26,6 +26,10 @@ ReportJson convert_usage(const chunk::ChunkUsage& usage) {
           {"chunk_count", usage.chunk_count}};
 }
 
+ReportJson convert_scrub(const chunk::ScrubStatus& scrub) {
+  return {{"age_seconds", scrub.age / 1s}, {"has_complete_pass", scrub.has_complete_pass}};
+}
+
 ReportJson convert_data_disk(const controller::DataDiskStatus& disk,
                              std::optional<NodeState> state) {
   ReportJson json = {
@@ -33,7 +37,8 @@ ReportJson convert_data_disk(const controller::DataDiskStatus& disk,
       {"path", disk.path},
       {"state", get_disk_state_name(state)},
       {"condition", get_data_disk_condition_name(disk)},
-      {"cause", disk.report.cause}};
+      {"cause", disk.report.cause},
+      {"scrub", convert_scrub(disk.scrub)}};
   json.update(convert_usage(disk.usage));
   return json;
 }
@@ -76,6 +81,7 @@ ReportJson convert_node(const ClusterStatus& status, const NodeInfo& node) {
                {"floating_addresses", answer->floating_addresses}});
   json.update(convert_usage(answer->sum_disk_usage()));
   json["data_directory"] = convert_usage(answer->disk_usage);
+  json["data_directory"]["scrub"] = convert_scrub(answer->scrub);
   for (const controller::DataDiskStatus& disk : answer->data_disks)
     json["data_disks"].push_back(convert_data_disk(disk, status.get_disk_state(node.id, disk.id)));
   return json;
@@ -134,6 +140,7 @@ std::string format_status_json(const ClusterStatus& status) {
                      {"voter_count", controller::choose_voter_count(*status.map)},
                      {"total_bytes", status.capacity.total_bytes},
                      {"available_bytes", status.capacity.available_bytes},
+                     {"scrub", convert_scrub(status.find_oldest_scrub())},
                      {"controller", convert_shard(status.shards.back())}};
   for (const Problem& problem : status.problems) {
     json["problems"].push_back({{"severity", get_health_name(problem.severity)},
@@ -203,6 +210,7 @@ std::string format_fsck_json(const FsckReport& report) {
                      {"entry_count", report.entry_count},
                      {"chunk_count", report.chunk_count},
                      {"replica_count", report.replica_count},
+                     {"maximum_scrub_age_days", report.maximum_scrub_age.count()},
                      {"repairs", report.repairs},
                      {"remedy", report.remedy}};
   for (const Finding& finding : report.findings) {

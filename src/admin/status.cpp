@@ -166,6 +166,20 @@ bool may_be_transferring_leadership(const ClusterMap& map,
 
 }  // namespace
 
+chunk::ScrubStatus ClusterStatus::find_oldest_scrub() const {
+  std::vector<chunk::ScrubStatus> scrubs;
+  for (const Result<controller::NodeStatus>& node : nodes) {
+    if (!node) continue;
+    scrubs.push_back(node->scrub);
+    for (const controller::DataDiskStatus& disk : node->data_disks) {
+      if (disk.phase == controller::DataDiskPhase::kServing) scrubs.push_back(disk.scrub);
+    }
+  }
+  if (scrubs.empty()) return {};
+  return {std::ranges::max(scrubs, {}, &chunk::ScrubStatus::age).age,
+          std::ranges::all_of(scrubs, &chunk::ScrubStatus::has_complete_pass)};
+}
+
 const controller::DataDiskStatus* ClusterStatus::find_data_disk(StorageTarget target) const {
   const Result<NodeStatus>& node = nodes[target.node.value];
   if (!node || target.disk == kMetadataDisk) return nullptr;

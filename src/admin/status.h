@@ -69,6 +69,8 @@ struct ClusterStatus {
   // Returns nullptr for a metadata disk, and unless the node has reported the disk.
   [[nodiscard]] const controller::DataDiskStatus* find_data_disk(StorageTarget target) const;
   [[nodiscard]] bool is_serving(StorageTarget target) const;
+  // The highest age among the disks that serve, and whether all of them have a complete pass.
+  [[nodiscard]] chunk::ScrubStatus find_oldest_scrub() const;
   // Returns nullopt for a disk that `map` lacks.
   [[nodiscard]] std::optional<NodeState> get_disk_state(NodeId node, DiskId disk) const;
 };

@@ -70,6 +70,16 @@ std::string format_group_summary(const ClusterStatus& status) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string format_scrub_summary(const ClusterStatus& status) {
+  if (status.map->feature_version < kFeatureVersion2) return "unknown until every node is upgraded";
+  const chunk::ScrubStatus scrub = status.find_oldest_scrub();
+  const double day_count =
+      std::chrono::duration<double, std::chrono::days::period>(scrub.age).count();
+  return scrub.has_complete_pass
+             ? fmt::format("file data was verified or written in the last {:.1f} days", day_count)
+             : "the first pass has not finished";
+}
+
 std::string format_summary(const ClusterStatus& status) {
   const ClusterMap& map = *status.map;
   const auto answering_count =
@@ -81,6 +91,7 @@ std::string format_summary(const ClusterStatus& status) {
       "nodes:        {} of {} answer\n{}"
       "shards:       {} of {} have a leader, {} have {} current replicas\n"
       "chunk groups: {}\n"
+      "scrub:        {}\n"
       "controller:   {}, map version {}\n"
       "capacity:     {} of {} available\n",
       answering_count,
@@ -92,7 +103,7 @@ std::string format_summary(const ClusterStatus& status) {
       std::ranges::count_if(
           shards,
           [&](const ShardHealth& shard) { return shard.current_replicas.size() >= voter_count; }),
-      voter_count, format_group_summary(status),
+      voter_count, format_group_summary(status), format_scrub_summary(status),
       controller ? fmt::format("node {}", *controller) : "no leader", map.version,
       format_byte_count(status.capacity.available_bytes),
       format_byte_count(status.capacity.total_bytes));

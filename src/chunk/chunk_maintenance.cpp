@@ -45,7 +45,7 @@ struct DiskMaintenance {
     tasks.spawn_task(repairer.repair_suspects_forever());
     tasks.spawn_task(collector.check_candidates_forever());
     tasks.spawn_task(collector.track_segments_forever());
-    tasks.spawn_task(collector.sweep_forever());
+    tasks.spawn_task(collector.recheck_when_due());
     tasks.spawn_task(scrub_forever(context));
     tasks.spawn_task(compact_forever(context.store, context.options));
     tasks.spawn_task(measure_space_forever());

@@ -37,6 +37,7 @@ ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_data_disk_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_bucket_digests);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::compare_bucket);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::list_chunks);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::confirm_copy);
   register_service_method(endpoint, PeerRole::kAdministrator, this, &ChunkService::verify_chunks);
@@ -127,6 +128,14 @@ Task<Result<BucketDigests>> ChunkService::get_bucket_digests(GetBucketDigestsReq
   co_return store->get_bucket_digests(request.group);
 }
 
+Task<Result<BucketComparison>> ChunkService::compare_bucket(CompareBucketRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  CO_ASSIGN_OR_RETURN(auto chunks, co_await store->list_bucket(request.group, request.bucket));
+  const SliceDigests digests = compute_slice_digests(chunks);
+  erase_chunks_of_equal_slices(chunks, digests, request.digests);
+  co_return BucketComparison{digests, std::move(chunks)};
+}
+
 Task<Result<std::vector<ChunkReference>>> ChunkService::list_chunks(ListChunksRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_RETURN_IF_ERROR(check_list_length(request.limit));
@@ -138,8 +147,13 @@ Task<Result<std::vector<CopyState>>> ChunkService::verify_chunks(VerifyChunksReq
   CO_RETURN_IF_ERROR(check_list_length(request.chunks.size()));
   std::vector<CopyState> states;
   states.reserve(request.chunks.size());
-  for (const ChunkReference& chunk : request.chunks) {
-    states.push_back(co_await store->verify_chunk(chunk));
+  std::vector<bool> is_scrubbed(request.chunks.size());
+  const ScrubStatus scrub = store->get_scrub_log().get_status(get_loop().get_wall_time());
+  if (scrub.has_complete_pass && scrub.age < request.maximum_scrub_age)
+    is_scrubbed = co_await store->check_chunks_in_index(request.chunks);
+  for (size_t index = 0; index < request.chunks.size(); ++index) {
+    states.push_back(CopyState::kIntact);
+    if (!is_scrubbed[index]) states[index] = co_await store->verify_chunk(request.chunks[index]);
   }
   co_return states;
 }

@@ -24,6 +24,7 @@ class ChunkService {
   Task<Result<std::vector<std::optional<Digest>>>> get_data_disk_digests(
       GetDataDiskDigestsRequest request);
   Task<Result<BucketDigests>> get_bucket_digests(GetBucketDigestsRequest request);
+  Task<Result<BucketComparison>> compare_bucket(CompareBucketRequest request);
   Task<Result<std::vector<ChunkReference>>> list_chunks(ListChunksRequest request);
   Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
   Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
-#include <numeric>
 
 #include "chunk/erasure/fragment_format.h"
 #include "chunk/store/batch_writer.h"
@@ -52,6 +51,7 @@ struct ChunkStore::Components {
       : files(disk),
         disk_monitor(disk.get_monitor()),
         index(index_store),
+        scrub_log(disk),
         space(disk, options.reserve_bytes),
         read_pool(process.create_disk_pool(disk, "chunk-read", options.reader_count)),
         maintenance_pool(process.create_disk_pool(disk, "chunk-reclaim", 1)) {}
@@ -96,6 +96,7 @@ struct ChunkStore::Components {
       const SegmentId segment = location->segment;
       ASSIGN_OR_RETURN(location, index.find_location(chunk));
       if (!location || location->segment != segment) continue;
+      scrub_log.set_segment_suspect(segment, true);
       if (!has_error(result, ErrorCode::kNotFound)) return result;
       return make_error(ErrorCode::kCorruptData, "chunk segment {} is missing", segment);
     }
@@ -129,6 +130,7 @@ struct ChunkStore::Components {
   SegmentFiles files;
   DiskMonitor& disk_monitor;
   ChunkIndex index;
+  ScrubLog scrub_log;
   DiskSpace space;
   WorkerPool& read_pool;
   WorkerPool& maintenance_pool;
@@ -139,6 +141,7 @@ struct ChunkStore::Components {
   std::atomic<uint64_t> write_count = 0;
   std::atomic<size_t> request_count = 0;
   BoundedChunkList damaged_chunks;
+  std::atomic<uint64_t> read_count = 0;
 };
 
 Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(Process& process,
@@ -155,6 +158,7 @@ Result<std::unique_ptr<ChunkStore>> ChunkStore::open_data_disk_store(
     Process& process, Disk& disk, storage::KeyValueStore& index_store,
     const StoreOptions& options) {
   auto store = std::make_unique<Components>(process, disk, index_store, options);
+  store->index.enable_batch_rows();
   // An older copy of the disk or the index may have segment ids that neither has now. After a
   // random gap, no id ever names two different segments.
   const auto skipped_segment_count =
@@ -193,6 +197,7 @@ Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data) 
 }
 
 Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length) {
+  ++components_->read_count;
   CO_RETURN_IF_ERROR(check_chunk_range(chunk, offset, length));
   Result<Bytes> data = co_await components_->run_request(components_->read_pool, [=, this] {
     return components_->read_location(chunk, [=](File& file, const ChunkLocation& location) {
@@ -247,15 +252,33 @@ Task<Result<std::vector<ChunkReference>>> ChunkStore::find_missing_chunks(
       });
 }
 
+Task<std::vector<bool>> ChunkStore::check_chunks_in_index(std::vector<ChunkReference> chunks) {
+  return run_blocking(components_->read_pool, [this, chunks = std::move(chunks)] {
+    std::vector<bool> results;
+    for (const ChunkReference& chunk : chunks) {
+      const auto location = components_->index.find_location(chunk).value_or(std::nullopt);
+      results.push_back(location && location->size == chunk.size &&
+                        !components_->scrub_log.is_segment_suspect(location->segment));
+    }
+    return results;
+  });
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkStore::list_bucket(ChunkGroupId group,
+                                                                  BucketIndex bucket) {
+  auto chunks = co_await list_chunks({group, bucket, bucket}, kMaximumListLength);
+  if (chunks && chunks->size() == kMaximumListLength) co_return make_error(ErrorCode::kOutOfRange);
+  co_return chunks;
+}
+
 std::vector<ChunkGroupId> ChunkStore::list_groups() { return components_->index.list_groups(); }
 
 uint64_t ChunkStore::get_group_byte_count(ChunkGroupId group) {
-  return components_->index.get_group_byte_count(group);
+  return components_->index.get_group_totals(group).byte_count;
 }
 
 Digest ChunkStore::get_group_digest(ChunkGroupId group) {
-  const BucketDigests digests = get_bucket_digests(group);
-  return std::accumulate(digests.begin(), digests.end(), Digest{0}, std::bit_xor<>());
+  return components_->index.get_group_totals(group).digest;
 }
 
 BucketDigests ChunkStore::get_bucket_digests(ChunkGroupId group) {
@@ -272,6 +295,30 @@ Task<Status> ChunkStore::mark_segments_checked(std::vector<SegmentId> segments) 
   return run_blocking(components_->maintenance_pool, [this, segments = std::move(segments)] {
     return components_->index.mark_segments_checked(segments);
   });
+}
+
+Task<Status> ChunkStore::store_recheck_progress(RecheckProgress progress,
+                                                size_t checked_chunk_count) {
+  return run_blocking(components_->maintenance_pool, [=, this] {
+    return components_->index.store_recheck_progress(progress, checked_chunk_count);
+  });
+}
+
+std::optional<RecheckProgress> ChunkStore::get_recheck_progress() {
+  return components_->index.get_recheck_progress();
+}
+
+SegmentRange ChunkStore::get_segment_range() { return components_->index.get_segment_range(); }
+
+std::optional<SegmentId> ChunkStore::find_first_segment(SegmentRange range) {
+  return components_->index.find_first_segment(range);
+}
+
+ScrubLog& ChunkStore::get_scrub_log() { return components_->scrub_log; }
+
+Task<Status> ChunkStore::store_scrub_log() {
+  return run_blocking(components_->maintenance_pool,
+                      [this] { return components_->scrub_log.store_changes(); });
 }
 
 std::vector<ChunkReference> ChunkStore::take_damaged_chunks() {
@@ -291,6 +338,8 @@ DiskMonitor& ChunkStore::get_disk_monitor() { return components_->disk_monitor; 
 
 uint64_t ChunkStore::get_write_count() { return components_->write_count; }
 
+uint64_t ChunkStore::get_read_count() { return components_->read_count; }
+
 uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
 
 Task<Status> ChunkStore::refresh_usage() {
@@ -306,6 +355,7 @@ Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
   CO_ASSIGN_OR_RETURN(
       const std::vector<SegmentId> segments,
       co_await run_blocking(pool, [&reclaimer] { return reclaimer.prepare_empty_segments(); }));
+  for (const SegmentId segment : segments) get_scrub_log().set_segment_suspect(segment, false);
   co_await components_->punch_holes();
   co_await components_->truncate_segments(segments);
   co_return co_await run_blocking(pool, [&reclaimer, segments] {

@@ -6,6 +6,7 @@
 
 #include "chunk/messages.h"
 #include "chunk/options.h"
+#include "chunk/store/scrub_log.h"
 #include "chunk/store/segment_reclaimer.h"
 #include "chunk/store/write_back_limiter.h"
 #include "runtime/process.h"
@@ -43,11 +44,15 @@ class ChunkStore {
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
   Task<CopyState> verify_chunk(ChunkReference chunk);
+  // Returns, for each of `chunks`, whether it is indexed in a segment that is not suspect.
+  Task<std::vector<bool>> check_chunks_in_index(std::vector<ChunkReference> chunks);
   // Returns those of `chunks` that existed. A crash can undo this until the next reclaim_segments.
   Task<Result<std::vector<ChunkReference>>> delete_chunks(std::vector<ChunkReference> chunks);
   Task<Result<UndeletedChunks>> find_undeleted_chunks(std::vector<ChunkReference> chunks);
 
   Task<Result<std::vector<ChunkReference>>> list_chunks(ChunkRange range, size_t limit);
+  // Fails with kOutOfRange if the bucket has kMaximumListLength chunks.
+  Task<Result<std::vector<ChunkReference>>> list_bucket(ChunkGroupId group, BucketIndex bucket);
   // Returns those of `chunks` that are not in the index.
   Task<Result<std::vector<ChunkReference>>> find_missing_chunks(std::vector<ChunkReference> chunks);
   // Returns the groups that have chunks here, in order.
@@ -62,6 +67,13 @@ class ChunkStore {
   [[nodiscard]] std::set<SegmentId> list_unchecked_segments();
   // A crash that undoes an earlier deletion undoes this too.
   Task<Status> mark_segments_checked(std::vector<SegmentId> segments);
+  // As above. See ChunkIndex for this and the next three.
+  Task<Status> store_recheck_progress(RecheckProgress progress, size_t checked_chunk_count);
+  [[nodiscard]] std::optional<RecheckProgress> get_recheck_progress();
+  [[nodiscard]] SegmentRange get_segment_range();
+  [[nodiscard]] std::optional<SegmentId> find_first_segment(SegmentRange range);
+  [[nodiscard]] ScrubLog& get_scrub_log();
+  Task<Status> store_scrub_log();
   // Returns the chunks that could not be read since the last call. The list may be incomplete.
   std::vector<ChunkReference> take_damaged_chunks();
 
@@ -72,11 +84,13 @@ class ChunkStore {
   Task<Status> refresh_usage();
   // The number of write_chunk calls so far.
   [[nodiscard]] uint64_t get_write_count();
+  // The same for read_chunk and verify_chunk.
+  [[nodiscard]] uint64_t get_read_count();
 
   // Removes the segments without live chunks, and flushes the index if a checkpoint is due. Returns
   // the segments that are worth compacting, the sparsest first.
   Task<Result<std::vector<SegmentId>>> reclaim_segments();
-  // Returns the live chunks of a sealed segment.
+  // Returns the live chunks of a segment, in the order of their offsets.
   Task<Result<std::vector<ChunkReference>>> list_segment_chunks(SegmentId segment);
   // Moves a chunk to the end of an open segment, unless it is deleted meanwhile. A damaged copy
   // stays where it is, fails with kCorruptData and is reported by take_damaged_chunks.

@@ -8,8 +8,8 @@
 namespace reelfs::chunk {
 
 // Repeats the garbage hint to the members that store one of `chunks`. Returns, for each chunk in
-// order, whether some member has answered and all that have answered have deleted it durably. A
-// member that returns with a copy is hinted by the others, when they compare their chunks.
+// order, whether every member has deleted it durably. Dead members that do not answer are exempt if
+// another has answered. If they return, the others hint them when they compare their chunks.
 Task<std::vector<bool>> check_chunk_deletions(ShardRouter& router,
                                               std::vector<ChunkReference> chunks);
 

@@ -132,10 +132,10 @@ struct CopyCheck {
 };
 
 Task<> verify_copies_on_target(rpc::Channel& channel, DiskIndex disk, Duration timeout,
-                               std::span<const CopyCheck> checks) {
+                               Duration maximum_scrub_age, std::span<const CopyCheck> checks) {
   while (!checks.empty()) {
     const auto page = checks.first(std::min(checks.size(), kVerificationPageSize));
-    VerifyChunksRequest request{.disk = disk};
+    VerifyChunksRequest request{.disk = disk, .maximum_scrub_age = maximum_scrub_age};
     for (const CopyCheck& check : page) request.chunks.push_back(check.chunk);
     const auto states = co_await call_with_one_retry(channel, std::move(request), timeout);
     if (!states || states->size() != page.size()) co_return;
@@ -186,7 +186,9 @@ Task<std::vector<ChunkGroupInfo>> find_finished_handovers(rpc::Endpoint& endpoin
 Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& endpoint,
                                                                ClusterMap map,
                                                                std::vector<ChunkReference> chunks,
-                                                               Duration timeout) {
+                                                               Duration timeout,
+                                                               Duration maximum_scrub_age) {
+  if (map.feature_version < kFeatureVersion2) maximum_scrub_age = {};
   std::vector<std::vector<CopyReport>> reports(chunks.size());
   std::map<StorageTarget, std::vector<CopyCheck>> checks_by_target;
   for (size_t index = 0; index < chunks.size(); ++index) {
@@ -200,7 +202,7 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
   calls.reserve(checks_by_target.size());
   for (const auto& [target, checks] : checks_by_target) {
     calls.push_back(verify_copies_on_target(get_maintenance_channel(endpoint, map, target.node),
-                                            target.disk, timeout, checks));
+                                            target.disk, timeout, maximum_scrub_age, checks));
   }
   co_await wait_for_all(std::move(calls));
   co_return reports;

@@ -35,9 +35,10 @@ struct CopyReport {
 };
 
 // Reads every copy or fragment of `chunks` at its node and verifies its checksums. Returns, for
-// each chunk in order, one report per member of its group; none if the group does not exist.
+// each chunk in order, one report per member of its group; none if the group does not exist. See
+// VerifyChunksRequest for `maximum_scrub_age`.
 Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(
     rpc::Endpoint& endpoint, ClusterMap map, std::vector<ChunkReference> chunks,
-    Duration timeout = kDefaultInspectionTimeout);
+    Duration timeout = kDefaultInspectionTimeout, Duration maximum_scrub_age = {});
 
 }  // namespace reelfs::chunk

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "chunk/chunk_reference.h"
 #include "chunk/chunk_usage.h"
 #include "chunk/digest.h"
@@ -77,6 +78,23 @@ struct GetBucketDigestsRequest {
   DiskIndex disk;
 };
 
+struct BucketComparison {
+  SliceDigests digests{};
+  // Those of the slices whose digests differ from the caller's.
+  std::vector<ChunkReference> chunks;
+};
+
+// Fails with kOutOfRange if the bucket has kMaximumListLength chunks. From feature version 2.
+struct CompareBucketRequest {
+  static constexpr MethodId kMethod{210};
+  using Response = BucketComparison;
+
+  ChunkGroupId group;
+  BucketIndex bucket = 0;
+  SliceDigests digests{};
+  DiskIndex disk;
+};
+
 // Selects chunks of one group, in the order of (nonce, inode, epoch).
 struct ChunkRange {
   ChunkGroupId group;
@@ -104,6 +122,9 @@ struct VerifyChunksRequest {
 
   std::vector<ChunkReference> chunks;
   DiskIndex disk;
+  // If the disk's ScrubStatus::age is below this, only the chunks of suspect segments are read, and
+  // the others are looked up in the index. From feature version 2.
+  Duration maximum_scrub_age{};
 };
 
 struct GetChunkUsageRequest {

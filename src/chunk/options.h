@@ -78,9 +78,8 @@ struct MaintenanceOptions {
   // Further chunks that await a check are not kept in memory, and are found again later.
   size_t candidate_limit = size_t{1} << 20;
   Duration garbage_retry_delay = 10s;
-  // The pause between two passes.
-  Duration sweep_period = 10min;
-  uint64_t sweep_chunks_per_second = 2000;
+  // For the single check of all chunks after an upgrade or a forced recovery.
+  uint64_t recheck_chunks_per_second = 500;
 
   Duration compaction_period = 15s;
   uint64_t compaction_bytes_per_second = uint64_t{128} << 20;

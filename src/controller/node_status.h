@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "chunk/chunk_usage.h"
+#include "chunk/scrub_status.h"
 #include "raft/status.h"
 #include "topology/cluster_map.h"
 
@@ -50,6 +51,7 @@ struct DataDiskStatus {
   bool is_replaced = false;
   // The node whose data directory it is or was.
   std::optional<NodeId> former_node;
+  chunk::ScrubStatus scrub;
 };
 
 // The fields that speak of one disk describe kMetadataDisk.
@@ -81,6 +83,8 @@ struct NodeStatus {
   // The configured paths, and the other disks of the map that are not removed. From feature
   // version 2.
   std::vector<DataDiskStatus> data_disks;
+  // From feature version 2.
+  chunk::ScrubStatus scrub;
 
   // The sums over the metadata disk and the data disks.
   [[nodiscard]] chunk::ChunkUsage sum_disk_usage() const;

@@ -43,6 +43,7 @@ controller::DataDiskStatus DataDisk::get_status() const {
   if (store_ != nullptr) {
     status.phase = controller::DataDiskPhase::kServing;
     status.usage = store_->get_usage();
+    status.scrub = store_->get_scrub_log().get_status(get_loop().get_wall_time());
     status.report = store_->get_disk_monitor().get_report();
     if (status.usage.available_bytes == 0)
       status.report.condition = std::max(status.report.condition, DiskCondition::kFull);
@@ -91,6 +92,8 @@ Task<Status> DataDisk::attach_and_serve() {
   if (context_.map.get_value()->feature_version < kFeatureVersion2)
     co_return make_error(ErrorCode::kUnavailable,
                          "data disks are used once every node is upgraded");
+  CO_ASSIGN_OR_RETURN(storage::KeyValueStore* const index_store,
+                      co_await run_blocking(pool_, [this] { return context_.open_index_store(); }));
   const std::shared_ptr<Disk> disk = context_.process.create_disk(path_);
   CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await lock_and_identify_disk(disk));
   const DiskId id = identity.label.disk;
@@ -101,7 +104,7 @@ Task<Status> DataDisk::attach_and_serve() {
   CO_RETURN_IF_ERROR(check_usable(id));
 
   context_.open_data_disks[id] = path_;
-  Attachment& attachment = attachments_.emplace_back(disk, context_.storage->get_store(), id);
+  Attachment& attachment = attachments_.emplace_back(disk, *index_store, id);
   const Status status = co_await open_and_serve(attachment, identity);
   set_store(nullptr);
   set_error(status.error());

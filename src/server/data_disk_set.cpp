@@ -99,8 +99,9 @@ void DataDiskSet::publish_stores() {
 Task<> DataDiskSet::erase_index(DiskId disk) {
   if (erasure_pool_ == nullptr)
     erasure_pool_ = &context_.process.create_worker_pool("index-erase", 1);
-  const auto erase_rows = [&store = context_.storage->get_store(), disk] {
-    return storage::PrefixedStore(store, make_index_prefix(disk)).erase_all_rows();
+  const auto erase_rows = [&context = context_, disk]() -> Status {
+    ASSIGN_OR_RETURN(storage::KeyValueStore* const store, context.open_index_store());
+    return storage::PrefixedStore(*store, make_index_prefix(disk)).erase_all_rows();
   };
   while (true) {
     co_await sleep_for(kIndexErasureRetryDelay);

@@ -80,6 +80,7 @@ Status remove_former_metadata(Disk& disk) {
   record_coverage("server.directory_adopted");
   RETURN_IF_ERROR(remove_flat_directory(disk, raft::kLogDirectory));
   RETURN_IF_ERROR(remove_flat_directory(disk, kStoreDirectory));
+  RETURN_IF_ERROR(remove_flat_directory(disk, kIndexDirectory));
   return remove_manifest(disk);
 }
 

@@ -116,8 +116,12 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.data_disks = data_disks_.get_statuses();
   }
   status.disk_report = disk_report;
+  status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);
-  if (router_.get_map().feature_version < kFeatureVersion2) status.disk_report = {};
+  if (router_.get_map().feature_version < kFeatureVersion2) {
+    status.disk_report = {};
+    status.scrub = {};
+  }
   co_return status;
 }
 

@@ -45,9 +45,21 @@ struct NodeContext {
     return process.get_data_disk().get_monitor();
   }
 
+  // Returns the store of the data disks' indexes, and blocks to open it at the first call. It is
+  // separate, so that it neither flushes, compacts nor evicts metadata.
+  Result<storage::KeyValueStore*> open_index_store() {
+    const std::lock_guard lock(index_store_mutex);
+    if (!index_store) {
+      ASSIGN_OR_RETURN(index_store, options.open_index_store(get_disk_monitor()));
+    }
+    return index_store.get();
+  }
+
   Process& process;
   const NodeOptions options;
   std::unique_ptr<storage::NodeStorage> storage;
+  std::mutex index_store_mutex;
+  std::unique_ptr<storage::KeyValueStore> index_store;
   // That of kMetadataDisk.
   std::unique_ptr<chunk::ChunkStore> chunk_store;
   std::optional<chunk::ChunkStoreSet> chunk_stores;

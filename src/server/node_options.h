@@ -33,6 +33,8 @@ struct NodeOptions {
 
   // The directories of the data disks; see format_data_disk.
   std::vector<std::string> data_disks;
+  // Like open_store, for kIndexDirectory. Required with data disks, whose indexes it holds.
+  std::function<Result<std::unique_ptr<storage::KeyValueStore>>(DiskMonitor&)> open_index_store;
   // Like open_store, for an element of data_disks that is the former data directory of a node.
   std::function<Result<std::unique_ptr<storage::KeyValueStore>>(const std::string&, Disk&)>
       open_former_store;
@@ -60,6 +62,7 @@ struct NodeOptions {
 };
 
 inline constexpr const char* kStoreDirectory = "store";
+inline constexpr const char* kIndexDirectory = "index";
 
 // Fails with kInvalidArgument, naming the field.
 Status check_node_options(const NodeOptions& options);

@@ -9,8 +9,6 @@
 namespace reelfs::storage {
 namespace {
 
-const char* const kSimulatedStorePath = "rows";
-const char* const kSimulatedStoreTemporaryPath = "rows.new";
 constexpr uint64_t kSimulatedRewriteSlack = 16384;
 
 using SimulatedRows = std::map<std::string, Bytes, std::less<>>;
@@ -67,10 +65,10 @@ class SimulatedSnapshot final : public KeyValueSnapshot {
 
 class SimulatedStore final : public KeyValueStore {
  public:
-  explicit SimulatedStore(Disk& disk) : disk_(disk) {}
+  SimulatedStore(Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
 
   Status recover_rows() {
-    ASSIGN_OR_RETURN(file_, disk_.open_file(kSimulatedStorePath, OpenMode::kCreateIfMissing));
+    ASSIGN_OR_RETURN(file_, disk_.open_file(path_, OpenMode::kCreateIfMissing));
     ASSIGN_OR_RETURN(const uint64_t size, file_->get_size());
     ASSIGN_OR_RETURN(const Bytes content, file_->read_at(0, size));
     Decoder decoder(content.get_view());
@@ -115,7 +113,7 @@ class SimulatedStore final : public KeyValueStore {
     if (file_size_ > 2 * live_byte_count_ + kSimulatedRewriteSlack) {
       Status status = rewrite_file();
       if (!has_error(status, ErrorCode::kNoSpace)) return status;
-      static_cast<void>(disk_.remove_file(kSimulatedStoreTemporaryPath));
+      static_cast<void>(disk_.remove_file(temporary_path_));
     }
     return write_record(*file_, file_size_, unflushed_writes_);
   }
@@ -185,16 +183,17 @@ class SimulatedStore final : public KeyValueStore {
   Status rewrite_file() {
     SimulatedWrites writes;
     for (const auto& [key, value] : *rows_) writes.push_back({key, "", value});
-    ASSIGN_OR_RETURN(auto file,
-                     disk_.open_file(kSimulatedStoreTemporaryPath, OpenMode::kCreateIfMissing));
+    ASSIGN_OR_RETURN(auto file, disk_.open_file(temporary_path_, OpenMode::kCreateIfMissing));
     RETURN_IF_ERROR(file->set_size(0));
     RETURN_IF_ERROR(write_record(*file, 0, writes));
-    RETURN_IF_ERROR(disk_.rename_file(kSimulatedStoreTemporaryPath, kSimulatedStorePath));
+    RETURN_IF_ERROR(disk_.rename_file(temporary_path_, path_));
     file_ = std::move(file);
     return disk_.sync_directory("");
   }
 
   Disk& disk_;
+  const std::string path_;
+  const std::string temporary_path_ = path_ + ".new";
   std::shared_ptr<File> file_;
   uint64_t file_size_ = 0;
   // Shared with snapshots, and copied on write.
@@ -205,8 +204,8 @@ class SimulatedStore final : public KeyValueStore {
 
 }  // namespace
 
-Result<std::unique_ptr<KeyValueStore>> open_simulated_store(Disk& disk) {
-  auto store = std::make_unique<SimulatedStore>(disk);
+Result<std::unique_ptr<KeyValueStore>> open_simulated_store(Disk& disk, std::string path) {
+  auto store = std::make_unique<SimulatedStore>(disk, std::move(path));
   RETURN_IF_ERROR(store->recover_rows());
   return store;
 }

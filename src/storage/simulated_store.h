@@ -8,8 +8,8 @@
 namespace reelfs::storage {
 
 // Opens the deterministic key-value store of the simulation. It is not thread-safe. Flushed batches
-// are in a file in the root of `disk`, and so share the fate of the disk; others are lost when the
+// are in the file `path` of `disk`, and so share the fate of the disk; others are lost when the
 // store is destroyed.
-Result<std::unique_ptr<KeyValueStore>> open_simulated_store(Disk& disk);
+Result<std::unique_ptr<KeyValueStore>> open_simulated_store(Disk& disk, std::string path = "rows");
 
 }  // namespace reelfs::storage

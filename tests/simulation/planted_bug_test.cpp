@@ -29,6 +29,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"chunk.acknowledge_before_sync", {"frame"}, {"cut_all_power"}},
       {"chunk.decode_ignores_offset", {"content", "append"}, {"kill_node"}},
       {"chunk.replace_copies_by_partial_stripe", {"frame"}, {"fill_disks"}},
+      {"chunk.restart_forgets_new_chunks", {"frame"}, {"cut_all_power"}},
       {"chunk.skip_checksum", {"frame"}, {"corrupt_chunks"}},
       {"client.drop_refused_uploads", {"frame", "lock"}, {"degrade_network"}},
       {"client.new_identity_on_resend", {"append"}, {"block_client_links"}},

@@ -26,7 +26,6 @@ void generate_chunk_options(Random& random, chunk::ChunkOptions& options) {
   options.maintenance.scrub_period = 5s;
   options.maintenance.abandoned_write_delay = random.choose_value<Duration>({200ms, 3s, 30s});
   options.maintenance.garbage_retry_delay = random.choose_value<Duration>({1s, 10s});
-  options.maintenance.sweep_period = random.choose_value<Duration>({2s, 10min});
   options.maintenance.compaction_period = random.choose_value<Duration>({1s, 15s});
 }
 
@@ -53,7 +52,6 @@ void shorten_collection_delays(server::NodeOptions& options) {
   options.chunks.maintenance.poll_period = 100ms;
   options.chunks.maintenance.abandoned_write_delay = 20ms;
   options.chunks.maintenance.garbage_retry_delay = 100ms;
-  options.chunks.maintenance.sweep_period = 500ms;
   options.metadata.files.epoch_grace_period = 20ms;
 }
 

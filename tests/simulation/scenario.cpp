@@ -10,6 +10,7 @@
 #include "metadata/damage.h"
 #include "runtime/simulated/record_network.h"
 #include "simulation/fault_injector.h"
+#include "simulation/garbage_check.h"
 #include "simulation/random_options.h"
 #include "support/add_export.h"
 
@@ -25,6 +26,7 @@ constexpr Duration kSlowBurstPeriod = 3s;
 constexpr size_t kWorkloadClientCount = 3;
 // Long enough for the sessions of a dead client to expire.
 constexpr Duration kProgressTimeout = 5min;
+constexpr Duration kReclamationTimeout = 2min;
 // With a seed that is a multiple of this, the clients are limited to an export.
 constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
@@ -119,7 +121,19 @@ class Scenario {
       RETURN_IF_ERROR(run_auditor_task(read_final_state(*workload, *auditor_)));
     }
     RETURN_IF_ERROR(injector.wait_until_healthy());
-    return check_consistency();
+    RETURN_IF_ERROR(check_consistency());
+    return wait_for_reclamation(injector);
+  }
+
+  Status wait_for_reclamation(FaultInjector& injector) {
+    GarbageCheck check(cluster_);
+    const Duration deadline = simulator_.get_time() + kReclamationTimeout;
+    while (true) {
+      Status status = check.check_chunks_are_referenced();
+      if (status || simulator_.get_time() >= deadline) return status;
+      simulator_.run_for(5s);
+      RETURN_IF_ERROR(injector.wait_until_healthy());
+    }
   }
 
   // The last client is the auditor's. No fault is aimed at it.

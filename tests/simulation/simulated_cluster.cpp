@@ -46,6 +46,11 @@ void SimulatedCluster::start_node(NodeId node) {
   options.create_record_network = [&process] {
     return std::make_unique<SimulatedRecordNetwork>(process.get_network());
   };
+  options.open_index_store = [this, &process, node](DiskMonitor& /*monitor*/) {
+    auto store = storage::open_simulated_store(process.get_data_disk(), "rows.index");
+    if (store.has_value()) index_stores_[node] = store->get();
+    return store;
+  };
   options.open_store = [this, &process, node](DiskMonitor& /*monitor*/) {
     auto store = storage::open_simulated_store(process.get_data_disk());
     if (store.has_value()) stores_[node] = store->get();

@@ -69,6 +69,9 @@ class SimulatedCluster {
   void replace_data_disk(NodeId node, size_t position);
   // Requires that the node is up and has opened its store.
   storage::KeyValueStore& get_store(NodeId node) { return *stores_.at(node); }
+  storage::KeyValueStore& get_index_store(NodeId node) { return *index_stores_.at(node); }
+  // Requires that the node is up.
+  server::Node& get_node(NodeId node) { return *nodes_.at(node); }
   // Starts a client on a new host. Assigns options.addresses.
   SimulatedClient start_client(client::ClientOptions options = {},
                                PeerRole role = PeerRole::kAdministrator);
@@ -90,6 +93,7 @@ class SimulatedCluster {
   std::vector<SimulatedHost*> hosts_;
   std::vector<std::string> addresses_;
   std::map<NodeId, storage::KeyValueStore*> stores_;
+  std::map<NodeId, storage::KeyValueStore*> index_stores_;
   std::map<NodeId, server::Node*> nodes_;
   std::map<NodeId, std::vector<std::string>> data_disk_paths_;
   size_t client_count_ = 0;

@@ -98,7 +98,8 @@ class ChunkCheck {
     for (const ChunkUse& use : uses) chunks.push_back(use.chunk);
     ClusterConnection& connection = context_.get_connection();
     const auto reports = co_await chunk::verify_chunk_copies(
-        connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks));
+        connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks),
+        chunk::kDefaultInspectionTimeout, context_.get_options().maximum_scrub_age);
     for (size_t index = 0; index < uses.size(); ++index) {
       std::optional<Finding> finding = check_copies(uses[index], reports[index]);
       if (!finding) continue;
@@ -154,6 +155,7 @@ Task<Status> check_shard_chunks(Context& context, ShardId shard) {
 
 Task<Status> check_chunks(Context& context) {
   context.begin_phase("reading file data");
+  context.get_report().maximum_scrub_age = context.get_options().maximum_scrub_age;
   return context.visit_shards(context.get_connection().get_map().shards.size(),
                               [&](ShardId shard) { return check_shard_chunks(context, shard); });
 }

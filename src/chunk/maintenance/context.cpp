@@ -56,14 +56,4 @@ Task<Status> MaintenanceContext::visit_chunks(
   }
 }
 
-Task<> MaintenanceContext::visit_local_chunks(
-    std::function<Task<Status>(ChunkList)> visit_page) const {
-  const std::vector<ChunkGroupId> groups = store.list_groups();
-  const size_t start = static_cast<uint32_t>(get_loop().generate_random());
-  for (size_t index = 0; index < groups.size(); ++index) {
-    const ChunkGroupId group = groups[(start + index) % groups.size()];
-    static_cast<void>(co_await visit_chunks(own_target, {group}, visit_page));
-  }
-}
-
 }  // namespace reelfs::chunk

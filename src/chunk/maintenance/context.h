@@ -26,9 +26,6 @@ struct MaintenanceContext {
   // Stops at the first error.
   Task<Status> visit_chunks(StorageTarget target, ChunkRange range,
                             std::function<Task<Status>(ChunkList)> visit_page) const;
-  // Visits all local chunks; an error skips the rest of one group. Starts at a random group, so
-  // that a node that restarts often still covers all of them.
-  Task<> visit_local_chunks(std::function<Task<Status>(ChunkList)> visit_page) const;
 
   ShardRouter& router;
   Peers peers;
@@ -36,6 +33,9 @@ struct MaintenanceContext {
   ChunkStore& store;
   MaintenanceOptions options;
   mutable MaintenanceCounters counters;
+  // The chunks that only one of two buckets has, by the XOR of the buckets' digests. An entry never
+  // becomes wrong, and serves every peer with the same difference.
+  mutable std::map<Digest, ChunkList> bucket_differences;
 };
 
 }  // namespace reelfs::chunk

@@ -60,11 +60,13 @@ Task<> GarbageCollector::track_segments_forever() {
 // The chunks are due at once, so that a node which restarts often still checks them. The shard's
 // grace period protects a write that is still in progress.
 Task<> GarbageCollector::list_segment(SegmentId segment) {
-  if (candidate_count_ >= context_.options.candidate_limit) co_return;
+  // After the loss of an index every segment is unchecked, and hints still need room in the list.
+  if (candidate_count_ > context_.options.candidate_limit / 2) co_return;
   const Result<ChunkList> chunks = co_await context_.store.list_segment_chunks(segment);
   if (!chunks) co_return;
   record_coverage("chunk.unchecked_segment_listed");
   unlisted_segments_.erase(segment);
+  if (is_bug_planted("chunk.restart_forgets_new_chunks")) co_return;
   add_candidates(*chunks, segment, Duration::zero());
 }
 
@@ -102,24 +104,47 @@ Task<> GarbageCollector::check_page(std::span<const Candidate> page) {
   schedule_candidates(std::move(retried_candidates), context_.options.garbage_retry_delay);
 }
 
-Task<> GarbageCollector::sweep_forever() {
-  co_await sleep_for(context_.options.abandoned_write_delay);
+Task<> GarbageCollector::recheck_when_due() {
+  bool is_forced = should_force_path("chunk.recheck_at_start");
   while (true) {
-    co_await context_.visit_local_chunks(std::bind_front(&GarbageCollector::sweep_page, this));
-    co_await sleep_for(context_.options.sweep_period);
+    const ClusterMap& map = context_.peers.get_map();
+    std::optional<RecheckProgress> progress = context_.store.get_recheck_progress();
+    if (map.feature_version >= kFeatureVersion2 &&
+        (!progress || progress->recovery_nonce != map.recovery_nonce ||
+         std::exchange(is_forced, false))) {
+      progress = {map.recovery_nonce, context_.store.get_segment_range()};
+      static_cast<void>(co_await context_.store.store_recheck_progress(*progress, 0));
+    } else if (progress && (co_await recheck_next_segment(*progress)).value_or(false)) {
+      continue;
+    }
+    co_await sleep_for(context_.options.poll_period);
   }
 }
 
-Task<Status> GarbageCollector::sweep_page(ChunkList chunks) {
-  co_await sweep_throttle_.consume_units(chunks.size());
-  const std::vector<bool> needs_check = co_await collect_chunks(chunks, /*fences_writers=*/false);
-  ChunkList undecided_chunks;
-  for (size_t index = 0; index < chunks.size(); ++index) {
-    if (needs_check[index]) undecided_chunks.push_back(chunks[index]);
+Task<Result<bool>> GarbageCollector::recheck_next_segment(RecheckProgress progress) {
+  ChunkStore& store = context_.store;
+  const std::optional<SegmentId> segment = store.find_first_segment(progress.remaining_segments);
+  if (!segment) co_return false;
+  record_coverage("chunk.segment_rechecked");
+  CO_ASSIGN_OR_RETURN(ChunkList chunks, co_await store.list_segment_chunks(*segment));
+  std::ranges::sort(chunks);
+  for (std::span remaining(chunks); !remaining.empty();) {
+    const auto page =
+        remaining.first(std::min(remaining.size(), context_.options.page_chunk_count));
+    co_await recheck_throttle_.consume_units(page.size());
+    // Undecided chunks may be writes in progress, which get the usual time to commit.
+    for (bool fences_writers = false;; fences_writers = true) {
+      const std::vector<bool> needs_check =
+          co_await collect_chunks(ChunkList(page.begin(), page.end()), fences_writers);
+      if (std::ranges::count(needs_check, true) == 0) break;
+      co_await sleep_for(fences_writers ? context_.options.garbage_retry_delay
+                                        : context_.options.abandoned_write_delay);
+    }
+    remaining = remaining.subspan(page.size());
   }
-  // They may be writes in progress, which get the usual time to commit.
-  add_candidates(undecided_chunks, kNoSegment, context_.options.abandoned_write_delay);
-  co_return Status();
+  progress.remaining_segments.begin = segment->get_next();
+  CO_RETURN_IF_ERROR(co_await store.store_recheck_progress(progress, chunks.size()));
+  co_return true;
 }
 
 Task<std::vector<bool>> GarbageCollector::collect_chunks(const ChunkList& chunks,
@@ -128,7 +153,9 @@ Task<std::vector<bool>> GarbageCollector::collect_chunks(const ChunkList& chunks
   ChunkList garbage;
   std::vector<bool> needs_check(chunks.size());
   for (size_t index = 0; index < chunks.size(); ++index) {
-    if (verdicts[index] == ChunkVerdict::kUnreferenced) {
+    if (verdicts[index] == ChunkVerdict::kUnreferenced ||
+        (!verdicts[index] && !fences_writers &&
+         is_bug_planted("chunk.recheck_deletes_without_verdict"))) {
       garbage.push_back(chunks[index]);
     } else {
       needs_check[index] = verdicts[index] != ChunkVerdict::kReferenced;

@@ -10,19 +10,21 @@ namespace reelfs::chunk {
 
 // Deletes the local chunks that their shards declare unreferenced for ever. Hinted chunks are
 // checked at once and new chunks after a delay. Both lists are only in memory: the shards repeat
-// lost hints, and the store remembers the segments whose chunks are not all checked. A slow sweep
-// over the index finds what remains, such as the garbage of restored disks.
+// lost hints, and the store remembers the segments whose chunks are not all checked. A restored
+// disk is hinted by the other members of its groups. Nothing is checked periodically.
 class GarbageCollector {
  public:
   explicit GarbageCollector(const MaintenanceContext& context)
       : context_(context),
-        sweep_throttle_(context.options.sweep_chunks_per_second),
+        recheck_throttle_(context.options.recheck_chunks_per_second),
         unlisted_segments_(context.store.list_unchecked_segments()) {}
 
   void add_hints(const ChunkList& chunks) { add_candidates(chunks, kNoSegment, Duration::zero()); }
   Task<> track_segments_forever();
   Task<> check_candidates_forever();
-  Task<> sweep_forever();
+  // Checks every chunk once after the upgrade to feature version 2, and once after each forced
+  // recovery. Both leave garbage that is in no deletion queue. Never returns.
+  Task<> recheck_when_due();
 
  private:
   static constexpr SegmentId kNoSegment{};
@@ -41,12 +43,13 @@ class GarbageCollector {
   CandidateList take_due_candidates();
   Task<> list_segment(SegmentId segment);
   Task<> check_page(std::span<const Candidate> page);
-  Task<Status> sweep_page(ChunkList chunks);
+  // Returns false if no segment remains.
+  Task<Result<bool>> recheck_next_segment(RecheckProgress progress);
   // Deletes the unreferenced chunks. Returns, for each of `chunks`, whether it needs another check.
   Task<std::vector<bool>> collect_chunks(const ChunkList& chunks, bool fences_writers);
 
   const MaintenanceContext& context_;
-  Throttle sweep_throttle_;
+  Throttle recheck_throttle_;
   std::multimap<TimePoint, CandidateList> candidates_by_due_time_;
   // Both include the candidates that are being checked.
   size_t candidate_count_ = 0;

@@ -7,7 +7,14 @@
 #include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
+namespace {
 
+// With more differing buckets, a listing needs fewer requests.
+constexpr size_t kMaximumSlicedBucketCount = 64;
+constexpr size_t kMaximumCachedDifferenceCount = 4096;
+constexpr size_t kMaximumCachedDifferenceSize = 16;
+
+}  // namespace
 Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(
     std::vector<ChunkGroupId> groups, std::vector<StorageTarget> ignored_targets) {
   std::ranges::sort(ignored_targets);
@@ -70,6 +77,19 @@ Task<Status> GroupComparison::compare_buckets(GroupPair pair) {
   const auto is_empty_at_peer = [&](size_t bucket) { return peer_digests[bucket] == 0; };
   const auto is_equal = [&](size_t bucket) { return peer_digests[bucket] == own_digests[bucket]; };
 
+  std::map<BucketIndex, Digest> differences;
+  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    if (!is_empty_at_peer(bucket) && !is_equal(bucket))
+      differences[bucket] = peer_digests[bucket] ^ own_digests[bucket];
+  }
+  const bool has_common_buckets = std::ranges::any_of(
+      differences, [&](const auto& difference) { return own_digests[difference.first] != 0; });
+  if (has_common_buckets && differences.size() <= kMaximumSlicedBucketCount &&
+      context_.peers.get_map().feature_version >= kFeatureVersion2) {
+    const Status status = co_await compare_slices(pair, differences);
+    if (!has_error(status, ErrorCode::kOutOfRange)) co_return status;
+  }
+
   for (size_t first = 0; first < kBucketCount; ++first) {
     if (is_empty_at_peer(first) || is_equal(first)) continue;
     size_t last = first;
@@ -81,6 +101,49 @@ Task<Status> GroupComparison::compare_buckets(GroupPair pair) {
     first = last;
   }
   co_return Status();
+}
+
+Task<Status> GroupComparison::compare_slices(GroupPair pair,
+                                             const std::map<BucketIndex, Digest>& differences) {
+  ChunkList chunks;
+  for (const auto& [bucket, difference] : differences) {
+    CO_ASSIGN_OR_RETURN(const ChunkList bucket_chunks,
+                        co_await find_bucket_difference(pair, bucket, difference));
+    std::ranges::copy(bucket_chunks, std::back_inserter(chunks));
+  }
+  for (std::span remaining(chunks); !remaining.empty();) {
+    const auto page =
+        remaining.first(std::min(remaining.size(), context_.options.page_chunk_count));
+    CO_RETURN_IF_ERROR(co_await compare_page(pair, ChunkList(page.begin(), page.end())));
+    remaining = remaining.subspan(page.size());
+  }
+  co_return Status();
+}
+
+Task<Result<ChunkList>> GroupComparison::find_bucket_difference(GroupPair pair, BucketIndex bucket,
+                                                                Digest difference) {
+  std::map<Digest, ChunkList>& cache = context_.bucket_differences;
+  if (const auto entry = cache.find(difference); entry != cache.end()) co_return entry->second;
+  record_coverage("chunk.slices_compared");
+  CO_ASSIGN_OR_RETURN(ChunkList own_chunks,
+                      co_await context_.store.list_bucket(pair.own_group, bucket));
+  const CompareBucketRequest request{pair.peer_group, bucket, compute_slice_digests(own_chunks),
+                                     pair.peer.disk};
+  CO_ASSIGN_OR_RETURN(BucketComparison peer,
+                      co_await context_.peers.get_maintenance_channel(pair.peer.node)
+                          .call(request, context_.options.call_timeout));
+  erase_chunks_of_equal_slices(own_chunks, request.digests, peer.digests);
+  std::ranges::sort(own_chunks);
+  std::ranges::sort(peer.chunks);
+  ChunkList chunks;
+  std::ranges::set_symmetric_difference(own_chunks, peer.chunks, std::back_inserter(chunks), {},
+                                        &ChunkReference::id, &ChunkReference::id);
+  // Either bucket may have changed since `difference` was computed.
+  difference = 0;
+  for (const ChunkReference& chunk : chunks) difference ^= compute_chunk_digest(chunk);
+  if (cache.size() == kMaximumCachedDifferenceCount) cache.clear();
+  if (chunks.size() <= kMaximumCachedDifferenceSize) cache[difference] = chunks;
+  co_return chunks;
 }
 
 Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks) {
@@ -98,7 +161,8 @@ Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks
       required_chunks.push_back(missing_chunks[index]);
     }
   }
-  send_garbage_hints_to_target(context_.peers, pair.peer, garbage);
+  if (!is_bug_planted("chunk.comparison_omits_hints"))
+    send_garbage_hints_to_target(context_.peers, pair.peer, garbage);
   if (required_chunks.empty()) co_return Status();
 
   // A write that was in progress during the first lookup may have been committed since.

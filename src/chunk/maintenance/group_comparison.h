@@ -8,7 +8,7 @@
 namespace reelfs::chunk {
 
 // Finds the chunks that other members hold and this disk lacks. Equal groups cost one call per
-// node. Otherwise only the buckets whose digests differ are listed, and the chunks' shards are
+// node. Otherwise only the buckets or slices that differ are listed, and the chunks' shards are
 // asked about the missing ones, which filters out garbage and writes in progress.
 class GroupComparison {
  public:
@@ -41,6 +41,12 @@ class GroupComparison {
   // The peers are the metadata disk of one node, or its data disks. Returns one element per pair.
   Task<Digests> fetch_digests(const std::vector<GroupPair>& pairs);
   Task<Status> compare_buckets(GroupPair pair);
+  // `differences` has the XOR of both digests of each bucket. Fails with kOutOfRange, before it has
+  // handled a chunk, if a bucket is too large.
+  Task<Status> compare_slices(GroupPair pair, const std::map<BucketIndex, Digest>& differences);
+  // Returns the chunks of `bucket` that only one side has.
+  Task<Result<ChunkList>> find_bucket_difference(GroupPair pair, BucketIndex bucket,
+                                                 Digest difference);
   Task<Status> compare_page(GroupPair pair, ChunkList peer_chunks);
 
   const MaintenanceContext& context_;

@@ -4,7 +4,8 @@
 
 namespace reelfs::chunk {
 
-// Reads every local chunk slowly. The store reports the damaged ones to the CopyRepairer.
+// Reads every local chunk slowly, in the order of the segments, and resumes after a restart. The
+// store reports the damaged ones to the CopyRepairer.
 Task<> scrub_forever(const MaintenanceContext& context);
 
 }  // namespace reelfs::chunk

@@ -14,8 +14,12 @@ namespace reelfs::chunk {
 class Throttle {
  public:
   // While `should_yield` returns true, process_chunks leaves most of the time to other requests.
-  explicit Throttle(uint64_t units_per_second, std::function<bool()> should_yield = {})
-      : units_per_second_(units_per_second), should_yield_(std::move(should_yield)) {}
+  // Its rate is then also divided by `yielding_rate_divisor`.
+  explicit Throttle(uint64_t units_per_second, std::function<bool()> should_yield = {},
+                    uint64_t yielding_rate_divisor = 1)
+      : units_per_second_(units_per_second),
+        yielding_rate_divisor_(yielding_rate_divisor),
+        should_yield_(std::move(should_yield)) {}
 
   // Waits until the earlier units are paid for.
   Task<> consume_units(uint64_t unit_count) {
@@ -38,7 +42,7 @@ class Throttle {
         byte_count += std::max(chunks.front().size, kMinimumChargedBytes);
         tasks.push_back(process_chunk(chunks.front()));
       }
-      co_await consume_units(byte_count);
+      co_await consume_units(byte_count * (yields ? yielding_rate_divisor_ : 1));
       const TimePoint start_time = get_loop().get_time();
       const std::vector<Status> statuses = co_await wait_for_all(std::move(tasks));
       if (yields) {
@@ -63,6 +67,7 @@ class Throttle {
   static constexpr uint32_t kMinimumChargedBytes = 32U << 10;
 
   const uint64_t units_per_second_;
+  const uint64_t yielding_rate_divisor_;
   std::function<bool()> should_yield_;
   TimePoint next_start_time_ = TimePoint::min();
 };

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "base/hash.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
 namespace {
@@ -15,7 +15,8 @@ constexpr size_t kIndexScanRowCount = 4096;
 // At least the header bytes of a chunk that is alone in its batch. A segment of tiny chunks is
 // therefore not sparse, and is not compacted again and again.
 constexpr uint64_t kHeaderAllowance = 96;
-constexpr HashKey kDigestHashKey{};
+// Keeps a row of add_missing_batch_rows out of the blob files.
+constexpr size_t kBatchRowChunkCount = 100;
 
 std::string make_segment_key(SegmentId segment) {
   return make_index_key(IndexTable::kSegment, {segment.value});
@@ -47,6 +48,13 @@ class ChunkIndex::Update {
   void mark_segment_unchecked(SegmentId segment) {
     const std::lock_guard lock(index_.summary_mutex_);
     if (!index_.unchecked_segments_.contains(segment)) unchecked_segment_ = segment;
+  }
+
+  void add_batch_row(SegmentId segment, const StoredBatch& batch) {
+    std::vector<ChunkReference> chunks(batch.chunks.size());
+    std::ranges::transform(batch.chunks, chunks.begin(), &LocatedChunk::chunk);
+    batch_row_.emplace(make_index_key(IndexTable::kBatch, {segment.value, batch.end_offset, 0}),
+                       encode_value(chunks));
   }
 
   // Erases the chunk if `location` is nullptr. Returns whether it existed.
@@ -81,11 +89,7 @@ class ChunkIndex::Update {
       segment.live_bytes += location->size + kHeaderAllowance;
       ++segment.chunk_count;
     }
-    if (previous.has_value() != (location != nullptr)) {
-      // All fragments of a stripe have one hash, so that their holders can compare digests.
-      bucket.digest ^=
-          compute_keyed_hash(kDigestHashKey, make_chunk_key(get_map_group(chunk.group), chunk.id));
-    }
+    if (previous.has_value() != (location != nullptr)) bucket.digest ^= compute_chunk_digest(chunk);
     locations_.insert_or_assign(std::move(key), location);
     return previous.has_value();
   }
@@ -95,7 +99,7 @@ class ChunkIndex::Update {
     const std::lock_guard lock(index_.summary_mutex_);
     for (const auto& [segment, summary] : segments_) index_.set_segment(segment, summary);
     for (const auto& [bucket, summary] : buckets_) {
-      index_.buckets_[bucket.first][bucket.second] = summary;
+      index_.set_bucket(bucket.first, bucket.second, summary);
     }
     if (unchecked_segment_) index_.unchecked_segments_.insert(*unchecked_segment_);
     index_.unflushed_chunk_count_ += locations_.size();
@@ -137,6 +141,7 @@ class ChunkIndex::Update {
                        encode_value(summary));
     }
     if (unchecked_segment_) batch->put_value(make_unchecked_segment_key(*unchecked_segment_), {});
+    if (batch_row_) batch->put_value(batch_row_->first, batch_row_->second);
     return batch->commit_writes();
   }
 
@@ -146,6 +151,7 @@ class ChunkIndex::Update {
   std::map<SegmentId, SegmentSummary> segments_;
   std::map<std::pair<ChunkGroupId, BucketIndex>, BucketSummary> buckets_;
   std::optional<SegmentId> unchecked_segment_;
+  std::optional<std::pair<std::string, std::string>> batch_row_;
 };
 
 Status ChunkIndex::load_summaries() {
@@ -159,10 +165,14 @@ Status ChunkIndex::load_summaries() {
     unchecked_segments_.emplace(parse_index_key(row.key, 0));
     return Status();
   }));
+  RETURN_IF_ERROR(visit_table(IndexTable::kRecheck, [this](const storage::Row& row) -> Status {
+    ASSIGN_OR_RETURN(recheck_progress_, decode_value<RecheckProgress>(row.value));
+    enable_batch_rows();
+    return {};
+  }));
   return visit_table(IndexTable::kBucket, [this](const storage::Row& row) -> Status {
-    auto& buckets = buckets_[ChunkGroupId(parse_index_key(row.key, 0))];
-    ASSIGN_OR_RETURN(buckets.at(parse_index_key(row.key, 1)),
-                     decode_value<BucketSummary>(row.value));
+    ASSIGN_OR_RETURN(const BucketSummary summary, decode_value<BucketSummary>(row.value));
+    set_bucket(ChunkGroupId(parse_index_key(row.key, 0)), parse_index_key(row.key, 1), summary);
     return {};
   });
 }
@@ -185,8 +195,17 @@ Status ChunkIndex::check_format_version() {
 }
 
 Status ChunkIndex::visit_table(IndexTable table, const RowVisitor& visit_row) {
-  storage::ScanRequest request{make_index_key(table), make_table_end_key(table),
-                               kIndexScanRowCount};
+  return visit_rows({make_index_key(table), make_table_end_key(table)}, visit_row);
+}
+
+Status ChunkIndex::visit_batch_rows(SegmentId segment, const RowVisitor& visit_row) {
+  return visit_rows({make_index_key(IndexTable::kBatch, {segment.value}),
+                     make_index_key(IndexTable::kBatch, {segment.value + 1})},
+                    visit_row);
+}
+
+Status ChunkIndex::visit_rows(storage::ScanRequest request, const RowVisitor& visit_row) {
+  request.row_limit = kIndexScanRowCount;
   while (true) {
     ASSIGN_OR_RETURN(const storage::ScanPage page, store_.scan_rows(request, ReadMode::kBlocking));
     for (const storage::Row& row : page.rows) RETURN_IF_ERROR(visit_row(row));
@@ -218,8 +237,39 @@ Result<std::vector<ChunkReference>> ChunkIndex::list_chunks(const ChunkRange& ra
   return chunks;
 }
 
+Result<std::vector<ChunkReference>> ChunkIndex::list_chunks_from_batch_rows(SegmentId segment) {
+  std::map<std::pair<uint64_t, ChunkId>, ChunkReference> chunks_by_offset;
+  RETURN_IF_ERROR(visit_batch_rows(segment, [&](const storage::Row& row) -> Status {
+    ASSIGN_OR_RETURN(const auto chunks, decode_value<std::vector<ChunkReference>>(row.value));
+    for (const ChunkReference& chunk : chunks) {
+      ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location, find_location(chunk));
+      if (location && location->segment == segment)
+        chunks_by_offset[{location->offset, chunk.id}] = chunk;
+    }
+    return {};
+  }));
+  std::vector<ChunkReference> chunks;
+  chunks.reserve(chunks_by_offset.size());
+  for (const auto& [offset, chunk] : chunks_by_offset) chunks.push_back(chunk);
+  return chunks;
+}
+
+Status ChunkIndex::add_missing_batch_rows(SegmentId segment,
+                                          std::span<const ChunkReference> chunks) {
+  if (!has_batch_rows_) return {};
+  const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
+  for (uint64_t page_index = 0; !chunks.empty(); ++page_index) {
+    const auto page = chunks.first(std::min(chunks.size(), kBatchRowChunkCount));
+    batch->put_value(make_index_key(IndexTable::kBatch, {segment.value, 0, page_index}),
+                     encode_value(std::vector(page.begin(), page.end())));
+    chunks = chunks.subspan(page.size());
+  }
+  return batch->commit_writes();
+}
+
 Result<std::vector<ChunkReference>> ChunkIndex::scan_for_chunks(
     const std::set<SegmentId>& segments) {
+  record_coverage("chunk.index_scanned");
   std::vector<ChunkReference> chunks;
   RETURN_IF_ERROR(visit_table(IndexTable::kChunk, [&](const storage::Row& row) -> Status {
     ASSIGN_OR_RETURN(const ChunkLocation location, decode_value<ChunkLocation>(row.value));
@@ -240,6 +290,7 @@ Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
                batch.end_offset, segment, summary.size, summary.is_sealed);
   summary.size = batch.end_offset;
   update.mark_segment_unchecked(segment);
+  if (has_batch_rows_) update.add_batch_row(segment, batch);
   for (size_t index = 0; index < batch.chunks.size(); ++index) {
     const auto& [chunk, location] = batch.chunks[index];
     RETURN_IF_ERROR(
@@ -280,6 +331,23 @@ Status ChunkIndex::mark_segments_checked(const std::vector<SegmentId>& segments)
   return {};
 }
 
+Status ChunkIndex::store_recheck_progress(const RecheckProgress& progress,
+                                          size_t checked_chunk_count) {
+  const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
+  batch->put_value(make_index_key(IndexTable::kRecheck), encode_value(progress));
+  RETURN_IF_ERROR(batch->commit_writes());
+  enable_batch_rows();
+  const std::lock_guard lock(summary_mutex_);
+  recheck_progress_ = progress;
+  unflushed_chunk_count_ += checked_chunk_count;
+  return {};
+}
+
+std::optional<RecheckProgress> ChunkIndex::get_recheck_progress() {
+  const std::lock_guard lock(summary_mutex_);
+  return recheck_progress_;
+}
+
 void ChunkIndex::assert_segment_empty(SegmentId segment) {
   const SegmentSummary summary = get_segment(segment);
   REELFS_CHECK(summary.chunk_count == 0 && summary.live_bytes == 0,
@@ -290,7 +358,13 @@ void ChunkIndex::assert_segment_empty(SegmentId segment) {
 Status ChunkIndex::erase_segments(const std::vector<SegmentId>& segments) {
   for (const SegmentId segment : segments) assert_segment_empty(segment);
   const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
-  for (const SegmentId segment : segments) batch->erase_row(make_segment_key(segment));
+  for (const SegmentId segment : segments) {
+    batch->erase_row(make_segment_key(segment));
+    RETURN_IF_ERROR(visit_batch_rows(segment, [&](const storage::Row& row) {
+      batch->erase_row(row.key);
+      return Status();
+    }));
+  }
   RETURN_IF_ERROR(batch->commit_writes());
   const std::lock_guard lock(summary_mutex_);
   for (const SegmentId segment : segments) {
@@ -314,9 +388,27 @@ SegmentSummary ChunkIndex::get_segment(SegmentId segment) {
   return position != segments_.end() ? position->second : SegmentSummary();
 }
 
-std::map<SegmentId, SegmentSummary> ChunkIndex::get_segments() {
+std::map<SegmentId, SegmentSummary> ChunkIndex::find_segments(
+    const std::function<bool(SegmentId, const SegmentSummary&)>& matches) {
   const std::lock_guard lock(summary_mutex_);
-  return segments_;
+  std::map<SegmentId, SegmentSummary> segments;
+  for (const auto& [segment, summary] : segments_) {
+    if (matches(segment, summary)) segments.emplace_hint(segments.end(), segment, summary);
+  }
+  return segments;
+}
+
+SegmentRange ChunkIndex::get_segment_range() {
+  const std::lock_guard lock(summary_mutex_);
+  if (segments_.empty()) return {};
+  return {segments_.begin()->first, segments_.rbegin()->first.get_next()};
+}
+
+std::optional<SegmentId> ChunkIndex::find_first_segment(SegmentRange range) {
+  const std::lock_guard lock(summary_mutex_);
+  const auto position = segments_.lower_bound(range.begin);
+  if (position == segments_.end() || position->first >= range.end) return std::nullopt;
+  return position->first;
 }
 
 std::set<SegmentId> ChunkIndex::list_unchecked_segments() {
@@ -342,11 +434,18 @@ void ChunkIndex::set_segment(SegmentId segment, const SegmentSummary& summary) {
   totals_.chunk_count += summary.chunk_count - previous.chunk_count;
 }
 
+void ChunkIndex::set_bucket(ChunkGroupId group, size_t bucket, const BucketSummary& summary) {
+  const BucketSummary previous = std::exchange(buckets_[group].at(bucket), summary);
+  BucketSummary& totals = group_totals_[group];
+  totals.digest ^= summary.digest ^ previous.digest;
+  totals.byte_count += summary.byte_count - previous.byte_count;
+}
+
 std::vector<ChunkGroupId> ChunkIndex::list_groups() {
   const std::lock_guard lock(summary_mutex_);
   std::vector<ChunkGroupId> groups;
-  for (const auto& [group, buckets] : buckets_) {
-    if (std::ranges::any_of(buckets, &BucketSummary::byte_count)) groups.push_back(group);
+  for (const auto& [group, totals] : group_totals_) {
+    if (totals.byte_count > 0) groups.push_back(group);
   }
   return groups;
 }
@@ -360,13 +459,10 @@ BucketDigests ChunkIndex::get_bucket_digests(ChunkGroupId group) {
   return digests;
 }
 
-uint64_t ChunkIndex::get_group_byte_count(ChunkGroupId group) {
+BucketSummary ChunkIndex::get_group_totals(ChunkGroupId group) {
   const std::lock_guard lock(summary_mutex_);
-  uint64_t byte_count = 0;
-  if (const auto position = buckets_.find(group); position != buckets_.end()) {
-    for (const BucketSummary& bucket : position->second) byte_count += bucket.byte_count;
-  }
-  return byte_count;
+  const auto position = group_totals_.find(group);
+  return position != group_totals_.end() ? position->second : BucketSummary();
 }
 
 size_t ChunkIndex::get_unflushed_chunk_count() {

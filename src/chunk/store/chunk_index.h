@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -32,6 +33,13 @@ struct BucketSummary {
   uint64_t byte_count = 0;
 };
 
+// A single check of all chunks, for garbage that is in no deletion queue.
+struct RecheckProgress {
+  // ClusterMap::recovery_nonce at its start.
+  uint64_t recovery_nonce = 0;
+  SegmentRange remaining_segments;
+};
+
 // Maps chunks to their locations. Only the summaries of segments and buckets are in memory; they
 // are stored in the same atomic batches as the locations, so they agree after a crash. Thread-safe.
 // Methods that return a Result may block; the others do not.
@@ -44,6 +52,12 @@ class ChunkIndex {
 
   Result<std::optional<ChunkLocation>> find_location(const ChunkReference& chunk);
   Result<std::vector<ChunkReference>> list_chunks(const ChunkRange& range, size_t limit);
+  // Returns live chunks in the order of their offsets. Omits those of batches without a row.
+  Result<std::vector<ChunkReference>> list_chunks_from_batch_rows(SegmentId segment);
+  // Requires feature version 2. Storing a RecheckProgress has the same effect, permanently.
+  void enable_batch_rows() { has_batch_rows_ = true; }
+  // `chunks` are the live chunks of `segment`. Does nothing unless batch rows are enabled.
+  Status add_missing_batch_rows(SegmentId segment, std::span<const ChunkReference> chunks);
   // Reads the whole index.
   Result<std::vector<ChunkReference>> scan_for_chunks(const std::set<SegmentId>& segments);
 
@@ -59,19 +73,28 @@ class ChunkIndex {
   // Requires that the segments are empty and get no further batches.
   Status erase_segments(const std::vector<SegmentId>& segments);
   Status mark_segments_checked(const std::vector<SegmentId>& segments);
+  // `checked_chunk_count` counts toward the next flush.
+  Status store_recheck_progress(const RecheckProgress& progress, size_t checked_chunk_count);
   Status flush_to_disk();
 
   // Aborts the process if `segment` has a live chunk.
   void assert_segment_empty(SegmentId segment);
   [[nodiscard]] SegmentSummary get_segment(SegmentId segment);
-  [[nodiscard]] std::map<SegmentId, SegmentSummary> get_segments();
+  // `matches` must not call the index.
+  [[nodiscard]] std::map<SegmentId, SegmentSummary> find_segments(
+      const std::function<bool(SegmentId, const SegmentSummary&)>& matches);
+  // Returns a range that contains every segment.
+  [[nodiscard]] SegmentRange get_segment_range();
+  [[nodiscard]] std::optional<SegmentId> find_first_segment(SegmentRange range);
+  [[nodiscard]] std::optional<RecheckProgress> get_recheck_progress();
   // Omits open segments, and includes erased ones.
   [[nodiscard]] std::set<SegmentId> list_unchecked_segments();
   // Returns the sums over all segments.
   [[nodiscard]] SegmentSummary get_totals();
   [[nodiscard]] std::vector<ChunkGroupId> list_groups();
   [[nodiscard]] BucketDigests get_bucket_digests(ChunkGroupId group);
-  [[nodiscard]] uint64_t get_group_byte_count(ChunkGroupId group);
+  // Combines the summaries of the group's buckets.
+  [[nodiscard]] BucketSummary get_group_totals(ChunkGroupId group);
   [[nodiscard]] size_t get_unflushed_chunk_count();
 
  private:
@@ -79,19 +102,25 @@ class ChunkIndex {
   using RowVisitor = std::function<Status(const storage::Row&)>;
 
   Status check_format_version();
-  // Requires summary_mutex_.
+  // Both require summary_mutex_.
+  void set_bucket(ChunkGroupId group, size_t bucket, const BucketSummary& summary);
   void set_segment(SegmentId segment, const SegmentSummary& summary);
   Status visit_table(IndexTable table, const RowVisitor& visit_row);
+  Status visit_batch_rows(SegmentId segment, const RowVisitor& visit_row);
+  Status visit_rows(storage::ScanRequest request, const RowVisitor& visit_row);
 
   storage::KeyValueStore& store_;
+  std::atomic<bool> has_batch_rows_ = false;
   // Serializes updates, and is held while they block.
   std::mutex update_mutex_;
   // Guards the members below, and is never held while blocking.
   std::mutex summary_mutex_;
   std::map<SegmentId, SegmentSummary> segments_;
   std::set<SegmentId> unchecked_segments_;
+  std::optional<RecheckProgress> recheck_progress_;
   SegmentSummary totals_;
   std::map<ChunkGroupId, std::array<BucketSummary, kBucketCount>> buckets_;
+  std::map<ChunkGroupId, BucketSummary> group_totals_;
   size_t unflushed_chunk_count_ = 0;
 };
 

@@ -17,6 +17,9 @@ enum class IndexTable : uint8_t {
   kBucket = 3,            // group, bucket: BucketSummary
   kChunk = 4,             // group, nonce, inode, epoch: ChunkLocation
   kUncheckedSegment = 5,  // segment: empty
+  // The following are from feature version 2.
+  kBatch = 6,    // segment, end offset or 0, page: std::vector<ChunkReference>
+  kRecheck = 7,  // none: RecheckProgress
 };
 
 inline constexpr char kIndexKeyPrefix = '\xfc';

@@ -67,13 +67,18 @@ Result<bool> replay_header_file(SegmentFiles& files, File& file, SegmentId segme
 Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, ChunkIndex& index) {
   std::vector<SegmentId> missing_segments;
   std::set<SegmentId> lost_segments;
-  for (const auto& [segment, summary] : index.get_segments()) {
-    if (std::ranges::binary_search(existing_segments, segment)) continue;
+  const auto is_missing = [&](SegmentId segment, const SegmentSummary& /*summary*/) {
+    return !std::ranges::binary_search(existing_segments, segment);
+  };
+  for (const auto& [segment, summary] : index.find_segments(is_missing)) {
     missing_segments.push_back(segment);
-    if (summary.chunk_count > 0) lost_segments.insert(segment);
+    if (summary.chunk_count == 0) continue;
+    record_coverage("chunk.lost_segment");
+    ASSIGN_OR_RETURN(const auto chunks, index.list_chunks_from_batch_rows(segment));
+    RETURN_IF_ERROR(index.erase_chunks(chunks));
+    if (chunks.size() < summary.chunk_count) lost_segments.insert(segment);
   }
   if (!lost_segments.empty()) {
-    record_coverage("chunk.lost_segment");
     ASSIGN_OR_RETURN(const auto chunks, index.scan_for_chunks(lost_segments));
     RETURN_IF_ERROR(index.erase_chunks(chunks));
   }
@@ -81,12 +86,15 @@ Status forget_lost_segments(const std::vector<SegmentId>& existing_segments, Chu
 }
 
 // An older copy of a data disk has only a prefix of the segments that were open at the time.
-Result<std::vector<SegmentId>> omit_truncated_segments(std::vector<SegmentId> segments,
+// Those have no header file, so the others cost no seek.
+Result<std::vector<SegmentId>> omit_truncated_segments(const SegmentFiles::Listing& listing,
                                                        SegmentFiles& files, ChunkIndex& index) {
+  std::vector<SegmentId> segments = listing.segments;
   std::set<SegmentId> truncated_segments;
   for (const SegmentId segment : segments) {
     const SegmentSummary summary = index.get_segment(segment);
-    if (summary.chunk_count == 0) continue;
+    if (summary.chunk_count == 0 || std::ranges::binary_search(listing.header_files, segment))
+      continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
     ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
     if (size < summary.size) truncated_segments.insert(segment);
@@ -98,14 +106,15 @@ Result<std::vector<SegmentId>> omit_truncated_segments(std::vector<SegmentId> se
 }  // namespace
 Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
   RETURN_IF_ERROR(index.load_summaries());
-  ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, files.open_directory());
+  ASSIGN_OR_RETURN(const SegmentFiles::Listing listing, files.open_directory());
+  const std::vector<SegmentId>& segments = listing.segments;
   // The ids of forgotten segments are not reused, because a crash can bring their rows back.
   std::set<SegmentId> used_ids = index.list_unchecked_segments();
-  const std::map<SegmentId, SegmentSummary> summaries = index.get_segments();
-  if (!summaries.empty()) used_ids.insert(summaries.rbegin()->first);
+  if (const SegmentId end = index.get_segment_range().end; end != SegmentId())
+    used_ids.emplace(end.value - 1);
   if (!segments.empty()) used_ids.insert(segments.back());
 
-  ASSIGN_OR_RETURN(const auto whole_segments, omit_truncated_segments(segments, files, index));
+  ASSIGN_OR_RETURN(const auto whole_segments, omit_truncated_segments(listing, files, index));
   RETURN_IF_ERROR(forget_lost_segments(whole_segments, index));
   for (const SegmentId segment : segments) {
     if (index.get_segment(segment).is_sealed) continue;

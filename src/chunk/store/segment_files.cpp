@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "base/hash.h"
+#include "runtime/checked_file.h"
 
 namespace reelfs::chunk {
 namespace {
@@ -14,6 +14,8 @@ std::string format_segment_name(SegmentId segment) {
   return fmt::format("{:016x}.segment", segment.value);
 }
 
+}  // namespace
+
 std::string format_segment_path(SegmentId segment) {
   return fmt::format("{}/{}", kSegmentDirectory, format_segment_name(segment));
 }
@@ -22,25 +24,19 @@ std::string format_header_file_path(SegmentId segment) {
   return fmt::format("{}/{:016x}.headers", kSegmentDirectory, segment.value);
 }
 
-constexpr size_t kHeaderFileChecksumSize = 8;
-
-std::string format_header_file_checksum(std::string_view headers) {
-  return fmt::format("{:08x}", compute_crc32c(headers));
-}
-
-}  // namespace
-Result<std::vector<SegmentId>> SegmentFiles::open_directory() {
+Result<SegmentFiles::Listing> SegmentFiles::open_directory() {
   RETURN_IF_ERROR(disk_.create_directory(kSegmentDirectory));
   RETURN_IF_ERROR(disk_.sync_directory(""));
   RETURN_IF_ERROR(disk_.sync_directory(kSegmentDirectory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, disk_.list_directory(kSegmentDirectory));
-  std::vector<SegmentId> segments;
+  Listing listing;
   for (const std::string& name : names) {
     SegmentId segment;
     std::from_chars(name.data(), name.data() + name.size(), segment.value, 16);
-    if (name == format_segment_name(segment)) segments.push_back(segment);
+    if (name == format_segment_name(segment)) listing.segments.push_back(segment);
+    if (name.ends_with(".headers")) listing.header_files.push_back(segment);
   }
-  return segments;
+  return listing;
 }
 
 Result<std::shared_ptr<File>> SegmentFiles::create_segment(SegmentId segment) {
@@ -75,19 +71,12 @@ Status SegmentFiles::write_header_file(SegmentId segment, std::string_view heade
   RETURN_IF_ERROR(check_open());
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                    disk_.open_file(format_header_file_path(segment), OpenMode::kCreateIfMissing));
-  const std::string checksum = format_header_file_checksum(headers);
+  const std::string checksum = format_file_checksum(headers);
   return file->write_at(0, std::array{std::string_view(checksum), headers});
 }
 
 Result<Bytes> SegmentFiles::read_header_file(SegmentId segment) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                   disk_.open_file(format_header_file_path(segment), OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  ASSIGN_OR_RETURN(const Bytes checksum, file->read_at(0, kHeaderFileChecksumSize));
-  ASSIGN_OR_RETURN(Bytes headers, file->read_at(kHeaderFileChecksumSize, size));
-  if (checksum.get_view() != format_header_file_checksum(headers.get_view()))
-    return make_error(ErrorCode::kCorruptData);
-  return headers;
+  return read_checked_file(disk_, format_header_file_path(segment));
 }
 
 void SegmentFiles::close_directory() {

@@ -13,13 +13,21 @@ namespace reelfs::chunk {
 
 inline constexpr const char* kSegmentDirectory = "chunks";
 
+std::string format_segment_path(SegmentId segment);
+std::string format_header_file_path(SegmentId segment);
+
 // The directory of segment files, with a bounded cache of open files. Thread-safe; calls block.
 class SegmentFiles {
  public:
+  struct Listing {
+    std::vector<SegmentId> segments;
+    std::vector<SegmentId> header_files;
+  };
+
   explicit SegmentFiles(Disk& disk) : disk_(disk) {}
 
   // Creates the directory if it is missing, and makes its entries durable. Returns them in order.
-  Result<std::vector<SegmentId>> open_directory();
+  Result<Listing> open_directory();
   // The new directory entry is durable.
   Result<std::shared_ptr<File>> create_segment(SegmentId segment);
   Result<std::shared_ptr<File>> open_segment(SegmentId segment);

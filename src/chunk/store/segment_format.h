@@ -14,6 +14,12 @@ namespace reelfs::chunk {
 
 using SegmentId = StrongId<struct SegmentIdTag, uint64_t>;
 
+// The segment ids from `begin` up to, and excluding, `end`.
+struct SegmentRange {
+  SegmentId begin;
+  SegmentId end;
+};
+
 inline constexpr uint32_t kStoreFormatVersion = 1;
 // Each block of a chunk has its own checksum, so that a small read verifies little.
 inline constexpr uint32_t kBlockSize = 64U << 10;

@@ -54,9 +54,11 @@ Result<UndeletedChunks> SegmentReclaimer::find_undeleted_chunks(
 Result<std::vector<SegmentId>> SegmentReclaimer::prepare_empty_segments() {
   writer_.seal_idle_segments([this](const SegmentSummary& summary) { return is_sparse(summary); });
   std::vector<SegmentId> empty_segments;
-  for (const auto& [segment, summary] : index_.get_segments()) {
-    if (summary.is_sealed && summary.chunk_count == 0) empty_segments.push_back(segment);
-  }
+  const auto is_empty = [](SegmentId /*segment*/, const SegmentSummary& summary) {
+    return summary.is_sealed && summary.chunk_count == 0;
+  };
+  for (const auto& [segment, summary] : index_.find_segments(is_empty))
+    empty_segments.push_back(segment);
   if (empty_segments.empty() && unflushed_deletions_.empty() &&
       index_.get_unflushed_chunk_count() < options_.checkpoint_chunk_count) {
     return {};
@@ -115,8 +117,10 @@ Status SegmentReclaimer::remove_segments(const std::vector<SegmentId>& segments)
 
 std::vector<SegmentId> SegmentReclaimer::list_sparse_segments() const {
   std::multimap<double, SegmentId> segments_by_live_fraction;
-  for (const auto& [segment, summary] : index_.get_segments()) {
-    if (!summary.is_sealed || summary.chunk_count == 0 || !is_sparse(summary)) continue;
+  const auto needs_compaction = [this](SegmentId /*segment*/, const SegmentSummary& summary) {
+    return summary.is_sealed && summary.chunk_count > 0 && is_sparse(summary);
+  };
+  for (const auto& [segment, summary] : index_.find_segments(needs_compaction)) {
     segments_by_live_fraction.emplace(
         static_cast<double>(summary.live_bytes) / static_cast<double>(summary.size), segment);
   }
@@ -127,11 +131,22 @@ std::vector<SegmentId> SegmentReclaimer::list_sparse_segments() const {
 }
 
 Result<std::vector<ChunkReference>> SegmentReclaimer::list_segment_chunks(SegmentId segment) {
-  if (index_.get_segment(segment).chunk_count == 0) return {};
-  Result<std::vector<ChunkReference>> chunks = list_chunks_from_headers(segment);
-  if (chunks && chunks->size() >= index_.get_segment(segment).chunk_count) return chunks;
-  record_coverage("chunk.damaged_batch_header");
-  return index_.scan_for_chunks({segment});
+  const uint64_t initial_count = index_.get_segment(segment).chunk_count;
+  if (initial_count == 0) return {};
+  // Writers add and replace chunks meanwhile.
+  const auto is_complete = [&](const Result<std::vector<ChunkReference>>& chunks) {
+    return chunks &&
+           chunks->size() >= std::min(initial_count, index_.get_segment(segment).chunk_count);
+  };
+  Result<std::vector<ChunkReference>> chunks = index_.list_chunks_from_batch_rows(segment);
+  if (is_complete(chunks)) return chunks;
+  chunks = list_chunks_from_headers(segment);
+  if (!is_complete(chunks)) {
+    record_coverage("chunk.damaged_batch_header");
+    chunks = index_.scan_for_chunks({segment});
+  }
+  if (chunks) static_cast<void>(index_.add_missing_batch_rows(segment, *chunks));
+  return chunks;
 }
 
 Result<std::vector<ChunkReference>> SegmentReclaimer::list_chunks_from_headers(SegmentId segment) {

@@ -6,10 +6,13 @@
 namespace reelfs::cli {
 namespace {
 
+constexpr int kScrubAgeLimitDays = 3650;
+
 struct FsckArguments {
   std::string config_path;
   bool prints_json = false;
   bool repairs_damage = false;
+  int maximum_scrub_age_days = 0;
 };
 
 Status check_file_system(const FsckArguments& arguments) {
@@ -17,6 +20,7 @@ Status check_file_system(const FsckArguments& arguments) {
   admin::FsckOptions options;
   options.report_progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   options.repairs_damage = arguments.repairs_damage;
+  options.maximum_scrub_age = std::chrono::days(arguments.maximum_scrub_age_days);
   // Flushed, so that an interrupted run has listed its changes.
   options.report_repair = [stream = arguments.prints_json ? stderr : stdout](const auto& line) {
     fmt::print(stream, "repaired {}\n", line);
@@ -40,6 +44,10 @@ void add_fsck_command(CLI::App& app) {
   command.add_flag("--json", arguments->prints_json, "Print JSON");
   command.add_flag("--repair", arguments->repairs_damage,
                    "Reconnect unreachable files and correct counts. Clients may stay active.");
+  command
+      .add_option("--trust-scrub", arguments->maximum_scrub_age_days,
+                  "Do not read file data that the scrub has found intact within this many days")
+      ->check(CLI::Range(0, kScrubAgeLimitDays));
   set_command_action(command, [arguments] { return check_file_system(*arguments); });
 }
 

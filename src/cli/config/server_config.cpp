@@ -129,6 +129,14 @@ void read_store_options(ConfigReader& reader, ServerConfig& config) {
                             table_bytes](DiskMonitor& monitor) {
     return storage::open_rocksdb_store(directory, cache_bytes, table_bytes, &monitor);
   };
+  // A lookup that misses this cache still costs far less than the hard disk's seek.
+  constexpr size_t kIndexCacheDivisor = 8;
+  config.node.open_index_store = [directory =
+                                      config.process.data_directory / server::kIndexDirectory,
+                                  cache_bytes = config.node.cache_bytes / kIndexCacheDivisor,
+                                  table_bytes](DiskMonitor& monitor) {
+    return storage::open_rocksdb_store(directory, cache_bytes, table_bytes, &monitor);
+  };
   config.node.open_former_store = [](const std::filesystem::path& data_disk, Disk& disk) {
     return storage::open_rocksdb_store(data_disk / server::kStoreDirectory,
                                        kMinimumCacheMebibytes << 20, storage::kDefaultTableBytes,

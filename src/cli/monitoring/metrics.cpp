@@ -58,8 +58,12 @@ class MetricSamples {
 };
 
 void add_disk_metrics(bool is_serving, const chunk::ChunkUsage& usage, const DiskReport& report,
-                      const prometheus::Labels& labels, MetricSamples& samples) {
+                      const chunk::ScrubStatus& scrub, const prometheus::Labels& labels,
+                      MetricSamples& samples) {
   samples.add_gauge("disk_serving", "1 if the disk is open.", is_serving, labels);
+  samples.add_gauge("disk_scrub_age_seconds",
+                    "Time since the start of the last complete scrub, or else of the first.",
+                    scrub.age / 1s, labels);
   samples.add_gauge("disk_size_bytes", "Size of the disk, less the reserve.", usage.total_bytes,
                     labels);
   samples.add_gauge("disk_available_bytes", "Free space, less the reserve.", usage.available_bytes,
@@ -168,12 +172,13 @@ std::string format_metrics(const controller::NodeStatus& status,
   samples.add_gauge("divergent_replicas", "Shard replicas that the node found to differ.",
                     divergent_replica_count);
   samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
-  add_disk_metrics(/*is_serving=*/true, status.disk_usage, status.disk_report, {}, samples);
+  add_disk_metrics(/*is_serving=*/true, status.disk_usage, status.disk_report, status.scrub, {},
+                   samples);
   for (const controller::DataDiskStatus& disk : status.data_disks) {
     const prometheus::Labels labels = {{"disk", admin::format_disk_index(disk.index)},
                                        {"path", disk.path}};
     add_disk_metrics(disk.phase == controller::DataDiskPhase::kServing, disk.usage, disk.report,
-                     labels, samples);
+                     disk.scrub, labels, samples);
   }
   for (const controller::ReplicaStatus& replica : status.replicas) {
     add_replica_metrics(replica, samples);

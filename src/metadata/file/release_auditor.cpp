@@ -48,6 +48,7 @@ Task<Status> ReleaseAuditor::audit_page(const std::vector<storage::Row>& rows) {
   std::vector<size_t> stored_indexes;
   chunk::FindUnreferencedChunksRequest query;
   for (size_t index = 0; index < rows.size(); ++index) {
+    if (is_bug_planted("file.drop_unconfirmed_deletion")) is_finished[index] = true;
     if (is_finished[index]) continue;
     stored_indexes.push_back(index);
     query.chunks.push_back(chunks[index].id);

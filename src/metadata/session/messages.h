@@ -11,7 +11,8 @@
 
 namespace reelfs::metadata::session {
 
-// From a home shard to every shard, itself included. Answered when the sessions are fenced.
+// From a home shard to every shard, itself included. Answered when the sessions are fenced. From
+// feature version 2 that may be only in the leader's memory; see ListExpiredSessionsRequest.
 struct FenceSessionsRequest {
   static constexpr MethodId kMethod{450};
   using Response = rpc::Empty;
@@ -19,6 +20,12 @@ struct FenceSessionsRequest {
   ShardId home_shard;
   // All ids that the home shard has issued and ended.
   IntervalSet expired_sessions;
+};
+
+// From each new leader to every home shard. From feature version 2.
+struct ListExpiredSessionsRequest {
+  static constexpr MethodId kMethod{456};
+  using Response = IntervalSet;
 };
 
 // An NFS open is logged after the inode was seen to be linked. A home shard with NFS clients

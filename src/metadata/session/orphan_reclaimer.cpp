@@ -13,6 +13,10 @@ constexpr size_t kOrphanPageSize = 2048;
 // A step restarts after each row that is not cached, so steps are short, and many share a commit.
 constexpr size_t kOrphansPerStep = 4;
 constexpr size_t kOrphansPerCommit = 256;
+// For a shard whose only orphans are files that stay open.
+constexpr Duration kIdleCyclePause = 30s;
+constexpr int kIdlePauseDivisor = 8;
+constexpr Duration kOrphanIdleTimeout = 1min;
 
 // Every shard with orphans polls every home shard, so the interval grows with the number of shards.
 Duration get_poll_interval(const LeaderContext& leader) {
@@ -32,7 +36,7 @@ Task<Status> OrphanReclaimer::run_cycles() {
   CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(inherited_cycle), /*is_logged=*/true));
   while (true) {
     while (!has_new_orphans_ && !has_held_orphans_) co_await orphan_waiter_.wait();
-    co_await sleep_for(get_poll_interval(leader_));
+    co_await wait_for_next_poll(kIdleCyclePause);
     // An unlinked file that stays open causes no writes.
     const bool is_logged = std::exchange(has_new_orphans_, next_orphan_ != InodeId());
     has_held_orphans_ = false;
@@ -42,6 +46,13 @@ Task<Status> OrphanReclaimer::run_cycles() {
     await_other_home_shards(cycle, {.sessions = {kAllValues}});
     CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(cycle), is_logged));
   }
+}
+
+Task<> OrphanReclaimer::wait_for_next_poll(Duration idle_limit) {
+  const Duration idle_time = get_loop().get_time() - last_orphan_time_ - kOrphanIdleTimeout;
+  const Duration pause = std::min(idle_time / kIdlePauseDivisor, idle_limit);
+  if (pause > Duration() && !has_new_orphans_) co_await orphan_waiter_.wait_for(pause);
+  co_await sleep_for(get_poll_interval(leader_));
 }
 
 void OrphanReclaimer::await_other_home_shards(ReclamationCycle& cycle,
@@ -60,7 +71,8 @@ Task<Status> OrphanReclaimer::finish_cycle(ReclamationCycle cycle, bool is_logge
     CO_ASSIGN_OR_RETURN(const bool has_changed, co_await poll_home_shards(cycle));
     if (cycle.awaited_reports.empty() || cycle.orphans.empty()) break;
     if (has_changed && is_logged) CO_RETURN_IF_ERROR(co_await cycle_log_.store_cycle(cycle));
-    co_await sleep_for(get_poll_interval(leader_));
+    co_await wait_for_next_poll(is_logged ? Duration()
+                                          : 2 * leader_.get_options().sessions.keep_alive_interval);
   }
   for (size_t begin = 0; begin < cycle.orphans.size(); begin += kOrphansPerCommit) {
     const size_t count = std::min(kOrphansPerCommit, cycle.orphans.size() - begin);

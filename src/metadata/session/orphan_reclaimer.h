@@ -33,12 +33,16 @@ class OrphanReclaimer {
   Task<Status> run_cycles();
   void notify_orphan_added() {
     has_new_orphans_ = true;
+    last_orphan_time_ = get_loop().get_time();
     orphan_waiter_.notify_all();
   }
   // See RetainInodeRequest.
   Task<Result<rpc::Empty>> retain_inode(InodeId inode);
 
  private:
+  // Waits between two polls of the home shards. The longer no orphan has been added, the longer it
+  // waits, but at most for `idle_limit` more.
+  Task<> wait_for_next_poll(Duration idle_limit);
   Task<Result<std::vector<InodeId>>> list_orphans();
   // Adds a copy of `reports` for each home shard that `cycle` does not await.
   void await_other_home_shards(ReclamationCycle& cycle, AwaitedReports reports) const;
@@ -59,6 +63,7 @@ class OrphanReclaimer {
   // Whether orphans may exist that the latest cycle has not listed, or that it has found held.
   bool has_new_orphans_ = true;
   bool has_held_orphans_ = false;
+  TimePoint last_orphan_time_ = get_loop().get_time();
   WaitList orphan_waiter_;
   // Where the next cycle starts, so that a full batch of held orphans cannot hide the others.
   InodeId next_orphan_;

@@ -2,6 +2,7 @@
 
 #include "metadata/file/lock_rows.h"
 #include "metadata/leader_context.h"
+#include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::session {
@@ -9,9 +10,25 @@ namespace {
 
 // Intervals within this many ids are purged by one scan, which skips the live sessions between.
 constexpr uint64_t kPurgeIdSpan = 256;
+constexpr size_t kPurgedIntervalsPerCommit = 128;
 constexpr size_t kPurgedRecordsPerStep = 512;
 // Each of these reads another row.
 constexpr size_t kPurgedLocksPerStep = 16;
+constexpr Duration kDeferredLoggingDelay = 1min;
+// Each costs two scans.
+constexpr size_t kMaximumDeferredIntervalCount = 8;
+constexpr Duration kFirstFetchRetryDelay = 20ms;
+
+bool may_have_session_rows(storage::View& view, const IntervalSet& sessions) {
+  if (sessions.size() > kMaximumDeferredIntervalCount) return true;
+  for (const auto& [first, last] : sessions) {
+    for (const Table table : {Table::kRequestRecord, Table::kLockedInode}) {
+      if (!view.scan_rows(Key(table, first), Key(table, last).get_prefix_end(), 1).empty())
+        return true;
+    }
+  }
+  return false;
+}
 
 IntervalSet load_unpurged_sessions(storage::View& view) {
   return view.get_row<IntervalSet>(Key(Table::kUnpurgedSessions)).value_or(IntervalSet());
@@ -20,14 +37,65 @@ IntervalSet load_unpurged_sessions(storage::View& view) {
 }  // namespace
 
 Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest request) {
-  const auto log_sessions = [&](storage::View& view) -> Result<rpc::Empty> {
-    const IntervalSet unpurged = load_unpurged_sessions(view);
-    const IntervalSet added = leader_.get_expired_sessions().add_sessions(view, request.home_shard,
-                                                                          request.expired_sessions);
-    if (!added.empty()) schedule_purge(view, compute_union(unpurged, added));
+  const auto add_sessions = [&](storage::View& view) -> Result<rpc::Empty> {
+    ExpiredSessions& expired = leader_.get_expired_sessions();
+    const IntervalSet unknown =
+        expired.find_unknown_sessions(view, request.home_shard, request.expired_sessions);
+    if (unknown.empty()) return rpc::Empty();
+    if (leader_.get_router().get_map().feature_version < kFeatureVersion2 ||
+        may_have_session_rows(view, unknown)) {
+      log_sessions(view, {{request.home_shard, request.expired_sessions}});
+      return rpc::Empty();
+    }
+    view.end_reads();
+    IntervalSet& unlogged = expired.unlogged.sessions_by_home[request.home_shard];
+    unlogged = compute_union(unlogged, unknown);
+    expired.unlogged.waiter.notify_all();
     return rpc::Empty();
   };
-  co_return co_await leader_.get_leadership().execute_step(log_sessions);
+  co_return co_await leader_.get_leadership().execute_step(add_sessions);
+}
+
+void SessionFence::log_sessions(storage::View& view,
+                                const std::map<ShardId, IntervalSet>& sessions_by_home) {
+  const IntervalSet unpurged = load_unpurged_sessions(view);
+  IntervalSet added;
+  for (const auto& [home, sessions] : sessions_by_home)
+    added = compute_union(added, leader_.get_expired_sessions().add_sessions(view, home, sessions));
+  if (!added.empty()) schedule_purge(view, compute_union(unpurged, added));
+}
+
+Task<Status> SessionFence::run_deferred_logging() {
+  auto& unlogged = leader_.get_expired_sessions().unlogged;
+  while (true) {
+    while (unlogged.sessions_by_home.empty()) co_await unlogged.waiter.wait();
+    const TimePoint due_time = get_loop().get_time() + kDeferredLoggingDelay;
+    while (!std::exchange(unlogged.has_refused_request, false) && get_loop().get_time() < due_time)
+      co_await unlogged.waiter.wait_for(due_time - get_loop().get_time());
+    const std::map<ShardId, IntervalSet> sessions_by_home = unlogged.sessions_by_home;
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step([&](storage::View& view) {
+      log_sessions(view, sessions_by_home);
+      return Status();
+    }));
+    for (const auto& [home, sessions] : sessions_by_home) {
+      IntervalSet& remaining = unlogged.sessions_by_home[home];
+      remaining = compute_difference(remaining, sessions);
+      if (remaining.empty()) unlogged.sessions_by_home.erase(home);
+    }
+  }
+}
+
+Task<> SessionFence::fetch_expired_sessions(ShardId home_shard) {
+  ShardRouter& router = leader_.get_router();
+  Backoff backoff(kFirstFetchRetryDelay, leader_.get_options().sessions.tick_interval);
+  while (!is_bug_planted("session.new_leader_forgets_unlogged")) {
+    // The previous leader may have had a newer map.
+    if (router.get_map().feature_version >= kFeatureVersion2) {
+      auto sessions = co_await router.call_leader(home_shard, ListExpiredSessionsRequest());
+      if (sessions && co_await fence_sessions({home_shard, std::move(*sessions)})) co_return;
+    }
+    co_await sleep_for(backoff.take_delay());
+  }
 }
 
 Task<Result<bool>> SessionFence::repeat_purge(SessionId session) {
@@ -50,9 +118,7 @@ void SessionFence::schedule_purge(storage::View& view, const IntervalSet& sessio
 Task<Status> SessionFence::run_purges() {
   const auto select_sessions = [](storage::View& view) -> Result<IntervalSet> {
     IntervalSet sessions = load_unpurged_sessions(view);
-    if (sessions.empty()) return sessions;
-    const uint64_t span_end = sessions.front().first + kPurgeIdSpan;
-    std::erase_if(sessions, [&](const Interval& interval) { return interval.first >= span_end; });
+    sessions.resize(std::min(sessions.size(), kPurgedIntervalsPerCommit));
     return sessions;
   };
   while (true) {
@@ -67,9 +133,15 @@ Task<Status> SessionFence::run_purges() {
 }
 
 Task<Status> SessionFence::purge_sessions(IntervalSet sessions) {
-  CO_RETURN_IF_ERROR(co_await purge_table(Table::kLockedInode, sessions));
-  reach_crash_point("session.locks_purged");
-  CO_RETURN_IF_ERROR(co_await purge_table(Table::kRequestRecord, sessions));
+  for (const Table table : std::array{Table::kLockedInode, Table::kRequestRecord}) {
+    for (auto begin = sessions.begin(); begin != sessions.end();) {
+      const auto end =
+          std::ranges::lower_bound(sessions, begin->first + kPurgeIdSpan, {}, &Interval::first);
+      CO_RETURN_IF_ERROR(co_await purge_table(table, IntervalSet(begin, end)));
+      begin = end;
+    }
+    reach_crash_point("session.locks_purged");
+  }
   co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Status {
     view.put_row(Key(Table::kUnpurgedSessions),
                  compute_difference(load_unpurged_sessions(view), sessions));

@@ -209,7 +209,8 @@ TEST_F(DataDiskTest, DrainedDiskIsRemovedWithItsIndex) {
   simulator_.run_for(10s);
   expect_status_text("has been removed from the cluster");
   EXPECT_GT(get_disk_status(2).usage.chunk_count, 0);
-  storage::PrefixedStore index(cluster_->get_store(kNode), server::make_index_prefix(disk.id));
+  storage::PrefixedStore index(cluster_->get_index_store(kNode),
+                               server::make_index_prefix(disk.id));
   EXPECT_TRUE(index.scan_rows({.end = "\xff"}, storage::ReadMode::kBlocking).value().rows.empty());
   expect_recovery();
 }

@@ -1,6 +1,7 @@
 // Random faults under a load of writes, reads and deletions.
 #include <cstdlib>
 
+#include "chunk/deletion_check.h"
 #include "unit/chunk/chunk_cluster.h"
 
 namespace reelfs::chunk {
@@ -16,7 +17,6 @@ class ChunkRandomFaultTest : public testing::WithParamInterface<uint64_t>, publi
     options_.maintenance.abandoned_write_delay = 2s;
     options_.maintenance.garbage_retry_delay = 1s;
     options_.maintenance.compaction_period = 1s;
-    options_.maintenance.sweep_period = 20s;
     options_.maintenance.scrub_period = 20s;
     simulator_.get_hooks().set_random_paths_enabled(true);
   }
@@ -47,10 +47,24 @@ class ChunkRandomFaultTest : public testing::WithParamInterface<uint64_t>, publi
     std::swap(chunks_[draw_index(chunks_.size())], chunks_.back());
     shard_->release_chunk(chunks_.back());
     if (draw_index(4) > 0) nodes_[node_index]->client.send_garbage_hints({&chunks_.back(), 1});
+    deletion_queue_.insert(chunks_.back());
     chunks_.pop_back();
   }
 
+  // Models the shard's ReleaseAuditor.
+  Task<> audit_deletions(ShardRouter& router) {
+    while (true) {
+      co_await sleep_for(20s);
+      const std::vector<ChunkReference> chunks(deletion_queue_.begin(), deletion_queue_.end());
+      const std::vector<bool> is_deleted = co_await check_chunk_deletions(router, chunks);
+      for (size_t index = 0; index < chunks.size(); ++index) {
+        if (is_deleted[index]) deletion_queue_.erase(chunks[index]);
+      }
+    }
+  }
+
   void start_client(uint32_t index) {
+    if (index == 0) get_process(0).get_main_loop().spawn_task(audit_deletions(nodes_[0]->router));
     get_process(index).get_main_loop().spawn_task(run_client(index));
   }
 
@@ -122,6 +136,7 @@ class ChunkRandomFaultTest : public testing::WithParamInterface<uint64_t>, publi
   }
 
   std::vector<ChunkReference> chunks_;
+  std::set<ChunkReference> deletion_queue_;
   bool is_load_stopped_ = false;
 };
 

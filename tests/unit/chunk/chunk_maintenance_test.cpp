@@ -19,6 +19,10 @@ class ChunkMaintenanceTest : public ChunkClusterTest {
     get_disk(index).restore_image(image);
     start_node(index);
   }
+  void restart_all_nodes() {
+    for (SimulatedHost* host : hosts_) host->cut_power();
+    for (uint32_t index = 0; index < hosts_.size(); ++index) start_node(index);
+  }
 };
 
 TEST_F(ChunkMaintenanceTest, EmptyDiskIsRefilledAtTheConfiguredRate) {
@@ -196,9 +200,8 @@ TEST_F(ChunkMaintenanceTest, AbandonedWritesAreFreedWithinTwoMinutes) {
   EXPECT_FALSE(shard_->commit_chunk(chunk));
 }
 
-TEST_F(ChunkMaintenanceTest, WritesThatAPowerCutAbandonedAreFreedWithoutTheSweep) {
+TEST_F(ChunkMaintenanceTest, WritesThatAPowerCutAbandonedAreFreed) {
   options_.maintenance.page_chunk_count = 8;
-  options_.maintenance.sweep_chunks_per_second = 1;
   start_cluster(3);
   for (int index = 0; index < 600; ++index)
     ASSERT_TRUE(is_ok(run_on_node(0, write_content(0, 100))));
@@ -208,7 +211,7 @@ TEST_F(ChunkMaintenanceTest, WritesThatAPowerCutAbandonedAreFreedWithoutTheSweep
   EXPECT_EQ(sum_segment_bytes(), 0);
 }
 
-TEST_F(ChunkMaintenanceTest, AbandonedWritesBeyondTheCandidateLimitAreFreedWithoutTheSweep) {
+TEST_F(ChunkMaintenanceTest, AbandonedWritesBeyondTheCandidateLimitAreFreed) {
   options_.store.segment_bytes = 10'000;
   options_.maintenance.candidate_limit = 50;
   start_cluster(3);
@@ -287,13 +290,156 @@ TEST_F(ChunkMaintenanceTest, MemberThatMissedAHintIsHintedByRepair) {
   EXPECT_EQ(count_stored_chunks(), 0);
 }
 
-TEST_F(ChunkMaintenanceTest, SweepFindsGarbageWithoutAHint) {
+TEST_F(ChunkMaintenanceTest, GarbageWithoutAHintIsFoundAfterAnUpgradeAndAForcedRecovery) {
   start_cluster(3);
-  const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
+  for (const uint64_t recovery_nonce : {0, 1}) {
+    const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
+    simulator_.run_for(1min);
+    release_chunks(chunks);
+    const size_t query_count = shard_->get_query_count();
+    simulator_.run_for(30min);
+    EXPECT_EQ(shard_->get_query_count(), query_count);
+    map_.feature_version = kFeatureVersion2;
+    map_.recovery_nonce = recovery_nonce;
+    publish_map();
+    simulator_.run_for(20s);
+    EXPECT_EQ(sum_segment_bytes(), 0);
+  }
+}
+
+TEST_F(ChunkMaintenanceTest, RecheckFinishesDespiteRestartsAndAnUnreachableShard) {
+  options_.maintenance.recheck_chunks_per_second = 4;
+  options_.store.checkpoint_chunk_count = 10;
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 200);
+  const std::vector<ChunkReference> garbage = commit_chunks(0, 60);
   simulator_.run_for(1min);
+  release_chunks(garbage);
+  simulator_.get_network().isolate_host(*shard_host_);
+  map_.feature_version = kFeatureVersion2;
+  publish_map();
+  simulator_.run_for(5min);
+  simulator_.get_network().heal_partitions();
+  for (int count = 0; count < 6; ++count) {
+    restart_all_nodes();
+    simulator_.run_for(25s);
+  }
+  EXPECT_EQ(count_stored_chunks(), 3 * chunks.size());
+  expect_readable(0, chunks);
+}
+
+TEST_F(ChunkMaintenanceTest, RecheckDeletesNothingWithoutAVerdict) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 10);
+  simulator_.get_network().isolate_host(*shard_host_);
+  map_.feature_version = kFeatureVersion2;
+  publish_map();
+  simulator_.run_for(2min);
+  EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 30);
+  simulator_.get_hooks().plant_bug("chunk.recheck_deletes_without_verdict");
+  restart_all_nodes();
+  simulator_.run_for(20s);
+  EXPECT_LT(count_copies(chunks, CopyState::kIntact), 30);
+}
+
+// The only member that knows of the deletion could be restored from an older copy.
+TEST_F(ChunkMaintenanceTest, DeletionIsNotConfirmedUntilASilentMemberIsDead) {
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 1);
+  hosts_[2]->cut_power();
   release_chunks(chunks);
-  simulator_.run_for(options_.maintenance.sweep_period + 20s);
-  EXPECT_EQ(sum_segment_bytes(), 0);
+  simulator_.run_for(1min);
+  EXPECT_FALSE(run_on_node(0, check_chunk_deletions(nodes_[0]->router, chunks)).front());
+  map_.nodes[2].state = NodeState::kDead;
+  publish_map();
+  EXPECT_TRUE(run_on_node(0, check_chunk_deletions(nodes_[0]->router, chunks)).front());
+}
+
+TEST_F(ChunkMaintenanceTest, LastingDifferenceIsComparedOnceAndStaysReported) {
+  map_.feature_version = kFeatureVersion2;
+  start_cluster(3);
+  commit_chunks(0, 6000, 1);
+  const ChunkReference chunk = commit_chunks(0, 1).front();
+  simulator_.run_for(1min);
+  for (const uint32_t index : {1, 2})
+    ASSERT_TRUE(corrupt_content(get_disk(index), contents_.at(chunk.id), 0));
+  const uint64_t initial_count = get_coverage_count("chunk.slices_compared");
+  ASSERT_TRUE(is_ok(run_on_node(0, nodes_[0]->store->delete_chunks({chunk}))));
+  simulator_.run_for(5min);
+  EXPECT_EQ(get_degraded_groups().size(), 1);
+  EXPECT_EQ(get_coverage_count("chunk.slices_compared") - initial_count, 3);
+  ASSERT_TRUE(is_ok(run_on_node(1, nodes_[1]->store->write_chunk(chunk, contents_[chunk.id]))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_copies({chunk}, CopyState::kIntact), 3);
+}
+
+TEST_F(ChunkMaintenanceTest, ScrubResumesAfterRestartsAndKeepsItsAge) {
+  options_.maintenance.scrub_period = 10s;
+  options_.maintenance.scrub_bytes_per_second = 50'000;
+  start_cluster(3);
+  // A pass takes 300 s.
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 300, 50'000);
+  // Recovery would verify the chunks that it replays.
+  ASSERT_TRUE(is_ok(nodes_[2]->index_store->flush_to_disk()));
+  ASSERT_TRUE(corrupt_content(get_disk(2), contents_.at(chunks[290].id), 0));
+  const auto get_completed_start_time = [&] {
+    return nodes_[2]->store->get_scrub_log().get_progress().completed_start_time;
+  };
+  const std::optional<WallTime> initial_time = get_completed_start_time();
+  ASSERT_TRUE(initial_time.has_value());
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(get_completed_start_time(), initial_time);
+    EXPECT_EQ(get_coverage_count("chunk.copy_restored"), 0);
+    simulator_.run_for(140s);
+    restart_all_nodes();
+  }
+  EXPECT_GT(get_completed_start_time(), initial_time);
+  EXPECT_EQ(get_coverage_count("chunk.copy_restored"), 1);
+}
+
+TEST_F(ChunkMaintenanceTest, ScrubYieldsToReads) {
+  options_.maintenance.scrub_period = 1s;
+  options_.maintenance.scrub_bytes_per_second = 500'000;
+  start_cluster(3);
+  const ChunkReference chunk = commit_chunks(0, 400, 50'000).front();
+  const auto measure_scrubbed_bytes = [&](bool has_reader) {
+    const uint64_t initial_bytes = nodes_[0]->maintenance.get_counters().scrubbed_bytes;
+    for (int step = 0; step < 200; ++step) {
+      if (has_reader) run_on_node(0, nodes_[0]->store->verify_chunk(chunk));
+      simulator_.run_for(50ms);
+    }
+    return nodes_[0]->maintenance.get_counters().scrubbed_bytes - initial_bytes;
+  };
+  const uint64_t busy_bytes = measure_scrubbed_bytes(true);
+  EXPECT_GT(busy_bytes, 0);
+  EXPECT_GT(measure_scrubbed_bytes(false), 2 * busy_bytes);
+}
+
+TEST_F(ChunkMaintenanceTest, VerificationTrustsOnlyARecentScrubThatFoundNoDamage) {
+  map_.feature_version = kFeatureVersion2;
+  options_.maintenance.scrub_period = 1min;
+  start_cluster(3);
+  const std::vector<ChunkReference> chunks = commit_chunks(0, 4, 50'000);
+  const auto count_intact_copies = [&](const ChunkReference& chunk, Duration maximum_age) {
+    const auto reports = simulator_.run_task(
+        *administrator_loop_, verify_chunk_copies(*administrator_, map_, {chunk},
+                                                  kDefaultInspectionTimeout, maximum_age));
+    return std::ranges::count(reports.front(), CopyState::kIntact, &CopyReport::state);
+  };
+  const auto corrupt_all_copies = [&](const ChunkReference& chunk) {
+    for (uint32_t index = 0; index < 3; ++index)
+      EXPECT_TRUE(corrupt_content(get_disk(index), contents_.at(chunk.id), 0));
+  };
+  corrupt_all_copies(chunks[0]);
+  simulator_.run_for(70s);
+  for (ChunkNode* node : nodes_) ASSERT_TRUE(is_ok(node->index_store->flush_to_disk()));
+  restart_all_nodes();
+  EXPECT_EQ(count_intact_copies(chunks[0], 1min), 0);
+  ASSERT_TRUE(is_ok(run_on_node(0, nodes_[0]->store->delete_chunks({chunks[2]}))));
+  EXPECT_EQ(count_intact_copies(chunks[2], 1min), 2);
+  corrupt_all_copies(chunks[1]);
+  EXPECT_EQ(count_intact_copies(chunks[1], 1min), 3);
+  EXPECT_EQ(count_intact_copies(chunks[1], 1s), 0);
 }
 
 }  // namespace

@@ -287,6 +287,26 @@ TEST_F(ChunkStoreTest, CompactionFreesSparseSegmentsDespiteADamagedHeader) {
   EXPECT_EQ(simulator_.get_hooks().get_coverage_count("chunk.damaged_batch_header"), 1);
 }
 
+TEST_F(ChunkStoreTest, DamagedHeaderAndLostSegmentNeedNoScanOfTheIndex) {
+  ASSERT_TRUE(is_ok(run_task(store_->store_recheck_progress({}, 0))));
+  const std::vector<ChunkReference> chunks = keep_every_nth(write_chunks(60, 9000), 4);
+  ASSERT_TRUE(disk_.corrupt_byte(list_segment_paths(disk_).front(), 14));
+  compact_segments();
+  restart_after_power_loss();
+  expect_intact(chunks);
+  EXPECT_LT(store_->get_usage().segment_bytes, chunks.size() * 9100);
+  host_.kill_process();
+  disk_.set_offline(false);
+  for (const std::string& path : list_segment_paths(disk_))
+    ASSERT_TRUE(is_ok(disk_.remove_file(path)));
+  start_store();
+  EXPECT_EQ(store_->get_usage().chunk_count, 0);
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("chunk.index_scanned"), 0);
+  const storage::ScanRequest batch_table{make_index_key(IndexTable::kBatch),
+                                         make_table_end_key(IndexTable::kBatch)};
+  EXPECT_TRUE(index_store_->scan_rows(batch_table, storage::ReadMode::kBlocking)->rows.empty());
+}
+
 TEST_F(ChunkStoreTest, SegmentOfTinyLiveChunksIsNotSparse) {
   write_chunks(20, 1);
   restart_after_power_loss();

@@ -78,6 +78,22 @@ CO_TEST_F(SessionLifecycleTest, ExpiredSessionIsFencedBeforeItsLockIsGranted) {
   EXPECT_TRUE((co_await scan_rows({Table::kRequestRecord, holder.value})).empty());
 }
 
+CO_TEST_F(SessionLifecycleTest, SessionThatNeverUsedAShardIsFencedThereAcrossALeaderChange) {
+  const InodeId inode = co_await create_file();
+  for (const bool has_bug : {false, true}) {
+    const SessionId session = co_await create_silent_session();
+    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{session}));
+    co_await sleep_for(3s);
+    if (has_bug) simulator_.get_hooks().plant_bug("session.new_leader_forgets_unlogged");
+    // A refusal is logged, so that the next leader needs no answer of the home shard.
+    if (has_bug)
+      EXPECT_TRUE(is_error(co_await set_lock(session, inode), ErrorCode::kSessionExpired));
+    co_await sleep_for(100ms);
+    co_await restart_leader(kRootShard);
+    EXPECT_TRUE(is_error(co_await set_lock(session, inode), ErrorCode::kSessionExpired));
+  }
+}
+
 CO_TEST_F(SessionLifecycleTest, FrequentLeaderChangesDoNotPreventExpiry) {
   const InodeId inode = co_await create_file();
   const SessionId holder = co_await create_silent_session();

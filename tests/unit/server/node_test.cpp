@@ -41,7 +41,6 @@ class ReleaseAuditTest : public ClusterTest {
   std::vector<int64_t> count_garbage_after_power_cuts(Duration release_audit_period) {
     simulation::ClusterOptions options = make_options(3);
     options.node.chunks.maintenance.page_chunk_count = 8;
-    options.node.chunks.maintenance.sweep_chunks_per_second = 1;
     // A restart checks the chunks of the last segment again, so most must be in sealed ones.
     options.node.chunks.store.segment_bytes = 200'000;
     options.node.metadata.files.release_audit_period = release_audit_period;
@@ -74,7 +73,7 @@ class ReleaseAuditTest : public ClusterTest {
   }
 };
 
-TEST_F(ReleaseAuditTest, SpaceReturnsWithoutTheSweepAfterPowerCutsLoseHintsAndDeletions) {
+TEST_F(ReleaseAuditTest, SpaceReturnsAfterPowerCutsLoseHintsAndDeletions) {
   EXPECT_THAT(count_garbage_after_power_cuts(metadata::file::Options().release_audit_period),
               testing::Each(0));
 }

@@ -16,7 +16,6 @@ class ReclamationTest : public ClusterTest {
     simulation::ClusterOptions options = make_options(kNodeCount);
     options.node.chunks.store.segment_bytes = 200'000;
     options.node.chunks.maintenance.page_chunk_count = 8;
-    options.node.chunks.maintenance.sweep_chunks_per_second = 1;
     start_cluster(options);
   }
 
