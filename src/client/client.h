@@ -117,6 +117,7 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     proofs_->record_proofs(**final_reply);
     if constexpr (std::is_same_v<Request, CreateRequest>)
       router_.check_prediction(request, **final_reply);
+    if constexpr (std::is_same_v<Request, WriteRequest>) router_.record_write(request.inode);
   }
   co_return std::move(*final_reply);
 }

@@ -57,6 +57,7 @@ std::optional<ShardId> RequestRouter::locate_read(ShardId shard, uint32_t read_h
 
 // A new file is on the shard of its entry, so it reveals a split at no cost.
 void RequestRouter::check_prediction(const CreateRequest& request, const CreateResponse& response) {
+  output_connection_.record_create(request.entry.directory, response.attributes.inode);
   if (request.id.prior_owner && response.was_created &&
       response.attributes.type == FileType::kRegular &&
       get_home_shard(response.attributes.inode) != request.id.prior_owner &&

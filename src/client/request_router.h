@@ -6,6 +6,7 @@
 #include "client/hot_read_detector.h"
 #include "client/leader_locator.h"
 #include "client/node_pool.h"
+#include "client/output_connection.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::client {
@@ -41,6 +42,7 @@ class RequestRouter {
   WaitList* try_admit_mutation(InodeId directory);
   // Corrects the routing if `response` shows that `request` did not belong to its prior_owner.
   void check_prediction(const CreateRequest& request, const CreateResponse& response);
+  void record_write(InodeId file) { output_connection_.record_write(file); }
   size_t select_first_node(Route& route, std::optional<ShardId> shard);
   // True once the client routes directly.
   [[nodiscard]] bool is_busy() const { return nodes_.uses_all_lanes(); }
@@ -58,6 +60,7 @@ class RequestRouter {
   size_t direct_routing_rate_;
   LayoutReader read_layout_;
   LeaderLocator locator_;
+  OutputConnection output_connection_{nodes_, locator_};
   HotReadDetector hot_reads_;
   std::map<InodeId, LayoutFetch> layout_fetches_;
   uint16_t metadata_lane_count_ = 1;
@@ -74,7 +77,13 @@ class RequestRouter {
 
 template <typename Request>
 std::optional<ShardId> RequestRouter::locate_request(const Request& request) {
-  if (!is_busy() || should_force_path("client.forward_request")) return std::nullopt;
+  if (should_force_path("client.forward_request")) return std::nullopt;
+  if (!is_busy()) {
+    std::optional<ShardId> shard;
+    if constexpr (Mutation<Request>) shard = request.id.prior_owner;
+    if constexpr (std::is_same_v<Request, WriteRequest>) shard = get_home_shard(request.inode);
+    return shard && output_connection_.try_use(*shard) ? shard : std::nullopt;
+  }
   // On the direct connection it would wait behind the requests that it is meant to redirect.
   if (std::is_same_v<Request, GetDirectoryLayoutRequest>) return std::nullopt;
   if constexpr (Mutation<Request>) {
