@@ -35,7 +35,7 @@ mount and 260 to 300 us in the caller. The last row has twice the client cores *
 The write and close is one forwarded commit: 14 / 42. Three of those would be about 42 at the median. The create and the rename add path walks, at about
 130 us per FUSE request on these machines, and the create has most of the tail.
 
-The guess, not traced: with 100 moves/s among 1,900 shots and a publish every 9.5 s, about a quarter of the publishes find their shot moved. They walk to the
+The guess, which [a later trace](publish.md#the-trace) confirmed: with 100 moves/s among 1,900 shots and a publish every 9.5 s, about a quarter of the publishes find their shot moved. They walk to the
 old path, get `ENOENT`, and walk the other path, whose components the mount has often not used before. A warm-up of 25 s has under three publishes per worker.
 
 ## Faults

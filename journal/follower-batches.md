@@ -7,7 +7,7 @@ Five voters double the Raft packets of a leader, and packets limit the throughpu
 
 The followers that hold an entry when it commits get the next entries at once. The others get one batch per tick, so the
 batches of a lane's groups share packets. Nothing measures the followers: one that dies or slows down loses a commit to a batch
-and is batched from then on. Once a second every follower gets the same entry, which finds a moderately slow one.
+and is batched from then on. Once a second every follower gets the same entry, which finds a moderately slow one. That rule was [replaced later](publish.md#changes).
 
 A tick is 50 ms, too long to wait when a follower dies. A timer therefore sends the batch at once if a commit is late. A fixed
 delay was rejected without a run: disks or queues slower than it would make every commit late. The delay doubles after a late
