@@ -109,8 +109,11 @@ void DiskMonitor::advance_tick() {
   const Duration stall_time = std::max(kMinimumStallTime, kPeerLatencyFactor * peer_latency);
   is_stalled_ = oldest_age >= stall_time;
   reduce_hold_time(delay_hold_time_, kTickInterval);
-  // The hold time lasts until the next operation of an equally slow disk is as old.
-  if (oldest_age >= stall_time / kDelayDivisor) delay_hold_time_ = kLatencyWindow + peer_latency;
+  // The hold time lasts until the next operation of an equally slow disk is as old. It also
+  // outlasts the hold time of a stall, which ends slightly later on disks that stalled together
+  // with this one.
+  if (oldest_age >= stall_time / kDelayDivisor || stall_hold_time_ > 0s)
+    delay_hold_time_ = kLatencyWindow + peer_latency;
   has_recent_delay_ = delay_hold_time_ > 0s;
   tick_ = tick_.get_next();
   reduce_hold_time(error_hold_time_, kTickInterval);

@@ -58,6 +58,9 @@ TEST_F(DiskMonitorTest, OneOverdueOperationIsAStall) {
   EXPECT_EQ(monitor_.get_condition(), DiskCondition::kSlow);
   advance_time(DiskMonitor::kStallHoldTime);
   EXPECT_EQ(monitor_.get_condition(), DiskCondition::kHealthy);
+  EXPECT_TRUE(monitor_.has_recent_delay());
+  advance_time(1s);
+  EXPECT_FALSE(monitor_.has_recent_delay());
 }
 
 TEST_F(DiskMonitorTest, ErrorOutranksFullnessAndExpiresUnlessItIsPermanent) {
