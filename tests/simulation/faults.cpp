@@ -330,10 +330,14 @@ void corrupt_chunks(FaultContext& context) {
 std::vector<NodeId> remove_segments(FaultContext& context) {
   const std::vector<NodeId> nodes = context.choose_minority();
   for (const NodeId node : nodes) {
-    SimulatedDisk& disk = stop_node(context, node);
-    for (const std::string& path : disk.list_file_paths()) {
-      if (path.ends_with(".segment") && context.get_random().generate_bool()) {
-        REELFS_CHECK(disk.remove_file(path) && disk.sync_directory("chunks"),
+    std::vector<SimulatedDisk*> disks = {&stop_node(context, node)};
+    for (size_t position = 0; position < context.cluster.get_data_disk_count(node); ++position) {
+      disks.push_back(&context.cluster.get_data_disk(node, position));
+    }
+    for (SimulatedDisk* disk : disks) {
+      for (const std::string& path : disk->list_file_paths()) {
+        if (!path.ends_with(".segment") || context.get_random().generate_bool()) continue;
+        REELFS_CHECK(disk->remove_file(path) && disk->sync_directory("chunks"),
                      "cannot remove path={}", path);
       }
     }
