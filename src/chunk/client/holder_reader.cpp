@@ -10,6 +10,12 @@
 #include "runtime/wait_list.h"
 
 namespace reelfs::chunk {
+namespace {
+
+constexpr int kLatencySmoothingDivisor = 4;
+constexpr int kLatencyDecayDivisor = 64;
+
+}  // namespace
 
 struct HolderReader::Read {
   [[nodiscard]] bool is_complete() const { return answers.parts.size() >= part_count; }
@@ -48,10 +54,17 @@ void HolderReader::order_sources(std::vector<StoredChunk>& sources) {
   if (sources.size() <= 1) return;
   const auto first_index = static_cast<ptrdiff_t>(get_loop().generate_random() % sources.size());
   std::ranges::rotate(sources, sources.begin() + first_index);
-  std::multimap<std::tuple<bool, bool, size_t>, StoredChunk> sources_by_cost;
+  std::multimap<std::tuple<bool, bool, Duration, size_t>, StoredChunk> sources_by_cost;
   for (const StoredChunk& source : std::exchange(sources, {})) {
+    Duration latency{};
+    if (options_.is_repair) {
+      // The decay makes a source that was busy be tried again.
+      Duration& estimate = repair_latencies_[source.target];
+      estimate -= estimate / kLatencyDecayDivisor;
+      latency = estimate * static_cast<int64_t>((*outstanding_counts_)[source.target] + 1);
+    }
     sources_by_cost.emplace(
-        std::tuple(!is_healthy(source), source.target.node != peers_.get_own_node(),
+        std::tuple(!is_healthy(source), source.target.node != peers_.get_own_node(), latency,
                    (*outstanding_counts_)[source.target]),
         source);
   }
@@ -81,6 +94,7 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
   ++(*outstanding_counts_)[source.target];
   const auto end_call = absl::MakeCleanup(std::function<void()>(
       [counts = outstanding_counts_, target = source.target] { --(*counts)[target]; }));
+  const TimePoint start_time = get_loop().get_time();
   Result<Bytes> data =
       co_await get_channel(source.target)
           .call(ReadChunkRequest{source.chunk, read.offset, read.length, source.target.disk,
@@ -89,6 +103,10 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
   --read.outstanding_count;
   ReadAnswers& answers = read.answers;
   if (data && data->size() == read.length) {
+    if (options_.is_repair) {
+      Duration& estimate = repair_latencies_[source.target];
+      estimate += (get_loop().get_time() - start_time - estimate) / kLatencySmoothingDivisor;
+    }
     if (!read.is_complete()) {
       answers.parts.emplace(get_fragment_index(source.chunk.group).value_or(0), std::move(*data));
     }

@@ -45,6 +45,8 @@ class HolderReader {
   // Shared with the calls, which may be cancelled after this object is destroyed.
   std::shared_ptr<std::map<StorageTarget, size_t>> outstanding_counts_ =
       std::make_shared<std::map<StorageTarget, size_t>>();
+  // The smoothed time of a repair read. Only that shows how many other nodes read from a source.
+  std::map<StorageTarget, Duration> repair_latencies_;
 };
 
 }  // namespace reelfs::chunk
