@@ -108,21 +108,45 @@ TEST_F(MountNameCacheTest, RemoteMoveIsVisibleBesideLookupsAndCreates) {
   }
 }
 
+TEST_F(MountNameCacheTest, MoveIsVisibleAlthoughItsRecallNeverArrives) {
+  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file", 1));
+  EXPECT_TRUE(run_script(fmt::format(R"sh(
+    kill -STOP {0}
+    trap 'kill -CONT {0}' EXIT
+    mv b/1/2/3 b/1/2/final
+    test ! -e a/1/2/3/4/5/6/7/8/file
+  )sh",
+                                     get_node(0).pid)));
+}
+
+// Other renames delay the local one between its path walks and its lookups.
 TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
-  constexpr int kRenameCount = 120;
-  ASSERT_TRUE(
-      run_script("cd b/1; mkdir claim{0..119}; touch claim{0..59}/job; mkdir claim{60..119}/job"));
-  const auto get_source = [](const char* mount, int index) {
-    return fmt::format("{}/1/claim{}/job", mount, index);
+  constexpr int kRenameCount = 40;
+  ASSERT_TRUE(run_script(fmt::format(
+      "cd b/1; mkdir claimed left right queue{{1..{0}}}; touch left/{{0..3}} queue{{1..{0}}}/job",
+      kRenameCount)));
+  const auto rename_path = [&](const std::string& source, const std::string& destination) {
+    return get_error_number(rename(get_path(source).c_str(), get_path(destination).c_str()));
   };
   const auto claim_job = [&](const char* mount, int index) {
-    const std::string source = get_path(get_source(mount, index));
-    return get_error_number(rename(source.c_str(), (source + "-claimed").c_str()));
+    return rename_path(fmt::format("{}/1/queue{}/job", mount, index),
+                       fmt::format("{}/1/claimed/{}", mount, index));
   };
-  for (int index = 0; index < kRenameCount; ++index) {
-    ASSERT_TRUE(wait_until_cached(get_source("a", index), 1));
+  const auto repeat_renames = [&](const std::stop_token& stop, int name) {
+    const std::string left = fmt::format("a/1/left/{}", name);
+    const std::string right = fmt::format("a/1/right/{}", name);
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(rename_path(left, right), 0);
+      ASSERT_EQ(rename_path(right, left), 0);
+    }
+  };
+  for (int index = 1; index <= kRenameCount; ++index) {
+    ASSERT_TRUE(wait_until_cached(fmt::format("a/1/queue{}/job", index), 1));
+    std::array<std::jthread, 4> threads;
+    for (int name = 0; std::jthread & thread : threads)
+      thread = std::jthread(repeat_renames, name++);
+    usleep(2000);
     auto remote_result = std::async(std::launch::async, claim_job, "b", index);
-    usleep(index % 20 * 100);
     const int local_result = claim_job("a", index);
     EXPECT_EQ(local_result + remote_result.get(), ENOENT) << "index=" << index;
   }
