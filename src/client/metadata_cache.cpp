@@ -65,9 +65,10 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
     if (reply && reply->type == FileType::kDirectory) refusals_.erase(subject);
     co_return reply;
   }
-  if (!cached && !is_refused(subject)) {
-    auto page = prefetches_.record_miss(
-        request, values_.contains_key({name.directory, LeaseScope::kContent}));
+  // After a refusal, a single lookup shows whether a page would be granted.
+  const bool has_content_key = values_.contains_key({name.directory, LeaseScope::kContent});
+  if (!cached && !is_refused(subject) && (has_content_key || !refusals_.contains(subject))) {
+    auto page = prefetches_.record_miss(request, has_content_key);
     if (page && prefetches_.begin_prefetch(*page)) {
       record_coverage("lease.listing_prefetched");
       // After a failure, the lookups go to the cluster.
@@ -211,7 +212,8 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
 }
 
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
-  if (!co_await lease_.acquire_lease() || is_refused({request.directory, ReadKind::kEntries}))
+  const bool was_refused = is_refused({request.directory, ReadKind::kEntries});
+  if (!co_await lease_.acquire_lease() || (was_refused && request.with_attributes))
     co_return co_await client_.call(route_, std::move(request));
   if (request.with_attributes) co_return co_await read_and_store_page(std::move(request));
   Result<ReadDirectoryResponse> page;
@@ -220,8 +222,8 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryR
     CO_RETURN_IF_ERROR(reelfs::check_access(request.credentials, cached->directory_permissions,
                                             FileType::kDirectory, kAccessRead));
     page = cached->response;
-  } else if (values_.contains_key({request.directory, LeaseScope::kContent}) ||
-             record_read(request.directory, request.cookie.value)) {
+  } else if (!was_refused && (values_.contains_key({request.directory, LeaseScope::kContent}) ||
+                              record_read(request.directory, request.cookie.value))) {
     page = co_await read_and_store_page(request);
   } else {
     page = co_await client_.call(route_, request);

@@ -40,6 +40,7 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   const bool is_directory = attributes.type == FileType::kDirectory;
   ThreadState& thread = obtain_thread(thread_id);
   thread.add_lookup({name, attributes.inode});
+  if (is_directory) thread.last_permissions = {attributes.inode, get_permissions(attributes)};
   if (is_directory && thread.system_call && thread.system_call->is_rename()) {
     thread.rename_call = *thread.system_call;
     thread.lookups.last.permissions = get_permissions(attributes);

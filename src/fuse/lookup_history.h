@@ -58,6 +58,11 @@ struct CreatedFile {
   Attributes attributes;
 };
 
+struct DirectoryPermissions {
+  InodeId directory;
+  Permissions permissions;
+};
+
 class LookupHistory {
  public:
   // The cluster has answered the thread's current lookup with kNotFound.
@@ -113,6 +118,11 @@ class LookupHistory {
   // the permissions of that lookup, once. Later ones could be from after the directory has left.
   std::optional<Permissions> take_rename_permissions(pid_t thread_id, const SystemCall& call,
                                                      InodeId inode);
+  // The directory whose permissions the thread has read last. They are from its current call only
+  // if each getattr that can start a call replaces them.
+  std::optional<DirectoryPermissions>& get_last_permissions(pid_t thread_id) {
+    return obtain_thread(thread_id).last_permissions;
+  }
   // Inspects the thread once for a getattr and the lookups that follow it.
   Task<SystemCall> obtain_system_call(pid_t thread_id);
   // Ends the caller's retry, unless the kernel's `request` can be part of a path walk.
@@ -132,6 +142,7 @@ class LookupHistory {
     std::optional<KernelName> missing_name;
     std::optional<CreatedFile> created_file;
     std::optional<CreatedFile> assumed_source;
+    std::optional<DirectoryPermissions> last_permissions;
     std::optional<Retry> retry;
     std::optional<SystemCall> system_call;
     // The last rename that has found a directory.

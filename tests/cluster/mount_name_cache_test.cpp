@@ -123,18 +123,17 @@ TEST_F(MountNameCacheTest, MoveIsVisibleAlthoughItsRecallNeverArrives) {
 TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
   constexpr int kRenameCount = 40;
   ASSERT_TRUE(run_script(fmt::format(
-      "cd b/1; mkdir claimed left right queue{{1..{0}}}; touch left/{{0..3}} queue{{1..{0}}}/job",
-      kRenameCount)));
+      "cd b/1; mkdir -p queue{{1..{0}}}/job; touch queue{{1..{0}}}/left{{0..3}}", kRenameCount)));
   const auto rename_path = [&](const std::string& source, const std::string& destination) {
     return get_error_number(rename(get_path(source).c_str(), get_path(destination).c_str()));
   };
   const auto claim_job = [&](const char* mount, int index) {
     return rename_path(fmt::format("{}/1/queue{}/job", mount, index),
-                       fmt::format("{}/1/claimed/{}", mount, index));
+                       fmt::format("{}/1/queue{}/claimed", mount, index));
   };
-  const auto repeat_renames = [&](const std::stop_token& stop, int name) {
-    const std::string left = fmt::format("a/1/left/{}", name);
-    const std::string right = fmt::format("a/1/right/{}", name);
+  const auto repeat_renames = [&](const std::stop_token& stop, int index, int name) {
+    const std::string left = fmt::format("a/1/queue{}/left{}", index, name);
+    const std::string right = fmt::format("a/1/queue{}/right{}", index, name);
     while (!stop.stop_requested()) {
       ASSERT_EQ(rename_path(left, right), 0);
       ASSERT_EQ(rename_path(right, left), 0);
@@ -144,7 +143,7 @@ TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
     ASSERT_TRUE(wait_until_cached(fmt::format("a/1/queue{}/job", index), 1));
     std::array<std::jthread, 4> threads;
     for (int name = 0; std::jthread & thread : threads)
-      thread = std::jthread(repeat_renames, name++);
+      thread = std::jthread(repeat_renames, index, name++);
     usleep(2000);
     auto remote_result = std::async(std::launch::async, claim_job, "b", index);
     const int local_result = claim_job("a", index);
