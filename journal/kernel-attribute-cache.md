@@ -3,6 +3,8 @@
 [The kernel's permission checks](kernel-permissions.md) put a getattr before every lookup. In a profile of a mount at 170 `stat` calls/s, context
 switches and wake-ups were 45% of the samples, and no function of reelfs had over 1.3%. So the number of FUSE requests decides the cost.
 
+[Caching names](kernel-name-cache.md) has since replaced the timeouts of directories below.
+
 ## Roofline
 
 With entry timeouts of zero, a walk of n components needs n lookups and one getattr of its first directory. Each request is one `read` and one

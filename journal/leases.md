@@ -103,6 +103,8 @@ permission check of a split directory is a fourth FUSE request per `stat`, with 
 
 ## The kernel caches no names
 
+[A later design](kernel-name-cache.md) has replaced this one.
+
 A kernel entry timeout starts when the calling thread processes the reply, which can be arbitrarily late, and
 invalidating an entry takes the parent's lock, which the mutation that caused the recall may hold.
 

@@ -58,7 +58,7 @@ The daemon must keep a node for each inode that the kernel caches, so only the k
 
 | Option | Verdict |
 |---|---|
-| Invalidate the oldest names | The daemon cannot tell which are in use. That would detach mounts and break `getcwd`. |
+| Invalidate the oldest names | The daemon cannot tell which are in use. That would detach mounts and break `getcwd`. Since it tracks hidden references, a daemon that may not remount does this for the other names. |
 | `drop_caches` | It affects every file system of the machine. |
 | A remount without changes, which calls `shrink_dcache_sb` | Chosen. It needs root, and drops the pages of all closed files, once per 250,000 new inodes. |
 
