@@ -80,7 +80,8 @@ Each was switched off once.
 | A destination that repeats a cached source gets an alias | `OneOfTwoEqualRenamesOfACachedNameSucceeds` |
 | The barrier waits for the lease | None: the read of the directory's permissions that follows renews it too, unless that is slow. |
 
-In one version of the rename test, a `stat` stayed above one request after some dozens of contested renames. The cause was not traced.
+The rename test also found a defect in 4 of 4 runs. If another thread had just cached a directory, a repeated rename sent two lookups in a row, and the
+second was taken for its destination. That ancestor got an alias. The caller's stack now excludes the steps of a walk.
 
 ## What older kernels cannot do
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "fuse/calling_thread.h"
+#include "fuse/kernel_stack.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -57,6 +58,9 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
       repeats_inode && (!is_directory || thread.lookups.last.is_second_name);
   if (!may_repeat_source && !retried_call) co_return false;
   const SystemCall call(co_await read_system_call(thread_id));
+  // A walk sends two lookups in a row if another thread has just cached the first directory.
+  if (is_directory && call.is_known() && KernelStack(read_kernel_stack(thread_id)).is_path_walk())
+    co_return false;
   co_return call == retried_call || (may_repeat_source && call.is_rename());
 }
 

@@ -139,9 +139,8 @@ TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
       ASSERT_EQ(rename_path(right, left), 0);
     }
   };
-  for (int index = 1; index <= kRenameCount; ++index)
-    ASSERT_TRUE(wait_until_cached(fmt::format("a/1/queue{}/job", index), 1));
   for (int index = 1; index <= kRenameCount; ++index) {
+    ASSERT_TRUE(wait_until_cached(fmt::format("a/1/queue{}/job", index), 1));
     std::array<std::jthread, 4> threads;
     for (int name = 0; std::jthread & thread : threads)
       thread = std::jthread(repeat_renames, index, name++);
