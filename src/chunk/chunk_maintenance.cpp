@@ -5,6 +5,7 @@
 
 #include "chunk/maintenance/anti_entropy.h"
 #include "chunk/maintenance/compactor.h"
+#include "chunk/maintenance/digest_poll.h"
 #include "chunk/maintenance/garbage_collector.h"
 #include "chunk/maintenance/scrubber.h"
 #include "chunk/validation.h"
@@ -13,8 +14,8 @@ namespace reelfs::chunk {
 namespace {
 
 struct DiskMaintenance {
-  explicit DiskMaintenance(const MaintenanceContext& disk_context)
-      : context(disk_context),
+  explicit DiskMaintenance(MaintenanceContext disk_context)
+      : context(std::move(disk_context)),
         repairer(context),
         anti_entropy(context, repairer),
         collector(context) {}
@@ -96,6 +97,19 @@ struct ChunkMaintenance::Components {
     }
   }
 
+  Task<> poll_digests_forever() {
+    while (true) {
+      co_await sleep_for(options.repair_period);
+      if (peers.get_map().feature_version < kFeatureVersion2) continue;
+      GroupsByDisk groups_by_disk =
+          co_await find_differing_groups(peers, stores, options.call_timeout);
+      for (auto& [index, groups] : groups_by_disk) {
+        if (const auto disk = find_disk(index))
+          (*disk)->anti_entropy.schedule_groups(std::move(groups));
+      }
+    }
+  }
+
   template <typename Message>
   void register_message() {
     router.get_endpoint().register_message_handler<Message>(
@@ -140,6 +154,7 @@ ChunkMaintenance::ChunkMaintenance(ShardRouter& router, const ClusterMapHolder& 
   components_->register_request<FindUndeletedChunksRequest>(PeerRole::kNode);
   components_->register_request<FindIncompleteGroupsRequest>(PeerRole::kAdministrator);
   components_->tasks.spawn_task(components_->follow_stores_forever());
+  components_->tasks.spawn_task(components_->poll_digests_forever());
 }
 
 ChunkMaintenance::~ChunkMaintenance() = default;

@@ -45,6 +45,10 @@ TEST_F(DataDiskCommandTest, DisksAreReplacedAddedAndRemovedWhileTheNodeServes) {
     reelfs disk remove "${config[@]}" --node 1 --disk $index
     until reelfs status "${config[@]}" --json >status.json; do sleep 0.1; done
     jq -e '.problems == [] and (.nodes[1].data_disks | length) == 3' status.json
+    jq -e '.scrub | .has_complete_pass and .age_seconds < 3600' status.json
+    reelfs fsck "${config[@]}" --trust-scrub 7 --json >fsck.json
+    jq -e '.maximum_scrub_age_days == 7 and .findings == []' fsck.json
+    if reelfs fsck "${config[@]}" --trust-scrub -1; then exit 1; fi
     kill -0 $pid
     cmp expected mount/frame
   )sh"));

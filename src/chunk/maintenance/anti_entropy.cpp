@@ -86,7 +86,9 @@ void AntiEntropy::update_queue() {
     erase_foreign_groups(verified_groups_);
   }
   if (now < full_round_time_) return;
-  full_round_time_ = now + context_.options.repair_period;
+  // From feature version 2 the node compares the digests of all its disks together.
+  full_round_time_ = map.feature_version < kFeatureVersion2 ? now + context_.options.repair_period
+                                                            : TimePoint::max();
   for (const auto& [group, info] : own_groups_) queued_groups_.insert(group);
 }
 

@@ -21,6 +21,10 @@ class AntiEntropy {
   Task<> run_rounds_forever();
   // Causes a comparison of all groups that starts after this call.
   void schedule_round() { full_round_time_ = TimePoint::min(); }
+  void schedule_groups(std::set<ChunkGroupId> groups) {
+    erase_foreign_groups(groups);
+    queued_groups_.merge(groups);
+  }
   Task<Result<std::vector<ChunkGroupId>>> find_incomplete_groups(
       FindIncompleteGroupsRequest request);
 

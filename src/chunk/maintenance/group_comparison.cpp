@@ -15,24 +15,29 @@ constexpr size_t kMaximumCachedDifferenceCount = 4096;
 constexpr size_t kMaximumCachedDifferenceSize = 16;
 
 }  // namespace
+std::vector<GroupPair> list_group_pairs(const ClusterMap& map, StorageTarget own_target,
+                                        const std::vector<ChunkGroupId>& groups) {
+  std::vector<GroupPair> pairs;
+  for (const ChunkGroupId group : groups) {
+    for (const ChunkGroupId peer_group : list_stored_groups(map, group)) {
+      for (const StorageTarget peer : list_holder_targets(map, peer_group)) {
+        if (peer != own_target || peer_group != group) pairs.push_back({group, peer, peer_group});
+      }
+    }
+  }
+  return pairs;
+}
+
 Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(
     std::vector<ChunkGroupId> groups, std::vector<StorageTarget> ignored_targets) {
   std::ranges::sort(ignored_targets);
   // The key is whether the peer is faulty, which puts it last; its node; and the kind of its disk.
   std::map<std::tuple<bool, NodeId, bool>, std::vector<GroupPair>> batches;
-  const ClusterMap& map = context_.peers.get_map();
-  for (const ChunkGroupId group : groups) {
-    for (const ChunkGroupId peer_group : list_stored_groups(map, group)) {
-      for (const StorageTarget peer : list_holder_targets(map, peer_group)) {
-        if (std::ranges::binary_search(ignored_targets, peer) ||
-            (peer == context_.own_target && peer_group == group)) {
-          continue;
-        }
-        const bool is_faulty = is_disk_faulty(context_.peers.get_disk_condition(peer));
-        batches[{is_faulty, peer.node, peer.disk == kMetadataDisk}].push_back(
-            {group, peer, peer_group});
-      }
-    }
+  for (const GroupPair& pair :
+       list_group_pairs(context_.peers.get_map(), context_.own_target, groups)) {
+    if (std::ranges::binary_search(ignored_targets, pair.peer)) continue;
+    const bool is_faulty = is_disk_faulty(context_.peers.get_disk_condition(pair.peer));
+    batches[{is_faulty, pair.peer.node, pair.peer.disk == kMetadataDisk}].push_back(pair);
   }
   // One pair at a time, so that a chunk that several peers hold is handled once.
   std::set<ChunkGroupId> failed_groups;

@@ -7,6 +7,18 @@
 
 namespace reelfs::chunk {
 
+// A group of this disk, and the group of `peer` that should have the same chunk ids. They differ
+// for fragment groups.
+struct GroupPair {
+  ChunkGroupId own_group;
+  StorageTarget peer;
+  ChunkGroupId peer_group;
+};
+
+// Pairs each of `groups` with every other holder.
+std::vector<GroupPair> list_group_pairs(const ClusterMap& map, StorageTarget own_target,
+                                        const std::vector<ChunkGroupId>& groups);
+
 // Finds the chunks that other members hold and this disk lacks. Equal groups cost one call per
 // node. Otherwise only the buckets or slices that differ are listed, and the chunks' shards are
 // asked about the missing ones, which filters out garbage and writes in progress.
@@ -29,13 +41,6 @@ class GroupComparison {
                                               std::vector<StorageTarget> ignored_targets);
 
  private:
-  // A group of this disk, and the group of `peer` that should have the same chunk ids. They differ
-  // for fragment groups.
-  struct GroupPair {
-    ChunkGroupId own_group;
-    StorageTarget peer;
-    ChunkGroupId peer_group;
-  };
   using Digests = std::vector<std::optional<Digest>>;
 
   // The peers are the metadata disk of one node, or its data disks. Returns one element per pair.
