@@ -30,14 +30,17 @@ against 20.
 
 48 machines, 576 disks. The runs differ in the commit, and are in order.
 
-| Run | Disk, hours | Machine, hours |
-|---|---|---|
-| Two moves per disk | 1.93 | 18.8 |
-| Up to 32 small moves per disk | 1.93 | 20.2 |
-| Two data lanes | 1.93 | 20.2 |
+| Run | Disk, hours | Machine, hours | Both beside 18 GB/s of reads |
+|---|---|---|---|
+| Two moves per disk | 1.93 | 18.8 | |
+| Up to 32 small moves per disk | 1.93 | 20.2 | |
+| Two data lanes | 1.93 | 20.2 | 3.67, 33.5 |
+| Sources chosen by latency instead of outstanding reads. Not kept. | 1.96 | | 3.92, 34.6 |
+| Sources chosen by latency times outstanding reads. **Kept.** | 1.66 | 19.1 | 3.29, 32.4 |
 
-In the disk's rebuild the mean disk was busy for 61% of the time, and the busiest for 97%. A receiver picks its eight sources by its
-own outstanding reads, so it hardly sees the load that others cause. Choosing by latency could gain up to a third; it was not built.
+In the first rebuilds of a disk, the mean disk was busy for 61% of the time, and the busiest for 97%. A receiver picked its eight sources
+by its own outstanding reads, so it hardly saw the load that others caused. Latency alone gained nothing; the guess is that all reads
+of a window then go to the same disks. With the product, the mean is 71%. The clients' reads take 42% of every disk's time.
 The simulated groups are small, so all moves start at once. Full ones would start two per disk, as in the first run.
 
 ## What failed
@@ -45,7 +48,7 @@ The simulated groups are small, so all moves start at once. Full ones would star
 - **Two moves per disk, whatever their size.** A new cluster with one data disk per node was degraded for about 20 s, while its empty
   groups left the metadata disks, and a rebuild of 96 MiB on 12 local nodes was not finished after 12 s. The limit now counts bytes.
 - **All repair on one lane.** The simulation has no processors, so only the separate machines showed 5 ms of lane time per MiB, and a
-  local run 1.6 ms. The hours above need 470 MiB/s per machine. A disk's repair traffic now goes to one of the data lanes. The gain was not
+  local run 1.6 ms. The hours above need 470 to 540 MiB/s per machine. A disk's repair traffic now goes to one of the data lanes. The gain was not
   measured, and the default is still one data lane.
 - **A wrong guess:** applying a map update seemed to take 17 ms. That was in the test program, on an overloaded machine.
   An optimized program took 0.9 ms of processor time.
