@@ -67,6 +67,51 @@ TEST_F(NfsMountTest, TreesAreCopiedInBothDirections) {
   EXPECT_TRUE(run_fsck());
 }
 
+// The mount that caches names shows that the check can fail.
+TEST_F(NfsMountTest, PrintedMountLineShowsAMovedShotOnlyAtItsNewPath) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -p native/first/shot native/second
+    touch native/first/shot/frame
+    reelfs export add --config cluster/client.toml --path / --network 192.0.2.1 >output
+    sed -nE 's|.*mount -t nfs -o (\S+) HOST:/ /mnt|\1|p' output >options
+    test -s options
+  )sh"));
+  auto mover = std::async(std::launch::async, [this] {
+    return run_script(R"sh(
+      until test -e is-finished; do
+        if test -e requested-move; then
+          read -r source destination <requested-move
+          mv native/"$source"/shot native/"$destination"
+          mv requested-move moved-to-"$destination"
+        fi
+        sleep 0.05
+      done
+    )sh");
+  });
+  EXPECT_TRUE(run_in_guest("/", R"sh(
+    common=nosharecache,addr=10.0.2.2,$(grep -oE '\bport=[0-9]+' /proc/mounts),actimeo=3600
+    mount --mkdir -t nfs4 -o "vers=4.2,$common,$(<options)" 10.0.2.2:/ /run/printed
+    mount --mkdir -t nfs4 -o "vers=4.2,$common" 10.0.2.2:/ /run/cached
+    move_shot() {
+      echo "$1 $2" >next-move
+      mv next-move requested-move
+      until test -e moved-to-"$2"; do sleep 0.05; done
+      test ! -e /run/printed/"$1"/shot/frame
+      test -e /run/printed/"$2"/shot/frame
+      test -z "$(ls /run/printed/"$1")"
+      test "$(ls /run/printed/"$2")" = shot
+    }
+    ls -lR /run/printed /run/cached
+    test ! -e /run/printed/second/shot
+    move_shot first second
+    test -e /run/cached/first/shot/frame
+    move_shot second first
+    umount /run/printed /run/cached
+  )sh"));
+  EXPECT_TRUE(run_script("touch is-finished"));
+  EXPECT_TRUE(mover.get());
+}
+
 TEST_F(NfsMountTest, LocksExcludeTheOtherProtocol) {
   ASSERT_TRUE(run_script("touch native/first native/second"));
   const FileDescriptor first(open(get_path("native/first").c_str(), O_RDWR | O_CLOEXEC));

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include "admin/exports.h"
@@ -30,6 +33,15 @@ void print_exports(const ClusterMap& map) {
   }
 }
 
+// Returns `path` as one word of a shell command.
+std::string quote_path(const std::string& path) {
+  const auto is_plain = [](char character) {
+    return absl::ascii_isalnum(character) || absl::StrContains("/._-", character);
+  };
+  if (std::ranges::all_of(path, is_plain)) return path;
+  return fmt::format("'{}'", absl::StrReplaceAll(path, {{"'", R"('\'')"}}));
+}
+
 Status request_export_addition(AdminClient& client, const ExportArguments& arguments) {
   Export added{.path = arguments.path,
                .is_read_only = !arguments.is_writable,
@@ -60,6 +72,10 @@ CLI::App& add_export_action(CLI::App& parent, const std::string& name,
     ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
     if (action != nullptr) RETURN_IF_ERROR(action(*client, *arguments));
     print_exports(client->get_connection().get_map());
+    // With Linux's default options, a moved directory stays visible at its old path.
+    if (action == request_export_addition)
+      fmt::print("On a client: mount -t nfs -o lookupcache=none HOST:{} /mnt\n",
+                 quote_path(arguments->path));
     return {};
   });
   return command;
