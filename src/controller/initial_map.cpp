@@ -121,7 +121,9 @@ void place_shards(const HashKey& secret, ClusterMap& map) {
     map.shards.push_back(create_shard(ShardId(id), copysets[(id + id / period) % node_count]));
   }
   map.controller = create_shard(kControllerShard, copysets.back());
-  map.session_shard_count = std::min<uint32_t>(map.shards.size(), kMaximumSessionShardCount);
+  map.session_shard_count = std::min<uint32_t>(
+      map.shards.size(),
+      std::clamp<uint32_t>(node_count, kMinimumSessionShardCount, kMaximumSessionShardCount));
 }
 
 void place_chunk_groups(ClusterMap& map) {

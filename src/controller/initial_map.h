@@ -9,7 +9,9 @@
 namespace reelfs::controller {
 
 inline constexpr uint32_t kMaximumNodeCount = 4096;
-inline constexpr uint32_t kMaximumSessionShardCount = 16;
+// Between these counts, each node leads one home shard, which logs the opens of NFS clients.
+inline constexpr uint32_t kMinimumSessionShardCount = 16;
+inline constexpr uint32_t kMaximumSessionShardCount = 64;
 
 struct NodeSpecification {
   // "host:port", as the other nodes and the clients reach it.

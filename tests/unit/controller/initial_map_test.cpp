@@ -54,7 +54,8 @@ TEST(InitialMapTest, EveryNodeLeadsEquallyManyShardsOnEachLane) {
       const int expected_count = 8 * map.replica_count;
       EXPECT_THAT(counts.replicas, Each(node_count < 5 ? expected_count : 40));
       EXPECT_THAT(counts.chunk_groups, Each(AllOf(Ge(expected_count - 1), Le(expected_count + 1))));
-      EXPECT_EQ(map.session_shard_count, std::min<size_t>(8 * node_count, 16));
+      EXPECT_EQ(map.session_shard_count,
+                std::min<size_t>(8 * node_count, std::clamp<size_t>(node_count, 16, 64)));
     }
   }
 }
