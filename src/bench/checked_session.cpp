@@ -94,7 +94,12 @@ Task<bool> CheckedSession::check_attributes(FileInfo expected) {
 }
 
 Task<bool> CheckedSession::check_content(InodeId inode, FileContent expected) {
-  co_return co_await check_any_content(inode, {&expected, 1});
+  const TimePoint start_time = get_loop().get_time();
+  const Result<bool> is_cached = co_await session_->reopen_cached_file(inode);
+  if (!is_cached) co_return report_error(fmt::format("open of inode {}", inode), is_cached.error());
+  if (!*is_cached) co_return co_await check_any_content(inode, {&expected, 1});
+  recorder_.record_call(start_time);
+  co_return true;
 }
 
 Task<bool> CheckedSession::check_any_content(InodeId inode,

@@ -28,6 +28,14 @@ void PathTable::rename_entry(const EntryName& source, const EntryName& destinati
   entries_[moved.mapped()] = destination;
 }
 
+Result<EntryName> PathTable::find_entry(InodeId inode) const {
+  const std::shared_lock lock(mutex_);
+  const auto entry = entries_.find(inode);
+  if (entry == entries_.end())
+    return make_error(ErrorCode::kStaleInode, "the workload has no path for inode {}", inode);
+  return entry->second;
+}
+
 std::string PathTable::get_path(InodeId inode, const MovedShots& moved_shots) const {
   const std::shared_lock lock(mutex_);
   std::string path;

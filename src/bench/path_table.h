@@ -26,6 +26,8 @@ class PathTable {
   // Has no effect for a shot.
   void rename_entry(const EntryName& source, const EntryName& destination);
 
+  // Fails with kStaleInode if `inode` is unknown.
+  [[nodiscard]] Result<EntryName> find_entry(InodeId inode) const;
   // Returns "" for the root, and otherwise a path that starts with a slash.
   [[nodiscard]] std::string get_path(InodeId inode, const MovedShots& moved_shots) const;
   // Returns the shot that is or contains `inode`.

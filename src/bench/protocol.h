@@ -70,6 +70,8 @@ class ProtocolSession {
                                                    FileContent content) = 0;
   // Opens the file, passes each of its bytes to `visitor` once, and closes it.
   virtual Task<Status> read_file(InodeId inode, DataVisitor visitor) = 0;
+  // Returns true if the session has read the file, and an open shows that it has not changed since.
+  virtual Task<Result<bool>> reopen_cached_file(InodeId /*inode*/) { co_return false; }
   // Opens the file, passes the bytes of each range to `visitor`, and closes it. No cache of the
   // client has the data before, as on a worker that reads the file for the first time.
   virtual Task<Status> read_ranges(InodeId inode, std::span<const FileRange> ranges,

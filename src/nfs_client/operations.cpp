@@ -21,8 +21,6 @@ constexpr GetAttributesOperation kGetCacheAttributes{
 constexpr nfs::AccessOperation kGetFileAccess{
     nfs::AccessOperation::kRead | nfs::AccessOperation::kModify | nfs::AccessOperation::kExtend |
     nfs::AccessOperation::kExecute};
-constexpr uint32_t kDirectoryPageSize = 32 << 10;
-
 FileType convert_to_file_type(nfs::ObjectType type) {
   if (type == nfs::ObjectType::kDirectory) return FileType::kDirectory;
   return type == nfs::ObjectType::kSymlink ? FileType::kSymlink : FileType::kRegular;
@@ -42,8 +40,8 @@ Result<FileAttributes> read_attributes(CompoundReply& reply) {
   uint32_t mode = 0;
   FileAttributes attributes;
   nfs::XdrDecoder decoder(list.values);
-  decoder.transfer_values(type, ignored, attributes.size, ignored, ignored, attributes.inode, mode,
-                          attributes.link_count);
+  decoder.transfer_values(type, attributes.change_counter, attributes.size, ignored, ignored,
+                          attributes.inode, mode, attributes.link_count);
   if (!decoder.is_valid() || list.attributes != kGetAllAttributes.attributes) {
     return make_error(ErrorCode::kCorruptData, "GETATTR did not return the requested attributes");
   }
@@ -86,7 +84,7 @@ Task<Result<OpenFile>> send_open(Session& session, std::string_view handle, nfs:
                                               kGetFileAccess, kGetAllAttributes));
   CO_ASSIGN_OR_RETURN(const auto opened, reply.read_result<nfs::OpenOperation>());
   CO_ASSIGN_OR_RETURN(Object object, read_object<nfs::AccessOperation>(reply));
-  co_return OpenFile{std::move(object), opened.state};
+  co_return OpenFile{std::move(object), opened.state, opened.change};
 }
 
 // The sequence 0 stands for the current one.
@@ -141,6 +139,14 @@ Task<Result<FileAttributes>> get_attributes(Session& session, std::string_view h
   co_return read_attributes(reply);
 }
 
+Task<Result<uint64_t>> query_access(Session& session, std::string_view handle) {
+  CO_ASSIGN_OR_RETURN(CompoundReply reply, co_await call_on_handle(session, handle, kGetFileAccess,
+                                                                   kGetCacheAttributes));
+  CO_RETURN_IF_ERROR(reply.skip_results<nfs::AccessOperation>());
+  CO_ASSIGN_OR_RETURN(const nfs::AttributeList list, reply.read_result<GetAttributesOperation>());
+  co_return nfs::XdrDecoder(list.values).read_value<uint64_t>();
+}
+
 Task<Status> change_mode(Session& session, std::string_view handle, uint16_t mode) {
   const std::string values = nfs::encode_xdr(uint32_t{mode});
   const nfs::SetAttributesOperation change{.attributes = {{kMode}, values}};
@@ -169,17 +175,23 @@ Task<Status> remove_entry(Session& session, Entry entry) {
   return run_on_handle(session, entry.directory, nfs::RemoveOperation{entry.name});
 }
 
-Task<Status> rename_entry(Session& session, Entry source, Entry destination) {
-  return run_on_handle(session, source.directory, SaveHandleOperation{},
-                       PutHandleOperation{destination.directory},
-                       nfs::RenameOperation{source.name, destination.name});
+Task<Status> rename_entry(Session& session, Entry source, Entry destination,
+                          nfs::RenameOperation::Response* changes) {
+  CO_ASSIGN_OR_RETURN(CompoundReply reply,
+                      co_await call_on_handle(session, source.directory, SaveHandleOperation{},
+                                              PutHandleOperation{destination.directory},
+                                              nfs::RenameOperation{source.name, destination.name}));
+  CO_RETURN_IF_ERROR(reply.skip_results<SaveHandleOperation, PutHandleOperation>());
+  CO_ASSIGN_OR_RETURN(const auto response, reply.read_result<nfs::RenameOperation>());
+  if (changes != nullptr) *changes = response;
+  co_return Status();
 }
 
 Task<Status> list_directory(Session& session, std::string_view handle,
-                            absl::FunctionRef<void(std::string_view name, InodeId inode)> visitor) {
-  nfs::ReadDirectoryOperation request{.name_bytes_hint = kDirectoryPageSize,
-                                      .maximum_size = kDirectoryPageSize,
-                                      .attributes = {kFileId}};
+                            absl::FunctionRef<void(std::string_view name, InodeId inode)> visitor,
+                            uint32_t page_size) {
+  nfs::ReadDirectoryOperation request{
+      .name_bytes_hint = page_size, .maximum_size = page_size, .attributes = {kFileId}};
   while (true) {
     CO_ASSIGN_OR_RETURN(CompoundReply reply, co_await call_on_handle(session, handle, request));
     CO_ASSIGN_OR_RETURN(const auto page, reply.read_result<nfs::ReadDirectoryOperation>());
@@ -214,11 +226,14 @@ Task<Result<OpenFile>> open_entry(Session& session, Entry entry, uint32_t share_
                    open_owner);
 }
 
-Task<Status> close_file(Session& session, const OpenFile& file) {
+Task<Status> close_file(Session& session, const OpenFile& file, FileAttributes* attributes) {
   CO_ASSIGN_OR_RETURN(CompoundReply reply,
                       co_await call_on_handle(session, file.object.handle, kGetCacheAttributes,
                                               nfs::CloseOperation{.state = file.state}));
-  co_return reply.skip_results<GetAttributesOperation, nfs::CloseOperation>();
+  CO_ASSIGN_OR_RETURN(const nfs::AttributeList list, reply.read_result<GetAttributesOperation>());
+  if (attributes != nullptr)
+    nfs::XdrDecoder(list.values).transfer_values(attributes->change_counter, attributes->size);
+  co_return reply.skip_results<nfs::CloseOperation>();
 }
 
 Task<Result<Bytes>> read_data(Session& session, const OpenFile& file, uint64_t offset,

@@ -46,6 +46,7 @@ Task<Result<Bytes>> RpcClient::finish_call(std::string record) {
 }
 
 void RpcClient::open_connection() {
+  ++connection_count_;
   connection_ =
       network_.connect_to(options_.addresses[++address_index_ % options_.addresses.size()]);
   connection_->start_receiving(

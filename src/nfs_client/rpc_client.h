@@ -34,6 +34,8 @@ class RpcClient {
   [[nodiscard]] std::string begin_call();
   // Returns the results that follow the reply header.
   Task<Result<Bytes>> finish_call(std::string record);
+  // The number of connections that were opened.
+  [[nodiscard]] uint64_t get_connection_count() const { return connection_count_; }
 
  private:
   void open_connection();
@@ -44,6 +46,7 @@ class RpcClient {
   Options options_;
   std::string credential_;
   size_t address_index_;
+  uint64_t connection_count_ = 0;
   uint32_t transaction_id_;
   std::optional<Bytes> reply_;
   WaitList events_;

@@ -65,6 +65,14 @@ Task<> Session::renew_lease() {
   }
 }
 
+void Session::count_call(std::initializer_list<nfs::Opcode> opcodes) {
+  const auto* const main_opcode = std::ranges::find_if(opcodes, [](nfs::Opcode opcode) {
+    using enum nfs::Opcode;
+    return opcode != kPutHandle && opcode != kSaveHandle && opcode != kGetAttributes;
+  });
+  ++call_counts_[main_opcode != opcodes.end() ? *main_opcode : nfs::Opcode::kGetAttributes];
+}
+
 bool Session::should_cache_reply(nfs::Opcode opcode) {
   using enum nfs::Opcode;
   constexpr std::array kOpcodes{kClose,  kCreate, kLink,   kLock,          kOpen,

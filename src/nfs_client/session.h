@@ -1,6 +1,8 @@
 // An NFSv4.1 client for benchmarks and tests.
 #pragma once
 
+#include <map>
+
 #include "nfs/wire/onc_rpc.h"
 #include "nfs_client/compound_reply.h"
 #include "nfs_client/rpc_client.h"
@@ -19,11 +21,15 @@ class Session {
 
   [[nodiscard]] SessionId get_client_id() const { return id_.client; }
   [[nodiscard]] bool has_expired() const { return has_expired_; }
+  [[nodiscard]] uint64_t get_connection_count() const { return rpc_.get_connection_count(); }
+  // Returns the calls since the last use, by their main operation.
+  std::map<nfs::Opcode, uint64_t> take_call_counts() { return std::exchange(call_counts_, {}); }
   Task<Status> close_session();
 
   // Sends SEQUENCE and `operations`. The reply is positioned after the result of SEQUENCE.
   template <typename... Operations>
   Task<Result<CompoundReply>> call_operations(const Operations&... operations) {
+    count_call({Operations::kOpcode...});
     return call_sequence(encode_operations(operations...), sizeof...(operations),
                          (should_cache_reply(Operations::kOpcode) || ...));
   }
@@ -36,6 +42,7 @@ class Session {
     return output;
   }
   static bool should_cache_reply(nfs::Opcode opcode);
+  void count_call(std::initializer_list<nfs::Opcode> opcodes);
 
   Task<Status> establish_session();
   Task<> renew_lease();
@@ -50,6 +57,7 @@ class Session {
   uint32_t sequence_ = 0;
   Semaphore slot_{1};
   bool has_expired_ = false;
+  std::map<nfs::Opcode, uint64_t> call_counts_;
   TaskScope tasks_;
 };
 

@@ -33,6 +33,8 @@ struct BenchArguments {
   std::vector<std::string> mount_arguments;
   std::vector<std::string> echo_addresses;
   std::vector<std::string> nfs_addresses;
+  // Empty selects the workload's default.
+  std::string nfs_options;
   double duration_seconds = 10;
   double warm_up_seconds = 0;
   double surge_seconds = 0;
@@ -64,6 +66,14 @@ Result<std::vector<std::string>> list_nfs_addresses(const BenchArguments& argume
   }
   for (const std::string& address : addresses) RETURN_IF_ERROR(resolve_numeric_address(address));
   return addresses;
+}
+
+Result<std::optional<nfs_client::CacheOptions>> parse_nfs_options(const BenchArguments& arguments) {
+  const std::string& text = arguments.nfs_options;
+  const std::string& workload = arguments.options.workload;
+  if (text == "handles" || (text.empty() && workload != "farm" && workload != "render"))
+    return std::nullopt;
+  return nfs_client::parse_mount_options(text.empty() ? "lookupcache=none" : text);
 }
 
 std::vector<std::string> make_mount_command(const BenchArguments& arguments) {
@@ -114,8 +124,9 @@ Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t 
   if (arguments.protocol == "mount") use_mounts(mounts, environment);
   if (arguments.protocol == "nfs") {
     ASSIGN_OR_RETURN(std::vector<std::string> addresses, list_nfs_addresses(arguments));
+    ASSIGN_OR_RETURN(const auto cache_options, parse_nfs_options(arguments));
     environment.make_connector =
-        bench::make_nfs_connector_factory(record_network, std::move(addresses));
+        bench::make_nfs_connector_factory(record_network, std::move(addresses), cache_options);
   }
   environment.make_process_group = [&] {
     return bench::make_file_process_group(process->get_network(), config.client, arguments.options);
@@ -278,6 +289,9 @@ void add_bench_command(CLI::App& app) {
       .add_option("--nfs-address", arguments->nfs_addresses,
                   "An NFS server; repeat it for each. Default: the nodes of a local cluster")
       ->type_name("IP:PORT");
+  command.add_option("--nfs-options", arguments->nfs_options,
+                     "Send what Linux sends with lookupcache=none (default of farm and render), "
+                     "actimeo=SECONDS or defaults; or handles, for no paths and no cache");
   command.add_option("--manifest", arguments->options.manifest_path,
                      "File in which to record the acknowledged frames");
   command.add_option("--publish-trace", arguments->options.publish_trace_path,
