@@ -44,9 +44,7 @@ Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
   const TimePoint arrival_time = get_loop().get_time();
   acknowledge_recalls({request.holder, request.acknowledged_count});
   if (!has_holder(request.holder) || !is_bug_planted("lease.renewal_skips_confirmation")) {
-    if (!next_confirmation_) next_confirmation_.emplace();
-    renewal_arrivals_.notify_all();
-    CO_RETURN_IF_ERROR(co_await next_confirmation_->get_value());
+    CO_RETURN_IF_ERROR(co_await request_confirmation().get_value());
   }
   if (!holders_.contains(request.holder.id)) {
     if (holders_.size() >= holder_limit_) remove_holders(Duration());
@@ -130,12 +128,29 @@ LeaseBroker::Holder* LeaseBroker::find_holder(LeaseHolder holder) const {
   return state->second.get();
 }
 
+Future<Result<metadata::BrokerIncarnation>> LeaseBroker::request_confirmation() {
+  if (!next_confirmation_) next_confirmation_.emplace();
+  renewal_arrivals_.notify_all();
+  return *next_confirmation_;
+}
+
+Task<bool> LeaseBroker::confirm_values(Duration timeout) {
+  if (is_bug_planted("lease.read_skips_confirmation")) co_return true;
+  const metadata::BrokerIncarnation incarnation = id_.incarnation;
+  const auto confirmation = request_confirmation();
+  has_waiting_read_ = true;
+  read_arrivals_.notify_all();
+  if (!co_await confirmation.wait_for(timeout)) co_return false;
+  co_return co_await confirmation.get_value() == incarnation;
+}
+
 Task<> LeaseBroker::run_confirmations() {
   bool has_registry = false;
   uint64_t registered_recovery_nonce = 0;
   while (true) {
     if (!next_confirmation_) co_await renewal_arrivals_.wait();
     const auto confirmation = std::exchange(next_confirmation_, std::nullopt).value();
+    has_waiting_read_ = false;
     const TimePoint start_time = get_loop().get_time();
     metadata::BrokerId id = id_;
     const uint64_t recovery_nonce = router_.get_map().recovery_nonce;
@@ -161,8 +176,13 @@ Task<> LeaseBroker::run_confirmations() {
       next_holder_removal_time_ = start_time + kHolderRetention / 4;
       remove_holders(kHolderRetention);
     }
-    co_await sleep_for(
-        std::max(start_time + kConfirmationInterval - get_loop().get_time(), Duration()));
+    const Duration delay =
+        std::max(start_time + kConfirmationInterval - get_loop().get_time(), Duration());
+    if (!incarnation) {
+      co_await sleep_for(delay);
+    } else if (!has_waiting_read_) {
+      co_await read_arrivals_.wait_for(delay);
+    }
   }
 }
 

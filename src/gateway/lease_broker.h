@@ -40,12 +40,21 @@ class LeaseBroker {
   void acknowledge_recalls(const AcknowledgeRecallsRequest& request);
 
   [[nodiscard]] bool has_holder(LeaseHolder holder) const { return find_holder(holder) != nullptr; }
+  // False until the first confirmation. Keys may be requested only after it.
+  [[nodiscard]] bool is_registered() const {
+    return id_.incarnation != metadata::BrokerIncarnation();
+  }
+  // Returns the outcome of a confirmation of the registration that has not started yet.
+  Future<Result<metadata::BrokerIncarnation>> request_confirmation();
+  // Returns true if a confirmation shows within `timeout` that the values were current at the call.
+  Task<bool> confirm_values(Duration timeout);
+
   [[nodiscard]] ReadStart begin_read() const { return {id_, recall_count_}; }
   // Records that `shards` have granted `key`. Returns false if a recall may have overtaken the
   // grant.
   bool accept_grant(const ReadStart& start, const LeaseKey& key, std::span<const ShardId> shards);
   // Values may be stored under the keys that were just accepted. They are current only for a
-  // holder whose lease is valid.
+  // holder whose lease is valid, or after confirm_values.
   [[nodiscard]] LeasedValues& get_values() { return values_; }
   // Returns the names of `directory` whose path keys the broker has and `holder` lacks. Returns
   // none if the broker has more than `name_limit` names.
@@ -106,6 +115,9 @@ class LeaseBroker {
   // Set while renewals wait for a confirmation that has not started.
   std::optional<Future<Result<metadata::BrokerIncarnation>>> next_confirmation_;
   WaitList renewal_arrivals_;
+  // Unlike a renewal, a read makes the next confirmation start as soon as the previous one ends.
+  bool has_waiting_read_ = false;
+  WaitList read_arrivals_;
   absl::flat_hash_map<LeaseHolderId, std::shared_ptr<Holder>> holders_;
   // The sum of the sizes of Holder::recalls, which grant_limit_ also bounds.
   size_t queued_recall_count_ = 0;

@@ -47,11 +47,12 @@ NamespaceReader::NamespaceReader(ShardRouter& router, metadata::DirectoryRouter&
       leased_attributes_([this](InodeKey key) { return fetch_leased_attributes(key); }),
       entries_([this](NameKey key) { return fetch_entry(std::move(key)); }) {}
 
-Task<Result<Attributes>> NamespaceReader::look_up_entry(LookupRequest request) {
+Task<Result<Attributes>> NamespaceReader::look_up_entry(LookupRequest request,
+                                                        std::optional<LeaseOptions> options) {
   CO_ASSIGN_OR_RETURN(
       const metadata::EntryDetails details,
-      co_await entries_.read_value(
-          {request.entry.directory, std::move(request.entry.name), false, LeaseOptions()}));
+      co_await entries_.read_value({request.entry.directory, std::move(request.entry.name),
+                                    options.has_value(), options.value_or(LeaseOptions())}));
   co_return CachedLookup{details.directory_permissions, details.attributes}.make_reply(
       request.credentials);
 }

@@ -19,12 +19,18 @@ class NamespaceReader {
   NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router,
                   LeaseBroker& broker);
 
-  Task<Result<Attributes>> look_up_entry(LookupRequest request);
+  // With `options`, the broker requests the keys of the result. It must then be registered.
+  Task<Result<Attributes>> look_up_entry(LookupRequest request,
+                                         std::optional<LeaseOptions> options = std::nullopt);
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
   Task<Result<Attributes>> read_attributes(InodeId inode) { return attributes_.read_value(inode); }
   // Asks only the inode's own shard, so has_partial_times may be set.
   Task<Result<Attributes>> read_partial_attributes(InodeId inode) {
     return partial_attributes_.read_value(inode);
+  }
+  // The same, and the broker requests the content key. It must be registered.
+  Task<Result<Attributes>> lease_attributes(InodeId inode) {
+    return leased_attributes_.read_value({inode, LeaseScope::kContent});
   }
 
   // For an unknown holder, these are plain reads. Listings are not cached here.

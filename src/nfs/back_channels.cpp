@@ -25,16 +25,15 @@ std::string encode_callback(uint32_t transaction_id, const NfsSessionId& session
 
 }  // namespace
 
-void BackChannelDirectory::add_channel(const NfsSessionId& session, EventLoop& lane,
-                                       Sender sender) {
+void BackChannelDirectory::add_channel(const NfsSessionId& session, ChannelId id, Sender sender) {
   const std::lock_guard lock(mutex_);
-  channels_[session] = {&lane, std::move(sender)};
+  channels_[session] = {id, std::move(sender)};
 }
 
-void BackChannelDirectory::remove_channel(const NfsSessionId& session, const EventLoop& lane) {
+void BackChannelDirectory::remove_channel(const NfsSessionId& session, ChannelId id) {
   const std::lock_guard lock(mutex_);
   const auto channel = channels_.find(session);
-  if (channel != channels_.end() && channel->second.first == &lane) channels_.erase(channel);
+  if (channel != channels_.end() && channel->second.first == id) channels_.erase(channel);
 }
 
 BackChannelDirectory::Sender BackChannelDirectory::find_sender(const NfsSessionId& session) {
@@ -46,7 +45,7 @@ BackChannelDirectory::Sender BackChannelDirectory::find_sender(const NfsSessionI
 void BackChannels::bind_connection(const NfsSessionId& session, ConnectionId connection) {
   unbind_connection(connection);
   channels_[connection].session = session;
-  directory_.add_channel(session, loop_, [this, connection](std::string operation) {
+  directory_.add_channel(session, {&loop_, connection}, [this, connection](std::string operation) {
     loop_.post_from_any_thread([this, connection, operation = std::move(operation)] {
       start_callback(connection, operation);
     });
@@ -55,7 +54,7 @@ void BackChannels::bind_connection(const NfsSessionId& session, ConnectionId con
 
 void BackChannels::unbind_connection(ConnectionId connection) {
   if (const auto node = channels_.extract(connection))
-    directory_.remove_channel(node.mapped().session, loop_);
+    directory_.remove_channel(node.mapped().session, {&loop_, connection});
 }
 
 void BackChannels::accept_reply(ConnectionId connection, std::string_view record) {

@@ -17,16 +17,18 @@ class BackChannelDirectory {
  public:
   // Takes an encoded callback operation, on any thread.
   using Sender = std::function<void(std::string)>;
+  // A lane and one of its connections.
+  using ChannelId = std::pair<const EventLoop*, ConnectionId>;
 
-  void add_channel(const NfsSessionId& session, EventLoop& lane, Sender sender);
-  // Does nothing if another lane has added a channel since.
-  void remove_channel(const NfsSessionId& session, const EventLoop& lane);
+  void add_channel(const NfsSessionId& session, ChannelId id, Sender sender);
+  // Does nothing if the session has got another channel since.
+  void remove_channel(const NfsSessionId& session, ChannelId id);
   // Returns an empty function if this node has no channel.
   Sender find_sender(const NfsSessionId& session);
 
  private:
   std::mutex mutex_;
-  absl::btree_map<NfsSessionId, std::pair<EventLoop*, Sender>> channels_;
+  absl::btree_map<NfsSessionId, std::pair<ChannelId, Sender>> channels_;
 };
 
 // The back channels on the connections of one lane. Callbacks are hints, so each is tried only a

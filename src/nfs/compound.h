@@ -82,6 +82,8 @@ class Compound {
   Task<Result<typename Request::Response>> call_home(Request request) {
     return call_shard(services_.router, get_home_shard(get_client()), std::move(request));
   }
+  // Logs a CLOSE at the home shard, or awaits it if that has started with the preceding GETATTR.
+  Task<Result<home::CloseOpenResponse>> log_close(const NfsStateId& state);
   // True if an operation after the running one may change something.
   [[nodiscard]] bool has_later_mutation() const { return index_ < last_mutation_index_; }
   // Returns the `result` of the first execution of the compound that came this far.
@@ -96,8 +98,14 @@ class Compound {
   Task<Result<typename Request::Response>> call_gateway(Request request) {
     services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
     return retry_transient_errors([&services = services_, request = std::move(request)] {
-      return services.gateway.get_meter().measure_call(Request::kMethod,
-                                                       services.gateway.execute_request(request));
+      gateway::Gateway& gateway = services.gateway;
+      if constexpr (std::is_same_v<Request, LookupRequest> ||
+                    std::is_same_v<Request, GetAttributesRequest>) {
+        return gateway.get_meter().measure_call(Request::kMethod,
+                                                gateway.read_through_broker(request));
+      } else {
+        return gateway.get_meter().measure_call(Request::kMethod, gateway.execute_request(request));
+      }
     });
   }
 
@@ -125,8 +133,12 @@ class Compound {
  private:
   // Appends the status and the result of the operation at index_.
   Task<Status> execute_next_operation();
+  Task<Status> resolve_groups();
+  void start_following_close();
+  [[nodiscard]] RequestId compute_request_id(uint32_t operation_index, Step step,
+                                             uint32_t index) const;
   Status check_position(Opcode opcode) const;
-  Status check_reply_size() const;
+  Status check_reply_size(size_t added_size = 0) const;
   Task<Status> pin_resolution(Status status);
   [[nodiscard]] ExportRules get_export_rules() const;
 
@@ -144,7 +156,14 @@ class Compound {
   std::optional<std::vector<GroupId>> resolved_groups_;
   std::string reply_;
   XdrEncoder output_{reply_};
+  std::optional<Future<Result<home::CloseOpenResponse>>> started_close_;
+  TaskScope tasks_;
 };
+
+template <typename T>
+Task<> complete_future(Task<T> task, Future<T> future) {
+  future.set_value(co_await task);
+}
 
 [[nodiscard]] Attributes make_pseudo_attributes(InodeId id, MapVersion version);
 // Fails with NFS4ERR_NOTDIR or NFS4ERR_SYMLINK.

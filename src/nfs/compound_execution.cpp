@@ -1,5 +1,6 @@
 // The rules that concern a COMPOUND as a whole (RFC 8881, sections 2.10.6 and 16.2).
 #include "gateway/request_validation.h"
+#include "nfs/attribute_codec.h"
 #include "nfs/operations/operations.h"
 #include "runtime/test_hooks.h"
 
@@ -102,11 +103,10 @@ Task<Status> Compound::execute_next_operation() {
   StartedOperation started = check_position(opcode);
   // Not in SEQUENCE, whose failure must leave the slot unchanged.
   if (claim_ && index_ == 1 && exports_->has_group_resolution()) {
-    auto groups = co_await services_.groups.resolve_groups(call_.credentials.user);
-    if (!groups) started = Status(make_error(groups.error()));
-    resolved_groups_ = std::move(groups).value_or(std::nullopt);
+    if (Status resolved = co_await resolve_groups(); !resolved) started = std::move(resolved);
   }
   if (std::get<Status>(started)) {
+    start_following_close();
     started = std::visit(
         [this](const auto& arguments) -> StartedOperation {
           return execute_operation(*this, arguments);
@@ -132,6 +132,38 @@ Task<Status> Compound::execute_next_operation() {
   co_return status;
 }
 
+Task<Status> Compound::resolve_groups() {
+  auto groups = co_await services_.groups.resolve_groups(call_.credentials.user);
+  // After NFS4ERR_DELAY the client sends a new request, although this one may have been applied.
+  if (!groups && may_be_resend() && last_mutation_index_ > 0)
+    co_return make_error(ErrorCode::kUnavailable);
+  CO_ASSIGN_OR_RETURN(resolved_groups_, std::move(groups));
+  co_return Status();
+}
+
+// Linux sends GETATTR before each CLOSE. The two concern different shards, and a valid GETATTR of
+// an open file does not fail, so the CLOSE need not wait for it.
+void Compound::start_following_close() {
+  constexpr size_t kMaximumAttributeListSize = 1024;
+  if (index_ + 1 == call_.operations.size()) return;
+  const auto* const read = std::get_if<GetAttributesOperation>(&call_.operations[index_]);
+  const auto* const close = std::get_if<CloseOperation>(&call_.operations[index_ + 1]);
+  if (read == nullptr || close == nullptr || read->attributes.has_any_of(kWriteOnlyAttributes) ||
+      !check_reply_size(kMaximumAttributeListSize)) {
+    return;
+  }
+  if (const Result<NfsStateId> state = resolve_file_state(close->state)) {
+    const RequestId id = compute_request_id(index_ + 1, Step::kExecute, 0);
+    tasks_.spawn_task(
+        complete_future(call_home(home::CloseOpenRequest{id, *state}), started_close_.emplace()));
+  }
+}
+
+Task<Result<home::CloseOpenResponse>> Compound::log_close(const NfsStateId& state) {
+  if (started_close_) return std::exchange(started_close_, {}).value().take_value();
+  return call_home(home::CloseOpenRequest{make_request_id(Step::kExecute), state});
+}
+
 Status Compound::check_position(Opcode opcode) const {
   if (opcode == Opcode::kSequence) {
     return index_ == 0 ? Status() : make_error(NfsStatus::kSequencePosition);
@@ -144,11 +176,12 @@ Status Compound::check_position(Opcode opcode) const {
   return call_.operation_count == 1 ? Status() : make_error(NfsStatus::kNotOnlyOperation);
 }
 
-Status Compound::check_reply_size() const {
+Status Compound::check_reply_size(size_t added_size) const {
   if (!claim_) return {};
   const NfsChannelAttributes& channel = get_session().get_record().fore_channel;
-  if (reply_.size() > channel.maximum_reply_size) return make_error(NfsStatus::kReplyTooBig);
-  if (should_cache_reply_ && reply_.size() > channel.maximum_cached_reply_size) {
+  const size_t size = reply_.size() + added_size;
+  if (size > channel.maximum_reply_size) return make_error(NfsStatus::kReplyTooBig);
+  if (should_cache_reply_ && size > channel.maximum_cached_reply_size) {
     return make_error(NfsStatus::kReplyTooBigToCache);
   }
   return {};
@@ -184,10 +217,14 @@ RequestId Compound::make_request_id(Step step, uint32_t index) {
   for (std::optional<SelectedFile>* file : {&current_file, &saved_file}) {
     if (*file) (*file)->attributes.reset();
   }
+  return compute_request_id(index_, step, index);
+}
+
+RequestId Compound::compute_request_id(uint32_t operation_index, Step step, uint32_t index) const {
   const home::SessionRecord& session = get_session().get_record();
   const uint32_t client_slot = (session.slot_bank * kMaximumSessionSlotCount) + claim_->slot_index;
   if (is_bug_planted("nfs.new_identity_on_resend") && may_be_resend()) ++index;
-  const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + index_;
+  const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + operation_index;
   const uint64_t generation = uint64_t{session.id.generation} << (64 - home::kGenerationBits);
   return {
       session.id.client, SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),

@@ -4,52 +4,57 @@
 
 namespace reelfs::nfs {
 
+// A page is read in one step of one shard, so it has no link twice.
 void Listing::remove_repeated_links(DirectoryCookie start_cookie,
                                     std::vector<DirectoryEntry>& entries) {
-  if (start_cookie < std::exchange(last_start_cookie_, start_cookie)) received_links_.clear_links();
-  for (const ReturnedLink& returned : std::exchange(last_page_, {})) {
-    if (returned.cookie <= start_cookie) received_links_.insert_link(returned.inode, returned.link);
-  }
-  LinkSet page_links;
-  for (DirectoryEntry& entry : std::exchange(entries, {})) {
-    const bool is_new = page_links.insert_link(entry.inode, entry.link) &&
-                        !received_links_.contains_link(entry.inode, entry.link);
-    if (is_new || has_replacement_flag(entry.link) ||
-        is_bug_planted("nfs.list_renamed_entry_again")) {
-      last_page_.push_back({entry.cookie, entry.inode, entry.link});
-      entries.push_back(std::move(entry));
-    } else {
-      record_coverage("nfs.renamed_entry_omitted");
+  std::erase_if(entries, [&](const DirectoryEntry& entry) {
+    const std::pair link(entry.inode, assign_replacement_flag(entry.link, false));
+    const auto found = lowest_cookies_.find(link);
+    if (found == lowest_cookies_.end()) {
+      if (lowest_cookies_.size() < kLinkLimit) lowest_cookies_.emplace(link, entry.cookie);
+      return false;
     }
-  }
+    found->second = std::min(found->second, entry.cookie);
+    if (found->second > start_cookie || has_replacement_flag(entry.link)) return false;
+    record_coverage("nfs.renamed_entry_omitted");
+    return !is_bug_planted("nfs.list_renamed_entry_again");
+  });
 }
 
 size_t Listing::estimate_memory_size() const {
   constexpr size_t kFixedSize = 256;
-  constexpr size_t kSizePerElement = 56;
-  return kFixedSize + (kSizePerElement * (received_links_.get_block_count() + last_page_.size()));
+  constexpr size_t kSizePerLink = 56;
+  return kFixedSize + (kSizePerLink * lowest_cookies_.size());
 }
 
-Listing ListingTable::take_listing(const ListingKey& key) {
+void ListingTable::remove_repeated_links(const ListingKey& key, DirectoryCookie start_cookie,
+                                         std::vector<DirectoryEntry>& entries) {
+  const std::lock_guard lock(mutex_);
+  const auto [position, is_new] = positions_.try_emplace(key);
+  if (is_new) {
+    position->second = queue_.emplace(queue_.end(), key, Listing());
+  } else {
+    queue_.splice(queue_.end(), queue_, position->second);
+    memory_size_ -= queue_.back().second.estimate_memory_size();
+  }
+  queue_.back().second.remove_repeated_links(start_cookie, entries);
+  memory_size_ += queue_.back().second.estimate_memory_size();
+  while (memory_size_ > memory_limit_) evict_first_listing();
+}
+
+void ListingTable::finish_listing(const ListingKey& key, DirectoryCookie start_cookie) {
   const std::lock_guard lock(mutex_);
   const auto position = positions_.find(key);
-  return position == positions_.end() ? Listing() : extract_listing(position->second);
+  if (position == positions_.end()) return;
+  queue_.splice(queue_.begin(), queue_, position->second);
+  // A resend of the first page starts another listing.
+  if (start_cookie == DirectoryCookie()) evict_first_listing();
 }
 
-void ListingTable::store_listing(const ListingKey& key, Listing listing) {
-  const std::lock_guard lock(mutex_);
-  if (positions_.contains(key)) return;
-  memory_size_ += listing.estimate_memory_size();
-  positions_[key] = queue_.emplace(queue_.end(), key, std::move(listing));
-  while (memory_size_ > memory_limit_) extract_listing(queue_.begin());
-}
-
-Listing ListingTable::extract_listing(Queue::iterator position) {
-  Listing listing = std::move(position->second);
-  memory_size_ -= listing.estimate_memory_size();
-  positions_.erase(position->first);
-  queue_.erase(position);
-  return listing;
+void ListingTable::evict_first_listing() {
+  memory_size_ -= queue_.front().second.estimate_memory_size();
+  positions_.erase(queue_.front().first);
+  queue_.pop_front();
 }
 
 }  // namespace reelfs::nfs

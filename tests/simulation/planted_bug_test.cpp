@@ -70,6 +70,7 @@ std::vector<PlantedBug> list_planted_bugs() {
        {"block_client_links", "degrade_network"}},
       {"metadata.truncate_partition_scan", {"hot_directory"}, {"shift_wall_clock"}},
       {"metadata.truncate_range_scan", {"hot_directory"}, {"shift_wall_clock"}},
+      {"nfs.list_renamed_entry_again", {"hot_directory"}, {"shift_wall_clock"}, 0, 1.0},
       {"nfs.new_identity_on_resend", {"hot_directory"}, {"block_client_links"}, 0, 1.0},
       {"raft.acknowledge_before_sync", {"append"}, {"cut_all_power", "slow_disk"}},
       {"raft.await_every_voter", {"append"}, {"shift_wall_clock"}},

@@ -121,6 +121,8 @@ using Call =
 
 // The parent of a directory that was observed through a mount or over NFS, which do not report it.
 inline constexpr InodeId kUnobservedParent{UINT64_MAX};
+// In a listing that has no link twice, but does not tell the links to one inode apart.
+inline constexpr LinkId kUnobservedLink{UINT64_MAX - 1};
 
 struct ObservedInode {
   InodeId inode;

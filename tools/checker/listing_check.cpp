@@ -98,8 +98,8 @@ bool may_be_replaced_during(const NameChanges& changes, Interval listing) {
   });
 }
 
-std::optional<std::string> check_listing(const Operation& listing,
-                                         const DirectoryChanges& changes) {
+std::optional<std::string> check_listing(const Operation& listing, const DirectoryChanges& changes,
+                                         const std::set<InodeId>& hard_linked_inodes) {
   const std::optional<Error>& error = listing.outcome->error;
   if (error && error->code != ErrorCode::kStaleInode) return "it failed";
   std::map<std::string, InodeId> inodes;
@@ -110,6 +110,7 @@ std::optional<std::string> check_listing(const Operation& listing,
     if (found == changes.end() || !may_exist_during(found->second, listing.time)) {
       return fmt::format("'{}' did not exist", name);
     }
+    if (link == kUnobservedLink && hard_linked_inodes.contains(inode)) continue;
     if (!links.emplace(inode, link).second &&
         !may_be_replaced_during(found->second, listing.time)) {
       return fmt::format("'{}' has a second name", name);
@@ -132,10 +133,16 @@ std::optional<std::string> check_listing(const Operation& listing,
 
 std::optional<std::string> find_listing_violation(const OperationList& operations) {
   std::map<InodeId, DirectoryChanges> changes = collect_name_changes(operations);
+  std::set<InodeId> hard_linked_inodes;
+  for (const Operation* operation : operations) {
+    const auto* call = std::get_if<LinkCall>(&operation->call);
+    if (call != nullptr && !operation->has_failed()) hard_linked_inodes.insert(call->inode);
+  }
   for (const Operation* operation : operations) {
     const auto* call = std::get_if<ListCall>(&operation->call);
     if (call == nullptr || !operation->is_outcome_known()) continue;
-    if (const auto problem = check_listing(*operation, changes[call->directory])) {
+    if (const auto problem =
+            check_listing(*operation, changes[call->directory], hard_linked_inodes)) {
       return fmt::format("wrong listing: {}\n    {}", *problem, describe_operation(*operation));
     }
   }

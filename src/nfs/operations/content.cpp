@@ -19,6 +19,21 @@ Task<Result<uint32_t>> fetch_share_access(Compound& compound, NfsStateId state) 
   co_return accesses.at(0);
 }
 
+// Reads while the home shard checks `state`, and discards the data unless that allows reading.
+Task<Result<ReadResponse>> read_with_state(Compound& compound, ReadRequest request,
+                                           NfsStateId state) {
+  if (state != kAnonymousStateId && state != kBypassStateId) {
+    request.token = gateway::issue_open_token(compound.get_map(), compound.get_client(),
+                                              request.inode, kAccessRead);
+    const Future<Result<ReadResponse>> response;
+    TaskScope read;
+    read.spawn_task(complete_future(compound.call_gateway(request), response));
+    CO_ASSIGN_OR_RETURN(request.token, co_await authorize_state(compound, state, kNfsShareRead));
+    if (request.token) co_return co_await response.take_value();
+  }
+  co_return co_await compound.call_gateway(std::move(request));
+}
+
 }  // namespace
 
 Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
@@ -42,9 +57,8 @@ Task<Status> execute_operation(Compound& compound, const ReadOperation& operatio
                       .inode = file.inode,
                       .offset = std::min(operation.offset, kMaximumFileSize),
                       .length = std::min(operation.length, kMaximumTransferSize)};
-  CO_ASSIGN_OR_RETURN(request.token,
-                      co_await authorize_state(compound, operation.state, kNfsShareRead));
-  CO_ASSIGN_OR_RETURN(const ReadResponse response, co_await compound.call_gateway(request));
+  CO_ASSIGN_OR_RETURN(const ReadResponse response,
+                      co_await read_with_state(compound, request, operation.state));
   const bool is_end_of_file = request.offset + response.data.size() >= response.file_size;
   compound.get_output().reserve_space(response.data.size() + kReadReplyOverhead);
   compound.get_output().write_values(

@@ -30,7 +30,7 @@ ReadDirectoryResponse list_pseudo_directory(const ExportView& exports, InodeId i
 
 Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
                                               const ReadDirectoryOperation& operation,
-                                              Listing& listing) {
+                                              const std::optional<ListingKey>& key) {
   if (directory.is_pseudo_directory()) {
     co_return list_pseudo_directory(compound.get_exports(), directory.inode, operation.cookie);
   }
@@ -42,7 +42,10 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
   while (true) {
     CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await compound.call_gateway(request));
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
-    listing.remove_repeated_links(DirectoryCookie(operation.cookie), page.entries);
+    if (key) {
+      compound.get_services().node.listings.remove_repeated_links(
+          *key, DirectoryCookie(operation.cookie), page.entries);
+    }
     if (page.is_last_page || !page.entries.empty()) co_return page;
   }
 }
@@ -75,11 +78,10 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   // A new verifier makes Linux discard the pages that it has cached from an earlier listing.
   const CookieVerifier verifier(operation.cookie == 0 ? get_loop().generate_random()
                                                       : operation.cookie_verifier);
-  const ListingKey key{compound.get_client(), directory.inode, verifier};
-  ListingTable& listings = compound.get_services().node.listings;
-  Listing listing = listings.take_listing(key);
+  std::optional<ListingKey> key;
+  if (verifier != CookieVerifier()) key.emplace(compound.get_client(), directory.inode, verifier);
   CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,
-                      co_await read_page(compound, directory, operation, listing));
+                      co_await read_page(compound, directory, operation, key));
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
                       co_await read_usage_for(compound, operation.attributes));
 
@@ -101,8 +103,8 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   if (output.get_size() > size_limit || (entry_count == 0 && !page.is_last_page)) {
     co_return make_error(NfsStatus::kTooSmall);
   }
-  if (!page.is_last_page && verifier != CookieVerifier())
-    listings.store_listing(key, std::move(listing));
+  if (page.is_last_page && key)
+    compound.get_services().node.listings.finish_listing(*key, DirectoryCookie(operation.cookie));
   co_return Status();
 }
 

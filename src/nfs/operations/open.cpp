@@ -67,7 +67,7 @@ class OpenExecution {
     reach_crash_point("nfs.open_found_file");
     Future<ChangeInfo> change;
     TaskScope concurrent_tasks;
-    concurrent_tasks.spawn_task(describe_change(start.inode, change));
+    concurrent_tasks.spawn_task(complete_future(describe_change(start.inode), change));
     CO_ASSIGN_OR_RETURN(const home::AddOpenResponse added, co_await log_open(found));
     if (added.needs_share_check) CO_RETURN_IF_ERROR(co_await check_share_reservations(added));
     reach_crash_point("nfs.open_logged");
@@ -196,9 +196,9 @@ class OpenExecution {
     return check_mask(kAccessRead);
   }
 
-  Task<> describe_change(InodeId directory, Future<ChangeInfo> change) {
-    change.set_value(co_await compound_.get_services().directory_changes.describe_change(
-        directory, counter_before_, is_own_creation_ ? 1 : 0));
+  Task<ChangeInfo> describe_change(InodeId directory) {
+    return compound_.get_services().directory_changes.describe_change(directory, counter_before_,
+                                                                      is_own_creation_ ? 1 : 0);
   }
 
   // A failure is logged too if another copy of the request may succeed, before or after this one.

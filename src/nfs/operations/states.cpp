@@ -27,9 +27,7 @@ LockOwnerId hash_state_owner(const ClusterMap& map, const StateOwner& owner) {
 
 Task<Status> execute_operation(Compound& compound, const CloseOperation& operation) {
   CO_ASSIGN_OR_RETURN(const NfsStateId state, compound.resolve_file_state(operation.state));
-  CO_ASSIGN_OR_RETURN(const home::CloseOpenResponse response,
-                      co_await compound.call_home(
-                          home::CloseOpenRequest{compound.make_request_id(Step::kExecute), state}));
+  CO_ASSIGN_OR_RETURN(const home::CloseOpenResponse response, co_await compound.log_close(state));
   CO_RETURN_IF_ERROR(co_await release_locks(compound, state.inode, response.lock_owners));
   // A mark that remains only makes opens slower, until the client ends.
   if (response.had_reservation) {

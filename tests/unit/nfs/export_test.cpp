@@ -187,6 +187,23 @@ TEST_F(NfsExport, ResolvedGroupsDecideAndOutlastAShortOutageOfTheNameService) {
   EXPECT_EQ(list_shots_after(30s), NfsStatus::kAccessDenied);
 }
 
+TEST_F(NfsExport, ResentMutationIsNotAnsweredWhileItsGroupsAreUnknown) {
+  ASSERT_TRUE(
+      is_ok(native_.run_task(session_.call(SetAttributesRequest{.inode = shots_, .mode = 0777}))));
+  native_.create_file(shots_, "frame");
+  export_shots(false, /*resolves_groups=*/true);
+  const auto call =
+      remote_client_.make_call(PutHandleOperation{shots_handle_}, RemoveOperation{"frame"});
+  ASSERT_EQ(remote_client_.send_call(call).status, NfsStatus::kOk);
+
+  name_service_answer_ = make_error(ErrorCode::kUnavailable);
+  remote_client_.connect_to(NodeId(2));
+  remote_client_.send_record(call.record);
+  EXPECT_FALSE(remote_client_.receive_record());
+  name_service_answer_ = std::vector<GroupId>();
+  EXPECT_EQ(remote_client_.send_call(call).status, NfsStatus::kOk);
+}
+
 TEST(SystemGroups, RootHasGroupZeroAndAnUnknownUserIsNotFound) {
   EXPECT_THAT(look_up_system_groups(kRootUser).value(), testing::Contains(GroupId(0)));
   EXPECT_TRUE(has_error(look_up_system_groups(UserId(4'000'000'017)), ErrorCode::kNotFound));

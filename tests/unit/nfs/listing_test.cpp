@@ -9,14 +9,16 @@ class NfsListing : public NfsTest {
   static constexpr size_t kFileCount = 40;
 
   // Renames each entry after it was listed, and sends each page on a new connection.
-  size_t count_entries_during_renames() {
+  size_t count_entries_during_renames(bool resends_pages = false) {
     for (size_t index = 0; index < kFileCount; ++index)
       native_.create_file(kRootInode, fmt::format("frame{}", index));
     ReadDirectoryOperation request{.maximum_size = 256};
     size_t entry_count = 0;
     for (bool is_last_page = false; !is_last_page;) {
       nfs_.connect_to(NodeId(0));
-      const auto reply = nfs_.run_compound(PutRootHandleOperation(), request);
+      const auto call = nfs_.make_call(PutRootHandleOperation(), request);
+      if (resends_pages) nfs_.send_call(call);
+      const auto reply = nfs_.send_call(call);
       for (const auto& entry : reply.get_result().entries) {
         rename_natively({kRootInode, std::string(entry.name)},
                         {kRootInode, fmt::format("final{}", ++entry_count)});
@@ -31,6 +33,10 @@ class NfsListing : public NfsTest {
 
 TEST_F(NfsListing, RenamedEntryIsListedOnce) {
   EXPECT_EQ(count_entries_during_renames(), kFileCount);
+}
+
+TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAreResent) {
+  EXPECT_EQ(count_entries_during_renames(/*resends_pages=*/true), kFileCount);
 }
 
 TEST_F(NfsListing, PlantedBugListsItAgain) {
@@ -54,18 +60,15 @@ TEST(Listing, OmitsOnlyWhatTheClientHasPassed) {
 
 TEST(ListingTable, EvictsTheOldestListing) {
   ListingTable table(1000);
-  const auto make_key = [](uint64_t verifier) {
-    return ListingKey{{}, {}, CookieVerifier(verifier)};
+  const auto is_listed = [&](uint64_t verifier, uint64_t start_cookie) {
+    std::vector<DirectoryEntry> entries{{.cookie = DirectoryCookie(start_cookie + 10)}};
+    table.remove_repeated_links({{}, {}, CookieVerifier(verifier)}, DirectoryCookie(start_cookie),
+                                entries);
+    return !entries.empty();
   };
-  for (uint64_t verifier = 1; verifier <= 10; ++verifier) {
-    Listing listing;
-    ASSERT_TRUE(is_link_listed(listing, 0, 10));
-    table.store_listing(make_key(verifier), std::move(listing));
-  }
-  Listing oldest_listing = table.take_listing(make_key(1));
-  Listing newest_listing = table.take_listing(make_key(10));
-  EXPECT_TRUE(is_link_listed(oldest_listing, 10, 20));
-  EXPECT_FALSE(is_link_listed(newest_listing, 10, 20));
+  for (uint64_t verifier = 1; verifier <= 10; ++verifier) ASSERT_TRUE(is_listed(verifier, 0));
+  EXPECT_TRUE(is_listed(1, 10));
+  EXPECT_FALSE(is_listed(10, 10));
 }
 
 }  // namespace

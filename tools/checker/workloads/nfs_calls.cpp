@@ -80,14 +80,20 @@ class NfsCaller {
     const auto attributes = co_await nfs_client::get_attributes(session_, get_handle(call.inode));
     co_return attributes ? observe_attributes(*attributes) : convert_to_outcome(attributes);
   }
-  // NFS has no link ids, so it may list an entry that is being renamed under both names.
   Task<Outcome> perform_call(const ListCall& call) {
+    constexpr uint32_t kPageSize = 400;
+    const uint64_t connection_count = session_.get_connection_count();
     Outcome outcome;
     const auto add_entry = [&](std::string_view name, InodeId inode) {
-      outcome.add_listed_entry({std::string(name), inode, LinkId(outcome.entries.size())});
+      outcome.add_listed_entry({std::string(name), inode, kUnobservedLink});
     };
-    const Status status =
-        co_await nfs_client::list_directory(session_, get_handle(call.directory), add_entry);
+    const Status status = co_await nfs_client::list_directory(session_, get_handle(call.directory),
+                                                              add_entry, kPageSize);
+    // A listing that continues on another node may have a renamed entry under both names.
+    if (session_.get_connection_count() != connection_count) {
+      for (size_t index = 0; index < outcome.entries.size(); ++index)
+        outcome.entries[index].link = LinkId(index);
+    }
     co_return status ? std::move(outcome) : convert_to_outcome(status);
   }
 
