@@ -13,10 +13,19 @@ constexpr Duration kSplitDirectoryRetention = 5s;
 
 ConfirmedReader::ConfirmedReader(ShardRouter& router, LeaseBroker& broker, NamespaceReader& reader)
     : router_(router), broker_(broker), reader_(reader) {
-  router_.get_endpoint().register_handler<ReadSharedAttributesRequest>(
-      PeerRole::kNode, [this](ReadSharedAttributesRequest request, rpc::CallContext) {
-        return reader_.read_attributes(request.directory);
+  router_.get_endpoint().register_handler<ConfirmedReadRequest>(
+      PeerRole::kNode, [this](ConfirmedReadRequest request, rpc::CallContext) {
+        return read_value(std::move(request));
       });
+}
+
+Task<Result<Attributes>> ConfirmedReader::read_value(ConfirmedReadRequest request) {
+  if (router_.get_endpoint().get_lane() != LaneIndex()) {
+    return router_.call_node(router_.get_own_node(), LaneIndex(), std::move(request),
+                             kReadConfirmationTimeout + kDefaultShardTimeout);
+  }
+  return std::visit([this](auto& read) { return read_on_own_lane(std::move(read)); },
+                    request.read_request);
 }
 
 bool ConfirmedReader::prepare_broker() {
@@ -25,7 +34,7 @@ bool ConfirmedReader::prepare_broker() {
   return false;
 }
 
-Task<Result<Attributes>> ConfirmedReader::read_value(LookupRequest request) {
+Task<Result<Attributes>> ConfirmedReader::read_on_own_lane(LookupRequest request) {
   if (!prepare_broker()) co_return co_await reader_.look_up_entry(std::move(request));
   const LeasedValues& values = broker_.get_values();
   std::optional<CachedLookup> lookup = values.find_lookup(request.entry, LeaseScope::kPath);
@@ -44,7 +53,7 @@ Task<Result<Attributes>> ConfirmedReader::read_value(LookupRequest request) {
   co_return lookup->make_reply(request.credentials);
 }
 
-Task<Result<Attributes>> ConfirmedReader::read_value(GetAttributesRequest request) {
+Task<Result<Attributes>> ConfirmedReader::read_on_own_lane(GetAttributesRequest request) {
   const InodeId inode = request.inode;
   if (!prepare_broker()) co_return co_await reader_.read_attributes(inode);
   if (const CachedInode* cached = broker_.get_values().find_inode(inode, LeaseScope::kContent)) {
@@ -63,15 +72,7 @@ Task<Result<Attributes>> ConfirmedReader::read_value(GetAttributesRequest reques
     if (!attributes.has_partial_times) co_return attributes;
     split_directories_.insert(inode);
   }
-  co_return co_await read_split_directory(inode);
-}
-
-// Linux reads the attributes of a shared directory after each of its creates in it. The lanes of a
-// node share these reads, which all go to one shard.
-Task<Result<Attributes>> ConfirmedReader::read_split_directory(InodeId directory) {
-  record_coverage("gateway.attributes_shared_by_lanes");
-  return router_.call_node(router_.get_own_node(), LaneIndex(),
-                           ReadSharedAttributesRequest{directory}, kDefaultShardTimeout);
+  co_return co_await reader_.read_attributes(inode);
 }
 
 }  // namespace reelfs::gateway

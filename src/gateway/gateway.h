@@ -65,7 +65,7 @@ class Gateway {
   template <typename Request>
   Task<Result<Attributes>> read_through_broker(Request request) {
     CO_RETURN_IF_ERROR(check_common_fields(request));
-    co_return co_await confirmed_reader_.read_value(std::move(request));
+    co_return co_await confirmed_reader_.read_value({std::move(request)});
   }
   Task<Result<rpc::Empty>> execute_request(AcknowledgeRecallsRequest request) {
     lease_broker_.acknowledge_recalls(request);
