@@ -86,3 +86,6 @@ The slow-node detector, the relays, and the hedges of Raft and of chunk reads an
 [Benchmarks](../docs/benchmarks.md#faults-and-overload) has the runs.
 They had the second leader change after 0.5 s. Six servers with only the changes of the first section stalled for 1,528 ms (kill), 1,891 and 1,266 (pause),
 1,441 and **2,119** (power loss), and 1,434 and 1,650 (cut off). The limit of the overloaded cluster is known only to be at least 125,000 calls/s.
+
+With all changes, one run on six servers stalled for 1,078 ms (kill), 1,379 (pause), 1,174 (power loss) and 1,264 (cut off). Its first three seconds, in which every cache was empty and the hot
+directory split, stalled for 897 ms. The split was not measured by itself.
