@@ -36,7 +36,7 @@ class SnapshotManager;
 class ShardLeader final : public LeaderContext, public EffectObserver {
  public:
   ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadership> leadership);
-  ~ShardLeader();
+  ~ShardLeader() override;
 
   // Loads what earlier leaders left. Requests are served after it has succeeded.
   Task<Status> recover_state();
