@@ -245,4 +245,4 @@ the latency of a publish and of a read, so the limit stays.
 
 The floor is one page of the log, 4 KiB. An inline append logs the whole row again. The third run is twice its row, probably because the
 log prepared a segment during it. Moving a growing file out of line early would save at most half of the bytes for the first 64 KiB of a file, and triple the time of
-each append, so it was not built. The real fix is a log record that appends to a row, which released nodes could not decode.
+each append, so it was not built. The real fix is a log record that appends to a row, which released nodes could not decode. [The tail](large-frames.md#small-writes) has since replaced both.
