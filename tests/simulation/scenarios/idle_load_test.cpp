@@ -144,6 +144,8 @@ TEST_F(IdleLoadTest, DISABLED_MachinesWith576Disks) {
   options.rack_count = 6;
   options.has_host_domains = true;
   options.specification.shards_per_node = 8;
+  options.specification.metadata_lane_count =
+      controller::ClusterSpecification().metadata_lane_count;
   options.specification.chunk_groups_per_node = 8;
   options.node.chunks.maintenance.scrub_period = 1min;
   start_cluster(options, 20);
