@@ -38,3 +38,18 @@ Its count includes calls that the mount does not support, such as XFS's ioctls; 
 
 This revision of pynfs has one more test than the earlier runs, DELEG26, which requires a delegation. The other eleven failures are
 [the known ones](nfs-conformance.md).
+
+## NFSv4.2
+
+With the server code of "Share one confirmation among the lanes of a node", on a disk, and `vers=4.2,nconnect=4,lookupcache=none`. During Connectathon and
+fsx, a node was killed about every 7 s.
+
+| Suite | Result |
+|---|---|
+| pynfs 09f9539, minor version 1 | 174 passed, 20 failed, 31 warned, 5 skipped |
+| The same, minor version 2 | 188 passed, 20 failed, 31 warned, 5 skipped |
+| Connectathon | All pass; 21 kills |
+| fsx, three instances for 4 minutes | 197,822 operations with 11,189 `DEALLOCATE` and 10,838 `ALLOCATE` calls; 35 kills; no mismatch |
+
+The failures are COUR2 and 19 DELEG tests, eight of them new in this revision. The warnings are for delegations and ACLs. fsx copies within one file, for which
+Linux sent no `COPY`, so `cp` and `cmp` of 9 MB ran beside it, 96 times. Every `fsck` was clean.

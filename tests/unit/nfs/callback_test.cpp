@@ -72,5 +72,17 @@ TEST_F(NfsCallback, AnotherNodeAsksForAChannelAndFindsTheUnloggedSequence) {
   EXPECT_EQ(receive_notification(NfsStatus::kOk), 2);
 }
 
+TEST(BackChannelDirectory, KeepsTheChannelThatReplacedAClosedOne) {
+  BackChannelDirectory directory;
+  const BackChannelDirectory::ChannelId old_channel{nullptr, ConnectionId(1)};
+  const BackChannelDirectory::ChannelId new_channel{nullptr, ConnectionId(2)};
+  for (const auto& channel : {old_channel, new_channel})
+    directory.add_channel({}, channel, [](const std::string& /*operation*/) {});
+  directory.remove_channel({}, old_channel);
+  EXPECT_TRUE(directory.find_sender({}));
+  directory.remove_channel({}, new_channel);
+  EXPECT_FALSE(directory.find_sender({}));
+}
+
 }  // namespace
 }  // namespace reelfs::nfs
