@@ -217,6 +217,8 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
       details.attributes = *attributes;
       co_return details;
     }
+    // The shards remove a deleted snapshot at different times.
+    if (is_snapshot_inode(directory)) co_return make_error(ErrorCode::kStaleInode);
     // The entry was read after its inode had lost its last link, so no resend would succeed.
     if (std::exchange(unlinked_inode, details.target->inode) == details.target->inode) {
       co_return metadata::report_damage(

@@ -1,7 +1,5 @@
 #include "storage/view.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "storage/applied_row_reader.h"
@@ -63,14 +61,15 @@ class View::StagedCursor final : public RowCursor {
 
 template <typename Function>
 auto View::call_interceptor(Function function) {
-  const RowInterceptor* const interceptor = std::exchange(interceptor_, nullptr);
-  const absl::Cleanup restore_interceptor = [&] { interceptor_ = interceptor; };
-  return function(*interceptor);
+  // An exception ends the step, and begin_step then restores the pointer.
+  auto result = function(*std::exchange(active_interceptor_, nullptr));
+  active_interceptor_ = interceptor_;
+  return result;
 }
 
 const std::optional<Bytes>& View::find_value(std::string_view key) {
   REELFS_CHECK(!has_ended_reads_, "a step read a row after end_reads");
-  if (interceptor_ != nullptr && interceptor_->is_virtual_key(key)) {
+  if (active_interceptor_ != nullptr && active_interceptor_->is_virtual_key(key)) {
     return virtual_value_ = call_interceptor(
                [&](const auto& rows) { return rows.read_virtual_row(*this, key); });
   }
@@ -90,7 +89,7 @@ const std::optional<Bytes>& View::find_value(std::string_view key) {
 std::vector<Row> View::scan_rows(std::string_view begin, std::string_view end, size_t limit) {
   REELFS_CHECK(!has_ended_reads_, "a step scanned rows after end_reads");
   if (limit == 0 || begin >= end) return {};
-  if (interceptor_ != nullptr && interceptor_->is_virtual_key(begin)) {
+  if (active_interceptor_ != nullptr && active_interceptor_->is_virtual_key(begin)) {
     return call_interceptor(
         [&](const auto& rows) { return rows.scan_virtual_rows(*this, begin, end, limit); });
   }
@@ -125,6 +124,7 @@ void View::discard_writes() {
 void View::begin_step(AppliedRowReader& reader) {
   REELFS_CHECK(reader_ == nullptr, "a step was started inside another step of the same shard");
   reader_ = &reader;
+  active_interceptor_ = interceptor_;
   has_ended_reads_ = has_written_virtual_key_ = false;
   newest_read_index_ = LogIndex();
 }
@@ -151,10 +151,11 @@ void View::move_writes_to_cache(LogIndex index) {
 }
 
 void View::stage_write(std::string_view key, std::optional<Bytes> value, bool is_known_absent) {
-  if (interceptor_ != nullptr) {
-    has_written_virtual_key_ |= interceptor_->is_virtual_key(key);
+  if (active_interceptor_ != nullptr) {
+    has_written_virtual_key_ |= active_interceptor_->is_virtual_key(key);
     if (has_written_virtual_key_) return;
-    call_interceptor([&](const auto& rows) { rows.prepare_write(*this, key, value); });
+    std::exchange(active_interceptor_, nullptr)->prepare_write(*this, key, value);
+    active_interceptor_ = interceptor_;
   }
   const RowCache::HashedKey hashed_key(key);
   CachedRow* row = cache_.find_row(hashed_key);

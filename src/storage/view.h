@@ -49,6 +49,7 @@ class View {
  public:
   explicit View(RowCache& cache) : cache_(cache) {}
 
+  // Takes effect with the next step.
   void set_interceptor(const RowInterceptor* interceptor) { interceptor_ = interceptor; }
 
   std::optional<Bytes> get_value(std::string_view key) { return find_value(key); }
@@ -116,6 +117,8 @@ class View {
   LogIndex newest_read_index_;
   bool has_ended_reads_ = false;
   const RowInterceptor* interceptor_ = nullptr;
+  // Null during a call of the interceptor.
+  const RowInterceptor* active_interceptor_ = nullptr;
   std::optional<Bytes> virtual_value_;
   bool has_written_virtual_key_ = false;
   std::string encoding_buffer_;

@@ -81,6 +81,9 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"server.disks_share_index", {"frame"}, {"replace_data_disks", "add_data_disk"}},
       {"session.reclaim_held_inode", {"frame"}, {"shift_wall_clock"}},
       {"session.skip_fencing", {"lock"}, {"shift_wall_clock"}, 1.0},
+      {"snapshot.collect_retained_chunk", {"content"}, {"shift_wall_clock"}},
+      {"snapshot.ignore_intents", {"move"}, {"slow_disk"}},
+      {"snapshot.reuse_earlier_epoch", {"namespace"}, {"restart_node"}},
   };
 }
 

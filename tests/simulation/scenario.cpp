@@ -12,6 +12,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/garbage_check.h"
 #include "simulation/random_options.h"
+#include "simulation/snapshot_check.h"
 #include "support/add_export.h"
 
 namespace reelfs::simulation {
@@ -30,6 +31,8 @@ constexpr Duration kReclamationTimeout = 2min;
 // With a seed that is a multiple of this, the clients are limited to an export.
 constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
+// With a seed that is a multiple of this, an administrator creates and deletes snapshots.
+constexpr uint64_t kSnapshotSeedPeriod = 3;
 
 Task<Status> read_final_state(checker::Workload& workload, Worker& worker) {
   co_await workload.read_final_state(worker);
@@ -103,6 +106,7 @@ class Scenario {
     simulator_.get_hooks().set_random_paths_enabled(random_.generate_bool(0.75));
     start_clients();
     RETURN_IF_ERROR(start_workloads());
+    if (options_.seed % kSnapshotSeedPeriod == 0) start_snapshot_administrator();
 
     std::vector<SimulatedHost*> client_hosts;
     for (size_t index = 0; index < kWorkloadClientCount; ++index) {
@@ -115,6 +119,7 @@ class Scenario {
 
     spdlog::info("stopping the workloads");
     run_.is_stopping = true;
+    if (snapshot_check_ != nullptr) snapshot_check_->request_stop();
     RETURN_IF_ERROR(injector.wait_until_healthy());
     RETURN_IF_ERROR(wait_for_tasks(worker_tasks_));
     for (const auto& workload : workloads_) {
@@ -122,7 +127,25 @@ class Scenario {
     }
     RETURN_IF_ERROR(injector.wait_until_healthy());
     RETURN_IF_ERROR(check_consistency());
-    return wait_for_reclamation(injector);
+    RETURN_IF_ERROR(wait_for_reclamation(injector));
+    return snapshot_check_ == nullptr ? Status() : finish_snapshot_check(injector);
+  }
+
+  void start_snapshot_administrator() {
+    const SimulatedClient client = cluster_.start_client();
+    snapshot_process_ = &client.process;
+    snapshot_check_ = &client.process.create_object<SnapshotCheck>(cluster_, client, kBurstPeriod);
+    worker_tasks_.push_back(start_task(client.process, snapshot_check_->run_administrator()));
+  }
+
+  Status finish_snapshot_check(FaultInjector& injector) {
+    constexpr Duration kPurgeDuration = 3s;
+    RETURN_IF_ERROR(wait_for_tasks(
+        {start_task(*snapshot_process_, snapshot_check_->verify_and_delete_snapshots())}));
+    simulator_.run_for(kPurgeDuration);
+    RETURN_IF_ERROR(wait_for_reclamation(injector));
+    // The purge must not have released a chunk of a live file.
+    return check_consistency();
   }
 
   Status wait_for_reclamation(FaultInjector& injector) {
@@ -309,7 +332,10 @@ class Scenario {
   }
 
   RunningTask start_task(ClientId client, Task<Status> task) {
-    SimulatedProcess& process = clients_[client.value].process;
+    return start_task(clients_[client.value].process, std::move(task));
+  }
+
+  static RunningTask start_task(SimulatedProcess& process, Task<Status> task) {
     return {&process, start_on_loop(process.get_main_loop(), std::move(task))};
   }
 
@@ -342,6 +368,8 @@ class Scenario {
   bool uses_nfs_ = random_.generate_bool(options_.nfs_probability);
   std::vector<SimulatedClient> clients_;
   Worker* auditor_ = nullptr;
+  SimulatedProcess* snapshot_process_ = nullptr;
+  SnapshotCheck* snapshot_check_ = nullptr;
   std::vector<RunningTask> worker_tasks_;
 };
 
