@@ -168,12 +168,13 @@ Task<Status> ContentMaintenance::move_tail(InodeId inode) {
   const auto commit_move = [&](storage::View& view) -> Status {
     outcome = {};
     ASSIGN_OR_RETURN(InodeRow row, load_inode(view, inode));
+    ContentEditor editor(view, inode, row, leader_.get_options().files, outcome);
     if (!is_chunk_committable(load_write_epochs(view), chunk.id) ||
-        clip_tail(row.tail, get_tail_range(tail)).data != tail.data) {
+        clip_tail(row.tail, get_tail_range(tail)).data != tail.data ||
+        !editor.can_write_extent(get_tail_range(tail))) {
       return {};
     }
-    RETURN_IF_ERROR(ContentEditor(view, inode, row, leader_.get_options().files, outcome)
-                        .write_extents({Extent{tail.offset, chunk.size, 0, chunk}}));
+    RETURN_IF_ERROR(editor.write_extents({Extent{tail.offset, chunk.size, 0, chunk}}));
     view.put_row(make_inode_key(inode), row);
     record_coverage("file.tail_moved");
     return {};

@@ -14,21 +14,26 @@ using chunk::ChunkVerdict;
 // A step restarts after each row that is not cached, so steps that read many rows are kept short.
 constexpr size_t kChunksPerStep = 8;
 
+bool has_chunk_use(storage::View& view, const chunk::ChunkId& chunk) {
+  return view.get_value(make_chunk_use_key(chunk, 0)) ||
+         view.get_value(make_chunk_use_key(chunk, 1));
+}
+
 ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
   // Inode numbers are never reused, so no commit to a reclaimed inode can succeed.
   if (!view.get_value(make_inode_key(chunk.inode))) return ChunkVerdict::kUnreferenced;
-  if (view.get_value(make_chunk_use_key(chunk, 0)) ||
-      view.get_value(make_chunk_use_key(chunk, 1))) {
-    return ChunkVerdict::kReferenced;
-  }
+  if (has_chunk_use(view, chunk)) return ChunkVerdict::kReferenced;
   return chunk.epoch < load_write_epochs(view).minimum ? ChunkVerdict::kUnreferenced
                                                        : ChunkVerdict::kUndecided;
 }
 
 bool is_chunk_in_snapshot(storage::View& view, const snapshot::History& history,
                           const chunk::ChunkId& chunk) {
+  // The rows of a reclaimed inode enter the history only when its pending erasure reaches them.
   return (history.has_retained_value(view, make_chunk_use_key(chunk, 0)) ||
-          history.has_retained_value(view, make_chunk_use_key(chunk, 1))) &&
+          history.has_retained_value(view, make_chunk_use_key(chunk, 1)) ||
+          (history.has_retained_value(view, make_inode_key(chunk.inode)) &&
+           has_chunk_use(view, chunk))) &&
          !is_bug_planted("snapshot.collect_retained_chunk");
 }
 

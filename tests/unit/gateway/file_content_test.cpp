@@ -1,5 +1,6 @@
 #include <random>
 
+#include "admin/snapshots.h"
 #include "chunk/garbage_query.h"
 #include "chunk/inspection.h"
 #include "file_cluster_test.h"
@@ -87,6 +88,46 @@ class FileContentTest : public FileClusterTest {
   std::mt19937_64 random_{1};
   const std::string large_data_ = std::string(100'000, 'a');
 };
+
+CO_TEST_F(FileContentTest, SnapshotKeepsTheChunksOfAFileWhoseErasureIsPending) {
+  constexpr uint64_t kBlockCount = 60;
+  const InodeId inode = co_await create_file();
+  for (uint64_t index = 1; index <= kBlockCount; ++index)
+    CO_ASSERT_OK(co_await write_data(inode, index * kBlockSize, "data"));
+  const auto layout = co_await get_router().call_leader(
+      kRootShard, metadata::file::ReadLayoutRequest{inode, (kBlockCount - 1) * kBlockSize, 1});
+  const chunk::ChunkId chunk = layout.value().range.extents.at(0).chunk.id;
+  CO_ASSERT_OK(co_await admin::create_snapshot(cluster_.get_admin_connection(), "backup"));
+  CO_ASSERT_OK(co_await session_->call(RemoveRequest{.entry = {kRootInode, "file"}}));
+
+  size_t unreferenced_count = 0;
+  while (co_await count_rows(Table::kBlock) > 0)
+    unreferenced_count += co_await classify_chunk(chunk, false) != chunk::ChunkVerdict::kReferenced;
+  EXPECT_EQ(unreferenced_count, 0);
+  EXPECT_GT(get_coverage_count("file.erasure_deferred"), 0);
+  CO_ASSERT_OK(co_await admin::delete_snapshot(cluster_.get_admin_connection(), "backup"));
+  co_await sleep_for(5s);
+  EXPECT_EQ(co_await classify_chunk(chunk, false), chunk::ChunkVerdict::kUnreferenced);
+}
+
+CO_TEST_F(FileContentTest, MoveOfAReplacedTailWritesNoZeros) {
+  const std::string line(2000, 'a');
+  for (int index = 0; index < 40; ++index) {
+    const InodeId inode = co_await create_file(std::to_string(index));
+    CO_ASSERT_OK(co_await write_data(inode, 0, large_data_));
+    CO_ASSERT_OK(co_await write_data(inode, std::nullopt, line));
+    // This starts the move. The new tail then encloses the range that is being moved.
+    CO_ASSERT_OK(co_await write_data(inode, std::nullopt, line.substr(0, 100)));
+    const auto truncation =
+        start_on_loop(get_simulated_loop(), truncate_file(inode, large_data_.size() - 1000));
+    std::vector<Task<Result<WriteResponse>>> appends;
+    while (appends.size() < 2) appends.push_back(write_data(inode, std::nullopt, line));
+    co_await wait_for_all(std::move(appends));
+    CO_ASSERT_OK(co_await truncation.get_value());
+    co_await sleep_for(100ms);
+    EXPECT_EQ((co_await read_data(inode, 0, kMaximumTransferSize)).find('\0'), std::string::npos);
+  }
+}
 
 CO_TEST_F(FileContentTest, RandomChangesAroundInlineLimitMatchModel) {
   co_await check_random_changes(0);
