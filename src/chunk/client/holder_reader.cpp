@@ -8,6 +8,7 @@
 #include "runtime/task_scope.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_list.h"
+#include "topology/repair_priority.h"
 
 namespace reelfs::chunk {
 namespace {
@@ -48,6 +49,18 @@ rpc::Channel& HolderReader::get_channel(StorageTarget target) const {
 bool HolderReader::is_healthy(const StoredChunk& source) const {
   return get_channel(source.target).is_healthy() &&
          !is_disk_faulty(peers_.get_disk_condition(source.target));
+}
+
+bool HolderReader::is_dispensable(const StoredChunk& source) const {
+  const ClusterMap& map = peers_.get_map();
+  const auto is_survivor = [&](StorageTarget target) {
+    const NodeState state = get_target_state(map, target);
+    return state == NodeState::kActive ||
+           (state == NodeState::kDraining && is_healthy({source.chunk, target}));
+  };
+  if (!options_.is_repair || is_survivor(source.target)) return false;
+  const ChunkGroupInfo& group = *find_chunk_group(map, source.chunk.group);
+  return count_source_members(group, is_survivor) >= group.get_required_member_count();
 }
 
 void HolderReader::order_sources(std::vector<StoredChunk>& sources) {
@@ -111,7 +124,7 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
       answers.parts.emplace(get_fragment_index(source.chunk.group).value_or(0), std::move(*data));
     }
   } else if (!data && is_transient(data.error().code)) {
-    answers.silent_sources.push_back(source);
+    (is_dispensable(source) ? answers.missing_sources : answers.silent_sources).push_back(source);
     answers.silence_cause = std::move(data.error());
   } else if (has_error(data, ErrorCode::kNotFound)) {
     answers.missing_sources.push_back(source);

@@ -37,6 +37,9 @@ class HolderReader {
   struct Read;
 
   [[nodiscard]] rpc::Channel& get_channel(StorageTarget target) const;
+  // True if this is a repair, `source` is lost, and its group has enough other members. A chunk
+  // that needs `source` then counts as missing, so that the repair continues with the others.
+  [[nodiscard]] bool is_dispensable(const StoredChunk& source) const;
   void order_sources(std::vector<StoredChunk>& sources);
   Task<> call_source(StoredChunk source, Read& read);
 

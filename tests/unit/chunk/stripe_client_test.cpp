@@ -157,6 +157,32 @@ TEST_F(StripeClientTest, ReadRepairsDamagedAndMissingFragments) {
   EXPECT_EQ(count_copies({stripe}, CopyState::kIntact), 12);
 }
 
+TEST_F(StripeClientTest, RepairContinuesPastStripesThatNeedADeadNode) {
+  std::vector<ChunkReference> damaged_stripes;
+  std::vector<ChunkReference> intact_stripes;
+  while (intact_stripes.size() < 10) {
+    intact_stripes.push_back(commit_stripe(2000));
+    damaged_stripes.push_back(commit_stripe(2000));
+  }
+  ChunkGroupInfo& group = map_.chunk_groups.back();
+  for (FragmentIndex index = 0; index < 4; ++index) {
+    hosts_[index]->cut_power();
+    map_.nodes[index].state = NodeState::kDead;
+    group.leaving_members.push_back(std::exchange(group.members[index], NodeId(index + 5)));
+    group.successor_indexes.push_back(index);
+  }
+  for (const ChunkReference& stripe : damaged_stripes) corrupt_fragment(stripe, 4, 0);
+  publish_map();
+  simulator_.run_for(5min);
+  EXPECT_EQ(count_copies(intact_stripes, CopyState::kIntact), 120);
+
+  map_.nodes[0].state = NodeState::kActive;
+  publish_map();
+  start_node(0);
+  simulator_.run_for(5min);
+  EXPECT_EQ(count_copies(damaged_stripes, CopyState::kIntact), 120);
+}
+
 TEST_F(StripeClientTest, HedgedDecodesOfASlowHolderAreLimited) {
   const ChunkReference stripe = commit_stripe();
   hosts_[0]->set_disk_stalled(true);
