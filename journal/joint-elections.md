@@ -30,6 +30,16 @@ therefore takes 4 of 4 and 5 of 6.
   five voters, any four electors suffice. If every voter took part, there is no absent candidate and the second rule alone is enough,
   so an elector that needs a snapshot counts once it has answered the winner.
 
+## A reboot during the replacement of a disk
+
+A new disk becomes a voter one commit before its predecessor is removed. If its node rebooted in between, the group had two verified
+voters of four, one unverified and one that never returns, and elected nobody. The test of merges met that once. 279 further seeds did
+not, and a test that cuts the power at each change of members meets it at once.
+
+Removing the predecessor first was rejected: two voters elect unanimously, and the majority of the next configuration may contain only
+the restored one of them. Instead the two verified voters now elect together with either disk of the third node. No other voter changes
+while a node has two, so every majority of the neighboring configurations contains a verified elector.
+
 ## Why 100,000 seeds missed problem 1
 
 It takes five events in order within one election: the reboot, a lost vote request, the pause, the restore, and a partition that

@@ -108,6 +108,7 @@ void Core::count_leaderless_tick() {
 }
 
 bool Core::has_joint_quorum(const Election& election) const {
+  if (election.lacks_only_replaced_disk()) return true;
   if (election.list_electors().size() <
       get_joint_quorum_size(election.get_voter_count(), restored_disk_limit_)) {
     return false;
@@ -232,7 +233,9 @@ void Core::become_leader(const std::optional<Configuration>& forced_configuratio
     const size_t voter_count = election_->get_voter_count();
     record_coverage(electors.size() == voter_count ? "raft.unanimous_election"
                                                    : "raft.elect_without_absent_voter");
-    leader.await_electors(electors, get_joint_quorum_size(voter_count, restored_disk_limit_));
+    leader.await_electors(
+        electors,
+        std::min(electors.size(), get_joint_quorum_size(voter_count, restored_disk_limit_)));
   }
   election_.reset();
 }

@@ -26,6 +26,19 @@ bool Election::has_verified_majority() const {
          verified_grant_count >= get_quorum_size(voters_.size());
 }
 
+// A verified voter is then in every majority of this configuration, and of those before and after
+// it, which differ by one of the two disks; see plan_membership_step.
+bool Election::lacks_only_replaced_disk() const {
+  std::vector<Member> others = voters_;
+  std::erase_if(others, [this](Member voter) {
+    const auto vote = votes_.find(voter);
+    return vote != votes_.end() && vote->second.is_granted && vote->second.is_verified;
+  });
+  return others.size() == 2 && voters_.size() == 2 * others.size() &&
+         others.front().node == others.back().node && votes_.at(candidate_).is_verified &&
+         list_electors().size() >= get_quorum_size(voters_.size());
+}
+
 Electors Election::list_electors() const {
   Electors electors;
   for (const auto& [voter, vote] : votes_) {

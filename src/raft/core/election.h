@@ -29,6 +29,9 @@ class Election {
 
   [[nodiscard]] bool has_answer(Member voter) const { return votes_.contains(voter); }
   [[nodiscard]] bool has_verified_majority() const;
+  // True if verified voters, the candidate among them, have granted half of the votes, and the
+  // other half are the former and the new disk of one node, of which one is an elector.
+  [[nodiscard]] bool lacks_only_replaced_disk() const;
   [[nodiscard]] Electors list_electors() const;
   [[nodiscard]] std::vector<Member> list_missing_grants() const;
   [[nodiscard]] std::vector<Member> list_silent_voters() const;

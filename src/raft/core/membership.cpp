@@ -65,6 +65,20 @@ MembershipStep plan_membership_step(const Configuration& configuration,
   Configuration next = update_learners(configuration, view);
   if (next != configuration) return {.configuration = std::move(next)};
 
+  // Election::lacks_only_replaced_disk requires that no other voter changes meanwhile.
+  const auto shares_node = [&](Member voter) {
+    return std::ranges::count(configuration.voters, voter.node, &Member::node) > 1;
+  };
+  if (std::ranges::any_of(configuration.voters, shares_node)) {
+    const auto replaced = std::ranges::find_if(next.voters, [&](Member voter) {
+      return shares_node(voter) && is_member_obsolete(configuration, view, voter) &&
+             !is_member_healthy(view, voter);
+    });
+    if (replaced == next.voters.end()) return {};
+    next.voters.erase(replaced);
+    return {.configuration = std::move(next)};
+  }
+
   const std::optional<Member> removable = find_removable_voter(configuration, view);
   if (removable && *removable != view.leader) {
     std::erase(next.voters, *removable);

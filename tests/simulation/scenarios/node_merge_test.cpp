@@ -159,6 +159,27 @@ TEST_P(NodeMergeTest, SurvivesPowerLossAtRandomPoints) {
   expect_merged_cluster();
 }
 
+using VoterReplacementTest = NodeMergeTest;
+
+// For one commit, the former and the new disk of the node are both voters of a shard.
+TEST_P(VoterReplacementTest, SurvivesPowerLossAtEachChangeOfMembers) {
+  constexpr NodeId kNode{1};
+  const auto count_changes = [&] {
+    return simulator_.get_hooks().get_coverage_count("raft.change_members");
+  };
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node(kNode));
+  for (int cut_count = 0; cut_count < 8; ++cut_count) {
+    const uint64_t initial_count = count_changes();
+    if (!simulator_.run_until([&] { return count_changes() > initial_count; }, 10s)) break;
+    cut_machine_power(kNode);
+    start_machine(kNode);
+  }
+  ASSERT_NO_FATAL_FAILURE(finish_merge(kNode, [] {}));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, VoterReplacementTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, UninterruptedMergeTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, NodeMergeTest, testing::Range<uint64_t>(1, kLastMergeSeed + 1));
 

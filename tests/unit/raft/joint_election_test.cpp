@@ -223,6 +223,35 @@ TEST(JointElectionTest, GroupThatAllowsForTwoRestoredDisksNeedsAllFiveVoters) {
   EXPECT_TRUE(commit_within(cluster, 3 * kElectionTicks));
 }
 
+// Node 2 reboots while its former and its new disk are both voters.
+void interrupt_disk_replacement(CoreCluster& cluster) {
+  const auto has_four_voters = [&] {
+    return cluster.get_core(0).get_log().get_configuration().voters.size() == 4;
+  };
+  cluster.set_filter([&](const CoreCluster::Packet& packet) {
+    return !has_four_voters() || packet.recipient != 2;
+  });
+  cluster.replace_disk(2);
+  EXPECT_TRUE(cluster.run_until(has_four_voters));
+  cluster.reboot_node(2);
+  cluster.connect_all();
+}
+
+TEST(JointElectionTest, NodeMayRebootWhileBothOfItsDisksAreVoters) {
+  CoreCluster cluster(3);
+  interrupt_disk_replacement(cluster);
+  EXPECT_TRUE(commit_within(cluster, kCheckQuorumTicks + 5 * kElectionTicks));
+  EXPECT_EQ(cluster.get_core(0).get_log().get_configuration().voters.size(), 3);
+  EXPECT_EQ(cluster.get_violation(), "");
+}
+
+TEST(JointElectionTest, NewDiskDoesNotStandInForAnotherUnverifiedVoter) {
+  CoreCluster cluster(3);
+  interrupt_disk_replacement(cluster);
+  cluster.reboot_node(1);
+  EXPECT_FALSE(commit_within(cluster, 2 * kAbsentVoterTicks));
+}
+
 TEST(JointElectionTest, UnanimousElectionDoesNotWaitForASnapshotTransfer) {
   CoreCluster cluster(3);
   cluster.stop_node(2);
