@@ -147,8 +147,9 @@ class RepairFixture : public SimulatedTest {
   }
   template <typename Request>
   Task<Result<typename Request::Response>> call_node(NodeId node, Request request) {
-    co_return co_await chunk::get_maintenance_channel(peer_endpoint_, map_, node)
-        .call(std::move(request), 1min);
+    // A connection from before the node's reboot fails at once.
+    co_return co_await chunk::call_with_one_retry(
+        chunk::get_maintenance_channel(peer_endpoint_, map_, node), std::move(request), 1min);
   }
   std::vector<chunk::ChunkReference> list_chunks(StorageTarget target, ChunkGroupId group) {
     const chunk::ListChunksRequest request{{group}, chunk::kMaximumListLength, target.disk};

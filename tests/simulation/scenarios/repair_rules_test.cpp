@@ -144,6 +144,52 @@ TEST_P(RepairRulesTest, GroupsWithTheFewestSurvivorsAreRepairedFirst) {
   }
 }
 
+using RepairCancellationTest = RepairFixture;
+
+TEST_F(RepairCancellationTest, NodeWithANewMetadataDiskGetsItsUnfinishedHandoversBack) {
+  constexpr size_t kStripeCount = 60;
+  constexpr NodeId kNode{1};
+  ClusterOptions options = make_options(6, 2);
+  options.specification.erasure_code = {2, 2};
+  options.specification.chunk_groups_per_node = 4;
+  // A disk receives one member in a minute.
+  options.node.chunks.maintenance.repair_bytes_per_second = kFragmentBytes;
+  start_cluster(options, kStripeCount);
+  for (const ChunkGroupInfo& group : map_.chunk_groups) {
+    if (group.is_encoded()) fill_group(group);
+  }
+  const std::vector<ChunkGroupInfo> initial_groups = map_.chunk_groups;
+  const auto count_moved_members = [&] {
+    return std::ranges::count_if(filled_groups_, [&](ChunkGroupId group) {
+      return std::ranges::count(initial_groups[group.value].members, kNode) >
+             std::ranges::count(map_.chunk_groups[group.value].members, kNode);
+    });
+  };
+  cluster_->get_host(kNode).cut_power();
+  cluster_->get_host(kNode).get_data_disk().wipe_content();
+  ASSERT_TRUE(wait_for_map([&] { return count_moved_members() > 0; }));
+  simulator_.run_for(5s);
+  refresh_map();
+  const ptrdiff_t started_count = count_moved_members();
+  ASSERT_GE(started_count, 10);
+
+  cluster_->start_node(kNode);
+  simulator_.run_for(15s);
+  refresh_map();
+  EXPECT_LE(count_moved_members(), started_count / 4);
+  ASSERT_TRUE(wait_for_map([&] {
+    return std::ranges::all_of(filled_groups_, [&](ChunkGroupId group) {
+      return map_.chunk_groups[group.value].leaving_members.empty();
+    });
+  }));
+  EXPECT_LT(simulator_.get_hooks().get_coverage_count("chunk.copy_restored"),
+            started_count * kStripeCount / 2);
+  for (const ChunkGroupId group : filled_groups_) {
+    for (size_t index = 0; index < 4; ++index)
+      EXPECT_EQ(count_intact_fragments(group, index), kStripeCount);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, RepairRulesTest, testing::Bool(),
                          [](const testing::TestParamInfo<bool>& parameter) {
                            return parameter.param ? "FailsWithPlantedBug" : "Holds";
