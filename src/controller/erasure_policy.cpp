@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 #include <set>
 
 #include "controller/placement.h"
+#include "topology/domain_loss.h"
 
 namespace reelfs::controller {
 namespace {
@@ -60,16 +60,9 @@ size_t ErasurePolicy::count_placeable_fragments(size_t parity_count, size_t mach
 bool ErasurePolicy::is_spread_sufficient(const ChunkGroupInfo& group,
                                          size_t machine_failure_count) const {
   const auto survives_failures = [&](const std::vector<uint32_t>& domains, size_t failure_count) {
-    // Each domain is counted at the index of its first member.
-    std::vector<size_t> member_counts(group.members.size());
     const auto get_domain = [&](NodeId node) { return domains[node.value]; };
-    for (const NodeId node : group.members) {
-      ++member_counts[std::ranges::find(group.members, get_domain(node), get_domain) -
-                      group.members.begin()];
-    }
-    std::ranges::sort(member_counts);
-    member_counts.resize(member_counts.size() - std::min(member_counts.size(), failure_count));
-    return std::reduce(member_counts.begin(), member_counts.end()) >= group.data_fragment_count;
+    return count_worst_loss(group.members, failure_count, get_domain) <=
+           group.get_code().parity_count;
   };
   return survives_failures(machines_, machine_failure_count) &&
          (rack_count_ < 2 || survives_failures(racks_, 1));

@@ -1,27 +1,18 @@
 #include "chunk/erasure/stripe_durability.h"
 
-#include <map>
-#include <numeric>
-
+#include "topology/domain_loss.h"
 #include "topology/failure_domain.h"
 
 namespace reelfs::chunk {
 namespace {
 
 // Returns the most fragments that the loss of `failure_count` domains of `level` destroys.
-size_t count_worst_loss(const ClusterMap& map, std::span<const NodeId> holders, DomainLevel level,
-                        size_t failure_count) {
-  std::map<std::pair<std::string_view, NodeId>, size_t> counts_by_domain;
-  for (const NodeId node : holders) {
+size_t count_lost_fragments(const ClusterMap& map, std::span<const NodeId> holders,
+                            DomainLevel level, size_t failure_count) {
+  return count_worst_loss(holders, failure_count, [&](NodeId node) {
     const std::string_view name = get_domain_name(map.nodes.at(node.value).failure_domain, level);
-    ++counts_by_domain[{name, name.empty() ? node : NodeId()}];
-  }
-  std::vector<size_t> counts;
-  counts.reserve(counts_by_domain.size());
-  for (const auto& entry : counts_by_domain) counts.push_back(entry.second);
-  std::ranges::sort(counts, std::greater());
-  counts.resize(failure_count);
-  return std::reduce(counts.begin(), counts.end());
+    return std::pair(name, name.empty() ? node : NodeId());
+  });
 }
 
 bool are_all_in_rack_of(const ClusterMap& map, NodeId node) {
@@ -51,9 +42,9 @@ bool is_stripe_durable(const ClusterMap& map, std::span<const NodeId> holders,
                        size_t data_fragment_count) {
   if (holders.size() < data_fragment_count) return false;
   const size_t spare_count = holders.size() - data_fragment_count;
-  return count_worst_loss(map, holders, DomainLevel::kInner, map.replica_count - 1) <=
+  return count_lost_fragments(map, holders, DomainLevel::kInner, map.replica_count - 1) <=
              spare_count &&
-         (count_worst_loss(map, holders, DomainLevel::kOuter, 1) <= spare_count ||
+         (count_lost_fragments(map, holders, DomainLevel::kOuter, 1) <= spare_count ||
           are_all_in_rack_of(map, holders.front()));
 }
 
