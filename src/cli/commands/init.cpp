@@ -16,8 +16,17 @@ struct InitArguments {
   std::vector<std::string> data_disks;
   std::vector<std::string> floating_addresses;
   std::string floating_interface;
-  controller::ClusterSpecification specification;
+  // Zero stands for choose_data_lane_count.
+  controller::ClusterSpecification specification = {.data_lane_count = 0};
 };
+
+// A rebuild at the rate of twelve hard disks takes up to three cores; see docs/sizing.md.
+uint16_t choose_data_lane_count(size_t data_disk_count) {
+  constexpr size_t kDisksPerDataLane = 3;
+  constexpr size_t kMaximumDefaultDataLaneCount = 8;
+  return std::clamp<size_t>((data_disk_count + kDisksPerDataLane - 1) / kDisksPerDataLane, 1,
+                            kMaximumDefaultDataLaneCount);
+}
 
 Status add_founding_node(const std::string& machine, InitArguments& arguments,
                          std::vector<NodeSettings>& settings) {
@@ -68,6 +77,8 @@ Status initialize_cluster(InitArguments arguments) {
     RETURN_IF_ERROR(failover::parse_ipv4_address(address));
   }
   RETURN_IF_ERROR(check_data_disk_paths(arguments.data_directory, arguments.data_disks));
+  if (arguments.specification.data_lane_count == 0)
+    arguments.specification.data_lane_count = choose_data_lane_count(arguments.data_disks.size());
   std::vector<NodeSettings> settings;
   for (const std::string& machine : arguments.machines) {
     RETURN_IF_ERROR(add_founding_node(machine, arguments, settings));
