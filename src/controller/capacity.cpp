@@ -10,6 +10,23 @@
 namespace reelfs::controller {
 namespace {
 
+// Nodes that share a file system get equal parts of it. Each has already divided it among its own
+// data disks.
+std::map<NodeId, uint64_t> sum_node_bytes(const TargetTable& targets, StorageClass storage_class,
+                                          uint64_t TargetStatus::* byte_count) {
+  std::map<uint64_t, std::map<NodeId, uint64_t>> bytes_by_file_system;
+  for (const TargetStatus& status : targets.list_targets()) {
+    if (status.is_alive && status.state == NodeState::kActive && status.stores_class(storage_class))
+      bytes_by_file_system[status.file_system_id][status.target.node] += status.*byte_count;
+  }
+  std::map<NodeId, uint64_t> node_bytes;
+  for (const auto& [file_system_id, nodes] : bytes_by_file_system) {
+    for (const auto& [node, bytes] : nodes)
+      node_bytes[node] += file_system_id == 0 ? bytes : bytes / nodes.size();
+  }
+  return node_bytes;
+}
+
 // The space of each node, by outer and inner failure domain. Placement spreads the copies of a
 // chunk as evenly as possible over the domains of both levels, and gives a node at most one. The
 // fragments of a stripe are limited by the failures that it must survive.
@@ -20,13 +37,8 @@ class DomainSpace {
               uint64_t TargetStatus::* byte_count, std::optional<ErasureCode> code = std::nullopt) {
     const std::vector<uint32_t> outer = number_failure_domains(map.nodes, DomainLevel::kOuter);
     const std::vector<uint32_t> inner = number_failure_domains(map.nodes, DomainLevel::kInner);
-    std::map<NodeId, uint64_t> node_bytes;
-    for (const TargetStatus& status : targets.list_targets()) {
-      if (status.is_alive && status.state == NodeState::kActive &&
-          status.stores_class(storage_class)) {
-        node_bytes[status.target.node] += status.*byte_count;
-      }
-    }
+    const std::map<NodeId, uint64_t> node_bytes =
+        sum_node_bytes(targets, storage_class, byte_count);
     uint64_t inner_domain_count = 0;
     for (const auto& [node, bytes] : node_bytes) {
       std::vector<uint64_t>& nodes = domains_[outer[node.value]][inner[node.value]];

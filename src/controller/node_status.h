@@ -52,6 +52,8 @@ struct DataDiskStatus {
   // The node whose data directory it is or was.
   std::optional<NodeId> former_node;
   chunk::ScrubStatus scrub;
+  // See NodeStatus::file_system_id.
+  uint64_t file_system_id = 0;
 };
 
 // The fields that speak of one disk describe kMetadataDisk.
@@ -85,6 +87,8 @@ struct NodeStatus {
   std::vector<DataDiskStatus> data_disks;
   // From feature version 2.
   chunk::ScrubStatus scrub;
+  // Equal for the disks that share a file system, or zero if unknown. From feature version 2.
+  uint64_t file_system_id = 0;
 
   // The sums over the metadata disk and the data disks.
   [[nodiscard]] chunk::ChunkUsage sum_disk_usage() const;

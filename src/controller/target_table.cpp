@@ -20,6 +20,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
   metadata_disk.total_bytes = status.disk_usage.total_bytes;
   metadata_disk.writable_bytes = get_writable_bytes(status);
   metadata_disk.chunk_groups = status.chunk_groups;
+  metadata_disk.file_system_id = status.file_system_id;
   for (TargetStatus& target : targets.subspan(1)) {
     const DataDiskStatus* disk =
         status.find_data_disk(node.data_disks[target.target.disk.value - 1].id);
@@ -29,6 +30,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
     target.total_bytes = disk->usage.total_bytes;
     target.writable_bytes = get_writable_bytes(disk->usage);
     target.chunk_groups = disk->chunk_groups;
+    target.file_system_id = disk->file_system_id;
   }
 }
 

@@ -25,6 +25,7 @@ struct TargetStatus {
   // See get_writable_bytes.
   uint64_t writable_bytes = 0;
   std::span<const ChunkGroupSize> chunk_groups;
+  uint64_t file_system_id = 0;
 
   // Returns the bytes that it stores for one member of `group`.
   [[nodiscard]] uint64_t get_group_size(ChunkGroupId group) const;

@@ -43,6 +43,7 @@ controller::DataDiskStatus DataDisk::get_status() const {
   if (store_ != nullptr) {
     status.phase = controller::DataDiskPhase::kServing;
     status.usage = store_->get_usage();
+    status.file_system_id = file_system_id_;
     status.scrub = store_->get_scrub_log().get_status(get_loop().get_wall_time());
     status.report = store_->get_disk_monitor().get_report();
     if (status.usage.available_bytes == 0)

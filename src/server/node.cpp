@@ -180,6 +180,8 @@ class AssembledNode final : public Node {
               context_.process, context_.storage->get_store(), options.chunks.store,
               [&storage = *context_.storage] { return storage.get_log_entry_count(); }));
     }
+    context_.file_system_id =
+        context_.process.get_data_disk().get_usage().value_or(DiskUsage()).file_system_id;
     if (manifest.initial_disk == DiskId()) return {};
     return store_manifest(context_.process.get_data_disk(),
                           {.node = manifest.node, .map = manifest.map});

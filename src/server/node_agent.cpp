@@ -114,6 +114,7 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
     status.is_out_of_space = context_.storage->is_out_of_space();
     status.data_disks = data_disks_.get_statuses();
+    status.file_system_id = context_.file_system_id;
   }
   status.disk_report = disk_report;
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());

@@ -62,6 +62,8 @@ struct NodeContext {
   std::unique_ptr<storage::KeyValueStore> index_store;
   // That of kMetadataDisk.
   std::unique_ptr<chunk::ChunkStore> chunk_store;
+  // That of the data directory.
+  uint64_t file_system_id = 0;
   std::optional<chunk::ChunkStoreSet> chunk_stores;
   // The paths of the data disks whose indexes are in use. Only for lane 0.
   std::map<DiskId, std::string> open_data_disks;

@@ -10,8 +10,10 @@
 
 #include <algorithm>
 #include <climits>
+#include <fstream>
 #include <mutex>
 
+#include "base/hash.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/io_vectors.h"
 #include "runtime/real/timed_disk_operation.h"
@@ -34,6 +36,17 @@ tl::unexpected<Error> make_disk_error(std::string_view action, std::string_view 
 Status check_disk_call(int result, std::string_view action, std::string_view path) {
   if (result < 0) return make_disk_error(action, path);
   return {};
+}
+
+// XFS derives f_fsid from the device number, which other machines use too.
+uint64_t make_file_system_id(uint64_t local_id) {
+  static const std::string boot_id = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text;
+  }();
+  if (local_id == 0 || boot_id.empty()) return 0;
+  return compute_keyed_hash({}, fmt::format("{}/{}", boot_id, local_id));
 }
 
 constexpr int kDirectoryOpenFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
@@ -305,7 +318,7 @@ Result<DiskUsage> PosixDisk::get_usage() {
   RETURN_IF_ERROR(check_disk_call(result, "read the usage of", root_.native()));
   return DiskUsage{.total_bytes = usage.f_blocks * usage.f_frsize,
                    .available_bytes = usage.f_bavail * usage.f_frsize,
-                   .file_system_id = usage.f_fsid};
+                   .file_system_id = make_file_system_id(usage.f_fsid)};
 }
 
 Status PosixDisk::lock_root() {

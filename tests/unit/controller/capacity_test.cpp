@@ -43,6 +43,14 @@ TEST_F(CapacityTest, OneFullDiskOfFiveCostsOnlyItsOwnSpace) {
   EXPECT_EQ(get_capacity().available_bytes, 12 * kTerabyte);
 }
 
+TEST_F(CapacityTest, FileSystemOfSeveralNodesCountsOnce) {
+  add_nodes("", {12, 12, 12, 12, 12, 12});
+  for (NodeStatus& status : statuses_) status.file_system_id = 7;
+  EXPECT_EQ(get_capacity().available_bytes, 4 * kTerabyte);
+  for (size_t index = 0; index < 3; ++index) statuses_[index].file_system_id = 8;
+  EXPECT_EQ(get_capacity().available_bytes, 8 * kTerabyte);
+}
+
 TEST_F(CapacityTest, NamesTheRacksThatLimitTheCluster) {
   add_nodes("a/1", {10, 10});
   add_nodes("b/2", {1, 2});
