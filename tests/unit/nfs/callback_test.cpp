@@ -1,3 +1,4 @@
+#include "nfs/back_channels.h"
 #include "nfs/wire/callback_operations.h"
 #include "unit/nfs/nfs_test.h"
 
