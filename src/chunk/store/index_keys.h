@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "chunk/chunk_reference.h"
+#include "chunk/store/segment_format.h"
 
 namespace reelfs::chunk {
 
@@ -38,6 +39,14 @@ inline std::string make_index_key(IndexTable table, std::initializer_list<uint64
 
 inline std::string make_table_end_key(IndexTable table) {
   return make_index_key(static_cast<IndexTable>(static_cast<uint8_t>(table) + 1));
+}
+
+inline std::string make_segment_key(SegmentId segment) {
+  return make_index_key(IndexTable::kSegment, {segment.value});
+}
+
+inline std::string make_unchecked_segment_key(SegmentId segment) {
+  return make_index_key(IndexTable::kUncheckedSegment, {segment.value});
 }
 
 inline uint64_t parse_index_key(std::string_view key, size_t integer_index) {

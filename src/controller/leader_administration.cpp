@@ -1,0 +1,87 @@
+// The part of Leader that changes the map at the request of an administrator.
+#include "controller/disk_states.h"
+#include "controller/leader.h"
+#include "controller/node_merge.h"
+#include "controller/planner.h"
+
+namespace reelfs::controller {
+
+Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  NodeId node;
+  CO_RETURN_IF_ERROR(co_await change_map([&](ClusterMap& map) -> Status {
+    ASSIGN_OR_RETURN(node, add_node(map, request.address, request.failure_domain));
+    return {};
+  }));
+  co_return node;
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
+  return change_membership([request](ClusterMap& map, const Observation& observation) {
+    return set_node_state(map, observation, request.node, request.state);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(SetDiskStateRequest request) {
+  return change_membership([request](ClusterMap& map, const Observation& observation) {
+    return set_disk_state(map, observation, request.target, request.state);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(MergeNodeRequest request) {
+  return change_membership([request](ClusterMap& map, const Observation& observation) {
+    return (request.should_finish ? finish_node_merge : prepare_node_merge)(
+        map, observation, request.node, request.target);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::change_membership(
+    std::function<Status(ClusterMap&, const Observation&)> change) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  if (!has_awaited_node_reports()) {
+    co_return make_error(ErrorCode::kUnavailable, "the controller is waiting for node reports");
+  }
+  CO_RETURN_IF_ERROR(
+      co_await change_map([&](ClusterMap& map) { return change(map, observe_cluster()); }));
+  co_return rpc::Empty{};
+}
+
+Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
+  co_return co_await confirm_map_change(change_map([&](ClusterMap& map) {
+    std::erase_if(map.exports,
+                  [&](const Export& entry) { return entry.path == request.removed_path; });
+    return request.added ? add_export(map.exports, *request.added) : Status();
+  }));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(CreateSnapshotRequest request) {
+  return confirm_map_change(snapshots_.create_snapshot(std::move(request)));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(ChangeSnapshotsRequest request) {
+  return confirm_map_change(snapshots_.change_catalog(std::move(request)));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest /*request*/) {
+  return confirm_map_change(change_map([](ClusterMap& map) {
+    if (map.feature_version >= kFeatureVersion2) map.recovery_nonce = get_loop().generate_random();
+    return Status();
+  }));
+}
+
+Task<Result<MapVersion>> Leader::confirm_map_change(Task<Status> change) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change);
+  // A request that changes nothing commits nothing, and a deposed leader would not notice.
+  CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));
+  co_return get_map().version;
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(RevokeCredentialRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change_map(
+      [&](ClusterMap& map) { return add_revocation(map.revocations, request.revocation); }));
+  co_return rpc::Empty{};
+}
+
+}  // namespace reelfs::controller
