@@ -36,6 +36,8 @@ class File {
     const std::string_view buffer = zeros;
     return write_at(offset, {&buffer, 1});
   }
+  // False if every block of the range is allocated. Reads no data.
+  virtual bool may_contain_hole(uint64_t /*offset*/, uint64_t /*length*/) { return true; }
   virtual Status set_size(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
   // Makes read_at load only the requested range from the device.

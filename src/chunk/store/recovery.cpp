@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
@@ -33,6 +34,37 @@ Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch) {
   return file.sync_data();
 }
 
+// A file system may store valid zeros as a hole too, so the checksums decide. The first block is
+// skipped if there are others, because only it and the last need a seek in a punched fragment.
+bool is_punched_fragment(File& file, const LocatedChunk& entry) {
+  const ChunkLocation& location = entry.location;
+  const bool has_several_blocks = location.size > kBlockSize;
+  if (!is_fragment(entry.chunk) ||
+      (has_several_blocks && !file.may_contain_hole(location.offset, location.size))) {
+    return false;
+  }
+  for (uint32_t offset = has_several_blocks ? kBlockSize : 0; offset < location.size;
+       offset += kBlockSize) {
+    const Result<Bytes> block =
+        file.read_at(location.offset + offset, std::min(kBlockSize, location.size - offset));
+    if (!block || block->get_view().find_first_not_of('\0') != std::string_view::npos) return false;
+    if (compute_crc32c(block->get_view()) != location.checksums[offset / kBlockSize]) return true;
+  }
+  return false;
+}
+
+// The header of a batch still lists the fragments that have been deleted. The disk would otherwise
+// count as holding them if it rejoins their group.
+Status replay_batch(File& file, SegmentId segment, const StoredBatch& batch, ChunkIndex& index) {
+  RETURN_IF_ERROR(index.add_batch(segment, batch));
+  std::vector<ChunkReference> deleted_fragments;
+  for (const LocatedChunk& entry : batch.chunks) {
+    if (is_punched_fragment(file, entry)) deleted_fragments.push_back(entry.chunk);
+  }
+  if (!deleted_fragments.empty()) RETURN_IF_ERROR(index.erase_chunks(deleted_fragments));
+  return {};
+}
+
 // A batch is written after its predecessor is durable, so only the last one can be torn.
 Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
   ASSIGN_OR_RETURN(std::optional<StoredBatch> batch,
@@ -42,7 +74,7 @@ Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
                      read_batch(file, segment, batch->end_offset));
     if (!next_batch)
       RETURN_IF_ERROR(recover_last_batch(file, index.get_segment(segment).size, *batch));
-    RETURN_IF_ERROR(index.add_batch(segment, *batch));
+    RETURN_IF_ERROR(replay_batch(file, segment, *batch, index));
     batch = std::move(next_batch);
   }
   return {};
@@ -58,7 +90,7 @@ Result<bool> replay_header_file(SegmentFiles& files, File& file, SegmentId segme
   record_coverage("chunk.header_file_replayed");
   for (const StoredBatch& batch : *batches) {
     if (batch.end_offset > index.get_segment(segment).size)
-      RETURN_IF_ERROR(index.add_batch(segment, batch));
+      RETURN_IF_ERROR(replay_batch(file, segment, batch, index));
   }
   return true;
 }

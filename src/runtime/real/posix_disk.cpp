@@ -153,6 +153,11 @@ class PosixFile final : public File {
         "punch a hole in", path_);
   }
 
+  bool may_contain_hole(uint64_t offset, uint64_t length) override {
+    return lseek(descriptor_.get_value(), static_cast<off_t>(offset), SEEK_HOLE) <
+           static_cast<off_t>(offset + length);
+  }
+
   Status set_size(uint64_t size) override {
     return check_disk_call(ftruncate(descriptor_.get_value(), static_cast<off_t>(size)), "truncate",
                            path_);
@@ -224,6 +229,9 @@ class MonitoredFile final : public File {
   Status allocate_space(uint64_t size) override { return file_.allocate_space(size); }
   Status punch_hole(uint64_t offset, uint64_t length) override {
     return file_.punch_hole(offset, length);
+  }
+  bool may_contain_hole(uint64_t offset, uint64_t length) override {
+    return file_.may_contain_hole(offset, length);
   }
   Status set_size(uint64_t size) override { return file_.set_size(size); }
   Result<uint64_t> get_size() override { return file_.get_size(); }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "chunk/erasure/fragment_format.h"
 #include "chunk/store/index_keys.h"
 #include "runtime/wait_for_all.h"
 #include "storage/simulated_store.h"
@@ -357,6 +358,33 @@ TEST_F(ChunkStoreTest, CrashDuringTruncationOfEmptySegmentKeepsRelocatedChunks) 
   expect_intact(chunks);
   compact_segments();
   EXPECT_EQ(disk_.list_directory("chunks").value().size(), 1);
+}
+
+TEST_F(ChunkStoreTest, RebuiltIndexOmitsPunchedFragmentsAndKeepsThoseOfZeros) {
+  options_.segment_bytes = 10'000'000;
+  restart_after_power_loss();
+  std::vector<ChunkReference> fragments;
+  for (const size_t size : {100, 400'000}) {
+    for (const Bytes& data : {generate_content(1, size), Bytes(std::string(size, '\0'))}) {
+      const Bytes content = encode_stripe(data.get_view(), {2, 2}).front();
+      for (int count = 0; count < 2; ++count) {
+        fragments.emplace_back(make_chunk(content.size())).group =
+            get_fragment_group(kStoreTestGroup, 0);
+        ASSERT_TRUE(is_ok(run_task(store_->write_chunk(fragments.back(), content))));
+      }
+    }
+  }
+  const std::vector<ChunkReference> expected = keep_every_nth(fragments, 2);
+  ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
+  const auto batch = index_store_->create_batch();
+  batch->erase_range(std::string(1, kIndexKeyPrefix), std::string(1, kIndexKeyPrefix + 1));
+  ASSERT_TRUE(is_ok(batch->commit_writes()));
+  ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
+  host_.kill_process();
+  start_store();
+  EXPECT_EQ(store_->get_usage().chunk_count, expected.size());
+  for (const ChunkReference& fragment : expected)
+    EXPECT_EQ(run_task(store_->verify_chunk(fragment)), CopyState::kIntact);
 }
 
 TEST_F(ChunkStoreTest, LostSegmentIsForgottenAtStartup) {

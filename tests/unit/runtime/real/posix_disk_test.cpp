@@ -62,6 +62,17 @@ TEST_F(PosixDiskTest, AllocationExtendsWithZerosAndNeverShrinks) {
   EXPECT_EQ(*file->get_size(), 5);
 }
 
+TEST_F(PosixDiskTest, FindsAPunchedHole) {
+  constexpr size_t kRangeSize = 100'000;
+  const std::shared_ptr<File> file = *disk_.open_file("file", OpenMode::kCreateIfMissing);
+  const std::string content(3 * kRangeSize, 'x');
+  ASSERT_TRUE(file->write_at(0, std::array{std::string_view(content)}));
+  ASSERT_TRUE(file->sync_data());
+  ASSERT_TRUE(file->punch_hole(kRangeSize, kRangeSize));
+  for (size_t index = 0; index < 3; ++index)
+    EXPECT_EQ(file->may_contain_hole(index * kRangeSize, kRangeSize), index == 1);
+}
+
 TEST_F(PosixDiskTest, ListsSortedNamesAfterRenameAndRemove) {
   ASSERT_TRUE(disk_.create_directory("log"));
   ASSERT_TRUE(disk_.create_directory("log"));
