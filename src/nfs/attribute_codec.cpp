@@ -19,6 +19,7 @@ constexpr Bitmap kWritableAttributes{Attribute::kSize,          Attribute::kMode
                                      Attribute::kSetAccessTime, Attribute::kSetModificationTime};
 // Inodes are not preallocated, so their number is limited by space alone.
 constexpr uint64_t kBytesPerFreeInode = 4096;
+constexpr size_t kMaximumOwnerNameLength = 1024;
 
 ObjectType convert_file_type(FileType type) {
   switch (type) {
@@ -149,13 +150,17 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
   }
 }
 
-// Owners are decimal numbers (RFC 8881, section 5.9).
+// An owner is a decimal number or a name (RFC 8881, section 5.9).
 template <typename Id>
-Status decode_owner(XdrDecoder& decoder, std::optional<Id>& owner) {
+Status decode_owner(XdrDecoder& decoder, std::optional<Id>& owner, std::string_view* name) {
   const auto text = decoder.read_value<std::string_view>();
   if (text.empty()) return make_error(NfsStatus::kInvalidArgument);
   const auto [end, error] = std::from_chars(text.begin(), text.end(), owner.emplace().value);
-  if (error != std::errc() || end != text.end()) return make_error(NfsStatus::kBadOwner);
+  if (error == std::errc() && end == text.end()) return {};
+  if (name == nullptr || text.size() > kMaximumOwnerNameLength)
+    return make_error(NfsStatus::kBadOwner);
+  owner.reset();
+  *name = text;
   return {};
 }
 
@@ -169,7 +174,7 @@ Status decode_time_update(XdrDecoder& decoder, std::optional<TimeUpdate>& update
 }
 
 Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
-                               SetAttributesRequest& request) {
+                               SetAttributesRequest& request, OwnerNames* names) {
   switch (attribute) {
     case Attribute::kSize:
       request.size = decoder.read_value<uint64_t>();
@@ -178,9 +183,9 @@ Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
       request.mode = decoder.read_value<uint32_t>() & kModeMask;
       return {};
     case Attribute::kOwner:
-      return decode_owner(decoder, request.user);
+      return decode_owner(decoder, request.user, names == nullptr ? nullptr : &names->user);
     case Attribute::kOwnerGroup:
-      return decode_owner(decoder, request.group);
+      return decode_owner(decoder, request.group, names == nullptr ? nullptr : &names->group);
     case Attribute::kSetAccessTime:
       return decode_time_update(decoder, request.access_time);
     default:
@@ -257,7 +262,8 @@ void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSou
   encoder.finish_opaque(length_offset);
 }
 
-Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list) {
+Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list,
+                                                      OwnerNames* names) {
   if (list.attributes.has_any_of(~get_supported_attributes(kExtendedMinorVersion))) {
     return make_error(NfsStatus::kAttributeNotSupported);
   }
@@ -268,7 +274,7 @@ Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list)
   XdrDecoder decoder(list.values);
   Status status;
   list.attributes.visit_attributes([&](Attribute attribute) {
-    if (status) status = decode_attribute_change(decoder, attribute, request);
+    if (status) status = decode_attribute_change(decoder, attribute, request, names);
   });
   if (decoder.is_valid()) RETURN_IF_ERROR(std::move(status));
   if (!decoder.is_valid() || !decoder.get_remaining_input().empty()) {

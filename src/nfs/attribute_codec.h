@@ -26,11 +26,18 @@ struct AttributeSource {
   uint32_t minor_version = kNfsMinorVersion;
 };
 
+struct OwnerNames {
+  std::string_view user;
+  std::string_view group;
+};
+
 [[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version);
 // Writes a fattr4 with those of `requested` that are supported. None of them is write-only.
 void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source);
-// Returns a request of which only the new values are set.
-Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list);
+// Returns a request of which only the new values are set. An owner that is not a number is stored
+// in `names` instead, or fails with NFS4ERR_BADOWNER if `names` is null.
+Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list,
+                                                      OwnerNames* names = nullptr);
 [[nodiscard]] bool has_attribute_changes(const SetAttributesRequest& request);
 
 }  // namespace reelfs::nfs

@@ -25,7 +25,7 @@ struct LaneServices {
   NodeServices& node;
   BackChannels back_channels;
   LockWaiters lock_waiters{gateway, node.back_channels};
-  GroupResolver groups{node.group_lookup_pool, node.look_up_groups};
+  GroupResolver groups{node.name_service_pool, node.look_up_groups};
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};
 };
@@ -86,6 +86,7 @@ class Compound {
   Task<Result<home::CloseOpenResponse>> log_close(const NfsStateId& state);
   // True if an operation after the running one may change something.
   [[nodiscard]] bool has_later_mutation() const { return index_ < last_mutation_index_; }
+  [[nodiscard]] bool has_later_operation(Opcode opcode) const;
   // Returns the `result` of the first execution of the compound that came this far.
   template <typename T>
   Task<Result<T>> pin_result(Result<T> result, Step step = Step::kPrepare) {

@@ -164,6 +164,11 @@ Task<Result<home::CloseOpenResponse>> Compound::log_close(const NfsStateId& stat
   return call_home(home::CloseOpenRequest{make_request_id(Step::kExecute), state});
 }
 
+bool Compound::has_later_operation(Opcode opcode) const {
+  return std::any_of(call_.operations.begin() + index_ + 1, call_.operations.end(),
+                     [&](const Operation& operation) { return get_opcode(operation) == opcode; });
+}
+
 Status Compound::check_position(Opcode opcode) const {
   if (opcode == Opcode::kSequence) {
     return index_ == 0 ? Status() : make_error(NfsStatus::kSequencePosition);

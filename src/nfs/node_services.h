@@ -3,20 +3,23 @@
 #include "nfs/back_channels.h"
 #include "nfs/group_resolver.h"
 #include "nfs/listing_table.h"
+#include "nfs/owner_names.h"
 #include "runtime/process.h"
 
 namespace reelfs::nfs {
 
 // What the NFS front ends of one node share. A client's connections can be on different lanes.
 struct NodeServices {
-  static constexpr size_t kGroupLookupThreadCount = 2;
+  static constexpr size_t kNameServiceThreadCount = 2;
 
-  NodeServices(Process& process, GroupLookup lookup)
-      : group_lookup_pool(process.create_worker_pool("groups", kGroupLookupThreadCount)),
-        look_up_groups(std::move(lookup)) {}
+  NodeServices(Process& process, GroupLookup lookup, OwnerLookup owner_lookup)
+      : name_service_pool(process.create_worker_pool("groups", kNameServiceThreadCount)),
+        look_up_groups(std::move(lookup)),
+        look_up_owner(std::move(owner_lookup)) {}
 
-  WorkerPool& group_lookup_pool;
+  WorkerPool& name_service_pool;
   const GroupLookup look_up_groups;
+  const OwnerLookup look_up_owner;
   ListingTable listings;
   BackChannelDirectory back_channels;
 };

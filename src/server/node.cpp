@@ -122,8 +122,8 @@ class AssembledNode final : public Node {
       memory_limiter_->start_adjustments(process.create_loop("memory-limit"));
     }
     if (!options.nfs_addresses.empty()) {
-      context_.nfs_services =
-          std::make_shared<nfs::NodeServices>(context_.process, options.look_up_groups);
+      context_.nfs_services = std::make_shared<nfs::NodeServices>(
+          context_.process, options.look_up_groups, options.look_up_owner);
       context_.record_network = options.create_record_network();
     }
     context_.chunk_stores.emplace(*context_.chunk_store);

@@ -10,6 +10,7 @@
 #include "failover/options.h"
 #include "metadata/options.h"
 #include "nfs/group_resolver.h"
+#include "nfs/owner_names.h"
 #include "rpc/endpoint.h"
 #include "runtime/process_memory.h"
 #include "runtime/record_network.h"
@@ -58,6 +59,7 @@ struct NodeOptions {
   std::vector<std::string> nfs_addresses;
   std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
   nfs::GroupLookup look_up_groups = nfs::look_up_system_groups;
+  nfs::OwnerLookup look_up_owner = nfs::look_up_system_owner;
   failover::Options failover;
 };
 

@@ -12,11 +12,10 @@ constexpr size_t kClientsPerPurgeStep = 256;
 
 Key make_client_key(SessionId client) { return {Table::kNfsClient, client.value}; }
 
-std::optional<uint32_t> find_free_slot_bank(const std::vector<SessionRecord>& sessions) {
-  for (uint32_t bank = 0; bank < kSlotBankCount; ++bank) {
-    if (std::ranges::count(sessions, bank, &SessionRecord::slot_bank) == 0) return bank;
-  }
-  return std::nullopt;
+uint32_t find_free_slot_bank(const std::vector<SessionRecord>& sessions) {
+  uint32_t bank = 0;
+  while (std::ranges::count(sessions, bank, &SessionRecord::slot_bank) > 0) ++bank;
+  return bank;
 }
 
 ExchangeIdResponse describe_client(SessionId id, const ClientRow& row) {
@@ -113,9 +112,12 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
   const std::optional<SessionId> confirmed = find_by_owner(view, request.owner, true);
   const std::optional<SessionId> unconfirmed = find_by_owner(view, request.owner, false);
   if (confirmed) {
-    const ClientRow& row = clients_.at(*confirmed).row;
+    ClientRow& row = clients_.at(*confirmed).row;
     const bool has_same_principal = row.principal == request.principal;
     if (has_same_principal && row.verifier == request.verifier) {
+      // The record may date from feature version 1.
+      if (request.lacks_callbacks && !std::exchange(row.lacks_callbacks, true))
+        store_client(view, *confirmed);
       return describe_client(*confirmed, row);
     }
     if (request.is_update) {
@@ -132,8 +134,9 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
   ASSIGN_OR_RETURN(
       const SessionId id,
       registry_.add_session(view, {.client_name = request.client_name, .is_nfs_client = true}));
-  const Client& client =
+  Client& client =
       clients_[id] = {{request.owner, request.verifier, request.principal}, FrontEndId()};
+  client.row.lacks_callbacks = request.lacks_callbacks;
   clients_by_owner_.emplace(request.owner, id);
   store_client(view, id);
   return describe_client(id, client.row);
@@ -165,14 +168,17 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
     }
   }
   const uint32_t generation = is_confirmed ? row.last_created_session->id.generation + 1 : 1;
-  const std::optional<uint32_t> bank = find_free_slot_bank(row.sessions);
-  if (!bank || generation >> kGenerationBits != 0) return make_error(NfsStatus::kNoSpace);
+  if (generation >> kGenerationBits != 0) return make_error(NfsStatus::kNoSpace);
+  // macOS abandons its session without DESTROY_SESSION if SEQUENCE fails during a reconnect.
+  if (row.sessions.size() == kSlotBankCount) row.sessions.erase(row.sessions.begin());
+  const uint32_t bank = find_free_slot_bank(row.sessions);
 
   const auto nonce = static_cast<uint32_t>(get_loop().generate_random());
   row.sessions.push_back(
-      {{request.client, generation, nonce}, *bank, request.fore_channel, request.back_channel});
+      {{request.client, generation, nonce}, bank, request.fore_channel, request.back_channel});
   if (!ended_clients.empty()) row.sessions.back().previous_boot = ended_clients.front();
-  if (request.callback_target) row.sessions.back().callbacks = {*request.callback_target};
+  if (request.callback_target && !row.lacks_callbacks)
+    row.sessions.back().callbacks = {*request.callback_target};
   row.creation_sequence = request.sequence;
   row.last_created_session = row.sessions.back();
   registry_.record_contact(view, request.client);

@@ -25,6 +25,8 @@ struct ClientRow {
   std::optional<SessionRecord> last_created_session;
   std::vector<SessionRecord> sessions;
   bool has_completed_reclaim = false;
+  // From feature version 2.
+  bool lacks_callbacks = false;
 };
 
 // The records and sessions of the NFS clients whose home is this shard (RFC 8881, sections 18.35

@@ -69,6 +69,8 @@ struct ExchangeIdRequest {
   bool is_update = false;
   // Shown to administrators.
   std::string client_name;
+  // From feature version 2. The client's sessions get no back channel.
+  bool lacks_callbacks = false;
 };
 
 // Confirms the client, and ends the previous boot of its owner.

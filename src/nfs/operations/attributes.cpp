@@ -32,7 +32,53 @@ Task<Status> compare_attributes(Compound& compound, const AttributeList& list, b
   co_return Status();
 }
 
+// FreeBSD sets the source's access time to the server's time before each COPY, although the user
+// may lack the permission for that. A read never changes the access time.
+bool is_access_time_of_copy(const Compound& compound, const AttributeList& list) {
+  return list.attributes == Bitmap{Attribute::kSetAccessTime} &&
+         list.values == encode_xdr(std::optional<Timestamp>()) &&
+         compound.has_later_operation(Opcode::kCopy);
+}
+
+Task<> run_owner_lookup(NodeServices& node, OwnerKind kind, std::string name,
+                        Future<Result<uint32_t>> id) {
+  auto resolve_name = [lookup = node.look_up_owner, kind, name = std::move(name)] {
+    return resolve_owner_name(lookup, kind, name);
+  };
+  id.set_value(co_await run_blocking(node.name_service_pool, std::move(resolve_name)));
+}
+
+Task<Result<uint32_t>> resolve_owner(Compound& compound, OwnerKind kind, std::string_view name) {
+  constexpr Duration kOwnerLookupTimeout = 2s;
+  const Future<Result<uint32_t>> answer;
+  TaskScope lookup;
+  lookup.spawn_task(
+      run_owner_lookup(compound.get_services().node, kind, std::string(name), answer));
+  if (co_await answer.wait_for(kOwnerLookupTimeout)) {
+    Result<uint32_t> id = answer.take_ready_value();
+    if (id || find_nfs_status(id.error()) != NfsStatus::kDelay) co_return id;
+  }
+  // After NFS4ERR_DELAY the client sends a new request, although this one may have been applied.
+  if (compound.may_be_resend()) co_return make_error(ErrorCode::kUnavailable);
+  co_return make_error(NfsStatus::kDelay);
+}
+
 }  // namespace
+
+Task<Result<SetAttributesRequest>> resolve_attribute_changes(Compound& compound,
+                                                             const AttributeList& list) {
+  OwnerNames names;
+  CO_ASSIGN_OR_RETURN(SetAttributesRequest request, decode_attribute_changes(list, &names));
+  if (!names.user.empty()) {
+    CO_ASSIGN_OR_RETURN(request.user.emplace().value,
+                        co_await resolve_owner(compound, OwnerKind::kUser, names.user));
+  }
+  if (!names.group.empty()) {
+    CO_ASSIGN_OR_RETURN(request.group.emplace().value,
+                        co_await resolve_owner(compound, OwnerKind::kGroup, names.group));
+  }
+  co_return request;
+}
 
 Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attributes) {
   if (!attributes.has_any_of(kUsageAttributes)) co_return FileSystemUsage();
@@ -80,8 +126,13 @@ Task<Status> execute_operation(Compound& compound, const GetAttributesOperation&
 
 Task<Status> execute_operation(Compound& compound, const SetAttributesOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
+  if (is_access_time_of_copy(compound, operation.attributes)) {
+    compound.get_output().write_values(Bitmap());
+    co_return Status();
+  }
   CO_RETURN_IF_ERROR(compound.check_export_is_writable());
-  CO_ASSIGN_OR_RETURN(SetAttributesRequest request, decode_attribute_changes(operation.attributes));
+  CO_ASSIGN_OR_RETURN(SetAttributesRequest request,
+                      co_await resolve_attribute_changes(compound, operation.attributes));
   if (request.size) {
     CO_RETURN_IF_ERROR(check_is_regular_file(handle.type));
     CO_ASSIGN_OR_RETURN(request.token,

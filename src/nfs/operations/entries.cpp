@@ -85,7 +85,8 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
       .symlink_target = std::string(operation.symlink_target)};
   CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.name));
   CO_ASSIGN_OR_RETURN(request.type, convert_created_type(operation.type));
-  CO_ASSIGN_OR_RETURN(SetAttributesRequest changes, decode_attribute_changes(operation.attributes));
+  CO_ASSIGN_OR_RETURN(SetAttributesRequest changes,
+                      co_await resolve_attribute_changes(compound, operation.attributes));
   move_initial_attributes(changes, request);
   if (changes.size || (request.type == FileType::kSymlink && request.symlink_target.empty())) {
     co_return make_error(NfsStatus::kInvalidArgument);

@@ -139,7 +139,8 @@ class OpenExecution {
 
   Task<Result<Attributes>> create_file(EntryName entry) {
     const bool has_verifier = operation_.create_mode >= CreateMode::kExclusive;
-    CO_ASSIGN_OR_RETURN(changes_, decode_attribute_changes(operation_.attributes));
+    CO_ASSIGN_OR_RETURN(changes_,
+                        co_await resolve_attribute_changes(compound_, operation_.attributes));
     if (has_verifier && (changes_.access_time || changes_.modification_time)) {
       co_return make_error(NfsStatus::kInvalidArgument);
     }

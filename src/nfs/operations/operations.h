@@ -40,6 +40,9 @@ Task<Status> execute_operation(Compound& compound, const VerifyOperation& operat
 Task<Status> execute_operation(Compound& compound, const VerifyDifferentOperation& operation);
 // Returns the file system's usage if `attributes` need it.
 Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attributes);
+// Decodes `list`, and asks the node's name service for the ids of owners that are names.
+Task<Result<SetAttributesRequest>> resolve_attribute_changes(Compound& compound,
+                                                             const AttributeList& list);
 
 // entries.cpp
 Task<Status> execute_operation(Compound& compound, const CreateOperation& operation);

@@ -9,6 +9,9 @@ namespace {
 constexpr uint32_t kMinimumRequestSize = 88;
 constexpr uint32_t kMinimumReplySize = 80;
 constexpr uint32_t kMaximumCachedReplySize = 8192;
+// macOS implements neither CB_NOTIFY_LOCK nor BIND_CONN_TO_SESSION. It treats the flag
+// SEQ4_STATUS_CB_PATH_DOWN_SESSION as a loss of state, and revokes each file that holds a lock.
+constexpr std::string_view kMacOsImplementationDomain = "apple.com";
 
 home::ClientOwner hash_client_owner(const ClusterMap& map, std::string_view owner) {
   const uint64_t first_half = compute_keyed_hash(map.name_hash_key, owner);
@@ -81,10 +84,15 @@ Task<Status> execute_operation(Compound& compound, const SequenceOperation& oper
 
 Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& operation) {
   CO_RETURN_IF_ERROR(check_exchange_arguments(operation));
+  const bool lacks_callbacks = compound.get_map().feature_version >= kFeatureVersion2 &&
+                               operation.implementation &&
+                               operation.implementation->domain == kMacOsImplementationDomain;
   const home::ExchangeIdRequest request{hash_client_owner(compound.get_map(), operation.owner),
-                                        operation.verifier, compound.get_principal().user,
+                                        operation.verifier,
+                                        compound.get_principal().user,
                                         (operation.flags & kExchangeUpdateConfirmed) != 0,
-                                        make_client_name(operation.owner)};
+                                        make_client_name(operation.owner),
+                                        lacks_callbacks};
   const ShardId shard(request.owner.front() % compound.get_map().session_shard_count);
   CO_ASSIGN_OR_RETURN(const home::ExchangeIdResponse response,
                       co_await call_shard(compound.get_services().router, shard, request));

@@ -64,11 +64,18 @@ class NfsTest : public SimulatedTest {
   simulation::ClusterOptions make_cluster_options() {
     simulation::ClusterOptions options;
     options.node.look_up_groups = [this](UserId /*user*/) { return name_service_answer_; };
+    options.node.look_up_owner = [this](OwnerKind kind,
+                                        const std::string& name) -> Result<uint32_t> {
+      const auto answer = owner_ids_.find({kind, name});
+      if (answer == owner_ids_.end()) return make_error(ErrorCode::kNotFound);
+      return answer->second;
+    };
     options.specification.exports = {make_loopback_export()};
     return options;
   }
 
   Result<std::vector<GroupId>> name_service_answer_;
+  std::map<std::pair<OwnerKind, std::string>, Result<uint32_t>> owner_ids_;
   simulation::SimulatedCluster cluster_;
   simulation::TestClient native_{cluster_, {.metadata_cache_bytes = 0}};
   client::Session& session_ = native_.get_session();
