@@ -117,6 +117,10 @@ Task<Status> Leader::wait_for_map() {
 
 Task<Status> Leader::change_map(std::function<Status(ClusterMap&)> change) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire();
+  // A change without an effect commits nothing, so a caller that retries would not notice
+  // otherwise.
+  if (!leadership_->is_active())
+    co_return tl::unexpected(storage::make_not_leader_error(kControllerShard, std::nullopt));
   ClusterMap map = unchanged_copy_ ? std::move(*unchanged_copy_) : ClusterMap(get_map());
   unchanged_copy_.reset();
   CO_RETURN_IF_ERROR(change(map));

@@ -229,6 +229,17 @@ TEST_F(SnapshotTest, ShardEndsAnAbandonedBarrierAndReportsThat) {
                         ErrorCode::kConflict));
 }
 
+TEST_F(SnapshotTest, IsCreatedByTheSuccessorOfAnIsolatedController) {
+  const auto get_host = [&](uint32_t index) { return &cluster_.get_host(NodeId(index % 3)); };
+  for (uint32_t index = 0; index < 3; ++index) {
+    simulator_.get_network().partition_hosts({get_host(index)},
+                                             {get_host(index + 1), get_host(index + 2)});
+    EXPECT_TRUE(is_ok(create_snapshot(std::to_string(index))));
+    simulator_.get_network().heal_partitions();
+    ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
+  }
+}
+
 TEST_F(SnapshotTest, IsHiddenReadOnlyAndObeysPermissions) {
   const InodeId shot = client_.create_directory(kRootInode, "shot");
   client_.create_file(shot, "frame");
