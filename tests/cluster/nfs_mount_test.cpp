@@ -21,14 +21,15 @@ class NfsMountTest : public LinuxGuestFixture {
     const std::string address = get_node(0).nfs_address;
     return run_script(fmt::format(R"sh(
 cat >guest-script <<'END'
-mount -t nfs4 -o vers=4.2,nconnect=2,addr=10.0.2.2,port={0} 10.0.2.2:{1} /mnt
+mount -t nfs4 -o vers={3},nconnect=2,addr=10.0.2.2,port={0} 10.0.2.2:{1} /mnt
 {2}
 umount /mnt
 END
 "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --forward {0} bash -euxo pipefail guest-script
 )sh",
-                                  address.substr(address.rfind(':') + 1), path, script));
+                                  address.substr(address.rfind(':') + 1), path, script, get_nfs_version()));
   }
+  [[nodiscard]] virtual std::string get_nfs_version() const { return "4.2"; }
   Outcome wait_for_file(const std::string& name) const {
     return run_script("until test -e " + name + "; do sleep 0.05; done");
   }
@@ -40,7 +41,13 @@ bool set_posix_lock(const FileDescriptor& file, int16_t type) {
   return fcntl(file.get_value(), F_SETLK, &lock) == 0;
 }
 
-TEST_F(NfsMountTest, TreesAreCopiedInBothDirections) {
+class NfsVersionTest : public NfsMountTest, public testing::WithParamInterface<std::string> {
+  [[nodiscard]] std::string get_nfs_version() const override { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, NfsVersionTest, testing::Values("4.1", "4.2"));
+
+TEST_P(NfsVersionTest, TreesAreCopiedInBothDirections) {
   ASSERT_TRUE(run_script(R"sh(
     mkdir -p tree/many
     cp -r "$SOURCE_DIRECTORY"/src/base tree
@@ -112,7 +119,7 @@ TEST_F(NfsMountTest, PrintedMountLineShowsAMovedShotOnlyAtItsNewPath) {
   EXPECT_TRUE(mover.get());
 }
 
-TEST_F(NfsMountTest, LocksExcludeTheOtherProtocol) {
+TEST_P(NfsVersionTest, LocksExcludeTheOtherProtocol) {
   ASSERT_TRUE(run_script("touch native/first native/second"));
   const FileDescriptor first(open(get_path("native/first").c_str(), O_RDWR | O_CLOEXEC));
   const FileDescriptor second(open(get_path("native/second").c_str(), O_RDWR | O_CLOEXEC));

@@ -188,7 +188,10 @@ Status FaultInjector::restart_dead_nodes() {
     NodeFaultState& state = context_.nodes[node.value];
     const std::string& message = host.get_latest_process().get_exit_message();
     spdlog::info("restarting node {} after exit message '{}'", node, message);
-    if (!message.empty() && !std::exchange(state.may_exit, false)) {
+    const bool is_expected =
+        message.empty() || (message.find("simulated read error") != std::string::npos &&
+                            std::exchange(state.may_exit_with_read_error, false));
+    if (!is_expected && !std::exchange(state.may_exit, false)) {
       if (!state.may_be_corrupt) {
         return make_error(ErrorCode::kIoError, "node {} exited: {}", node, message);
       }

@@ -223,7 +223,7 @@ void fail_reads(FaultContext& context) {
     disk.set_read_error(ErrorCode::kCorruptData, "rows");
     context.nodes[node.value].had_corrupt_rows = true;
   }
-  context.nodes[node.value].may_exit = true;
+  context.nodes[node.value].may_exit_with_read_error = true;
 }
 
 void fail_sync(FaultContext& context) {

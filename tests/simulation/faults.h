@@ -25,6 +25,8 @@ struct NodeFaultState {
   std::optional<DiskImage> backup;
   // A disk error may end the process.
   bool may_exit = false;
+  // Allows one exit whose message is the injected error.
+  bool may_exit_with_read_error = false;
   // The node may refuse its data directory, which the administrator then empties.
   bool may_be_corrupt = false;
   bool had_corrupt_rows = false;

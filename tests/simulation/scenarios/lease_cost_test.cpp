@@ -77,17 +77,16 @@ TEST_F(PathLeaseTest, MoveOfASiblingNeitherRecallsNorWaitsForThePath) {
 }
 
 TEST_F(PathLeaseTest, IdleHolderIsToldOfAMoveAndDoesNotDelayIt) {
-  std::vector<LeaseKey> keys;
+  const auto keys = std::make_shared<std::vector<LeaseKey>>();
   reader_.get_session().get_cache().add_recall_handler(
-      [&keys](auto recalled) { keys.insert(keys.end(), recalled.begin(), recalled.end()); });
+      [keys](auto recalled) { keys->insert(keys->end(), recalled.begin(), recalled.end()); });
   simulator_.run_for(30s);
   const Duration start = simulator_.get_time();
   ASSERT_TRUE(is_ok(
       client_.run_task(session_.rename_entry({}, {directory_, "shot"}, {kRootInode, "shot"}))));
   EXPECT_LT(simulator_.get_time() - start, kLeaseDuration / 10);
   simulator_.run_for(10ms);
-  EXPECT_EQ(keys, (std::vector<LeaseKey>{{directory_, LeaseScope::kPath, "shot"}}));
-  reader_.get_session().get_cache().add_recall_handler(nullptr);
+  EXPECT_EQ(*keys, (std::vector<LeaseKey>{{directory_, LeaseScope::kPath, "shot"}}));
 }
 
 TEST_F(PathLeaseTest, RenewalDeliversTheRecallOfAClosedConnection) {

@@ -1,4 +1,5 @@
 #include "admin/exports.h"
+#include "admin/snapshots.h"
 #include "nfs/export_view.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -112,6 +113,24 @@ TEST_F(NfsExport, ReadOnlyExportRefusesEveryChange) {
   }
   EXPECT_EQ(remote_client_.run_compound(put_shots, OpenOperation{.name = "file"}).status,
             NfsStatus::kOk);
+}
+
+TEST_F(NfsExport, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {
+  export_shots(true);
+  admin::ClusterConnection& connection = cluster_.get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "outside"))));
+  ASSERT_TRUE(is_ok(native_.run_task(
+      native_.get_session().rename_entry({}, {kRootInode, "secret"}, {shots_, "delivery"}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "inside"))));
+  const auto run_in_snapshot_directory = [&](auto operation) {
+    return remote_client_.run_compound(PutHandleOperation{shots_handle_}, LookupOperation{"delivery"},
+                                       LookupOperation{".snapshot"}, operation);
+  };
+  EXPECT_EQ(run_in_snapshot_directory(LookupOperation{"outside"}).status, NfsStatus::kNotFound);
+  EXPECT_EQ(run_in_snapshot_directory(LookupOperation{"inside"}).status, NfsStatus::kOk);
+  const auto listing = run_in_snapshot_directory(ReadDirectoryOperation{.maximum_size = 4096});
+  ASSERT_EQ(listing.get_result().entries.size(), 1);
+  EXPECT_EQ(listing.get_result().entries.front().name, "inside");
 }
 
 TEST_F(NfsExport, RootIsSquashed) {

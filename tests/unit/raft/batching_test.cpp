@@ -79,7 +79,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Load{.group_count = 4, .entry_interval = 100us, .packet_limit = 1.5},
                     Load{.group_count = 4, .reads_per_entry = 5, .packet_limit = 3.4},
                     Load{.disk_latency = 8ms,
-                         .packet_limit = 1.2,
+                         .packet_limit = 1.1,
                          .disabling_path = "raft.send_without_holding"},
                     Load{.group_count = 4,
                          .entry_interval = 200us,

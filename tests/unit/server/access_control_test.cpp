@@ -1,4 +1,6 @@
 // What a credential with the role client can and cannot do.
+#include "admin/snapshots.h"
+#include "client/directory_reader.h"
 #include "protocol/conditional_operations.h"
 #include "restricted_client.h"
 
@@ -128,6 +130,77 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
   }
   EXPECT_EQ(get_error_code(worker.send_raw(LookupRequest{{}, {kRootInode, ".."}})),
             ErrorCode::kInvalidArgument);
+}
+
+TEST_F(AccessControlTest, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {
+  const auto create_snapshot = [&](const char* name) {
+    return simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), name));
+  };
+  ASSERT_TRUE(is_ok(create_snapshot("outside")));
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {private_, "secret"}))));
+  ASSERT_TRUE(
+      is_ok(run_client(session_->rename_entry({}, {kRootInode, "private"}, {show_, "delivery"}))));
+  ASSERT_TRUE(is_ok(create_snapshot("inside")));
+
+  RestrictedClient worker = start_worker();
+  const auto resolve_path = [&](const char* path) {
+    return worker.run_task(client::resolve_path(*worker.session, {}, path));
+  };
+  EXPECT_EQ(get_error_code(resolve_path("/delivery/.snapshot/outside/secret")), ErrorCode::kNotFound);
+  const InodeId directory = resolve_path("/delivery/.snapshot").value().inode;
+  EXPECT_EQ(get_error_code(worker.run_task(worker.session->call(LookupRequest{{}, {directory, "outside"}}))),
+            ErrorCode::kNotFound);
+  EXPECT_THAT(worker.run_task(client::list_directory(*worker.session, {}, directory)).value(),
+              testing::ElementsAre(testing::Field(&DirectoryEntry::name, "inside")));
+  EXPECT_TRUE(is_ok(resolve_path("/delivery/.snapshot/inside")));
+  EXPECT_TRUE(is_ok(resolve_path("/shot/.snapshot/outside/frame")));
+  EXPECT_TRUE(is_ok(
+      run_client(client::resolve_path(*session_, {}, "/show/delivery/.snapshot/outside/secret"))));
+}
+
+TEST_F(AccessControlTest, EveryRequestForASnapshotInodeIsAnsweredAndChangesNothing) {
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "night"))));
+  const EntryName live{show_, "shot"};
+  const SessionId session = session_->get_id();
+  const FileLock lock{.session = session, .type = LockType::kExclusive, .last_byte = 1};
+  const auto send_request = [&]<typename Request>(Request request) {
+    const std::optional<ErrorCode> code = get_error_code(
+        run_client(session_->call_node(cluster_->get_address(NodeId()), std::move(request), 10s)));
+    EXPECT_FALSE(code && is_transient(*code)) << Request::kMethod.value;
+    return code;
+  };
+  const auto expect_refusal = [&]<typename Request>(Request request) {
+    EXPECT_NE(send_request(std::move(request)), std::nullopt) << Request::kMethod.value;
+  };
+  // No snapshot has tag 2.
+  for (const SnapshotTag tag : {SnapshotTag(1), SnapshotTag(2), kSnapshotDirectoryTag}) {
+    for (const InodeId live_inode : {private_, frame_}) {
+      const InodeId inode = assign_snapshot_tag(live_inode, tag);
+      const EntryName entry{inode, "secret"};
+      std::apply([&](auto... requests) { (expect_refusal(requests), ...); },
+                 std::tuple(CreateRequest{{}, {}, {inode, "new"}}, LinkRequest{{}, {}, {show_, "new"}, inode},
+                            LinkRequest{{}, {}, {inode, "new"}, frame_}, RemoveRequest{{}, {}, entry},
+                            RemoveExpectedDirectoryRequest{{}, {}, entry},
+                            ReplaceExpectedDirectoryRequest{{}, {}, live, entry},
+                            RenameRequest{{}, {}, {show_, "new"}, entry}, RenameRequest{{}, {}, {inode, "new"}, live},
+                            SetAttributesRequest{.inode = inode, .mode = 0700},
+                            SetExtendedAttributeRequest{{}, {}, inode, "user.state"},
+                            WriteRequest{.inode = inode, .data = Bytes(std::string("x"))},
+                            AllocateRequest{.inode = inode, .length = 1}, UploadRequest{inode},
+                            SetLockRequest{{}, inode, lock}, OpenRequest{session, {}, inode, kAccessWrite}));
+      std::apply([&](auto... requests) { (send_request(requests), ...); },
+                 std::tuple(LookupRequest{{}, entry}, ReadDirectoryRequest{{}, inode},
+                            GetDirectoryLayoutRequest{inode}, GetAttributesRequest{inode},
+                            CheckAccessRequest{{}, inode}, ReadSymlinkRequest{inode},
+                            GetExtendedAttributeRequest{{}, inode, "user.state"},
+                            ListExtendedAttributesRequest{{}, inode},
+                            OpenRequest{session, {}, inode, kAccessRead},
+                            ReadRequest{.inode = inode, .length = 1}, LocateDataRequest{inode},
+                            SeekRequest{inode}, TestLockRequest{inode, lock}));
+    }
+  }
+  EXPECT_TRUE(cluster_->run_fsck().is_clean());
 }
 
 // An encoded conflicting lock is also a valid CreateResponse, whose inode number is a session id.
