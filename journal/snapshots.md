@@ -16,6 +16,9 @@ The options were compared by reasoning. The cost under `farm` and for deletions 
   otherwise store its old value as an earlier snapshot's. The first model test missed this planted bug, because it deleted snapshots before any change.
 - A chunk's verdict must ignore history that no snapshot needs, even before the purge erases it. The purge releases a block's chunks before it reaches
   their use rows, and the audit would drop the release.
+- A directory that was moved into an export brought its `.snapshot`, and with it files that had been removed before the move. A confined client's
+  lookup or listing there now walks the directory's ancestors in each snapshot, at one shard read per level.
+- The shards remove a deleted snapshot up to a second apart. The random simulation showed that a lookup then reported damaged metadata.
 - One directory of a snapshot has a path through each ancestor's `.snapshot`. Linux takes that for a move, so a mount gives each path its own
   node, and an NFS handle includes the directory through which it was reached.
 

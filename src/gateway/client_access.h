@@ -27,6 +27,7 @@ class ClientAccess {
   void convert_response(CreateSessionResponse& response) const;
   void convert_response(RecallBatch& recalls) const;
 
+  [[nodiscard]] InodeId get_export_root() const { return root_; }
   [[nodiscard]] bool is_confined() const { return root_ != kRootInode; }
 
  private:

@@ -52,6 +52,11 @@ class Gateway {
   }
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
   template <typename Request>
+  Task<Result<typename Request::Response>> execute_request(ConfinedRequest<Request> request) {
+    CO_RETURN_IF_ERROR(check_common_fields(request));
+    co_return co_await reader_.read_snapshot_directory(std::move(request));
+  }
+  template <typename Request>
   Task<Result<LeasedResponse<typename Request::Response>>> execute_request(
       LeasedRequest<Request> request) {
     CO_RETURN_IF_ERROR(check_common_fields(request.read_request));

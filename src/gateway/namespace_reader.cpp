@@ -248,7 +248,8 @@ Task<Result<ReadDirectoryResponse>> NamespaceReader::read_directory(ReadDirector
 Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_lease(
     LeasedRequest<ReadDirectoryRequest> request) {
   if (is_snapshot_directory(request.read_request.directory)) {
-    CO_ASSIGN_OR_RETURN(auto page, co_await list_snapshots(std::move(request.read_request)));
+    ConfinedRequest<ReadDirectoryRequest> listing{std::move(request.read_request), kRootInode};
+    CO_ASSIGN_OR_RETURN(auto page, co_await read_snapshot_directory(std::move(listing)));
     co_return LeasedResponse<ReadDirectoryResponse>{.read_response = std::move(page)};
   }
   const LeaseBroker::ReadStart read_start = broker_.begin_read();

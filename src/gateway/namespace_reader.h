@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "gateway/confined_request.h"
 #include "gateway/lease_broker.h"
 #include "metadata/directory_router.h"
 #include "protocol/inode_operations.h"
@@ -33,6 +34,10 @@ class NamespaceReader {
     return leased_attributes_.read_value({inode, LeaseScope::kContent});
   }
 
+  Task<Result<Attributes>> read_snapshot_directory(ConfinedRequest<LookupRequest> request);
+  Task<Result<ReadDirectoryResponse>> read_snapshot_directory(
+      ConfinedRequest<ReadDirectoryRequest> request);
+
   // For an unknown holder, these are plain reads. Listings are not cached here.
   Task<Result<LeasedResponse<Attributes>>> read_with_lease(LeasedRequest<LookupRequest> request);
   Task<Result<LeasedResponse<Attributes>>> read_with_lease(
@@ -56,7 +61,8 @@ class NamespaceReader {
   // `directory` is a `.snapshot` or its parent.
   Task<Result<Attributes>> describe_snapshot_directory(InodeId directory);
   Task<Result<metadata::EntryDetails>> look_up_snapshot(EntryName entry);
-  Task<Result<ReadDirectoryResponse>> list_snapshots(ReadDirectoryRequest request);
+  // False also if the snapshot of `directory` has been deleted.
+  Task<Result<bool>> is_snapshot_exported(InodeId directory, InodeId export_root);
 
   // Returns the entry, with attributes if it exists.
   Task<Result<metadata::EntryDetails>> fetch_entry(NameKey key);

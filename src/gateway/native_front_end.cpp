@@ -65,9 +65,30 @@ const auto& get_operation(const Request& request) {
   }
 }
 
+InodeId get_read_directory(const LookupRequest& request) { return request.entry.directory; }
+InodeId get_read_directory(const ReadDirectoryRequest& request) { return request.directory; }
+
 template <typename Request>
-auto start_request(Gateway& gateway, Request request, const ClientAccess* /*access*/,
+auto execute_confined_request(Gateway& gateway, Request request, InodeId export_root) {
+  return gateway.execute_request(ConfinedRequest<Request>{std::move(request), export_root});
+}
+
+// No lease covers a `.snapshot` directory.
+template <typename Request, typename Response = LeasedResponse<typename Request::Response>>
+Task<Result<Response>> execute_confined_request(Gateway& gateway, LeasedRequest<Request> request,
+                                                InodeId export_root) {
+  CO_ASSIGN_OR_RETURN(auto value, co_await execute_confined_request(
+                                      gateway, std::move(request.read_request), export_root));
+  co_return Response{.read_response = std::move(value)};
+}
+
+template <typename Request>
+auto start_request(Gateway& gateway, Request request, [[maybe_unused]] const ClientAccess* access,
                    rpc::CallContext /*call*/) {
+  if constexpr (requires { get_read_directory(get_operation(request)); }) {
+    if (access != nullptr && is_snapshot_directory(get_read_directory(get_operation(request))))
+      return execute_confined_request(gateway, std::move(request), access->get_export_root());
+  }
   return gateway.execute_request(std::move(request));
 }
 

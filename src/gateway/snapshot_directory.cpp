@@ -39,8 +39,26 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::look_up_snapshot(EntryName
   co_return details;
 }
 
+Task<Result<bool>> NamespaceReader::is_snapshot_exported(InodeId directory, InodeId export_root) {
+  const auto read_ancestor = [this](InodeId inode) { return read_partial_attributes(inode); };
+  Result<bool> is_inside = co_await is_inside_export(directory, export_root, read_ancestor);
+  if (has_error(is_inside, ErrorCode::kStaleInode)) co_return false;
+  co_return is_inside;
+}
+
+Task<Result<Attributes>> NamespaceReader::read_snapshot_directory(
+    ConfinedRequest<LookupRequest> request) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await look_up_entry(static_cast<const LookupRequest&>(request)));
+  CO_ASSIGN_OR_RETURN(const bool is_exported,
+                      co_await is_snapshot_exported(attributes.inode, request.export_root));
+  if (!is_exported) co_return make_error(ErrorCode::kNotFound);
+  co_return attributes;
+}
+
 // Omits the snapshots that are older than the directory.
-Task<Result<ReadDirectoryResponse>> NamespaceReader::list_snapshots(ReadDirectoryRequest request) {
+Task<Result<ReadDirectoryResponse>> NamespaceReader::read_snapshot_directory(
+    ConfinedRequest<ReadDirectoryRequest> request) {
   CO_ASSIGN_OR_RETURN(const Attributes directory,
                       co_await describe_snapshot_directory(request.directory));
   CO_RETURN_IF_ERROR(
@@ -59,6 +77,9 @@ Task<Result<ReadDirectoryResponse>> NamespaceReader::list_snapshots(ReadDirector
       co_await router_.call_leader(get_home_shard(request.directory), std::move(query)));
   for (size_t index = 0; index < candidates.size() && page.is_last_page; ++index) {
     if (!attributes.at(index)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_exported, co_await is_snapshot_exported(
+                                                    candidates[index].inode, request.export_root));
+    if (!is_exported) continue;
     page.is_last_page = page.entries.size() < std::max(request.entry_limit, 1U);
     if (page.is_last_page) page.entries.push_back(std::move(candidates[index]));
   }

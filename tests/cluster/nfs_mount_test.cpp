@@ -27,7 +27,8 @@ umount /mnt
 END
 "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --forward {0} bash -euxo pipefail guest-script
 )sh",
-                                  address.substr(address.rfind(':') + 1), path, script, get_nfs_version()));
+                                  address.substr(address.rfind(':') + 1), path, script,
+                                  get_nfs_version()));
   }
   [[nodiscard]] virtual std::string get_nfs_version() const { return "4.2"; }
   Outcome wait_for_file(const std::string& name) const {

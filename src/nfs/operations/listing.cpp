@@ -40,7 +40,12 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
                                DirectoryCookie(operation.cookie),
                                (operation.maximum_size / entry_size) + 1, needs_inodes};
   while (true) {
-    CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await compound.call_gateway(request));
+    Task<Result<ReadDirectoryResponse>> listing =
+        is_snapshot_directory(directory.inode)
+            ? compound.call_gateway(
+                  gateway::ConfinedRequest<ReadDirectoryRequest>{request, directory.export_root})
+            : compound.call_gateway(request);
+    CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await listing);
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
     if (key) {
       compound.get_services().node.listings.remove_repeated_links(

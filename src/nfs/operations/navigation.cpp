@@ -5,18 +5,14 @@
 namespace reelfs::nfs {
 namespace {
 
-// Bounds a walk that concurrent moves keep extending.
-constexpr int kMaximumAncestorCount = 4096;
-
 // Fails unless `directory` is inside the export, out of which it may have been moved.
 Task<Status> check_is_inside_export(Compound& compound, InodeId directory, InodeId export_root) {
-  if (export_root == kRootInode) co_return Status();
-  for (int count = 0; count < kMaximumAncestorCount && directory != kRootInode; ++count) {
-    if (directory == export_root) co_return Status();
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await compound.call_gateway(GetAttributesRequest{directory}));
-    directory = attributes.parent;
-  }
+  const auto read_attributes = [&](InodeId inode) {
+    return compound.call_gateway(GetAttributesRequest{inode});
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_inside,
+                      co_await gateway::is_inside_export(directory, export_root, read_attributes));
+  if (is_inside) co_return Status();
   co_return make_error(NfsStatus::kStale);
 }
 
@@ -78,9 +74,13 @@ Task<Status> execute_operation(Compound& compound, const LookupOperation& operat
     compound.current_file = {pseudo->entries.at(entry.name)};
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(
-      const Attributes attributes,
-      co_await compound.call_gateway(LookupRequest{compound.get_credentials(), std::move(entry)}));
+  LookupRequest request{compound.get_credentials(), std::move(entry)};
+  Task<Result<Attributes>> lookup =
+      is_snapshot_directory(directory.inode)
+          ? compound.call_gateway(
+                gateway::ConfinedRequest<LookupRequest>{request, directory.export_root})
+          : compound.call_gateway(std::move(request));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await lookup);
   compound.current_file = {
       .handle = exports.make_child_handle(directory, attributes.inode, attributes.type),
       .attributes = attributes};

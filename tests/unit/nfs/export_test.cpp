@@ -123,8 +123,9 @@ TEST_F(NfsExport, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {
       native_.get_session().rename_entry({}, {kRootInode, "secret"}, {shots_, "delivery"}))));
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "inside"))));
   const auto run_in_snapshot_directory = [&](auto operation) {
-    return remote_client_.run_compound(PutHandleOperation{shots_handle_}, LookupOperation{"delivery"},
-                                       LookupOperation{".snapshot"}, operation);
+    return remote_client_.run_compound(PutHandleOperation{shots_handle_},
+                                       LookupOperation{"delivery"}, LookupOperation{".snapshot"},
+                                       operation);
   };
   EXPECT_EQ(run_in_snapshot_directory(LookupOperation{"outside"}).status, NfsStatus::kNotFound);
   EXPECT_EQ(run_in_snapshot_directory(LookupOperation{"inside"}).status, NfsStatus::kOk);

@@ -146,9 +146,11 @@ TEST_F(AccessControlTest, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {
   const auto resolve_path = [&](const char* path) {
     return worker.run_task(client::resolve_path(*worker.session, {}, path));
   };
-  EXPECT_EQ(get_error_code(resolve_path("/delivery/.snapshot/outside/secret")), ErrorCode::kNotFound);
+  EXPECT_EQ(get_error_code(resolve_path("/delivery/.snapshot/outside/secret")),
+            ErrorCode::kNotFound);
   const InodeId directory = resolve_path("/delivery/.snapshot").value().inode;
-  EXPECT_EQ(get_error_code(worker.run_task(worker.session->call(LookupRequest{{}, {directory, "outside"}}))),
+  EXPECT_EQ(get_error_code(
+                worker.run_task(worker.session->call(LookupRequest{{}, {directory, "outside"}}))),
             ErrorCode::kNotFound);
   EXPECT_THAT(worker.run_task(client::list_directory(*worker.session, {}, directory)).value(),
               testing::ElementsAre(testing::Field(&DirectoryEntry::name, "inside")));
@@ -159,8 +161,8 @@ TEST_F(AccessControlTest, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {
 }
 
 TEST_F(AccessControlTest, EveryRequestForASnapshotInodeIsAnsweredAndChangesNothing) {
-  ASSERT_TRUE(
-      is_ok(simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "night"))));
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "night"))));
   const EntryName live{show_, "shot"};
   const SessionId session = session_->get_id();
   const FileLock lock{.session = session, .type = LockType::kExclusive, .last_byte = 1};
@@ -178,17 +180,20 @@ TEST_F(AccessControlTest, EveryRequestForASnapshotInodeIsAnsweredAndChangesNothi
     for (const InodeId live_inode : {private_, frame_}) {
       const InodeId inode = assign_snapshot_tag(live_inode, tag);
       const EntryName entry{inode, "secret"};
-      std::apply([&](auto... requests) { (expect_refusal(requests), ...); },
-                 std::tuple(CreateRequest{{}, {}, {inode, "new"}}, LinkRequest{{}, {}, {show_, "new"}, inode},
-                            LinkRequest{{}, {}, {inode, "new"}, frame_}, RemoveRequest{{}, {}, entry},
-                            RemoveExpectedDirectoryRequest{{}, {}, entry},
-                            ReplaceExpectedDirectoryRequest{{}, {}, live, entry},
-                            RenameRequest{{}, {}, {show_, "new"}, entry}, RenameRequest{{}, {}, {inode, "new"}, live},
-                            SetAttributesRequest{.inode = inode, .mode = 0700},
-                            SetExtendedAttributeRequest{{}, {}, inode, "user.state"},
-                            WriteRequest{.inode = inode, .data = Bytes(std::string("x"))},
-                            AllocateRequest{.inode = inode, .length = 1}, UploadRequest{inode},
-                            SetLockRequest{{}, inode, lock}, OpenRequest{session, {}, inode, kAccessWrite}));
+      std::apply(
+          [&](auto... requests) { (expect_refusal(requests), ...); },
+          std::tuple(
+              CreateRequest{{}, {}, {inode, "new"}}, LinkRequest{{}, {}, {show_, "new"}, inode},
+              LinkRequest{{}, {}, {inode, "new"}, frame_}, RemoveRequest{{}, {}, entry},
+              RemoveExpectedDirectoryRequest{{}, {}, entry},
+              ReplaceExpectedDirectoryRequest{{}, {}, live, entry},
+              RenameRequest{{}, {}, {show_, "new"}, entry},
+              RenameRequest{{}, {}, {inode, "new"}, live},
+              SetAttributesRequest{.inode = inode, .mode = 0700},
+              SetExtendedAttributeRequest{{}, {}, inode, "user.state"},
+              WriteRequest{.inode = inode, .data = Bytes(std::string("x"))},
+              AllocateRequest{.inode = inode, .length = 1}, UploadRequest{inode},
+              SetLockRequest{{}, inode, lock}, OpenRequest{session, {}, inode, kAccessWrite}));
       std::apply([&](auto... requests) { (send_request(requests), ...); },
                  std::tuple(LookupRequest{{}, entry}, ReadDirectoryRequest{{}, inode},
                             GetDirectoryLayoutRequest{inode}, GetAttributesRequest{inode},
