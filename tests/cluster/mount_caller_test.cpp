@@ -121,6 +121,21 @@ TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
 }
 
 // The parameter is an option of unshare.
+// The caller's thread id names an unrelated process in that /proc.
+TEST_F(MountSemanticsTest, GroupsApplyWithTheProcOfAnotherPidNamespace) {
+  EXPECT_TRUE(run_script(R"sh(
+    echo plate >b/plate
+    chgrp 2001 b/plate
+    chmod 640 b/plate
+    chmod 755 .
+    mkdir inner
+    unshare --pid --fork --mount bash -euxc '
+      reelfs mount --config cluster/client.toml inner
+      setpriv --reuid 1000 --regid 1000 --groups 2001 cat inner/plate
+      umount inner'
+  )sh"));
+}
+
 class PidNamespaceTest : public ClusterFixture, public testing::WithParamInterface<const char*> {
  protected:
   void SetUp() override {

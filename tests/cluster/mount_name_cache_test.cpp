@@ -1,12 +1,15 @@
 // Names and attributes that the kernel has cached never give an old answer.
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include <atomic>
+#include <csignal>
 #include <future>
 #include <thread>
 
 #include "cluster/counted_mount_fixture.h"
 #include "cluster/guest_mount_fixture.h"
+#include "cluster/starved_threads.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -117,6 +120,69 @@ TEST_F(MountNameCacheTest, MoveIsVisibleAlthoughItsRecallNeverArrives) {
     test ! -e a/1/2/3/4/5/6/7/8/file
   )sh",
                                      get_node(0).pid)));
+}
+
+// The name is in the root, so the getattr during which the lease is renewed is the walk's only one.
+TEST_F(MountNameCacheTest, FirstGetattrWaitsForTheLease) {
+  std::promise<bool> is_cached;
+  std::future<int> error_number;
+  const absl::Cleanup resume_node = [&] { kill(get_node(0).pid, SIGCONT); };
+  {
+    // The expiry of the name waits until this thread has run.
+    StarvedThreads threads;
+    threads.start_thread([&](const std::stop_token& stop) {
+      is_cached.set_value(wait_until_cached("a/1/2", 1));
+      threads.starve_current_thread();
+      StarvedThreads::spin_until_stopped(stop);
+    });
+    ASSERT_TRUE(is_cached.get_future().get());
+    ASSERT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+    ASSERT_EQ(rename(get_path("b/1").c_str(), get_path("b/final").c_str()), 0);
+    error_number = std::async(std::launch::async, [&] {
+      return get_error_number(access(get_path("a/1").c_str(), F_OK));
+    });
+    error_number.wait_for(std::chrono::seconds(3));
+  }
+  EXPECT_EQ(error_number.get(), ENOENT);
+}
+
+// The kernel sets a name's timeout when the caller runs, which would undo an earlier expiry.
+TEST_F(MountNameCacheTest, ExpiryWaitsForCallersWithAnUnprocessedReply) {
+  constexpr int kRoundCount = 4;
+  constexpr int kThreadCount = 8;
+  constexpr int kFileCount = 128;
+  ASSERT_TRUE(run_script(fmt::format("mkdir b/round{{1..{0}}}; touch b/round{{1..{0}}}/{{0..{1}}}",
+                                     kRoundCount, kFileCount)));
+  for (int round = 1; round <= kRoundCount; ++round) {
+    const auto format_path = [&](const char* mount, int index) {
+      return fmt::format("{}/round{}/{}", mount, round, index);
+    };
+    const auto check_file = [&](int index) {
+      return get_error_number(access(get_path(format_path("a", index)).c_str(), F_OK));
+    };
+    ASSERT_TRUE(wait_until_cached(format_path("a", kFileCount), 1));
+    // The second lookup of a file gets a timeout, and does not hold the directory's lock.
+    for (int index = 0; index < kFileCount; ++index) ASSERT_EQ(check_file(index), 0);
+    {
+      std::atomic<int> next_index = 0;
+      StarvedThreads threads;
+      for (int thread_index = 0; thread_index < kThreadCount; ++thread_index) {
+        threads.start_thread([&](const std::stop_token& stop) {
+          threads.starve_current_thread();
+          for (int index = 0; !stop.stop_requested() && (index = next_index++) < kFileCount;)
+            EXPECT_EQ(check_file(index), 0);
+        });
+      }
+      while (next_index < 2 * kThreadCount) usleep(100);
+      // Recalls every name of the directory.
+      ASSERT_EQ(unlink(get_path(format_path("b", kFileCount)).c_str()), 0);
+      usleep(10'000);
+    }
+    for (int index = 0; index < kFileCount; ++index) {
+      ASSERT_EQ(unlink(get_path(format_path("b", index)).c_str()), 0);
+      EXPECT_EQ(check_file(index), ENOENT) << format_path("a", index);
+    }
+  }
 }
 
 // Other renames delay the local one between its path walks and its lookups.

@@ -50,6 +50,28 @@ TEST_F(MountRequestCountTest, PublishSendsNoFuseRequestForAncestors) {
   EXPECT_LE(request_count, kExpectedCount);
 }
 
+TEST_F(MountRequestCountTest, AncestorsOfARenamedFileAreCached) {
+  ASSERT_EQ(rename(get_path("a/1/2/3/4/5/6/7/8/file").c_str(),
+                   get_path("a/1/2/3/4/5/6/7/8/final").c_str()),
+            0);
+  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7", 1));
+}
+
+// No old times are cached during a stat, whose end sends no request. A symlink leases no times.
+TEST_F(MountRequestCountTest, AncestorsAreCachedAfterAnotherThreadsStat) {
+  constexpr uint64_t kExpectedCount = 5;
+  read_mode(AT_FDCWD, get_path("a"));
+  uint64_t request_count = UINT64_MAX;
+  std::jthread([&] {
+    for (int index = 0; index < 3000 && request_count > kExpectedCount; ++index) {
+      const std::string path = get_path(fmt::format("a/1/2/3/4/5/6/7/8/{}", index));
+      request_count = count_replies([&] { EXPECT_EQ(symlink("file", path.c_str()), 0); });
+      usleep(2000);
+    }
+  }).join();
+  EXPECT_LE(request_count, kExpectedCount);
+}
+
 TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
   EXPECT_TRUE(
       expect_server_requests(1, "dd if=/dev/null conv=excl status=none of=$directory/empty$run"));
