@@ -28,7 +28,11 @@ ClusterConnection::ClusterConnection(Network& network, std::vector<std::string> 
 
 Task<Status> ClusterConnection::refresh_map(std::string address) {
   const std::vector<std::string> addresses =
-      address.empty() ? list_addresses() : std::vector{address};
+      address.empty() ? list_addresses() : std::vector{std::move(address)};
+  return call_with_reconnect([this, addresses] { return fetch_map_from_any(addresses); });
+}
+
+Task<Status> ClusterConnection::fetch_map_from_any(std::vector<std::string> addresses) {
   std::string cause = "no address is configured";
   for (size_t first = 0; first < addresses.size(); first += kSeedBatchSize) {
     std::vector<Task<Status>> fetches;

@@ -11,6 +11,17 @@ namespace reelfs::admin {
 
 inline constexpr Duration kNodeCallTimeout = 3s;
 
+// Repeats `call` once if it fails at once, as it does on a connection from before a node's reboot.
+template <typename Call>
+std::invoke_result_t<Call> call_with_reconnect(Call call) {
+  constexpr Duration kReconnectDelay = 150ms;
+  const TimePoint start_time = get_loop().get_time();
+  auto result = co_await call();
+  if (result || get_loop().get_time() - start_time > kReconnectDelay) co_return result;
+  co_await sleep_for(kReconnectDelay);
+  co_return co_await call();
+}
+
 // An administrator's access to a cluster, from one event loop. It needs no particular node and no
 // controller, and the network's credential must have the administrator or the node role.
 class ClusterConnection {
@@ -38,6 +49,7 @@ class ClusterConnection {
 
  private:
   [[nodiscard]] std::vector<std::string> list_addresses() const;
+  Task<Status> fetch_map_from_any(std::vector<std::string> addresses);
   Task<Status> fetch_map(std::string address);
 
   std::vector<std::string> seed_addresses_;

@@ -18,7 +18,6 @@ using controller::ReplicaStatus;
 // Under load a follower always trails its leader a little.
 constexpr uint64_t kCurrentReplicaLag = 4096;
 constexpr Duration kChunkComparisonTimeout = 10s;
-constexpr Duration kReconnectDelay = 150ms;
 constexpr Duration kLeadershipTransferTime = 150ms;
 constexpr int kStatusAttemptLimit = 3;
 
@@ -129,12 +128,7 @@ Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId
     co_return make_error(ErrorCode::kNotFound, "removed");
   const server::GetNodeStatusRequest request{map.cluster_id, node};
   rpc::Channel& channel = connection.get_channel(node);
-  const TimePoint start_time = get_loop().get_time();
-  Result<NodeStatus> status = co_await channel.call(request, kNodeCallTimeout);
-  // A connection from before the node's reboot fails at once, although the node is up.
-  if (status || get_loop().get_time() - start_time > kReconnectDelay) co_return status;
-  co_await sleep_for(kReconnectDelay);
-  co_return co_await channel.call(request, kNodeCallTimeout);
+  co_return co_await call_with_reconnect([&] { return channel.call(request, kNodeCallTimeout); });
 }
 
 Task<std::vector<server::DivergentReplica>> fetch_divergent_replicas(

@@ -40,13 +40,13 @@ Status check_disk_call(int result, std::string_view action, std::string_view pat
 
 // XFS derives f_fsid from the device number, which other machines use too.
 uint64_t make_file_system_id(uint64_t local_id) {
-  static const std::string boot_id = [] {
+  static const std::string kBootId = [] {
     std::string text;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
     return text;
   }();
-  if (local_id == 0 || boot_id.empty()) return 0;
-  return compute_keyed_hash({}, fmt::format("{}/{}", boot_id, local_id));
+  if (local_id == 0 || kBootId.empty()) return 0;
+  return compute_keyed_hash({}, fmt::format("{}/{}", kBootId, local_id));
 }
 
 constexpr int kDirectoryOpenFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;

@@ -215,6 +215,16 @@ TEST_F(DataDiskTest, DrainedDiskIsRemovedWithItsIndex) {
   expect_recovery();
 }
 
+TEST_F(DataDiskTest, AdministratorReconnectsAfterAPowerCutOfAllNodes) {
+  for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next()) {
+    cluster_->get_host(node).cut_power();
+    cluster_->start_node(node);
+  }
+  simulator_.run_for(1s);
+  EXPECT_TRUE(is_ok(simulator_.run_task(cluster_->get_admin_connection().refresh_map())));
+  expect_recovery();
+}
+
 TEST_F(DataDiskTest, FullDiskFailsNoWrite) {
   get_disk(0).set_capacity(get_disk(0).get_used_bytes());
   simulator_.run_for(3s);
