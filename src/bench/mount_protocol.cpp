@@ -1,5 +1,7 @@
 #include "bench/mount_protocol.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "bench/mount_process.h"
 #include "bench/system_calls.h"
 #include "runtime/semaphore.h"
@@ -8,6 +10,7 @@ namespace reelfs::bench {
 namespace {
 
 constexpr size_t kMountConcurrency = 8;
+constexpr size_t kSharedThreadCount = 32;
 // Each miss needs another move of the shot between two calls of the worker.
 constexpr int kShotSearchLimit = 32;
 
@@ -33,8 +36,11 @@ class MountedFile final : public HeldFile {
 
 class MountSession final : public ProtocolSession {
  public:
-  MountSession(PathTable& paths, WorkerPool& thread, std::unique_ptr<MountProcess> mount)
-      : paths_(paths), thread_(thread), mount_(std::move(mount)) {}
+  // A worker makes one call at a time, on `thread`. The concurrent calls that create the dataset
+  // also use `shared_threads`.
+  MountSession(PathTable& paths, WorkerPool& thread, WorkerPool& shared_threads,
+               std::unique_ptr<MountProcess> mount)
+      : paths_(paths), thread_(thread), shared_threads_(shared_threads), mount_(std::move(mount)) {}
 
   Task<Status> walk_through_entry(const EntryName& /*entry*/) override { co_return Status(); }
 
@@ -141,8 +147,10 @@ class MountSession final : public ProtocolSession {
   template <typename T>
   Task<Result<T>> call_with_path(EntryName entry,
                                  std::function<Result<T>(const std::string&)> function) {
+    WorkerPool& pool = pending_call_count_++ == 0 ? thread_ : shared_threads_;
+    const absl::Cleanup finish_call = [this] { --pending_call_count_; };
     const auto call = [&] {
-      return run_blocking(thread_, [function, path = get_path(entry)] { return function(path); });
+      return run_blocking(pool, [function, path = get_path(entry)] { return function(path); });
     };
     co_return co_await follow_shot<T>(entry.directory, call);
   }
@@ -161,6 +169,8 @@ class MountSession final : public ProtocolSession {
 
   PathTable& paths_;
   WorkerPool& thread_;
+  WorkerPool& shared_threads_;
+  size_t pending_call_count_ = 0;
   std::unique_ptr<MountProcess> mount_;
   PathTable::MovedShots moved_shots_;
 };
@@ -180,11 +190,13 @@ class MountConnector final : public Connector {
       const std::scoped_lock lock(context_.daemon_mutex);
       context_.daemon_ids.push_back(mount->get_process_id());
     }
-    co_return std::make_unique<MountSession>(context_.paths, thread, std::move(mount));
+    co_return std::make_unique<MountSession>(context_.paths, thread, shared_threads_,
+                                             std::move(mount));
   }
 
  private:
   MountContext& context_;
+  WorkerPool& shared_threads_ = context_.process.create_worker_pool("setup", kSharedThreadCount);
   Semaphore mount_slots_{kMountConcurrency};
 };
 

@@ -7,6 +7,7 @@
 #include <shared_mutex>
 #include <string>
 
+#include "base/result.h"
 #include "protocol/namespace_operations.h"
 
 namespace reelfs::bench {
