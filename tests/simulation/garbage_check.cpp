@@ -1,5 +1,7 @@
 #include "simulation/garbage_check.h"
 
+#include <algorithm>
+
 #include "chunk/garbage_query.h"
 #include "chunk/messages.h"
 #include "chunk/peers.h"
@@ -22,22 +24,18 @@ Task<Status> list_target_chunks(rpc::Channel& channel, StorageTarget target,
   co_return Status();
 }
 
-Task<Status> check_shard_references(ShardRouter& router, ShardId shard,
-                                    const ChunkHolders& holders) {
+Task<Status> erase_referenced_chunks(ShardRouter& router, ShardId shard, ChunkHolders& holders) {
   chunk::FindUnreferencedChunksRequest request;
   for (const auto& [id, target] : holders) request.chunks.push_back(id);
   CO_ASSIGN_OR_RETURN(const auto verdicts, co_await router.call_leader(shard, request));
   for (size_t index = 0; index < verdicts.size(); ++index) {
-    if (verdicts[index] == chunk::ChunkVerdict::kReferenced) continue;
-    const chunk::ChunkId& id = request.chunks[index];
-    co_return make_error(ErrorCode::kNotEmpty,
-                         "disk {} of node {} keeps the unreferenced chunk {:x} of inode {}",
-                         holders.at(id).disk, holders.at(id).node, id.nonce, id.inode);
+    if (verdicts[index] == chunk::ChunkVerdict::kReferenced) holders.erase(request.chunks[index]);
   }
   co_return Status();
 }
 
-Task<Status> check_stored_chunks(rpc::Endpoint& endpoint, const admin::ClusterStatus& status) {
+Task<Result<ChunkHolders>> list_unreferenced_chunks(rpc::Endpoint& endpoint,
+                                                    const admin::ClusterStatus& status) {
   std::map<ShardId, ChunkHolders> chunks_by_shard;
   for (const Result<controller::NodeStatus>& node : status.nodes) {
     if (!node) continue;
@@ -51,9 +49,12 @@ Task<Status> check_stored_chunks(rpc::Endpoint& endpoint, const admin::ClusterSt
   }
   const ClusterMapHolder map_holder(status.map);
   ShardRouter router(endpoint, map_holder, NodeId(status.map->nodes.size()));
-  for (const auto& [shard, holders] : chunks_by_shard)
-    CO_RETURN_IF_ERROR(co_await check_shard_references(router, shard, holders));
-  co_return Status();
+  ChunkHolders garbage;
+  for (auto& [shard, holders] : chunks_by_shard) {
+    CO_RETURN_IF_ERROR(co_await erase_referenced_chunks(router, shard, holders));
+    garbage.merge(holders);
+  }
+  co_return garbage;
 }
 
 }  // namespace
@@ -66,8 +67,18 @@ GarbageCheck::GarbageCheck(SimulatedCluster& cluster)
 
 Status GarbageCheck::check_chunks_are_referenced() {
   ASSIGN_OR_RETURN(const admin::ClusterStatus status, cluster_.collect_status());
-  return cluster_.get_simulator().run_task(process_.get_main_loop(),
-                                           check_stored_chunks(endpoint_, status));
+  Simulator& simulator = cluster_.get_simulator();
+  ASSIGN_OR_RETURN(
+      const ChunkHolders garbage,
+      simulator.run_task(process_.get_main_loop(), list_unreferenced_chunks(endpoint_, status)));
+  if (garbage.empty()) return {};
+  for (const auto& [id, holder] : garbage) discovery_times_.try_emplace(id, simulator.get_time());
+  const auto& [id, holder] = *std::ranges::min_element(
+      garbage, {}, [this](const auto& chunk) { return discovery_times_.at(chunk.first); });
+  oldest_discovery_time_ = discovery_times_.at(id);
+  return make_error(ErrorCode::kNotEmpty,
+                    "disk {} of node {} keeps the unreferenced chunk {:x} of inode {} since {} s",
+                    holder.disk, holder.node, id.nonce, id.inode, oldest_discovery_time_ / 1s);
 }
 
 }  // namespace reelfs::simulation

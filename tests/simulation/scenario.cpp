@@ -27,7 +27,10 @@ constexpr Duration kSlowBurstPeriod = 3s;
 constexpr size_t kWorkloadClientCount = 3;
 // Long enough for the sessions of a dead client to expire.
 constexpr Duration kProgressTimeout = 5min;
+// For each unreferenced chunk.
 constexpr Duration kReclamationTimeout = 2min;
+// The background encoder releases further chunks until it has converted its backlog.
+constexpr Duration kEncodingTimeout = 10min;
 // With a seed that is a multiple of this, the clients are limited to an export.
 constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
@@ -150,9 +153,11 @@ class Scenario {
 
   Status wait_for_reclamation(FaultInjector& injector) {
     GarbageCheck check(cluster_);
-    const Duration deadline = simulator_.get_time() + kReclamationTimeout;
+    const Duration encoding_deadline = simulator_.get_time() + kEncodingTimeout;
     while (true) {
       Status status = check.check_chunks_are_referenced();
+      const Duration deadline =
+          std::min(encoding_deadline, check.get_oldest_discovery_time() + kReclamationTimeout);
       if (status || simulator_.get_time() >= deadline) return status;
       simulator_.run_for(5s);
       RETURN_IF_ERROR(injector.wait_until_healthy());
