@@ -121,13 +121,14 @@ TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
 }
 
 // The parameter is an option of unshare.
-// The caller's thread id names an unrelated process in that /proc.
-TEST_F(MountSemanticsTest, GroupsApplyWithTheProcOfAnotherPidNamespace) {
+// In the /proc of another PID namespace, the caller's thread id names an unrelated process.
+TEST_F(MountSemanticsTest, GroupsApplyWithTheProcOfAnyPidNamespace) {
   EXPECT_TRUE(run_script(R"sh(
     echo plate >b/plate
     chgrp 2001 b/plate
     chmod 640 b/plate
     chmod 755 .
+    setpriv --reuid 1000 --regid 1000 --groups 2001 cat a/plate
     mkdir inner
     unshare --pid --fork --mount bash -euxc '
       reelfs mount --config cluster/client.toml inner
