@@ -58,7 +58,7 @@ listed during a refusal were never prefetched. The two changes were measured onl
 
 **`list_directory` misses its floor.** A call can start at an open directory, so that stays uncached, and each `stat` costs two getattrs, and a lookup
 for its first two uses of a name: 2.85 requests, against 3 in 0.2.0. The directory has split within the last 10 s, so its times cannot be leased. Telling its permission check from
-a `stat` by the caller's stack was 19% of the daemon's samples, and reading the system call 10%.
+a `stat` by the caller's stack was 19% of the daemon's samples, and reading the system call 10%. [Other designs](mount-requests.md) were tried later.
 
 Milliseconds of `scripts/benchmark commands`, alternating at a load average of about 30. The new build, d492907, had less optimization.
 
@@ -78,7 +78,8 @@ Each was switched off once.
 | A walk waits for recalled names | `RemoteMoveIsVisibleBesideLookupsAndCreates` |
 | A `stat` invalidates old times; a working directory is not cached; a rename looks its cached source up | `ChangesAreVisibleAtOnce` |
 | A destination that repeats a cached source gets an alias | `OneOfTwoEqualRenamesOfACachedNameSucceeds` |
-| The barrier waits for the lease | None: the read of the directory's permissions that follows renews it too, unless that is slow. |
+| The barrier waits for the lease | `FirstGetattrWaitsForTheLease`. The read of the directory's permissions renews the lease too, so only a name in the walk's first directory shows it. |
+| An expiry waits for callers that have not processed their reply | `ExpiryWaitsForCallersWithAnUnprocessedReply` |
 
 The rename test also found a defect in 4 of 4 runs. If another thread had just cached a directory, a repeated rename sent two lookups in a row, and the
 second was taken for its destination. That ancestor got an alias. The caller's stack now excludes the steps of a walk.

@@ -1,5 +1,34 @@
 # What a mount knows about its callers
 
+## What each inspection is for
+
+Each was switched off once, to delete those that nothing needs. Each changed an answer or a request count, so none was deleted. The tests
+marked with * were written for this.
+
+| File of the caller | Purpose | Test that fails without it |
+|---|---|---|
+| `syscall` | Recognize `chdir` and `O_PATH`, whose target must not be cached | `CallWithoutALookupSendsARequest` |
+| `syscall` | Give the second name of a rename an alias | `OnlyOneOfTwoMountsWinsTheSameRename` |
+| `stack` | Give no such alias to an ancestor | `OneOfTwoEqualRenamesOfACachedNameSucceeds` |
+| `stack` | Cache the ancestors that a rename passes | `AncestorsOfARenamedFileAreCached` * |
+| `stack` | Tell a permission check from the `stat` of a changing directory | `StatDoesNotReadTheTimesOfAChangingParent` |
+| `stack` | Keep the holder of a directory's lock from waiting for an expiry | `OneOfTwoEqualRenamesOfACachedNameSucceeds` hangs |
+| `stack` | Choose the reply for a moved directory | `LookupsWaitWhileARenameHoldsTheMutex` |
+| `syscall`, after the call | See that a `stat` has ended, so old times may be cached | `AncestorsAreCachedAfterAnotherThreadsStat` *: 12 requests instead of 5 |
+| `syscall`, `stack` | Skip the lookup before an exclusive create, and that of a rename's destination | `CreateAndPublishSendNoRedundantLookup` |
+| `syscall`, `stack`, the two paths in its memory | Skip the lookup of a publish's source | The same |
+| `syscall`, `stack` | Apply root squashing to `access` | `AccessAppliesRootSquashingAndReadOnlyExports` |
+| `status` | Supplementary groups | `GroupsApplyWithTheProcOfAnyPidNamespace` * |
+| `status` | End the calls of a killed thread | `SigkillEndsChangesThatWaitForAQuorum` |
+| `status`, `schedstat` | Wait until a preempted caller has processed its reply | `ExpiryWaitsForCallersWithAnUnprocessedReply` *: removed files stay visible |
+| `mounts` | Reply with no symbolic link under `nosymfollow` | `MountThatForbidsSymbolicLinksFollowsTheMove` |
+| The daemon's own `status` | Ignore a `/proc` of another PID namespace | `GroupsApplyWithTheProcOfAnyPidNamespace` * |
+| `stat` of the daemon's own thread | See that a relocation waits for a lock | `CallerOutsideTheDaemonsPidNamespaceFollowsTheMove` hangs |
+
+The wait for a preempted caller has six uses, which were switched off together. The test covers the expiry of a name. The others, for relocations, a rename's
+cached name, a new inode's attributes and a file's size, guard the same kind of race and have no test of their own. Not switched off: the watchdog reads
+the daemon's `status`, and `reelfs mount` reads `mountinfo` to recognize an existing mount.
+
 ## The wait for preempted readers
 
 Before it raised a file's size, the event loop read `/proc/PID/status` of every recent reader, to wait until none could still hold a padded
