@@ -53,7 +53,48 @@ old path, get `ENOENT`, and walk the other path, whose components the mount has 
 - While it caught up, the cluster served 564,000 calls/s. Its limit was not measured.
 - The report has one longest stall per run, so the stalls of the single faults are unknown. The timeline needs that figure per second.
 
-## Not run
+## The second series on 48 servers
 
-Three alternating runs against 0.2.0, twice the limit, a dead client, added machines, and the first split by itself. The first split of the hot directory took 90 ms, after one attempt of
-96 ms that met a conflict.
+Build 9e079c6 has the [kernel's name cache](kernel-name-cache.md), the [shorter publish](publish.md) and the [fault fixes](farm-faults.md).
+[Benchmarks](../docs/benchmarks.md#the-farm-on-real-mounts) has the runs. The publish p99 fell from 242 ms to 86 to 122, and the longest stall of a single
+fault from 7.6 s to 1.4 s. Six servers had predicted both.
+
+| p50 / p99 in the three runs | First | Second | Third |
+|---|---|---|---|
+| Create | 12 / 59 | 11 / 50 | 11 / 45 |
+| Write and close | 10 / 32 | 9 / 25 | 8 / 22 |
+| Rename | 11 / 51 | 10 / 44 | 10 / 38 |
+| Echo chain | 16 / 68 | 15 / 54 | 14 / 41 |
+
+A publish and the echo chain both have six round trips, yet its median is twice the chain's. The create and the rename have twice the tail of the write, and
+only they walk paths.
+
+The cold start stalled calls for 2.4 s, while the servers sent their limit of 21,000 packets/s. That run cannot separate the first split from it. The highest
+rate that holds without a backlog was not searched, so "90% of the limit" rests on the flat rate of the surge.
+
+## `peak` with a connection per session
+
+The servers sent 20,153 packets/s for 4,515 requests/s, which is their limit, at 1.1 cores. That is 4.5 packets per request. With one call in flight per
+connection nothing shares a packet on the client's side. A forwarded read costs three packets (the forward, its reply, the client's reply), and ReadIndex rounds and
+appends add the rest. 250,000/s needs 3.9. [A connection to each leader](mount-connections.md) saves two of them, and was measured only under `farm`, where it lost.
+
+## The first fault runs on 12 servers
+
+12 servers in six racks had 2,376 mounts at 62,500 calls/s and 50 moves/s, which is the studio's load of calls per server. The machines were as above. **One run** had all
+faults, 10 s or more apart, and no error or wrong answer.
+
+| Fault | Longest stall, ms | Floor | Lowest calls in one second |
+|---|---|---|---|
+| Kill, and a restart after 4 s | 1,154 | 2,000 | 62,293 |
+| Pause of 3 s | 1,584 | 2,000 | 61,835 |
+| Power loss, and a restart after 4 s | 1,383 | 2,000 | 62,400 |
+| A rack of 2 cut off for 5 s | 1,199 | 2,000 | 61,558 |
+| A stopped mount that had cached 106 shots | 963 | 2,000 | 62,275 |
+| Two servers added | 396 | 1,000 | 62,016 |
+
+After every node was killed and restarted, the last waiting call ended within 4 s of the restart, and the offered rate was served within 3 s. The goal of 1 s for a failed
+node is [missed](farm-faults.md#what-the-first-version-missed): a move waits 1.1 s for the leases of that node's mounts.
+
+Six servers with 1,188 mounts held 125,000 calls/s. Offered 312,500 for 8 s (`--rate 31250 --surge-factor 10 --surge-duration 8`), they served 179,000 to 217,000 per second, with a longest
+stall of 665 ms. One second after the surge, the p99 was 25 ms.
+
