@@ -36,7 +36,8 @@ Duration FailoverCall::start_due_attempt(TimePoint now) {
   if (hedges_early) postponement_count_ = kMaximumPostponements;
   next_attempt_time_ = now + (hedges_early ? Duration(100us) : choose_hedge_delay());
   if (const std::optional<size_t> node_index = select_next_node();
-      node_index && !would_hedge_wait(*node_index) && !try_postpone_hedge(now)) {
+      node_index && !would_hedge_wait(*node_index) && !is_sending_upload(now) &&
+      !try_postpone_hedge(now)) {
     if (!pending_nodes_.empty()) record_coverage("client.hedged_request");
     tried_nodes_.push_back(*node_index);
     pending_nodes_.push_back(*node_index);
@@ -100,6 +101,14 @@ bool FailoverCall::try_postpone_hedge(TimePoint now) {
     return false;
   ++postponement_count_;
   return true;
+}
+
+// A hedge would share the client's link with an upload that is still being sent.
+bool FailoverCall::is_sending_upload(TimePoint now) {
+  return traits_.transfer_size > kMaximumTransferSize &&
+         std::ranges::any_of(pending_nodes_, [&](size_t index) {
+           return get_channel(index).get_send_progress_time() > now - get_minimum_hedge_delay() / 2;
+         });
 }
 
 // A few hedges show whether another node does better, and then make the first one suspected. If a

@@ -59,6 +59,7 @@ class FailoverCall {
   bool would_hedge_wait(size_t node_index);
   bool try_postpone_hedge(TimePoint now);
   bool try_admit_hedge();
+  bool is_sending_upload(TimePoint now);
   Task<> run_attempt(size_t node_index, TimePoint start_time);
   void handle_final_reply(size_t node_index, Duration latency);
   void handle_failure(Error error);

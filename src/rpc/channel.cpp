@@ -237,7 +237,11 @@ void Channel::handle_tick() {
   const bool is_probed_in_background = failure_ && now < background_probe_end_time_;
   if (calls_.is_empty() && !is_answer_expected_ && !is_probed_in_background) return;
 
-  if (connection_ && connection_->get_received_byte_count() != received_byte_count_) {
+  // On a slow link, a probe waits behind a large request for longer than the silence timeout.
+  if (traffic_class_ == TrafficClass::kBulk && connection_ && connection_->poll_send_progress()) {
+    send_progress_time_ = now;
+    silent_tick_count_ = 0;
+  } else if (connection_ && connection_->get_received_byte_count() != received_byte_count_) {
     received_byte_count_ = connection_->get_received_byte_count();
     silent_tick_count_ = 0;
   } else if (failure_ || now >= probe_pause_end_time_) {

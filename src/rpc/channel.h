@@ -78,6 +78,8 @@ class Channel {
   // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail
   // at the end of the current tick, unless data arrives during it.
   void assume_health(bool is_peer_healthy);
+  // When the transmission of a backlog of bulk requests last advanced.
+  [[nodiscard]] TimePoint get_send_progress_time() const { return send_progress_time_; }
   // `handler` is called as soon as the connection is closed by the peer, reset or refused. Silence
   // does not call it. Pass nullptr to remove it.
   void set_close_handler(std::function<void()> handler) { close_handler_ = std::move(handler); }
@@ -170,6 +172,7 @@ class Channel {
   TimePoint tick_due_time_;
   uint64_t received_byte_count_ = 0;
   int silent_tick_count_ = 0;
+  TimePoint send_progress_time_ = TimePoint::min();
   int silence_timeout_count_ = 0;
   int silence_doubling_count_ = 0;
   // When the peer last answered after a long silence.

@@ -47,6 +47,9 @@ class Connection {
   [[nodiscard]] virtual size_t get_unsent_byte_count() const = 0;
   // Increases with every received byte, so that a slow frame is distinguishable from silence.
   [[nodiscard]] virtual uint64_t get_received_byte_count() const = 0;
+  // True if output has been backlogged at this call and at the previous one, and the peer's host
+  // has acknowledged part of it in between.
+  [[nodiscard]] virtual bool poll_send_progress() { return false; }
   // While paused, on_frame is not called and the peer's send buffer fills.
   virtual void set_receiving_paused(bool is_paused) = 0;
   // Valid on accepted connections, and on others once a frame has arrived.

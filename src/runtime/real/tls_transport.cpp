@@ -1,5 +1,7 @@
 #include "runtime/real/tls_transport.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <utility>
@@ -154,6 +156,7 @@ Status TlsTransport::send_output() {
     const ssize_t size = send(descriptor_.get_value(), output_.data() + output_offset_,
                               output_.size() - output_offset_, MSG_NOSIGNAL);
     if (size < 0) return is_socket_busy() ? Status() : make_system_error("write", "the socket");
+    sent_byte_count_ += size;
     output_offset_ += size;
     if (output_offset_ < output_.size()) return {};
   }
@@ -162,6 +165,19 @@ Status TlsTransport::send_output() {
   if (output_.capacity() > spare_output.capacity()) output_.swap(spare_output);
   output_.shrink_to_fit();
   return {};
+}
+
+// The host of a paused peer also acknowledges data, so small requests must not count as progress.
+// A backlog soon fills that peer's receive buffer.
+bool TlsTransport::poll_send_progress() {
+  const std::optional<uint64_t> previous_count = std::exchange(acknowledged_byte_count_, {});
+  int queued_byte_count = 0;
+  if (ioctl(descriptor_.get_value(), SIOCOUTQ, &queued_byte_count) != 0 ||
+      std::cmp_less(queued_byte_count, kTlsRecordSize)) {
+    return false;
+  }
+  acknowledged_byte_count_ = sent_byte_count_ - queued_byte_count;
+  return previous_count && previous_count != acknowledged_byte_count_;
 }
 
 // OpenSSL refuses an update while it has read only part of a handshake message.

@@ -28,6 +28,7 @@ class TlsTransport final : public Transport {
   static BIO_METHOD* create_bio_method();
 
   void flush_frames() override;
+  bool poll_send_progress() override;
   void request_frames() override;
   void release_resources() override;
   [[nodiscard]] size_t get_unsent_byte_count() const override {
@@ -61,6 +62,9 @@ class TlsTransport final : public Transport {
   // Ciphertext, of which the first `output_offset_` bytes are sent.
   std::string output_;
   size_t output_offset_ = 0;
+  uint64_t sent_byte_count_ = 0;
+  // At the previous poll_send_progress, if that found a backlog.
+  std::optional<uint64_t> acknowledged_byte_count_;
   // Bytes of the first outgoing frame that are encrypted, or nullopt before its header is.
   std::optional<size_t> frame_offset_;
   bool is_waiting_to_write_ = false;

@@ -27,6 +27,7 @@ class Transport::Handle final : public Connection {
   [[nodiscard]] uint64_t get_received_byte_count() const override {
     return transport_->received_byte_count_;
   }
+  [[nodiscard]] bool poll_send_progress() override { return transport_->poll_send_progress(); }
   void set_receiving_paused(bool is_paused) override {
     const bool was_paused = std::exchange(transport_->is_paused_, is_paused);
     if (was_paused && !is_paused) transport_->schedule_delivery();

@@ -29,6 +29,7 @@ struct RecordedConnection {
   void record_frame(const Bytes& frame) {
     frames.emplace_back(frame.get_view());
     if (frames.back() == "close") connection.reset();
+    if (frames.back() == "pause") connection->set_receiving_paused(true);
     if (frames.back() == "start timer") {
       get_loop().start_timer({}, [this] { frame_count_at_timer = frames.size(); });
     }
@@ -186,6 +187,31 @@ TEST_P(TransportTest, PausedReceiverKeepsFramesInTheSendBuffer) {
   });
   EXPECT_TRUE(
       server_.wait_for_condition([&] { return receiving_end_.frames.size() == kFrameCount; }));
+}
+
+TEST_F(TlsNetworkTest, SendProgressRequiresABacklogThatThePeerReceives) {
+  Connection& sender = *client_.connect_to(address_).connection;
+  const RecordedConnection& receiver = server_.wait_for_end(0);
+  const auto poll_progress = [&] { return sender.poll_send_progress(); };
+  for (size_t count = 1; count <= 2; ++count) {
+    client_.run_function([&] { sender.send_frame("probe"); });
+    ASSERT_TRUE(server_.wait_for_condition([&] { return receiver.frames.size() == count; }));
+    client_.run_function([&] { EXPECT_FALSE(poll_progress()); });
+  }
+
+  // The receiver pauses after each MiB, so the backlog remains.
+  client_.run_function([&] {
+    for (size_t index = 0; index < 128; ++index) {
+      sender.send_frame("pause");
+      sender.send_frame(std::string(size_t{1} << 20, 'x'));
+    }
+  });
+  EXPECT_TRUE(client_.wait_for_condition([&] {
+    server_.run_function([&] { receiver.connection->set_receiving_paused(false); });
+    return poll_progress();
+  }));
+  EXPECT_TRUE(client_.wait_for_condition([&] { return !poll_progress(); }));
+  client_.run_function([&] { EXPECT_GT(sender.get_unsent_byte_count(), 0); });
 }
 
 TEST_P(TransportTest, OversizedFrameClosesTheConnection) {
