@@ -68,7 +68,8 @@ also has the overlaps of the next section, which were not measured apart.
 | `peak`, 31,250/s offered | 31,266 | 31,322 | 233 | 184 |
 
 With defaults, the empty caches of the first 32 s left a backlog of 20 s, which the next 12 s did not reduce. The calls of a publish alone had a p99 of 836 ms. At
-12,000/s the tail is in the create, which includes a worker's first walk to its shot. A run with warm caches was not made. In `peak`, the p99 of all
+12,000/s the tail is in the create, which includes a worker's first walk to its shot. After a closed loop of 60 s with `--directory-count 1024`, the limit was 35,670/s,
+and the publish p99 655 ms, of which 565 in that first step. In `peak`, the p99 of all
 calls fell from 205 to 96 ms.
 
 A confirmation took 7 to 13 ms, and a read waits for 1.5 of them. Not tried: overlapping confirmations, and a registry shard that the broker's own node leads.
@@ -82,6 +83,17 @@ A confirmation took 7 to 13 ms, and a read waits for 1.5 of them. Not tried: ove
 | Two commits per reading open | Kept. Clients do not reclaim, so an open that only one node knows would lose its hold on a removed file with that node. An early reply to CLOSE saves no work, and a failover would leak the open. |
 | 16 home shards | A new cluster has one per node, up to 64. Not measured: it changes nothing on six servers. |
 | A new leader scans all opens | Kept. With 20 open files per client, a home shard has 4,000 rows. |
+
+## Against NFS-Ganesha
+
+`render --sessions 128 --warm-up 2 --duration 6` on three local nodes, alternately, at load averages of 20 to 90. The noise exceeds most differences.
+
+| `--nfs-options` | reelfs, tasks/s | NFS-Ganesha | Ratio of medians |
+|---|---|---|---|
+| `lookupcache=none`, where a task takes much of the run | 82; 66; 15 | 20; 19; 13 | 3.5 |
+| `defaults` | 302; 172; 44 | 256; 248; 130 | 0.7 |
+| `handles` | 91; 256; 100 | 136; 175; 90 | 0.7 |
+| `handles`, a second round | 39; 100; 156, and 84; 43; 144 before this work | 96; 125; 192 | 0.8, and 0.7 before |
 
 `tar x` of 319 entries in a guest, on the busy machine: 5.2, 3.8 and 2.8 s against 1.5, 3.4 and 2.4 s on NFS-Ganesha, and with `lookupcache=none`
 7.3, 6.0 and 6.0 s against 2.9, 2.9 and 1.7 s. Before this work it took 5.2, 4.2 and 3.4 s, and 5.2, 6.2 and 5.2 s. A single client shares no confirmation,
