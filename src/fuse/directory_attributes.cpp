@@ -4,6 +4,7 @@
 
 #include "fuse/kernel_stack.h"
 #include "fuse/system_call.h"
+#include "runtime/future.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -12,6 +13,8 @@ constexpr uint64_t kMinimumCheckCountForLease = 4;
 // A program that creates files often creates their directories too, which recalls the lease.
 constexpr uint64_t kMinimumCheckCountForLeaseInCreate = 32;
 constexpr Duration kMaximumCheckInterval = 2s;
+// Bounds the time for which a relocation holds the kernel's rename mutex during an outage.
+constexpr Duration kRelocationReadTimeout = 500ms;
 
 Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode) {
   static_cast<void>(co_await session->get_attributes(inode));
@@ -50,7 +53,25 @@ std::optional<Permissions> find_permissions_of_call(Request& request, KernelNode
   return last->permissions;
 }
 
+Task<> store_refreshed_attributes(Request& request, KernelNodeId node, Future<Attributes> result) {
+  const Attributes known_attributes = request.get_state().nodes.get_directory(node).attributes;
+  result.set_value((co_await read_directory_permissions(request, node)).value_or(known_attributes));
+}
+
+// True if the kernel is checking whether `call` may add an entry to the directory `id`.
+bool is_check_for_new_entry(Request& request, KernelNodeId id, const SystemCall& call) {
+  const pid_t thread_id = request.get_thread_id();
+  // A rename also checks the directories that it moves.
+  const bool adds_entry = call.is_rename()
+                              ? request.get_state().lookups.get_last_parent(thread_id) == id
+                              : call.creates_name() || call.may_create_file();
+  if (!adds_entry || call.may_keep_hidden_reference()) return false;
+  const KernelStack stack(read_kernel_stack(thread_id));
+  return stack.is_permission_check() && !stack.is_path_walk();
+}
+
 }  // namespace
+
 Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNodeId node) {
   Attributes attributes = request.get_state().nodes.get_directory(node).attributes;
   CO_ASSIGN_OR_RETURN(const Permissions permissions,
@@ -59,13 +80,27 @@ Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNode
   co_return attributes;
 }
 
+Task<Result<Attributes>> refresh_known_attributes(Request& request, KernelNodeId node) {
+  const Future<Attributes> attributes;
+  TaskScope scope;
+  scope.spawn_task(store_refreshed_attributes(request, node, attributes));
+  if (request.get_state().relocator.is_renaming_thread(request.get_thread_id()) &&
+      !co_await attributes.wait_for(kRelocationReadTimeout)) {
+    co_return make_error(ErrorCode::kAccessDenied);
+  }
+  co_return co_await attributes.take_value();
+}
+
 Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeId node) {
   client::Session& session = *request.get_session();
   // The request keeps the node.
   Attributes& known_attributes = request.get_state().nodes.get_directory(node).attributes;
   const InodeId inode = known_attributes.inode;
   const pid_t thread_id = request.get_thread_id();
-  if (request.get_state().relocator.is_renaming_thread(thread_id)) co_return known_attributes;
+  // That thread holds locks which the barrier needs. Its permissions must be current all the same,
+  // because a concurrent check of another thread can use them.
+  if (request.get_state().relocator.is_renaming_thread(thread_id))
+    co_return co_await refresh_known_attributes(request, node);
   LookupHistory& lookups = request.get_state().lookups;
   const SystemCall call = co_await lookups.obtain_system_call(thread_id);
   co_await request.get_state().cache_barrier.pass_barrier(request, node, call);
@@ -96,7 +131,9 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   Result<Attributes> attributes = co_await std::move(read);
   if (attributes) known_attributes = *attributes;
   if (!has_error(attributes, ErrorCode::kStaleInode)) co_return attributes;
-  // A call in a removed directory must give ENOENT, so the kernel's check must not fail.
+  // A call in a removed directory must give ENOENT, so the kernel's check must not give EACCES. The
+  // reply to a concurrent stat can replace the mode of this one.
+  if (is_check_for_new_entry(request, node, call)) co_return make_error(ErrorCode::kNotFound);
   known_attributes.link_count = 0;
   attributes = known_attributes;
   if (needs_only_permissions) attributes->mode |= S_IWUSR | S_IWGRP | S_IWOTH;

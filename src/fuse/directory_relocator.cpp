@@ -33,14 +33,6 @@ Status abort_walk(Request& request) {
   return {};
 }
 
-// Returns the kernel's attributes of `id`, with the current permissions unless it has been removed.
-Task<Attributes> refresh_known_attributes(Request& request, KernelNodeId id) {
-  const Attributes known_attributes = request.get_state().nodes.get_directory(id).attributes;
-  if (request.get_state().relocator.is_renaming_thread(request.get_thread_id()))
-    co_return known_attributes;
-  co_return (co_await read_directory_permissions(request, id)).value_or(known_attributes);
-}
-
 }  // namespace
 
 struct DirectoryRelocator::Walk {

@@ -44,7 +44,7 @@ class DirectoryRelocator {
 
   // Must be called for each getattr of a directory.
   void record_getattr(pid_t thread_id, KernelNodeId id);
-  // True if the thread is in a rename of the relocator, whose requests must not wait for a server.
+  // True if the thread is in a rename of the relocator, whose locks no signal can release.
   [[nodiscard]] bool is_renaming_thread(pid_t thread_id) const;
   // The lookups and renames of such a thread must be passed to the next two functions.
   [[nodiscard]] bool is_walking_thread(pid_t thread_id) const;

@@ -90,6 +90,9 @@ class LookupHistory {
   void record_failed_lookup(pid_t thread_id, const KernelName& name) {
     obtain_thread(thread_id).add_lookup({name});
   }
+  [[nodiscard]] KernelNodeId get_last_parent(pid_t thread_id) {
+    return obtain_thread(thread_id).lookups.last.name.parent;
+  }
   // Describes the reply to the thread's last lookup.
   void record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call = false);
   // Returns that lookup once.

@@ -138,6 +138,40 @@ TEST_F(MovedDirectoryTest, ConcurrentMovesCauseNoErrorAndConverge) {
   EXPECT_TRUE(run_script("move_stress shuffle a b 150"));
 }
 
+TEST_F(MovedDirectoryTest, RelocationDoesNotRestoreAnOldModeOfTheParent) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir b/{old,new,x,y}; chown 9 b/new
+    repeat_calls() { perl -e "until (-e 'stop') { $1 }" & }
+    for name in 1 2 3; do
+      mkdir b/old/$name; touch b/x/$name
+      repeat_calls "rename('a/x/$name', 'a/y/$name'); rename('a/y/$name', 'a/x/$name')"
+      repeat_calls "rename('b/old/$name', 'b/new/$name'); stat('a/new/$name');
+                    rename('b/new/$name', 'b/old/$name'); stat('a/old/$name')"
+    done
+    trap 'touch stop; wait' EXIT
+    perl -e 'open(A, "a/new") && chdir(A) or die $!; $> = 9;
+      for (1..300) { chmod(0666, \*A) && stat(A) && chmod(0777, \*A) && stat(".") or die $! }'
+  )sh"));
+}
+
+TEST_F(MovedDirectoryTest, RemovedReadOnlyDirectoryGivesEnoentBesideAStat) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -m 777 b/shot; mkdir -m 555 b/shot/removed; install -m 666 /dev/null b/shot/frame
+    top=$PWD; cd a/shot/removed; rmdir "$top/b/shot/removed"
+    perl -e 'stat(".") until -e $ARGV[0]' "$top/stop" &
+    trap 'touch "$top/stop"; wait' EXIT
+    perl -e '$> = 9;
+      sub expect_enoent { !$_[0] && $!{ENOENT} or die "$_[1]: $!" }
+      for (1..100) {
+        expect_enoent(rename("../frame", "frame"), "rename");
+        expect_enoent(link("../frame", "frame"), "link");
+        expect_enoent(mkdir("frame"), "mkdir");
+        expect_enoent(scalar(open(F, ">frame")), "open");
+      }
+      open(F, ">../next") && rename("../next", "../frame") or die $!'
+  )sh"));
+}
+
 TEST_F(GuestMountTest, DirectoriesFollowRemoteMoves) {
   EXPECT_TRUE(run_in_guest(std::string(R"sh(
     test -e /proc/self/syscall || is_uninspectable=1
