@@ -19,5 +19,5 @@ endif()
 add_test(NAME simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
-add_reelfs_test(scripted_scenario_test SOURCES ${scenario_sources}
+add_reelfs_test(scripted_scenario_test CORES_PER_CASE 1 SOURCES ${scenario_sources}
   DEPENDS reelfs_bench reelfs_simulation)
