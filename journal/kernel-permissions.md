@@ -40,3 +40,22 @@ Neither option was built.
   directory that another client has removed. Such a directory now passes that check.
 - The kernel lets a squashed root pass, and the servers' refusal then invalidated the dentry as before. The mount confirms the dentry, and
   refuses the getattr that follows.
+
+## The old mode after a remote chmod
+
+`fuse_change_attributes` ignores a reply if another reply or a write has advanced the inode's `attr_version` since the request, and
+`fuse_permission` then checks the mode that it had. Now a getattr that reports changed permissions first waits for a thread of the daemon,
+which opens the node by file handle and repeats `statx` until the kernel's copy matches. Writes can overlap every getattr, so from the
+fourth attempt it also sends a setattr, whose reply is always applied. Unchanged permissions cost a comparison.
+
+| Wrong results after a remote `chmod`, one run | Before | After |
+|---|---|---|
+| A directory beside six starved `fstat` loops, 300 checks | 8 | 0 |
+| A file beside them, 300 checks | 7 | 0 |
+| A file that is also being written, 300 checks | 148 | 0 |
+| A directory beside relocations, 1,000 checks | 3 | 0 |
+
+The first three loops took 3, 3 and 9 s instead of 2, 2 and 3 s on a loaded machine. A first test without starved threads failed only for
+the written file. Two options were rejected by reading. `INVAL_INODE` with ESTALE gives one repetition, which can lose the same race. A lookup
+under a reserved name, as for sizes, needs the root's lock and would move a directory's dentry. The kernel applies the replies to setattr,
+link and create without a version check, so a delayed one can still restore the old mode; that was not reproduced or fixed.

@@ -42,18 +42,29 @@ std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
   AttributeCache& cache = request.get_state().attribute_cache;
+  PermissionRefresher& refresher = request.get_state().permission_refresher;
+  const pid_t thread_id = request.get_thread_id();
   if (!has_handle) CO_RETURN_IF_ERROR(co_await check_squashed_access(request, node));
   if (request.get_state().nodes.get_node(node).directory) {
+    if (refresher.is_refreshing_thread(thread_id)) {
+      CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                          co_await read_directory_permissions(request, node));
+      request.reply_with_attributes(node, attributes);
+      co_return Status();
+    }
     CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, node, ""));
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await read_directory_attributes(request, node));
-    request.reply_with_attributes(attributes,
+    // The servers have no permissions of a removed directory.
+    if (attributes.link_count > 0)
+      co_await refresher.refresh_if_changed(thread_id, node, attributes);
+    request.reply_with_attributes(node, attributes,
                                   cache.record_getattr_reply(request, node, attributes));
     co_return Status();
   }
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
     co_await announce_file_size(request.get_state(), *attributes);
-    request.reply_with_attributes(*attributes);
+    request.reply_with_attributes(node, *attributes);
     co_return Status();
   }
   client::Session& session = *request.get_session();
@@ -62,9 +73,13 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   if (!has_handle) co_await session.flush_inode(inode);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(inode));
   co_await announce_file_size(request.get_state(), attributes);
-  if (has_handle)
-    request.get_state().nodes.get_node(node).file_size.add_reader(request.get_thread_id());
-  request.reply_with_attributes(attributes, cache.record_getattr_reply(request, node, attributes));
+  if (has_handle) {
+    request.get_state().nodes.get_node(node).file_size.add_reader(thread_id);
+  } else {
+    co_await refresher.refresh_if_changed(thread_id, node, attributes);
+  }
+  request.reply_with_attributes(node, attributes,
+                                cache.record_getattr_reply(request, node, attributes));
   co_return Status();
 }
 
@@ -91,7 +106,10 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
     co_await announce_file_size(request.get_state(), attributes);
   }
 
-  request.reply_with_attributes(attributes);
+  request.reply_with_attributes(node, attributes);
+  // The kernel applies the reply to a setattr unconditionally.
+  KernelPermissions& permissions = request.get_state().nodes.get_node(node).permissions;
+  permissions.record_refresh(permissions.get_version());
   co_return Status();
 }
 

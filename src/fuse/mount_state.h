@@ -20,6 +20,7 @@
 #include "fuse/mount.h"
 #include "fuse/move_watcher.h"
 #include "fuse/node_table.h"
+#include "fuse/permission_refresh.h"
 #include "fuse/placeholder_table.h"
 #include "fuse/session_provider.h"
 
@@ -89,6 +90,7 @@ struct MountState {
   const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   LookupHistory lookups;
   DirectoryRelocator relocator{*this};
+  PermissionRefresher permission_refresher{*this};
   PlaceholderTable placeholders;
   MoveWatcher move_watcher{*this};
   // Of the mounted file system; 0 until that is known.

@@ -34,7 +34,8 @@ OpenedDirectory open_directory_on_device(int parent, const std::string& name, de
 }
 
 // Changes the working directory of the calling thread.
-FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t generation) {
+FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t generation,
+                         int flags) {
   // The format of the kernel's fuse_encode_fh.
   constexpr int kHandleType = 0x81;
   const std::array words = {static_cast<uint32_t>(id.value >> 32), static_cast<uint32_t>(id.value),
@@ -45,14 +46,15 @@ FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t g
   std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
   // open_by_handle_at accepts no O_PATH descriptor for the mount.
   if (unshare(CLONE_FS) != 0 || fchdir(root.get_value()) != 0) return {};
-  return FileDescriptor(open_by_handle_at(AT_FDCWD, handle, kWalkFlags));
+  return FileDescriptor(open_by_handle_at(AT_FDCWD, handle, flags));
 }
 
 OpenedDirectory open_parent_directory(const OwnMount& mount, const WalkEntry& entry) {
   OpenedDirectory directory = open_directory_on_device(AT_FDCWD, mount.mount_point, mount.device);
   if (directory.error_number != 0) return {.error_number = EXDEV};
   if (entry.parent && entry.parent != kRootNode) {
-    FileDescriptor parent = open_node(directory.descriptor, *entry.parent, mount.node_generation);
+    FileDescriptor parent =
+        open_node(directory.descriptor, *entry.parent, mount.node_generation, kWalkFlags);
     if (parent.is_open()) return {std::move(parent)};
   }
   if (!entry.parent_path) return {.error_number = ENOENT};
@@ -71,6 +73,12 @@ bool MountWalk::is_blocked() const {
   std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", proc_thread_id.load())),
                fields);
   return fields.empty() ? thread_id != -1 : absl::StrContains(fields, ") D ");
+}
+
+FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id) {
+  OpenedDirectory root = open_directory_on_device(AT_FDCWD, mount.mount_point, mount.device);
+  if (root.error_number != 0 || id == kRootNode) return std::move(root.descriptor);
+  return open_node(root.descriptor, id, mount.node_generation, kWalkFlags & ~O_DIRECTORY);
 }
 
 int perform_mount_walk(const OwnMount& mount, MountWalk& walk) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fuse/node_table.h"
+#include "runtime/real/file_descriptor.h"
 
 namespace reelfs::fuse {
 
@@ -41,6 +42,10 @@ struct MountWalk {
   std::atomic<pid_t> proc_thread_id = -1;
   std::atomic<bool> has_opened_parents = false;
 };
+
+// Opens the node `id` with O_PATH and without a lookup. Any node but the root needs
+// CAP_DAC_READ_SEARCH. Changes the working directory of the calling thread.
+FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id);
 
 // Returns 0 or an errno. EXDEV means that a path has left `mount`.
 int perform_mount_walk(const OwnMount& mount, MountWalk& walk);

@@ -43,6 +43,7 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
       needs_alias ? find_directory(name) : find_inode(attributes.inode);
   if (id && get_node(*id).inode == attributes.inode) {
     ++get_node(*id).lookup_count;
+    get_node(*id).permissions.observe_attributes(attributes);
   } else {
     id = add_alias(name, attributes);
     if (!needs_alias) ids_by_inode_[attributes.inode] = *id;
@@ -62,6 +63,7 @@ KernelNodeId NodeTable::add_alias(const KernelName& name, const Attributes& attr
   KernelNode& node = nodes_[last_id_.value];
   node.inode = attributes.inode;
   node.lookup_count = 1;
+  node.permissions.observe_attributes(attributes);
   if (attributes.type == FileType::kDirectory) {
     node.directory = std::make_unique<KernelDirectory>(KernelDirectory{
         .location = name, .parent_inode = get_node(name.parent).inode, .attributes = attributes});

@@ -11,6 +11,7 @@
 
 #include "client/report_tracker.h"
 #include "fuse/kernel_file_size.h"
+#include "fuse/kernel_permissions.h"
 #include "fuse/page_cache_state.h"
 #include "protocol/types.h"
 
@@ -117,6 +118,7 @@ struct KernelNode {
   std::optional<LinkObservation> link_observation;
   PageCacheState page_cache;
   KernelFileSize file_size;
+  KernelPermissions permissions;
 };
 
 // The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for

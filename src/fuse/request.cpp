@@ -140,7 +140,9 @@ void Request::send_entry(fuse_entry_param entry) {
   }
 }
 
-void Request::reply_with_attributes(const Attributes& attributes, Duration timeout) {
+void Request::reply_with_attributes(KernelNodeId id, const Attributes& attributes,
+                                    Duration timeout) {
+  state_.nodes.get_node(id).permissions.observe_attributes(attributes);
   const struct stat converted = convert_to_stat(attributes);
   fuse_reply_attr(take_handle(), &converted, convert_to_seconds(timeout));
 }

@@ -64,7 +64,7 @@ class Request {
   KernelNodeId reply_with_alias(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, but the kernel may not cache it, and `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
-  void reply_with_attributes(const Attributes& attributes, Duration timeout = {});
+  void reply_with_attributes(KernelNodeId id, const Attributes& attributes, Duration timeout = {});
   void reply_with_data(std::string_view data);
 
  private:

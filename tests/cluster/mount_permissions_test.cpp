@@ -70,6 +70,48 @@ TEST_F(MountPermissionsTest, RemoteChangeOfTheModeAppliesAtOnce) {
   }
 }
 
+// Alternates grants and revocations on mount `b` while other processes use the inode on mount `a`.
+// Only the kernel decides access(2), for the real user id 9.
+constexpr auto kConcurrentPermissionChangeScript = R"sh(
+  chmod 755 .; mkdir b/directory; touch b/{file,written}
+  repeat_call() { perl -e "open(F, '$1', 'a/$name') or die; $2 until -e 'stop'" & pids+=($!); }
+  cpu_index=$(cut -d ' ' -f 39 /proc/self/stat)
+  trap 'touch stop' EXIT
+  for name in directory file written; do
+    pids=()
+    # These share one CPU with SCHED_IDLE, which delays the kernel's processing of their replies.
+    for _ in {1..6}; do
+      repeat_call '<' 'stat(F), grep(0, 1..rand(3000))'
+      taskset --cpu-list --pid $cpu_index $! >/dev/null; chrt --idle --pid 0 $!
+    done
+    if [[ $name == written ]]; then repeat_call '+<' 'syswrite(F, 1)'; fi
+    perl -MPOSIX -e '($name, $round_count) = @ARGV; $< = 9; $grant_count = $denial_count = 0;
+      open(F, "a/$name") or die $!;
+      for (1..$round_count) {
+        $path = $_ % 4 ? "/proc/self/fd/" . fileno(F) : "a/$name";
+        chmod(0400, "b/$name") or die $!; ++$grant_count if access($path, R_OK);
+        chown(9, 0, "b/$name") or die $!; ++$denial_count unless access($path, R_OK);
+        chown(0, 0, "b/$name") or die $!; ++$grant_count if access($path, R_OK);
+        chmod(0444, "b/$name") or die $!; ++$denial_count unless access($path, R_OK);
+      }
+      die "$name: $grant_count wrong grants, $denial_count wrong denials"
+        if $grant_count || $denial_count' $name $round_count || has_failed=1
+    for pid in "${pids[@]}"; do chrt --other --pid 0 $pid; done
+    touch stop
+    for pid in "${pids[@]}"; do wait $pid; done
+    rm stop
+  done
+  test ! -v has_failed
+)sh";
+
+TEST_F(MountPermissionsTest, RemotePermissionChangeAppliesBesideStatsAndWrites) {
+  EXPECT_TRUE(run_script(std::string("round_count=100") + kConcurrentPermissionChangeScript));
+}
+
+TEST_F(GuestMountTest, RemotePermissionChangeAppliesBesideStatsAndWrites) {
+  EXPECT_TRUE(run_in_guest(std::string("round_count=10") + kConcurrentPermissionChangeScript));
+}
+
 TEST_F(MountPermissionsTest, CreateInARemovedReadOnlyDirectoryFindsNoDirectory) {
   ASSERT_TRUE(run_script("mkdir -m 555 a/removed"));
   const FileDescriptor directory = open_file("a/removed", O_PATH);
