@@ -21,7 +21,7 @@ marked with * were written for this.
 | `status` | Supplementary groups | `GroupsApplyWithTheProcOfAnyPidNamespace` * |
 | `status` | End the calls of a killed thread | `SigkillEndsChangesThatWaitForAQuorum` |
 | `status`, `schedstat` | Wait until a preempted caller has processed its reply | `ExpiryWaitsForCallersWithAnUnprocessedReply` *: removed files stay visible |
-| `mounts` | Reply with no symbolic link under `nosymfollow` | `MountThatForbidsSymbolicLinksFollowsTheMove` |
+| `mountinfo` | Reply with no symbolic link under `nosymfollow` | `MountThatForbidsSymbolicLinksFollowsTheMove` |
 | The daemon's own `status` | Ignore a `/proc` of another PID namespace | `GroupsApplyWithTheProcOfAnyPidNamespace` * |
 | `stat` of the daemon's own thread | See that a relocation waits for a lock | `CallerOutsideTheDaemonsPidNamespaceFollowsTheMove` hangs |
 

@@ -92,3 +92,12 @@ and 30 of `shuffle` during 9 failovers.
 
 Two bounds remain, and neither is a time. A relocation fails after 32 paths that did not lead to the directory. For a caller that cannot be
 inspected, the move during the lookup is abandoned when `/proc` shows the relocating thread blocked; the caller then waits on an alias.
+
+## `nosymfollow` on an unrelated mount
+
+`move_stress blocked` failed once under the sanitizers at a load average of 70: an `rmdir` through two moved directories returned before the second
+had moved. Load was the wrong guess: 24 of 24 runs passed with eight copies on two cores. The test of `nosymfollow` had run at the same time, and the
+daemon replied with no symbolic link if any reelfs mount in the caller's mount namespace had that option. The first moved directory then consumed the
+call's only ESTALE retry. The check now reads `mountinfo` and counts only mounts with the daemon's device number. With `nosymfollow` on a second
+mount, 4 of 4 runs failed with the same message before the change (sanitized), and 0 of 7 after it (not sanitized). A bind mount of the same file
+system still counts, because a request does not identify the bind mount that its caller uses.

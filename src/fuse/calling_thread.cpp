@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -173,12 +175,18 @@ std::string read_kernel_stack(pid_t thread_id) {
   return std::string(stack_files.read_file(thread_id));
 }
 
-Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id) {
-  return run_blocking(pool, [thread_id] {
-    std::ifstream mount_table(format_thread_path(thread_id, "mounts"));
+Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device) {
+  return run_blocking(pool, [thread_id, device] {
+    constexpr size_t kDeviceIndex = 2;
+    constexpr size_t kOptionsIndex = 5;
+    const std::string device_field = fmt::format("{}:{}", major(device), minor(device));
+    std::ifstream mount_table(format_thread_path(thread_id, "mountinfo"));
     for (std::string line; std::getline(mount_table, line);) {
-      if (absl::StrContains(line, " fuse.reelfs ") && absl::StrContains(line, ",nosymfollow"))
+      const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+      if (fields.size() > kOptionsIndex && fields[kDeviceIndex] == device_field &&
+          absl::StrContains(fields[kOptionsIndex], ",nosymfollow")) {
         return false;
+      }
     }
     return mount_table.is_open();
   });

@@ -37,8 +37,9 @@ std::string read_blocked_system_call(pid_t thread_id);
 // read_system_call, which must have succeeded during the thread's current request.
 std::string read_kernel_stack(pid_t thread_id);
 
-// False if any reelfs mount in the thread's mount namespace has the option nosymfollow.
-Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id);
+// False if any mount of the file system `device` in the thread's mount namespace has the option
+// nosymfollow. A request does not identify the bind mount that its caller uses.
+Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device);
 
 // True if the thread belongs to the daemon.
 [[nodiscard]] bool is_own_thread(pid_t thread_id);

@@ -58,8 +58,9 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
   const SystemCall call(co_await read_system_call(thread_id));
   const KernelStack stack(call.is_known() ? read_kernel_stack(thread_id) : "");
   const bool is_intermediate = stack.is_path_walk();
-  const bool follows_symlink = call.follows_symlink(is_intermediate) &&
-                               co_await may_follow_symlinks(state.inspection_pool, thread_id);
+  const bool follows_symlink =
+      call.follows_symlink(is_intermediate) &&
+      co_await may_follow_symlinks(state.inspection_pool, thread_id, state.device);
   // Any other reply than the node would detach a dentry that is in place.
   co_await state.relocator.wait_for_confirmation(inode);
   const bool is_in_place =

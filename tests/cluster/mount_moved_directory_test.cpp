@@ -105,6 +105,11 @@ TEST_F(MovedDirectoryTest, LookupsWaitWhileARenameHoldsTheMutex) {
   EXPECT_TRUE(run_script(std::string("config=cluster/client.toml") + kHeldRenameMutexScript));
 }
 
+TEST_F(MovedDirectoryTest, LookupsWaitIfAnotherMountForbidsSymbolicLinks) {
+  ASSERT_TRUE(run_script("mount -o remount,bind,nosymfollow b"));
+  EXPECT_TRUE(run_script(std::string("config=cluster/client.toml") + kHeldRenameMutexScript));
+}
+
 TEST_F(GuestMountTest, LookupsWaitWhileARenameHoldsTheMutex) {
   EXPECT_TRUE(
       run_in_guest(std::string("config=$OLDPWD/cluster/client.toml") + kHeldRenameMutexScript));
