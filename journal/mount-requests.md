@@ -62,4 +62,4 @@ shards alone [took 1.6 to 1.8 ms](mount-speed.md#busy-polling) in 0.2.0, and the
 | Assume the source from the thread's last rename, as after a create | 492; 337; 481; 403; 515 | 1.08 | It helps only a thread that renames one file repeatedly, as this benchmark does. |
 | Cache both parents, so no getattr in the walks | 474; 297; 501; 371; 525 | 1.06 | Wrong times for a `stat` of a parent. |
 
-The floor needs 1.25.
+The floor needed a ratio of 1.25 in one comparison with GlusterFS, and 1.0 to 1.14 in the quiet round of another.

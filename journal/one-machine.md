@@ -2,6 +2,33 @@
 
 [Benchmarks](../docs/benchmarks.md#one-machine) has the method and the current figures. Latencies are in milliseconds.
 
+## 9b7cbf9 and d492907 against 0.2.0
+
+Through the client library, the floor is no loss of throughput beyond the noise:
+
+| Command | Figure | 0.2.0 | 9b7cbf9 | Ratio | Verdict |
+|---|---|---|---|---|---|
+| `hot-create --sessions 8000 --duration 6` | Files/s | 300,481; 320,580; 280,151 | 286,879; 297,293; 303,135 | 0.99 | Met |
+| | Server CPU per file, us | 60.2; 56.9; 62.3 | 57.4; 55.9; 54.2 | 0.93 | |
+| | Longest stall | 336; 198; 1,760 | 581; 139; 281 | 0.84 | |
+| `hot-publish --sessions 8000 --duration 5` | Frames/s | 67,742; 70,737; 74,801 | 73,257; 60,733; 73,003 | 1.03 | Met |
+| | Longest stall | 728; 369; 305 | 491; 1,144; 463 | 1.33 | |
+| `move --sessions 2000 --duration 6` | Moves/s | 37,285; 36,005; 39,301 | 36,989; 38,214; 31,585 | 0.99 | Met |
+| `peak --sessions 4000 --duration 6` | Operations/s | 584,833; 508,213; 615,371 | 562,725; 663,139; 352,575 | 0.96 | Met |
+| | Server CPU per operation, us | 25.3; 28.3; 24.2 | 24.9; 21.7; 37.9 | 0.98 | |
+
+Saturated mounts are from a separate comparison, of build d492907 on Linux 6.18, which alternated with 0.2.0 and [the peers](../docs/benchmarks.md#against-other-file-systems).
+These are operations per second of `posix:NAME --seconds 3`, with 8 mounts and 64 threads. **The host was busy:** the virtual CPUs waited 53, 43 and 3 s
+in the rounds of 0.2.0 and CephFS, and 23, 2 and 59 s in those of d492907 and GlusterFS. The ratio of the two quiet rounds is therefore the better estimate.
+
+| Workload | 0.2.0 | d492907 | Ratio: medians; quiet rounds | CephFS | GlusterFS | Verdict |
+|---|---|---|---|---|---|---|
+| `create_shared` | 5,410; 5,743; 8,051 | 4,736; 6,395; 5,681 | 0.99; **0.79** | 105; 619; 802 | 1,623; 1,929; 1,788 | Floor only: 3.2 x |
+| `rename_cross_directory` | 3,028; 2,718; 4,479 | 2,407; 3,599; 3,226 | 1.07; **0.80** | 1,420; 1,344; 1,276 | 1,885; 2,056; 1,966 | **Missed**: 1.6 x |
+| `publish_frame:4` | 2,362; 1,906; 3,404 | 1,982; 2,878; 2,463 | 1.04; **0.85** | 275; 274; 306 | 645; 732; 629 | Floor only: 3.8 x |
+| `stat` | 101,568; 91,808; 132,355 | 181,880; 228,945; 106,701 | 1.79; 1.73 | 17,592; 28,146; 26,345 | Not run | Floor only: 6.9 x |
+| `list_directory` | 86,237; 84,851; 119,504 | 61,766; 77,514; 72,888 | 0.85; **0.65** | 20,456; 24,751; 27,219 | Not run | [**Missed**](kernel-name-cache.md#results): 2.9 x |
+
 ## c457f80 against 0.2.0
 
 The commands are those of [the comparison of 9b7cbf9](../docs/benchmarks.md#against-020), seven commits later. The virtual CPUs waited 8, 3 and 11 s
