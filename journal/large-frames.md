@@ -5,6 +5,8 @@
 A 50 MB frame took 48 commits and 48 layout reads, and no gateway ever saw the 8 MiB that a stripe needs. On 12 simulated nodes, a cold
 byte crossed the network 1.86 times. Three nodes wrote 36 to 186 kB for an append of 100 bytes, and 33 times the size of 4 KiB overwrites.
 
+[The floors for file data](data-floors.md) has later measurements, and the causes that were not isolated here.
+
 ## The roofline
 
 Separate machines with 8 cores, whose traffic passes through tunnels that use those cores. One run each.
