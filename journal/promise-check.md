@@ -435,3 +435,87 @@ none took over 3.02 s. The path program's only violation was the moved directory
 | `RsyncFindsEveryEditAfterOneServerWasAnHourAhead` | Slightly stricter for file times. The report of `status` gets 2 s more, and no document promises it sooner. |
 | `PollsOnlyForCloseEvents` | Looser, as the new policy intends. `ResumesAfterOneSlowEvent` keeps the old bound for an active thread. |
 | `PacketCountTest` with the absolute limits of 91f7616 | Weaker. Two of five cases pass without batches: 1.15 against 1.2, and 0.96 against 1.05. Three would fail the earlier assertion. |
+
+## Seventh check: stripes, data disks, snapshots and the kernel's name cache
+
+A model that had written none of the system ran the check. It then wrote the fixes 65b51e7 and 7dcc705.
+
+### Method
+
+A *storage* program, which is not in the repository, ran beside the recorder and the path program. Each of its calls uses a random mount, or
+its own NFSv4.2 client, which resends to another node after as little as 20 ms.
+
+| Promise | Check | Control that made it fail |
+|---|---|---|
+| P1 to P5 | The recorder, the path program, `bench verify` and `fsck` | `restore_every_disk`, for the first two |
+| Batched uploads, stripes, the encoder, reads from holders, NFSv4.2 | Files of 2 to 34 MiB are overwritten, appended to, truncated, punched, copied into and replaced while open, and compared with a model. Pauses of 15 to 35 s race the changes with the encoder. | `restore_every_disk`. For the last read through a new mount, five overwritten nodes. |
+| A snapshot is one instant, and never changes | Three writers log each state of their trees, and eight fill a directory until it splits. One instant within `snapshot create` must fit all eleven. | A snapshot taken 0.3 s before its interval; `restore_every_disk` |
+| A working directory is right after a lookup of its new path | Five kinds of lookup, beside local renames that hold the kernel's rename mutex | Omitting the lookup: 73 of 105 wrong |
+| Cached names are current | A directory in the middle of a warm path is exchanged | `restore_every_disk` |
+| The same wherever a walk starts | Twelve starts, among them bind mounts, `chroot`, `open_tree` and file handles, with a valid and an expired lease | None |
+| Space returns within a minute | The data disks after every large file and snapshot is deleted | With the snapshots kept, 2.7 GiB stayed |
+
+### Findings
+
+None lost data.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| `snapshot create` failed after 20 s if the controller was isolated during it. Abandoning an attempt that had not begun changed nothing, so the deposed controller kept retrying. | One isolation of 6 s | Fixed in 65b51e7: `IsCreatedByTheSuccessorOfAnIsolatedController` |
+| A lookup returned EACCES up to 0.5 s after a `chmod` had allowed it. The rename with which a mount follows a move gave the kernel the parent's last known mode. | 2 in 1,684,596 calls with `--burst-period 10`, and none at the default | Fixed in two steps, below |
+| A rename into a removed directory of mode 0555 returned EACCES instead of ENOENT. The reply to a concurrent `fstat` replaced the mode of the kernel's check. | 1 in 919,475 calls; 1,663 of 2,044 when provoked | Fixed in 7dcc705: 0 of 3,416. `RemovedReadOnlyDirectoryGivesEnoentBesideAStat` |
+| During an upgrade, two NFS listings had a renamed entry under both names. | At most two of seven nodes had been upgraded | Release 0.2.0 documents this. The history does not say which node answered, so that cause is inferred. |
+
+| Wrong EACCES | Of 1,000 local `chmod` calls | Of 1,000 remote ones | `path_lease` under pauses |
+|---|---|---|---|
+| bfef326 | 107 | 143 | 4 in 616,978 calls |
+| A setattr updates the known mode (discarded) | 0 | 144 | |
+| The rename reads the current mode, as in 7dcc705 | 0 | 7 or 8 | 1 in 500,993 |
+| 8f72b33, with de2b52e for replies that are in flight during the `chmod` | 0 | 0 | 0 in 516,946 |
+
+That read ends after 500 ms, because the rename holds the kernel's rename mutex and no signal can end it. No test reaches the timeout.
+
+### Separate machines, at 7dcc705
+
+12 servers of 4 cores in six racks, and 2 clients of 8 cores. Each server had three data disks on one file system, and a dead node timeout of 20 s.
+Traffic is tunneled, and speeds vary between runs. `farm` on 24 mounts and `hot-publish` (1 KiB, 5 MiB, and over NFS) ran beside the checkers.
+
+| | Scripted, 205 s | Random, 270 s |
+|---|---|---|
+| Power losses of all nodes, and of one | 5, 3 | 10, 4 |
+| Partitions, pauses | 3, 1 | 13, 6 |
+| Other faults | All fragments of two nodes removed and of two others corrupted; two disks replaced; a node down for 27 s | |
+| Recorded calls | 703,833 | 865,787 |
+| Frames read back | 27,247 | 35,919 |
+| Content compared with the model | 6.0 GiB | 11.4 GiB |
+| Working directories checked after a move | 5,130 | 5,649 |
+| Snapshots | 14 | None, because they would hide a chunk that is reclaimed too early |
+| Violations | 0 | 0 |
+| Longest stall of a `bench` call | 5.2 s | 4.6 s |
+
+Both runs ended with a clean `fsck`. In the scripted one, the metrics showed repair in the last 2 s before three power losses of all nodes, and encoding before two.
+A new mount then read 89 files correctly with every data disk of four other nodes unmounted. The data disks were empty 25 s after the last deletion, despite another power loss.
+
+### One machine
+
+Every `fsck` was clean. A run with a violation stops before it, except the one at bfef326.
+
+| Commit | Run | Calls | Violations |
+|---|---|---|---|
+| 9e079c6 | 12 nodes with 3 disks, seed 302; 5 nodes with the default faults, seed 303 | 396,587; 270,792 | 0, and the failed snapshot |
+| 9e079c6 | 12 nodes, faults of fragments and disks, seed 304 | 252,096 | The removed directory |
+| 65b51e7 | 7 to 9 nodes with drains and double failures, seed 305 | 573,349 | 0 |
+| 65b51e7 | The storage program in Linux 6.1: files through the kernel's NFSv4.2 client with 12 kills, and moves on mounts with 19 | 506 comparisons; 452 | 0 |
+| bfef326 | Namespace and lease workloads with `--burst-period 10`, kills and pauses | 1,684,596 | 2 of EACCES |
+| 7dcc705 | 5 nodes, 15 kinds of faults, seed 312 | 293,078 | 0 |
+| 7dcc705 | 12 nodes, faults of fragments and disks, no snapshots, seed 304 | 298,338 | 0 |
+| 7dcc705 | Upgrade of 7 nodes from 0.2.0 under faults, seed 317 | 346,687 | The two NFS listings |
+| 8f72b33 | 7 nodes with 2 disks, 12 faults, seed 319 | 319,798 | 0 |
+| 8f72b33 | The run of bfef326 again | 2,755,998 | 0 |
+| 7dcc705; 8f72b33 | `scripts/check-render-job 300`, with 38 kills and reboots each | 1,091 frames; 1,131 | 0 |
+
+With snapshots, the run on 12 nodes at 7dcc705 was stopped unchecked, after `reboot_while_encoding` had waited four minutes for the encoder. The shared disk left the
+cluster 17% available, and below 20% the encoder [skips files that a snapshot has seen](../docs/erasure-coding.md#the-background-encoder).
+
+Not checked: the two mount fixes after 7dcc705 on separate machines, Enterprise Linux kernels, `--replicas 5`, slow or full data disks, wrong clocks, the merge of a machine's nodes,
+`snapshot diff` and schedules.
