@@ -165,3 +165,33 @@ The longest call through a [failover](../docs/nfs-failover.md#tests), without an
 | Two kernel clients, floating addresses; three builds | 212; 219; 235 | 1,245; 877; 842 | 404; 790; 589 | 2,000: met |
 | Two kernel clients, HAProxy; two builds | 424; 233 | 1,071; 1,671 | 1,840; 1,404 | 2,000: met |
 | 3,000 sessions on one address, `measure-storm FAULT --rate 10000` (a) | 649 | 1,149 | 1,148 | Floor of 3,000 met; **1,000 only for a kill** |
+
+## 9b6ee5d against 0.2.0 on a busy host
+
+These tables are of build 9b6ee5d on Linux 6.18, which alternated with 0.2.0 and [the peers](../docs/benchmarks.md#against-other-file-systems).
+**The host was very busy:** in rounds of 150 to 240 s, the virtual CPUs waited 5, 31 and 302 s with 0.2.0, and 16, 509 and 118 s with 9b6ee5d.
+One build's runs differ up to 4.7 times, so the ratio of the best runs is the better estimate, and **no verdict is confirmed by the medians**.
+[Earlier builds](one-machine.md#9b7cbf9-and-d492907-against-020) ran on a quieter host.
+
+Through the client library, the floor is no loss of throughput beyond the noise:
+
+| Command | Figure | 0.2.0 | 9b6ee5d | Ratio: medians; best runs |
+|---|---|---|---|---|
+| `hot-create --sessions 8000 --duration 6` | Files/s | 303,767; 319,255; 220,608 | 253,057; 170,118; 303,574 | 0.83; 0.95 |
+| | Server CPU per file, us | 59.0; 57.0; 63.8 | 63.0; 61.9; 52.3 | 1.05; 0.92 |
+| | Longest stall | 1,651; 215; 169 | 361; 256; 170 | 1.19; 1.00 |
+| `hot-publish --sessions 8000 --duration 5` | Frames/s | 72,294; 71,842; 50,323 | 57,620; 48,190; 72,803 | 0.80; 1.01 |
+| | Longest stall | 348; 451; 357 | 490; 382; 429 | 1.20; 1.10 |
+| `move --sessions 2000 --duration 6` | Moves/s | 39,748; 41,387; 24,135 | 29,436; 26,036; 41,872 | 0.74; 1.01 |
+| `peak --sessions 4000 --duration 6` | Operations/s | 597,571; 619,984; 275,550 | 491,967; 344,397; 601,303 | 0.82; 0.97 |
+| | Server CPU per operation, us | 24.7; 23.9; 33.5 | 27.9; 30.9; 23.3 | 1.13; 0.98 |
+
+Operations per second of `posix:NAME --seconds 3`, with 8 mounts and 64 threads. The first round was the best of both builds.
+
+| Workload | 0.2.0 | 9b6ee5d | Ratio: medians; first round | CephFS | GlusterFS | Against the peer: medians; first round |
+|---|---|---|---|---|---|---|
+| `create_shared` | 6,338; 5,596; 3,728 | 6,893; 1,994; 2,670 | 0.48; 1.09 | 675; 817 | 1,614; 863; 1,828 | **1.7**; 4.3 |
+| `rename_cross_directory` | 3,942; 2,554; 1,685 | 3,713; 795; 998 | 0.39; 0.94 | 1,457; 1,609 | 1,821; 1,055; 2,109 | **0.5**; 2.0, and [**1.8**](mount-requests.md#renames) against its best run |
+| `publish_frame:4` | 2,836; 2,399; 1,673 | 3,001; 978; 1,104 | 0.46; 1.06 | 277; 302 | 670; 357; 725 | **1.6**; 4.5 |
+| `stat` | 114,500; 98,681; 71,592 | 252,154; 57,910; 92,056 | 0.93; 2.20 | 27,869; 28,087 | Not run | **3.3**; 9.0 |
+| `list_directory` | 107,612; 101,285; 51,163 | 70,941; 29,662; 47,942 | 0.47; **0.66** | 25,633; 16,785 | Not run | [**Missed: 2.3; 2.8**](mount-requests.md#listings) |
