@@ -1,4 +1,5 @@
 #include "bench/agents.h"
+#include "runtime/event_loop.h"
 
 namespace reelfs::bench {
 namespace {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/result.h"
 #include "protocol/types.h"
 #include "runtime/task_scope.h"
 #include "runtime/worker_pool.h"

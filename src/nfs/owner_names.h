@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/result.h"
 #include "protocol/types.h"
 
 namespace reelfs::nfs {

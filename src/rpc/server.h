@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "rpc/handler.h"
+#include "runtime/event_loop.h"
 
 namespace reelfs::rpc {
 

@@ -1,6 +1,7 @@
 // The shard's side of advisory locks.
 #pragma once
 
+#include "base/result.h"
 #include "metadata/file/lock_list.h"
 #include "runtime/task.h"
 

@@ -8,6 +8,8 @@
 
 namespace reelfs::metadata {
 
+class ShardLeader;
+
 struct RenameSource {
   EntryState state;
   // Has the steps of make_source_steps. Absent if the rename needs other steps or further reads.

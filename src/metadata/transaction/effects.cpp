@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/damage.h"
+#include "metadata/request_records.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {

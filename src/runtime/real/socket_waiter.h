@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "runtime/real/real_event_loop.h"
+#include "runtime/task.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs {
