@@ -11,8 +11,10 @@ using FeatureVersion = StrongId<struct FeatureVersionTag, uint32_t>;
 
 // The formats of release 0.2.0.
 inline constexpr FeatureVersion kFeatureVersion1{1};
+// The formats of release 0.3.0.
 inline constexpr FeatureVersion kFeatureVersion2{2};
+inline constexpr FeatureVersion kFeatureVersion3{3};
 // The highest version that this program supports.
-inline constexpr FeatureVersion kNewestFeatureVersion = kFeatureVersion2;
+inline constexpr FeatureVersion kNewestFeatureVersion = kFeatureVersion3;
 
 }  // namespace reelfs
