@@ -48,11 +48,8 @@ class MetadataCache {
   Task<> release_leases() { return lease_.release_lease(); }
 
   // `handler` gets each key that is recalled or evicted. A cached value does not change before the
-  // handler has finished for its key, or before get_lease_expiry(), whichever is first.
+  // handler has finished for its key, or before the lease expires, whichever is first.
   void add_recall_handler(RecallHandler handler) { recall_handlers_.push_back(std::move(handler)); }
-  // See SessionLease::acquire_lease.
-  Task<bool> acquire_lease() { return lease_.acquire_lease(); }
-  [[nodiscard]] TimePoint get_lease_expiry() const { return lease_.get_expiry(); }
   [[nodiscard]] const LeasedValues& get_values() const { return values_; }
 
  private:

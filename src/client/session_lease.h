@@ -34,7 +34,6 @@ class SessionLease {
   Task<> release_lease();
 
   [[nodiscard]] LeaseHolder get_holder() const { return holder_; }
-  [[nodiscard]] TimePoint get_expiry() const { return expiry_; }
 
  private:
   void start_renewal();

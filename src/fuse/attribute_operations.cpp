@@ -41,7 +41,6 @@ std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId
 
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
-  AttributeCache& cache = request.get_state().attribute_cache;
   PermissionRefresher& refresher = request.get_state().permission_refresher;
   const pid_t thread_id = request.get_thread_id();
   if (!has_handle) CO_RETURN_IF_ERROR(co_await check_squashed_access(request, node));
@@ -58,8 +57,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     // The servers have no permissions of a removed directory.
     if (attributes.link_count > 0)
       co_await refresher.refresh_if_changed(thread_id, node, attributes);
-    request.reply_with_attributes(node, attributes,
-                                  cache.record_getattr_reply(request, node, attributes));
+    request.reply_with_attributes(node, attributes);
     co_return Status();
   }
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
@@ -78,8 +76,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   } else {
     co_await refresher.refresh_if_changed(thread_id, node, attributes);
   }
-  request.reply_with_attributes(node, attributes,
-                                cache.record_getattr_reply(request, node, attributes));
+  request.reply_with_attributes(node, attributes);
   co_return Status();
 }
 

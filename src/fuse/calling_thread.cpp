@@ -5,12 +5,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/sysmacros.h>
-#include <sys/uio.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <climits>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -33,25 +31,6 @@ constexpr Duration kProgressPollInterval = 200us;
 constexpr Duration kReaderPollInterval = 200us;
 // A page fault can block a reader for a few polls.
 constexpr int kBlockedReaderPollCount = 10;
-// The read takes the caller's mmap lock, whose holder may be waiting for this mount.
-constexpr Duration kMemoryReadTimeout = 50ms;
-
-// Reads no page beyond the end of the path, because that could be a mapped file.
-std::optional<std::string> read_remote_path(pid_t thread_id, uint64_t address) {
-  const auto page_size = static_cast<uint64_t>(getpagesize());
-  std::string path;
-  while (path.size() < PATH_MAX) {
-    const size_t offset = path.size();
-    const size_t length = page_size - (address + offset) % page_size;
-    path.resize(offset + length);
-    const iovec local{&path[offset], length};
-    const iovec remote{std::bit_cast<void*>(address + offset), length};
-    if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) != static_cast<ssize_t>(length))
-      break;
-    if (const size_t end = path.find('\0'); end != std::string::npos) return path.substr(0, end);
-  }
-  return std::nullopt;
-}
 
 std::string format_thread_path(pid_t thread_id, std::string_view name) {
   return fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
@@ -164,12 +143,6 @@ Task<std::string> read_system_call(pid_t thread_id) {
   co_return std::string();
 }
 
-std::string read_blocked_system_call(pid_t thread_id) {
-  std::string description;
-  std::getline(open_thread_file(thread_id, "syscall"), description);
-  return description == "running" ? std::string() : description;
-}
-
 std::string read_kernel_stack(pid_t thread_id) {
   thread_local ThreadFileReader stack_files("stack");
   return std::string(stack_files.read_file(thread_id));
@@ -193,20 +166,6 @@ Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device) 
 }
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
-
-Task<std::optional<PathPair>> read_caller_paths(WorkerPool& pool, pid_t thread_id,
-                                                std::array<uint64_t, 2> addresses) {
-  const auto paths = std::make_shared<std::optional<PathPair>>();
-  const auto read_paths = [paths, thread_id, addresses] {
-    const std::optional<std::string> first = read_remote_path(thread_id, addresses[0]);
-    const std::optional<std::string> second = read_remote_path(thread_id, addresses[1]);
-    if (first && second) *paths = {*first, *second};
-  };
-  const Future<bool> completion;
-  pool.submit_work(read_paths, [completion] { completion.set_value(true); });
-  if (!co_await completion.wait_for(kMemoryReadTimeout)) co_return std::nullopt;
-  co_return *paths;
-}
 
 Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids) {
   return run_blocking(pool, [thread_ids = std::move(thread_ids)]() mutable {

@@ -7,9 +7,6 @@
 
 #include <sys/types.h>
 
-#include <array>
-#include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,10 +26,6 @@ Task<std::string> read_line_unless_blocked(std::string path);
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
 
-// Like read_system_call, but also returns an empty string for a running thread. It can wait for a
-// reply of this mount, so the event loop must not call it.
-std::string read_blocked_system_call(pid_t thread_id);
-
 // Returns the text of /proc/<thread_id>/stack, which only root may read. It needs the same lock as
 // read_system_call, which must have succeeded during the thread's current request.
 std::string read_kernel_stack(pid_t thread_id);
@@ -43,12 +36,6 @@ Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device);
 
 // True if the thread belongs to the daemon.
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
-
-// Returns the two paths at `addresses` in the memory of a thread that waits for a reply. Returns
-// nothing if they cannot be read at once.
-using PathPair = std::array<std::filesystem::path, 2>;
-Task<std::optional<PathPair>> read_caller_paths(WorkerPool& pool, pid_t thread_id,
-                                                std::array<uint64_t, 2> addresses);
 
 // Returns the threads whose process a signal is terminating.
 Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids);

@@ -37,22 +37,6 @@ void record_permission_check(Request& request, KernelDirectory& directory, const
       lease_attributes(request.get_session(), directory.attributes.inode));
 }
 
-// Returns the permissions of the directory `id` that the caller's system call has read already. The
-// servers check a change again, so only a refusal needs newer ones.
-std::optional<Permissions> find_permissions_of_call(Request& request, KernelNodeId id) {
-  MountState& state = request.get_state();
-  const auto last = state.lookups.get_last_permissions(request.get_thread_id());
-  if (!last || last->directory != request.get_inode(id)) return std::nullopt;
-  const LeasedValues* leased = request.find_leased_values();
-  if (leased != nullptr && leased->find_inode(last->directory, LeaseScope::kPath) != nullptr)
-    return std::nullopt;
-  if (!check_access(request.read_credentials(), last->permissions, FileType::kDirectory,
-                    kAccessRead | kAccessWrite | kAccessExecute)) {
-    return std::nullopt;
-  }
-  return last->permissions;
-}
-
 Task<> store_refreshed_attributes(Request& request, KernelNodeId node, Future<Attributes> result) {
   const Attributes known_attributes = request.get_state().nodes.get_directory(node).attributes;
   result.set_value((co_await read_directory_permissions(request, node)).value_or(known_attributes));
@@ -97,18 +81,15 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   Attributes& known_attributes = request.get_state().nodes.get_directory(node).attributes;
   const InodeId inode = known_attributes.inode;
   const pid_t thread_id = request.get_thread_id();
-  // That thread holds locks which the barrier needs. Its permissions must be current all the same,
+  // That thread holds the kernel's rename mutex. Its permissions must be current all the same,
   // because a concurrent check of another thread can use them.
   if (request.get_state().relocator.is_renaming_thread(thread_id))
     co_return co_await refresh_known_attributes(request, node);
   LookupHistory& lookups = request.get_state().lookups;
   const SystemCall call = co_await lookups.obtain_system_call(thread_id);
-  co_await request.get_state().cache_barrier.pass_barrier(request, node, call);
-  NodeTable& nodes = request.get_state().nodes;
-  if (node == kRootNode || nodes.get_node(node).may_be_in_use ||
-      request.get_state().relocator.is_walking_thread(thread_id)) {
-    lookups.get_last_permissions(thread_id).reset();
-  }
+  if (call.may_keep_hidden_reference() &&
+      !request.get_state().relocator.is_walking_thread(thread_id))
+    request.record_hidden_reference(node);
   if (const auto permissions = lookups.take_rename_permissions(thread_id, call, inode)) {
     set_permissions(known_attributes, *permissions);
     co_return known_attributes;
@@ -119,13 +100,8 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
         call.needs_only_permissions() ||
         (call.is_known() && KernelStack(read_kernel_stack(thread_id)).is_permission_check());
   }
-  if (needs_only_permissions) {
-    record_permission_check(request, nodes.get_directory(node), call);
-    if (const std::optional<Permissions> permissions = find_permissions_of_call(request, node)) {
-      set_permissions(known_attributes, *permissions);
-      co_return known_attributes;
-    }
-  }
+  if (needs_only_permissions)
+    record_permission_check(request, request.get_state().nodes.get_directory(node), call);
   Task<Result<Attributes>> read = needs_only_permissions ? read_directory_permissions(request, node)
                                                          : session.get_attributes(inode);
   Result<Attributes> attributes = co_await std::move(read);

@@ -1,8 +1,7 @@
 // The kernel checks permissions itself, and sends a getattr for each directory of a path walk. That
 // request looks the same as the one for a stat. But a directory's permissions stay leased while its
-// entries change, whereas its times then cost a request to each of its partitions. The times
-// of a directory that walks pass often are leased too; see attribute_cache.h for the
-// gain.
+// entries change, whereas its times then cost a request to each of its partitions. The times of a
+// directory that walks pass often are leased too, which saves reading the stacks of their callers.
 #pragma once
 
 #include "fuse/request.h"

@@ -56,7 +56,6 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const HandleId id =
       state.directories.add_handle({session, {*session, std::move(credentials), inode}});
   file.fh = id.value;
-  state.attribute_cache.mark_opened(node);
   if (fuse_reply_open(request.take_handle(), &file) == 0) {
     ++state.nodes.get_directory(node).handle_count;
   } else {

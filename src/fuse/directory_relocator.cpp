@@ -44,10 +44,6 @@ struct DirectoryRelocator::Walk {
   };
 
   [[nodiscard]] bool is_rename() const { return calls.source.has_value(); }
-  // A getattr waits for the expiry of recalled names, which needs the directory's lock.
-  [[nodiscard]] bool is_blocked(const EntryCache& entry_cache) const {
-    return entry_cache.has_recalled_names(last_getattr_node) || calls.is_blocked();
-  }
   // Returns the substituted directory, if the move is still valid. A rename stays valid after
   // another move in the cluster: otherwise frequent moves could overtake every rename that waits.
   [[nodiscard]] const KernelDirectory* find_substitute(const NodeTable& nodes) const {
@@ -90,9 +86,6 @@ struct DirectoryRelocator::Walk {
   KernelNodeId last_node;
   // No reply from before this version can still move `last_node`.
   LocationVersion last_version;
-  KernelNodeId last_getattr_node;
-  // It has failed because the kernel still caches a directory's old name.
-  bool awaits_name_expiry = false;
 };
 
 Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
@@ -160,7 +153,7 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     if (error_number == ESTALE &&
         co_await rename_to_expected_parent(walk->last_node, walk->last_version)) {
       was_renamed = walk->last_node == *id;
-    } else if (error_number == ESTALE || walk->awaits_name_expiry) {
+    } else if (error_number == ESTALE) {
       co_await sleep_for(backoff.take_delay());
     } else {
       wrong_path = std::move(*path);
@@ -211,7 +204,7 @@ Task<bool> DirectoryRelocator::try_move_to_parent(KernelNodeId id) {
   const Future<int> error_number;
   state_.requests.spawn_task(run_move_to_parent(walk, error_number));
   for (int blocked_poll_count = 0; !co_await error_number.wait_for(kWalkPollInterval);) {
-    blocked_poll_count = walk->is_blocked(state_.entry_cache) ? blocked_poll_count + 1 : 0;
+    blocked_poll_count = walk->calls.is_blocked() ? blocked_poll_count + 1 : 0;
     if (blocked_poll_count == kBlockedWalkPollCount) co_return false;
   }
   const int result = error_number.take_ready_value();
@@ -234,8 +227,7 @@ Task<> DirectoryRelocator::run_move_to_parent(std::shared_ptr<Walk> walk,
 
 Task<> DirectoryRelocator::wait_for_confirmation(InodeId inode) {
   const auto may_confirm = [&](const auto& walk) {
-    return walk->last_node == state_.nodes.find_directory(inode) &&
-           !walk->is_blocked(state_.entry_cache);
+    return walk->last_node == state_.nodes.find_directory(inode) && !walk->calls.is_blocked();
   };
   while (state_.nodes.has_former_location(inode) && std::ranges::any_of(walks_, may_confirm))
     co_await sleep_for(kWalkPollInterval);
@@ -256,7 +248,6 @@ Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
 void DirectoryRelocator::record_getattr(pid_t thread_id, KernelNodeId id) {
   const auto walk = find_walk(thread_id);
   if (walk == nullptr || is_renaming_thread(thread_id)) return;
-  walk->last_getattr_node = id;
   if (id == walk->last_node) state_.nodes.confirm_location(id, walk->last_version);
 }
 
@@ -300,8 +291,6 @@ Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name)
   };
   if (!attributes || attributes->type != FileType::kDirectory || !has_parent())
     co_return abort_walk(request);
-  walk->awaits_name_expiry = state.entry_cache.follow_directory(name, attributes->inode);
-  if (walk->awaits_name_expiry) co_return abort_walk(request);
   const std::optional<KernelNodeId> id = nodes.expect_location(attributes->inode, name);
   walk->last_version = id ? nodes.get_directory(*id).version : LocationVersion();
   if (id && nodes.has_former_location(attributes->inode)) {

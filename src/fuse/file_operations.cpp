@@ -43,7 +43,6 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
-  request.get_state().attribute_cache.mark_opened(node);
   if ((file_info.flags & O_ACCMODE) != O_RDONLY)
     request.get_state().writable_handles.try_emplace({node, id});
   if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong)
@@ -90,9 +89,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
       .is_exclusive = (file_info.flags & O_EXCL) != 0,
       .open = convert_to_open_options(file_info.flags),
       .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE};
-  KernelDirectory& directory = request.get_state().nodes.get_directory(name.parent);
-  directory.permission_check_count = 0;
-  directory.has_local_create = true;
+  request.get_state().nodes.get_directory(name.parent).permission_check_count = 0;
   // This spreads the files over the partitions of the directory.
   if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
   Credentials credentials = request.read_credentials();
@@ -119,8 +116,6 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   const fuse_entry_param entry = request.register_entry(name, (*file)->get_opened_attributes());
   const KernelNodeId node(entry.ino);
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
-  request.get_state().lookups.record_created_file(request.get_thread_id(),
-                                                  {name, (*file)->get_opened_attributes()});
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));

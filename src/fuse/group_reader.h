@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fuse/thread_file_reader.h"
+#include "nfs/group_resolver.h"
 #include "protocol/types.h"
 
 namespace reelfs::fuse {
@@ -20,6 +21,11 @@ class GroupReader {
  private:
   ThreadFileReader status_files_{"status"};
 };
+
+// Returns the groups that the name service has for `user`. Fails with kIoError if that does not
+// answer.
+Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_service,
+                                                       UserId user);
 
 // Returns the first kMaximumGroupCount groups in the text of /proc/<id>/status.
 [[nodiscard]] std::vector<GroupId> parse_status_groups(std::string_view status);

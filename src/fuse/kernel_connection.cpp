@@ -22,7 +22,7 @@ namespace reelfs::fuse {
 namespace {
 
 constexpr size_t kLookupThreadCount = 4;
-constexpr size_t kExpiryThreadCount = 4;
+constexpr size_t kExpiryThreadCount = 1;
 constexpr size_t kInvalidationThreadCount = 4;
 constexpr size_t kReplyThreadCount = 2;
 constexpr size_t kRequestHeaderCapacity = 4096;
@@ -37,8 +37,6 @@ constexpr uint32_t kAddedInitializationFlags =
     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6 permits MAP_SHARED of an O_APPEND descriptor.
 constexpr uint64_t kDirectIoAllowMmapFlag = uint64_t{1} << 36;
-// FUSE_HAS_EXPIRE_ONLY of Linux 6.5, which the stable releases of 6.1 have too.
-constexpr uint64_t kHasExpireOnlyFlag = uint64_t{1} << 35;
 
 ssize_t read_device(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
   return read(descriptor, buffer, size);
@@ -139,16 +137,11 @@ Status KernelConnection::mount_device(const std::string& mount_point,
   return {};
 }
 
-bool KernelConnection::can_expire_names() const {
-  return (offered_flags_ & kHasExpireOnlyFlag) != 0;
-}
-
-Future<bool> KernelConnection::invalidate_names(std::vector<KernelName> names,
-                                                fuse_expire_flags flags) {
-  return start_work(expiry_pool_, [session = session_, flags, names = std::move(names)] {
+Future<bool> KernelConnection::invalidate_names(std::vector<KernelName> names) {
+  return start_work(expiry_pool_, [session = session_, names = std::move(names)] {
     for (const auto& [parent, name] : names) {
-      while (fuse_lowlevel_notify_expire_entry(session, parent.value, name.c_str(), name.size(),
-                                               flags) == -ENOMEM) {
+      while (fuse_lowlevel_notify_inval_entry(session, parent.value, name.c_str(), name.size()) ==
+             -ENOMEM) {
       }
     }
   });

@@ -57,11 +57,9 @@ class KernelConnection {
   bool invalidate_attributes(KernelNodeId node) {
     return fuse_lowlevel_notify_inval_inode(session_, node.value, /*off=*/-1, 0) == 0;
   }
-  // False for a kernel that can only remove a name, which would detach the mounts below it.
-  [[nodiscard]] bool can_expire_names() const;
-  // Makes the kernel look `names` up at their next use. It waits for the locks of their parents.
-  // Without FUSE_LL_EXPIRE_ONLY it removes the dentries, those below them, and their mounts.
-  Future<bool> invalidate_names(std::vector<KernelName> names, fuse_expire_flags flags);
+  // Removes the dentries of `names`, those below them, and their mounts. It waits for the locks of
+  // their parents.
+  Future<bool> invalidate_names(std::vector<KernelName> names);
   // Makes the kernel write back and drop the node's pages from `offset` on.
   Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores

@@ -32,10 +32,6 @@ class KernelStack {
   [[nodiscard]] bool is_lookup_outside_walk() const {
     return absl::StrContains(frames_, " fuse_lookup+") && !is_path_walk();
   }
-  // The same for a name with a dentry.
-  [[nodiscard]] bool is_revalidation_outside_walk() const {
-    return absl::StrContains(frames_, " fuse_dentry_revalidate+") && !is_path_walk();
-  }
 
  private:
   std::string frames_;

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "fuse/calling_thread.h"
-#include "fuse/kernel_stack.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -41,7 +40,6 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   const bool is_directory = attributes.type == FileType::kDirectory;
   ThreadState& thread = obtain_thread(thread_id);
   thread.add_lookup({name, attributes.inode});
-  if (is_directory) thread.last_permissions = {attributes.inode, get_permissions(attributes)};
   if (is_directory && thread.system_call && thread.system_call->is_rename()) {
     thread.rename_call = *thread.system_call;
     thread.lookups.last.permissions = get_permissions(attributes);
@@ -58,23 +56,7 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
       repeats_inode && (!is_directory || thread.lookups.last.is_second_name);
   if (!may_repeat_source && !retried_call) co_return false;
   const SystemCall call(co_await read_system_call(thread_id));
-  // A walk sends two lookups in a row if another thread has just cached the first directory.
-  if (is_directory && call.is_known() && KernelStack(read_kernel_stack(thread_id)).is_path_walk())
-    co_return false;
   co_return call == retried_call || (may_repeat_source && call.is_rename());
-}
-
-std::optional<CreatedFile> LookupHistory::take_created_file(pid_t thread_id,
-                                                            const KernelName& name) {
-  std::optional<CreatedFile>& file = obtain_thread(thread_id).created_file;
-  if (!file || file->name != name) return std::nullopt;
-  return std::exchange(file, std::nullopt);
-}
-
-void LookupHistory::record_assumed_source(pid_t thread_id, const CreatedFile& file) {
-  ThreadState& thread = obtain_thread(thread_id);
-  thread.add_lookup({file.name, file.attributes.inode});
-  thread.assumed_source = file;
 }
 
 void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call) {
@@ -165,7 +147,6 @@ void LookupHistory::record_request(const char* request) {
   thread->names_since_getattr = 0;
   thread->system_call.reset();
   thread->missing_name.reset();
-  thread->assumed_source.reset();
   if (header.opcode != FUSE_GETATTR) {
     thread->retry.reset();
     thread->has_directory_lookup = false;

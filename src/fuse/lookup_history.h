@@ -53,16 +53,6 @@ struct RecentLookups {
   Lookup previous;
 };
 
-struct CreatedFile {
-  KernelName name;
-  Attributes attributes;
-};
-
-struct DirectoryPermissions {
-  InodeId directory;
-  Permissions permissions;
-};
-
 class LookupHistory {
  public:
   // The cluster has answered the thread's current lookup with kNotFound.
@@ -73,17 +63,6 @@ class LookupHistory {
   // it has dropped a dentry, and every path walk begins with a getattr.
   [[nodiscard]] bool repeats_miss(pid_t thread_id, const KernelName& name) {
     return obtain_thread(thread_id).missing_name == name;
-  }
-  void record_created_file(pid_t thread_id, CreatedFile file) {
-    obtain_thread(thread_id).created_file = std::move(file);
-  }
-  // Returns the file that the thread has created last, once, if that was at `name`.
-  std::optional<CreatedFile> take_created_file(pid_t thread_id, const KernelName& name);
-  // In place of record_lookup, for a reply that the cluster has not confirmed.
-  void record_assumed_source(pid_t thread_id, const CreatedFile& file);
-  // Returns that file during the lookups that directly follow.
-  [[nodiscard]] std::optional<CreatedFile> find_assumed_source(pid_t thread_id) {
-    return obtain_thread(thread_id).assumed_source;
   }
   // Returns true if the reply must carry an alias: a node that nothing else refers to.
   Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
@@ -121,11 +100,6 @@ class LookupHistory {
   // the permissions of that lookup, once. Later ones could be from after the directory has left.
   std::optional<Permissions> take_rename_permissions(pid_t thread_id, const SystemCall& call,
                                                      InodeId inode);
-  // The directory whose permissions the thread has read last. They are from its current call only
-  // if each getattr that can start a call replaces them.
-  std::optional<DirectoryPermissions>& get_last_permissions(pid_t thread_id) {
-    return obtain_thread(thread_id).last_permissions;
-  }
   // Inspects the thread once for a getattr and the lookups that follow it.
   Task<SystemCall> obtain_system_call(pid_t thread_id);
   // Ends the caller's retry, unless the kernel's `request` can be part of a path walk.
@@ -143,9 +117,6 @@ class LookupHistory {
 
     RecentLookups lookups;
     std::optional<KernelName> missing_name;
-    std::optional<CreatedFile> created_file;
-    std::optional<CreatedFile> assumed_source;
-    std::optional<DirectoryPermissions> last_permissions;
     std::optional<Retry> retry;
     std::optional<SystemCall> system_call;
     // The last rename that has found a directory.

@@ -27,8 +27,10 @@ constexpr Duration kCloseTimeout = 30s;
 void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   // An inode is never reused and a symbolic link never changes, so its target may be cached.
   // FUSE_CAP_AUTO_INVAL_DATA is left out: it would put a getattr before every read.
-  const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
-                            FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
+  // FUSE_CAP_ASYNC_DIO is left out too. It sends the parts of one append concurrently, and the
+  // reply to a read then locks the caller's pages, whose holder can be waiting for this daemon.
+  const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
+                            FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
                             FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS;
   connection->want = features & connection->capable;
   connection->max_write = std::min(connection->max_write, kMaximumTransferSize);

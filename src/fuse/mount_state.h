@@ -6,12 +6,9 @@
 #include <memory>
 
 #include "client/directory_reader.h"
-#include "fuse/attribute_cache.h"
 #include "fuse/background_requests.h"
-#include "fuse/cache_barrier.h"
 #include "fuse/calling_thread.h"
 #include "fuse/directory_relocator.h"
-#include "fuse/entry_cache.h"
 #include "fuse/group_reader.h"
 #include "fuse/invisible_rename_guard.h"
 #include "fuse/kernel_connection.h"
@@ -76,6 +73,7 @@ struct MountState {
         client(process.get_network(), options.client),
         sessions(client),
         kernel(*this, process),
+        name_service(process.create_worker_pool("groups", 1), nfs::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
     client.get_proofs().enable_eviction([this] { return nodes.list_inodes(); });
   }
@@ -100,13 +98,11 @@ struct MountState {
   absl::btree_map<std::pair<KernelNodeId, HandleId>, std::shared_ptr<SessionFile>> writable_handles;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
+  nfs::GroupResolver name_service;
   InvisibleRenameGuard invisible_renames;
   // Reads /proc; see calling_thread.h.
   WorkerPool& inspection_pool;
   KilledCallerMonitor killed_callers{inspection_pool};
-  AttributeCache attribute_cache{*this, inspection_pool};
-  EntryCache entry_cache{*this};
-  CacheBarrier cache_barrier{*this};
   bool has_reported_invisible_caller = false;
   // New requests are refused.
   bool is_stopping = false;

@@ -23,8 +23,6 @@ KernelNodeId reply_with_placeholder(Request& request, const KernelName& name,
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
   Credentials credentials = request.read_credentials();
-  if (attributes.type == FileType::kDirectory)
-    state.attribute_cache.mark_referenced(request, name.parent);
   const KernelNodeId id = request.reply_with_alias(name, attributes);
   state.placeholders.add_placeholder(
       id, {relocate_found_directory(state, attributes.inode, name, std::move(credentials)),
@@ -144,8 +142,6 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name) {
   if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes))
     co_return make_error(ErrorCode::kAccessDenied);
   state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kRefusedNode);
-  // The kernel must not cache the node, because its getattr is refused.
-  request.get_validation().needs_every_getattr = true;
   request.reply_with_unlisted_entry(name, *attributes);
   co_return Status();
 }

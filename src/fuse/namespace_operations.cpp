@@ -34,29 +34,18 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
   co_return Status();
 }
 
-// A directory's attributes may be old, unless the reply has an attribute timeout.
-// The permissions may not, because a concurrent check of another thread can use them.
+// A directory's times may be old, because the kernel sends a getattr before it returns them. Its
+// permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   MountState& state = request.get_state();
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
-  if (co_await try_assume_rename_source(request, name)) co_return Status();
-  const ValidationCount start_count = state.attribute_cache.get_validation_count();
+  const SystemCall call = co_await state.lookups.obtain_system_call(request.get_thread_id());
+  if (call.may_keep_hidden_reference()) request.expect_hidden_reference();
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
-  InodeId followed_directory;
-  while (attributes && std::exchange(followed_directory, attributes->inode) != attributes->inode &&
-         state.entry_cache.follow_directory(name, attributes->inode)) {
-    attributes = co_await request.get_session()->lookup_entry(
-        request.read_credentials(), request.get_entry(name),
-        client::LookupDetail::kDirectoryPermissions);
-  }
-  co_await state.entry_cache.validate_lookup(request, name);
-  CO_RETURN_IF_ERROR(co_await check_assumed_source(request, name, attributes));
   if (has_error(attributes, ErrorCode::kAccessDenied))
     co_return co_await refuse_lookup(request, name);
-  if (attributes)
-    co_await state.attribute_cache.validate_lookup(request, name.parent, *attributes, start_count);
   if (known_directory &&
       (!attributes || state.nodes.find_directory(attributes->inode) != known_directory)) {
     record_displacement(request, *known_directory, name);
@@ -65,8 +54,6 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     state.lookups.record_failed_lookup(request.get_thread_id(), name);
     state.nodes.remove_name(name);
   } else if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes) ||
-             co_await state.entry_cache.may_repeat_rename_source(request, name,
-                                                                 attributes->inode) ||
              (!request.is_caller_visible() && co_await state.invisible_renames.record_lookup(
                                                   request, name, *attributes, start_time))) {
     reply_with_temporary_alias(request, name, *attributes);
@@ -116,10 +103,7 @@ Task<Status> delete_expected_directory(Request& request, KernelName name, Change
 
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
   const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
-  ResolvedName entry = lookups.resolve_name(name);
-  if (const auto inode =
-          request.get_state().entry_cache.find_cached_inode(request.get_thread_id(), name))
-    entry.directory = kind == RemoveKind::kDirectory ? *inode : InodeId();
+  const ResolvedName entry = lookups.resolve_name(name);
   const InodeId directory = entry.directory.value_or(InodeId());
   if (directory != InodeId() && kind == RemoveKind::kDirectory) {
     CO_RETURN_IF_ERROR(co_await delete_expected_directory(
@@ -140,12 +124,6 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
   const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
   const InodeId directory = lookups.resolve_name(destination).directory.value_or(InodeId());
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
-  bool has_both_lookups = true;
-  for (const KernelName* name : {&source, &destination}) {
-    has_both_lookups &= request.get_state().entry_cache.release_for_rename(
-        request.get_thread_id(), *name, lookups.find_inode(*name));
-  }
-  if (!has_both_lookups) co_return co_await request_retry(request, KernelName());
   CO_RETURN_IF_ERROR(co_await commit_before_rename(request, source, lookups.find_inode(source)));
   if (mode == RenameMode::kExchange) {
     CO_RETURN_IF_ERROR(
@@ -191,13 +169,8 @@ Task<Status> serve_read_symlink(Request& request, KernelNodeId node) {
 
 void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* nodes) {
   MountState& state = get_mount_state(handle);
-  for (const fuse_forget_data& node : std::span(nodes, count)) {
-    const KernelNodeId id(node.ino);
-    state.nodes.forget_lookups(id, node.nlookup);
-    if (state.nodes.find_node(id) != nullptr) continue;
-    state.attribute_cache.forget_node(id);
-    state.entry_cache.forget_node(id);
-  }
+  for (const fuse_forget_data& node : std::span(nodes, count))
+    state.nodes.forget_lookups(KernelNodeId(node.ino), node.nlookup);
   fuse_reply_none(handle);
 }
 

@@ -35,7 +35,7 @@ Task<> invalidate_unused_names(MountState& state) {
       const KernelName& name = node->directory ? node->directory->location : node->last_file_name;
       if (state.nodes.find_directory(name).value_or(*id) == *id) names.push_back(name);
     }
-    co_await state.kernel.invalidate_names(std::move(names), {}).get_value();
+    co_await state.kernel.invalidate_names(std::move(names)).get_value();
   }
 }
 }  // namespace

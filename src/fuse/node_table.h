@@ -81,19 +81,7 @@ struct KernelDirectory {
   // The current series of getattrs for permission checks; see directory_attributes.h.
   uint64_t permission_check_count = 0;
   TimePoint permission_check_time;
-  // The mount must see each step that a walk takes from here, because the call may keep a
-  // reference.
-  bool is_observed = false;
-  // fanotify may report handles of its children, with which open_by_handle_at needs no lookup.
-  bool may_report_handles = false;
-  bool has_local_create = false;
   uint32_t handle_count = 0;
-};
-
-// A reply with an attribute timeout.
-struct CachedReply {
-  size_t attribute_hash = 0;
-  pid_t thread_id = 0;
 };
 
 struct KernelNode {
@@ -103,12 +91,6 @@ struct KernelNode {
   pid_t creating_thread = 0;
   // It may be a working directory, a mount point or the target of an O_PATH descriptor.
   bool may_have_hidden_reference = false;
-  // It may have such a reference, or was opened.
-  bool may_be_in_use = false;
-  // The kernel may move its dentry, with the timeout, so its name is not cached.
-  bool may_be_moved = false;
-  // The last one since the node's last invalidation.
-  std::optional<CachedReply> cached_reply;
   // Unused for a directory.
   KernelName last_file_name;
   // Null for other types.

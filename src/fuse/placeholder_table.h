@@ -21,7 +21,6 @@ class PlaceholderTable {
  public:
   struct Placeholder {
     Future<RelocationOutcome> relocation;
-    // The kernel must not cache its attributes.
     KernelNodeId parent;
     // The caller of the lookup, until the first request for the placeholder.
     std::optional<pid_t> thread_id;

@@ -3,14 +3,30 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/conversions.h"
-#include "fuse/group_inference.h"
 #include "fuse/kernel_request.h"
 
 namespace reelfs::fuse {
 namespace {
 
-double convert_to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
+// False for the requests that check no permission, or use the credentials of their handle.
+bool needs_groups(uint32_t opcode) {
+  switch (opcode) {
+    case FUSE_FALLOCATE:
+    case FUSE_FSYNC:
+    case FUSE_GETATTR:
+    case FUSE_GETLK:
+    case FUSE_LSEEK:
+    case FUSE_READ:
+    case FUSE_READDIR:
+    case FUSE_READLINK:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+    case FUSE_STATFS:
+    case FUSE_WRITE:
+      return false;
+    default:
+      return true;
+  }
 }
 
 }  // namespace
@@ -26,13 +42,12 @@ void Request::set_session(std::shared_ptr<client::Session> session) {
 
 Task<Status> Request::prepare_operation() {
   const fuse_in_header header = parse_request_header(state_.kernel.get_request());
-  const PassedChecks checks = list_passed_checks(state_.kernel.get_request());
   if (!session_) {
     auto session = co_await state_.sessions.obtain_session();
     if (!session) co_return make_error(ErrorCode::kSessionExpired);
     set_session(std::move(*session));
   }
-  if (is_caller_visible() || checks.nodes.empty()) co_return Status();
+  if (is_caller_visible() || !needs_groups(header.opcode)) co_return Status();
   if (!std::exchange(state_.has_reported_invisible_caller, true)) {
     spdlog::warn(
         "a caller of {} is not visible in this daemon's /proc, so no signal ends its calls during "
@@ -45,7 +60,8 @@ Task<Status> Request::prepare_operation() {
     CO_RETURN_IF_ERROR(
         co_await InvisibleRenameGuard::refuse_alias(*this, KernelNodeId(header.nodeid)));
   }
-  CO_ASSIGN_OR_RETURN(inferred_groups_, co_await infer_groups(*this, checks));
+  CO_ASSIGN_OR_RETURN(resolved_groups_, co_await resolve_user_groups(
+                                            state_.name_service, get_primary_credentials().user));
   co_return Status();
 }
 
@@ -67,7 +83,7 @@ Credentials Request::read_credentials() const {
   // No check of root depends on its groups.
   if (credentials.user != kRootUser) {
     credentials.supplementary_groups =
-        is_caller_visible() ? state_.groups.read_groups(get_thread_id()) : inferred_groups_;
+        is_caller_visible() ? state_.groups.read_groups(get_thread_id()) : resolved_groups_;
   }
   return credentials;
 }
@@ -96,14 +112,8 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
   const KernelNodeId id = state_.nodes.add_lookup(name, attributes);
-  const Duration name_timeout = state_.entry_cache.record_reply(*this, name, id);
   const fuse_entry_param entry{
-      .ino = id.value,
-      .generation = state_.node_generation,
-      .attr = convert_to_stat(attributes),
-      .attr_timeout =
-          convert_to_seconds(state_.attribute_cache.record_entry_reply(*this, id, attributes)),
-      .entry_timeout = convert_to_seconds(name_timeout)};
+      .ino = id.value, .generation = state_.node_generation, .attr = convert_to_stat(attributes)};
   KernelNode& node = state_.nodes.get_node(id);
   if (node.lookup_count == 1) node.file_size.raise_size(attributes.size);
   auto& observation = node.link_observation;
@@ -131,8 +141,7 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
 
 void Request::send_entry(fuse_entry_param entry) {
   entry.generation = state_.node_generation;
-  if (validation_.needs_every_getattr)
-    state_.attribute_cache.mark_referenced(*this, KernelNodeId(entry.ino));
+  if (expects_hidden_reference_) record_hidden_reference(KernelNodeId(entry.ino));
   if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
     state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
@@ -140,25 +149,17 @@ void Request::send_entry(fuse_entry_param entry) {
   }
 }
 
-void Request::reply_with_attributes(KernelNodeId id, const Attributes& attributes,
-                                    Duration timeout) {
+void Request::reply_with_attributes(KernelNodeId id, const Attributes& attributes) {
   state_.nodes.get_node(id).permissions.observe_attributes(attributes);
   const struct stat converted = convert_to_stat(attributes);
-  fuse_reply_attr(take_handle(), &converted, convert_to_seconds(timeout));
+  fuse_reply_attr(take_handle(), &converted, /*attr_timeout=*/0);
 }
 
-const LeasedValues* Request::find_leased_values() const {
-  const client::MetadataCache& cache = session_->get_cache();
-  const bool is_current = session_->get_id() == state_.cache_barrier.get_session() &&
-                          get_loop().get_time() < cache.get_lease_expiry();
-  return is_current ? &cache.get_values() : nullptr;
-}
-
-const Attributes* Request::find_leased_attributes(InodeId inode) const {
-  const LeasedValues* values = find_leased_values();
-  if (values == nullptr || session_->is_inode_open(inode)) return nullptr;
-  const CachedInode* cached = values->find_inode(inode, LeaseScope::kContent);
-  return cached != nullptr && !cached->attributes.has_partial_times ? &cached->attributes : nullptr;
+void Request::record_hidden_reference(KernelNodeId id) const {
+  KernelNode& node = state_.nodes.get_node(id);
+  node.may_have_hidden_reference = true;
+  if (node.directory && !state_.move_watcher.is_watched(id))
+    state_.move_watcher.watch_directory(id, read_credentials());
 }
 
 void Request::reply_with_data(std::string_view data) {

@@ -12,6 +12,9 @@ namespace reelfs::fuse {
 
 // One request of the kernel. An operation answers it with a reply function, or returns an error,
 // or returns success to send an empty reply. Destroying an unanswered request fails it.
+//
+// No reply has an entry or attribute timeout. The kernel applies a reply whenever its caller next
+// runs, which the daemon cannot observe, so a timeout could start after its invalidation.
 class Request {
  public:
   Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {}
@@ -43,12 +46,11 @@ class Request {
   // has lost nothing, and fails otherwise.
   Task<Result<std::shared_ptr<SessionFile>>> obtain_file(HandleId id);
 
-  // Returns nullptr unless the session's values are current, and the kernel may cache them.
-  [[nodiscard]] const LeasedValues* find_leased_values() const;
-  // Returns the current attributes if the session has cached them.
-  [[nodiscard]] const Attributes* find_leased_attributes(InodeId inode) const;
-  [[nodiscard]] const LookupValidation& get_validation() const { return validation_; }
-  [[nodiscard]] LookupValidation& get_validation() { return validation_; }
+  // Records that the caller may keep the node `id` in use without a FUSE handle, and watches a
+  // directory for moves.
+  void record_hidden_reference(KernelNodeId id) const;
+  // Makes the reply to this lookup call record_hidden_reference for its node.
+  void expect_hidden_reference() { expects_hidden_reference_ = true; }
 
   // Counts a lookup of an entry whose existence this request has observed. The caller must pass it
   // to the kernel or forget it.
@@ -62,9 +64,9 @@ class Request {
   void reply_with_entry(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, with a node that the kernel does not know yet.
   KernelNodeId reply_with_alias(const KernelName& name, const Attributes& attributes);
-  // Like reply_with_entry, but the kernel may not cache it, and `name` need not be a link.
+  // Like reply_with_entry, but `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
-  void reply_with_attributes(KernelNodeId id, const Attributes& attributes, Duration timeout = {});
+  void reply_with_attributes(KernelNodeId id, const Attributes& attributes);
   void reply_with_data(std::string_view data);
 
  private:
@@ -75,8 +77,8 @@ class Request {
   BackgroundRequests::Registration registration_{state_.background_requests};
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
-  std::vector<GroupId> inferred_groups_;
-  LookupValidation validation_;
+  std::vector<GroupId> resolved_groups_;
+  bool expects_hidden_reference_ = false;
 };
 
 // A removed directory is empty, so an operation on one of its names gives ENOENT, as it does in a

@@ -12,10 +12,6 @@ bool is_caller_squashed(const Request& request) {
 
 }  // namespace
 
-bool is_squashed_access(const Request& request, const SystemCall& call) {
-  return call.get_access_mask() != 0 && is_caller_squashed(request);
-}
-
 Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   if (!is_caller_squashed(request)) co_return Status();
   MountState& state = request.get_state();

@@ -6,8 +6,6 @@
 
 namespace reelfs::fuse {
 
-[[nodiscard]] bool is_squashed_access(const Request& request, const SystemCall& call);
-
 // Must precede the reply to a getattr of the node `id`.
 Task<Status> check_squashed_access(Request& request, KernelNodeId id);
 

@@ -28,8 +28,6 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
   // A worker of io_uring has no user stack, and shows the call in which its creator was.
   if (stack_pointer_ == 0) return;
   number_ = number;
-  rename_path_addresses_ = {arguments[1], arguments[3]};
-  if (number_ == SYS_rename) rename_path_addresses_ = {arguments[0], arguments[1]};
   if (number_ == SYS_open) open_flags_ = arguments[1];
   if (number_ == SYS_openat) open_flags_ = arguments[2];
   if (number_ == SYS_unlinkat) flags_ = arguments[2];
@@ -42,8 +40,6 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
 bool SystemCall::is_rename() const {
   return is_one_of(number_, {SYS_rename, SYS_renameat, SYS_renameat2});
 }
-
-bool SystemCall::is_fanotify_mark() const { return number_ == SYS_fanotify_mark; }
 
 bool SystemCall::is_removal() const {
   return is_one_of(number_, {SYS_unlink, SYS_unlinkat, SYS_rmdir});

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <string>
 
@@ -16,10 +15,6 @@ class SystemCall {
 
   [[nodiscard]] bool is_known() const { return !description_.empty(); }
   [[nodiscard]] bool is_rename() const;
-  // Of the source and the destination, in the caller's memory. Requires is_rename.
-  [[nodiscard]] std::array<uint64_t, 2> get_rename_path_addresses() const {
-    return rename_path_addresses_;
-  }
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
@@ -28,7 +23,6 @@ class SystemCall {
   [[nodiscard]] bool creates_name() const;
   // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
   [[nodiscard]] bool may_keep_hidden_reference() const;
-  [[nodiscard]] bool is_fanotify_mark() const;
   [[nodiscard]] bool is_removal() const;
   // True for an rmdir, and for a rename that replaces its destination.
   [[nodiscard]] bool may_delete_directory() const;
@@ -44,7 +38,6 @@ class SystemCall {
   // Returns the rights that an access or faccessat checks, and 0 for other calls.
   [[nodiscard]] uint8_t get_access_mask() const { return access_mask_; }
 
-  [[nodiscard]] size_t compute_hash() const { return std::hash<std::string>()(description_); }
   // Compares the arguments and the stack pointer too.
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
@@ -53,7 +46,6 @@ class SystemCall {
 
   std::string description_;
   int64_t number_ = -1;
-  std::array<uint64_t, 2> rename_path_addresses_{};
   // Of unlinkat or renameat2.
   uint64_t flags_ = 0;
   uint64_t open_flags_ = 0;

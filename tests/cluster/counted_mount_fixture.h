@@ -2,7 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 #include <fmt/format.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <thread>
@@ -11,7 +14,7 @@
 
 namespace reelfs::cluster_test {
 
-// Counts the FUSE requests of mount `a`, which has a file at a depth of 9.
+// Counts the requests of mount `a`, which has a file at a depth of 9.
 class CountedMountFixture : public MountSemanticsTest {
  protected:
   void SetUp() override {
@@ -41,15 +44,32 @@ class CountedMountFixture : public MountSemanticsTest {
     return read_reply_count() - start_count;
   }
 
-  // Repeats a stat until it sends at most `request_limit` FUSE requests.
-  [[nodiscard]] bool wait_until_cached(const std::string& path, uint64_t request_limit) const {
-    constexpr uint64_t kCallCount = 4;
+  [[nodiscard]] pid_t get_daemon_id() const {
+    return std::stoi(std::filesystem::read_symlink(get_path("daemon")).filename());
+  }
+
+  // Returns the number of TCP segments with data that the daemon has sent to the servers.
+  [[nodiscard]] uint64_t read_segment_count() const {
+    const FileDescriptor daemon(static_cast<int>(syscall(SYS_pidfd_open, get_daemon_id(), 0)));
+    uint64_t count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(get_path("daemon/fd"))) {
+      const FileDescriptor file(static_cast<int>(
+          syscall(SYS_pidfd_getfd, daemon.get_value(), std::stoi(entry.path().filename()), 0)));
+      tcp_info statistics = {};
+      socklen_t size = sizeof(statistics);
+      if (getsockopt(file.get_value(), IPPROTO_TCP, TCP_INFO, &statistics, &size) == 0)
+        count += statistics.tcpi_data_segs_out;
+    }
+    EXPECT_GT(count, 0);
+    return count;
+  }
+
+  // Repeats a stat until the daemon answers it without the servers.
+  [[nodiscard]] bool wait_until_cached(const std::string& path) const {
     for (int attempt = 0; attempt < 3000; ++attempt) {
-      // The counter can lag behind by one reply.
-      const uint64_t reply_count = count_replies([&] {
-        for (uint64_t call = 0; call < kCallCount; ++call) read_mode(AT_FDCWD, get_path(path));
-      });
-      if (reply_count <= kCallCount * request_limit) return true;
+      const uint64_t start_count = read_segment_count();
+      for (int call = 0; call < 4; ++call) read_mode(AT_FDCWD, get_path(path));
+      if (read_segment_count() == start_count) return true;
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
     return false;

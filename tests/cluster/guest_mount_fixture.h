@@ -40,7 +40,7 @@ class GuestMountTest : public LinuxGuestFixture {
   [[nodiscard]] virtual std::string get_guest_options() const { return {}; }
 };
 
-// User-Mode Linux has no /proc/ID/syscall, so its mounts let the kernel cache nothing.
+// User-Mode Linux has no /proc/ID/syscall, so its mounts cannot inspect their callers.
 class InspectableGuestMountTest : public GuestMountTest {
  protected:
   static void SetUpTestSuite() {

@@ -120,10 +120,22 @@ TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
   EXPECT_EQ(jobs.get(), 0);
 }
 
-// The parameter is an option of unshare.
+// Gives user 1000 the groups 2001 to 2003 in the name service of a new mount namespace.
+constexpr char kNameServiceScript[] = R"sh(
+  echo artist:x:1000:1000::/:/bin/false >passwd
+  for id in 2001 2002 2003; do echo show$id:x:$id:artist; done >group
+  replace_name_service() {
+    for file in passwd group; do
+      mount --make-private "$(findmnt --first-only -no TARGET --target /etc/$file)"
+      mount --bind $file /etc/$file
+    done
+  }
+  export -f replace_name_service
+)sh";
+
 // In the /proc of another PID namespace, the caller's thread id names an unrelated process.
 TEST_F(MountSemanticsTest, GroupsApplyWithTheProcOfAnyPidNamespace) {
-  EXPECT_TRUE(run_script(R"sh(
+  EXPECT_TRUE(run_script(std::string(kNameServiceScript) + R"sh(
     echo plate >b/plate
     chgrp 2001 b/plate
     chmod 640 b/plate
@@ -131,28 +143,31 @@ TEST_F(MountSemanticsTest, GroupsApplyWithTheProcOfAnyPidNamespace) {
     setpriv --reuid 1000 --regid 1000 --groups 2001 cat a/plate
     mkdir inner
     unshare --pid --fork --mount bash -euxc '
+      replace_name_service
       reelfs mount --config cluster/client.toml inner
       setpriv --reuid 1000 --regid 1000 --groups 2001 cat inner/plate
       umount inner'
   )sh"));
 }
 
+// The parameter is an option of unshare.
 class PidNamespaceTest : public ClusterFixture, public testing::WithParamInterface<const char*> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(start_cluster(1));
-    ASSERT_TRUE(run_script(fmt::format(R"sh(
+    ASSERT_TRUE(run_script(kNameServiceScript + fmt::format(R"sh(
       mkdir mounts
       chmod 755 .
       mount -t tmpfs -o mode=755 --make-shared tmpfs mounts
       for name in a b; do
         mkdir mounts/$name
-        setsid unshare --pid --fork {} \
+        setsid unshare --pid --fork --mount --propagation unchanged {} \
+          bash -ec 'replace_name_service; exec "$@"' - \
           reelfs mount --config cluster/client.toml --foreground mounts/$name &>$name.log &
         until mountpoint -q mounts/$name; do kill -0 $!; sleep 0.05; done
       done
     )sh",
-                                       GetParam())));
+                                                            GetParam())));
   }
   void TearDown() override {
     EXPECT_TRUE(run_script("umount mounts/a mounts/b; umount -l mounts"));
@@ -194,6 +209,15 @@ TEST_P(PidNamespaceTest, SupplementaryGroupsApply) {
   )sh"));
 }
 
+// The kernel's check can pass with an old mode, so it is no evidence of a membership.
+TEST_P(PidNamespaceTest, PassedCheckOfTheKernelGrantsNoGroup) {
+  EXPECT_TRUE(expect_failure(R"sh(
+    install -m 660 -g 2009 /dev/null mounts/a/secret
+    setpriv --reuid 1000 --regid 1000 --groups 2009 cat mounts/a/secret
+  )sh",
+                             1, "secret: Permission denied"));
+}
+
 TEST_P(PidNamespaceTest, OneOfTwoEqualRenamesSucceeds) {
   constexpr int kRenameCount = 600;
   ASSERT_TRUE(run_script("cd mounts/a; touch {0..399}; mkdir {400..599}"));
@@ -225,8 +249,7 @@ TEST_P(PidNamespaceTest, OneOfTwoEqualRenamesSucceeds) {
                          "ew\n"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Proc, PidNamespaceTest,
-                         testing::Values("", "--mount-proc --propagation unchanged"));
+INSTANTIATE_TEST_SUITE_P(Proc, PidNamespaceTest, testing::Values("", "--mount-proc"));
 
 }  // namespace
 }  // namespace reelfs::cluster_test

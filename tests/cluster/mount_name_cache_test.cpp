@@ -1,4 +1,4 @@
-// Names and attributes that the kernel has cached never give an old answer.
+// Names and attributes that a mount has cached never give an old answer.
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
@@ -75,21 +75,16 @@ TEST_F(InspectableGuestMountTest, ChangesOfCachedNamesAreVisibleAtOnce) {
     set +x
     trap 'echo "failed: $BASH_COMMAND"' ERR
     daemon=$(pgrep -of /mnt/a$)
-    mkdir -p b/1/2/3
-    count_replies() { awk '/syscw/ { print $2 }' /proc/$daemon/io; }
-    until count=$(count_replies); test -e a/1/2/3; (($(count_replies) == count + 1)); do
-      ((SECONDS < 100))
-    done
   )sh") + kCachedNameScript));
 }
 
-// The local creates hold the lock that the expiry of a name needs.
+// The local creates hold the directory's lock.
 TEST_F(MountNameCacheTest, RemoteMoveIsVisibleBesideLookupsAndCreates) {
   constexpr int kRoundCount = 40;
   ASSERT_TRUE(run_script(fmt::format("mkdir -p b/1/round{{1..{}}}/shot", kRoundCount)));
   for (int round = 1; round <= kRoundCount; ++round) {
     const std::string shot = fmt::format("/1/round{}/shot", round);
-    ASSERT_TRUE(wait_until_cached("a" + shot, 1));
+    ASSERT_TRUE(wait_until_cached("a" + shot));
     const auto check_shot = [&] {
       return get_error_number(access(get_path("a" + shot).c_str(), F_OK));
     };
@@ -111,8 +106,40 @@ TEST_F(MountNameCacheTest, RemoteMoveIsVisibleBesideLookupsAndCreates) {
   }
 }
 
+// Each component needs a permission check of its parent and a lookup.
+TEST_F(MountNameCacheTest, KernelCachesNoNameOrAttributes) {
+  constexpr uint64_t kComponentCount = 9;
+  const std::string path = "a/1/2/3/4/5/6/7/8/file";
+  ASSERT_TRUE(wait_until_cached(path));
+  EXPECT_GE(count_replies([&] { read_mode(AT_FDCWD, get_path(path)); }), 2 * kComponentCount);
+}
+
+// The kernel drops the pages of a resized file before it stores the name from the same reply.
+TEST_F(MountNameCacheTest, NameThatIsRemovedDuringASlowLookupIsCreatedAgain) {
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(
+        run_script("truncate -s 128M b/1/frame; cat a/1/frame >/dev/null; echo old >b/1/frame"));
+    ASSERT_TRUE(wait_until_cached("a/1"));
+    {
+      const std::jthread reader([&] { std::ignore = access(get_path("a/1/frame").c_str(), F_OK); });
+      usleep(4000);
+      ASSERT_EQ(unlink(get_path("b/1/frame").c_str()), 0);
+    }
+    EXPECT_TRUE(run_script("echo finished >a/1/frame; cat b/1/frame", "finished"));
+  }
+}
+
+TEST_F(MountNameCacheTest, RemovalIsVisibleAfterARenameOfALinkOntoItself) {
+  ASSERT_TRUE(run_script("echo first >b/1/frame1; ln b/1/frame1 b/1/frame2"));
+  ASSERT_TRUE(wait_until_cached("a/1/frame2"));
+  read_mode(AT_FDCWD, get_path("a/1/frame1"));
+  ASSERT_EQ(rename(get_path("a/1/frame2").c_str(), get_path("a/1/frame2").c_str()), 0);
+  EXPECT_TRUE(
+      run_script("rm b/1/frame2; echo second >a/1/frame2; cat b/1/frame{1,2}", "first\nsecond\n"));
+}
+
 TEST_F(MountNameCacheTest, MoveIsVisibleAlthoughItsRecallNeverArrives) {
-  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file", 1));
+  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
   EXPECT_TRUE(run_script(fmt::format(R"sh(
     kill -STOP {0}
     trap 'kill -CONT {0}' EXIT
@@ -128,10 +155,9 @@ TEST_F(MountNameCacheTest, FirstGetattrWaitsForTheLease) {
   std::future<int> error_number;
   const absl::Cleanup resume_node = [&] { kill(get_node(0).pid, SIGCONT); };
   {
-    // The expiry of the name waits until this thread has run.
     StarvedThreads threads;
     threads.start_thread([&](const std::stop_token& stop) {
-      is_cached.set_value(wait_until_cached("a/1/2", 1));
+      is_cached.set_value(wait_until_cached("a/1/2"));
       threads.starve_current_thread();
       StarvedThreads::spin_until_stopped(stop);
     });
@@ -146,8 +172,8 @@ TEST_F(MountNameCacheTest, FirstGetattrWaitsForTheLease) {
   EXPECT_EQ(error_number.get(), ENOENT);
 }
 
-// The kernel sets a name's timeout when the caller runs, which would undo an earlier expiry.
-TEST_F(MountNameCacheTest, ExpiryWaitsForCallersWithAnUnprocessedReply) {
+// The kernel applies a reply when its caller runs, which can be after the name's recall.
+TEST_F(MountNameCacheTest, RemovalIsVisibleAfterADelayedReply) {
   constexpr int kRoundCount = 4;
   constexpr int kThreadCount = 8;
   constexpr int kFileCount = 128;
@@ -160,8 +186,8 @@ TEST_F(MountNameCacheTest, ExpiryWaitsForCallersWithAnUnprocessedReply) {
     const auto check_file = [&](int index) {
       return get_error_number(access(get_path(format_path("a", index)).c_str(), F_OK));
     };
-    ASSERT_TRUE(wait_until_cached(format_path("a", kFileCount), 1));
-    // The second lookup of a file gets a timeout, and does not hold the directory's lock.
+    ASSERT_TRUE(wait_until_cached(format_path("a", kFileCount)));
+    // The second lookup of a file does not hold the directory's lock.
     for (int index = 0; index < kFileCount; ++index) ASSERT_EQ(check_file(index), 0);
     {
       std::atomic<int> next_index = 0;
@@ -206,7 +232,7 @@ TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
     }
   };
   for (int index = 1; index <= kRenameCount; ++index) {
-    ASSERT_TRUE(wait_until_cached(fmt::format("a/1/queue{}/job", index), 1));
+    ASSERT_TRUE(wait_until_cached(fmt::format("a/1/queue{}/job", index)));
     std::array<std::jthread, 4> threads;
     for (int name = 0; std::jthread & thread : threads)
       thread = std::jthread(repeat_renames, index, name++);
@@ -218,7 +244,7 @@ TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
 }
 
 TEST_F(MountNameCacheTest, DescriptorFromAFileHandleSendsARequestPerStat) {
-  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file", 1));
+  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
   const FileDescriptor root = open_file("a", O_RDONLY);
   const FileDescriptor other_root = open_file("b", O_RDONLY);
   for (const char* path : {"a/1/2", "a/1/2/3/4/5/6/7/8/file"}) {

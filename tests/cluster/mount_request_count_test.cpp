@@ -33,49 +33,22 @@ class MountRequestCountTest : public CountedMountFixture {
   }
 };
 
-TEST_F(MountRequestCountTest, WarmStatSendsOneFuseRequest) {
-  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file", 1));
-}
-
-TEST_F(MountRequestCountTest, PublishSendsNoFuseRequestForAncestors) {
-  constexpr uint64_t kExpectedCount = 19;
-  uint64_t request_count = UINT64_MAX;
-  for (int index = 0; index < 3000 && request_count > kExpectedCount; ++index) {
-    const std::string name = fmt::format("a/1/2/3/4/5/6/7/8/{}", index);
-    request_count = count_replies([&] {
-      EXPECT_TRUE(write_file_text(open_file(name + ".tmp", O_WRONLY | O_CREAT | O_EXCL), "frame"));
-      EXPECT_EQ(rename(get_path(name + ".tmp").c_str(), get_path(name).c_str()), 0);
-    });
-  }
-  EXPECT_LE(request_count, kExpectedCount);
+TEST_F(MountRequestCountTest, WarmStatSendsNoRequestToTheServers) {
+  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
+  EXPECT_TRUE(expect_server_requests(0, "stat $directory/file >/dev/null"));
 }
 
 TEST_F(MountRequestCountTest, AncestorsOfARenamedFileAreCached) {
   ASSERT_EQ(rename(get_path("a/1/2/3/4/5/6/7/8/file").c_str(),
                    get_path("a/1/2/3/4/5/6/7/8/final").c_str()),
             0);
-  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7", 1));
-}
-
-// No old times are cached during a stat, whose end sends no request. A symlink leases no times.
-TEST_F(MountRequestCountTest, AncestorsAreCachedAfterAnotherThreadsStat) {
-  constexpr uint64_t kExpectedCount = 5;
-  read_mode(AT_FDCWD, get_path("a"));
-  uint64_t request_count = UINT64_MAX;
-  std::jthread([&] {
-    for (int index = 0; index < 3000 && request_count > kExpectedCount; ++index) {
-      const std::string path = get_path(fmt::format("a/1/2/3/4/5/6/7/8/{}", index));
-      request_count = count_replies([&] { EXPECT_EQ(symlink("file", path.c_str()), 0); });
-      usleep(2000);
-    }
-  }).join();
-  EXPECT_LE(request_count, kExpectedCount);
+  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7"));
 }
 
 TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
   EXPECT_TRUE(
       expect_server_requests(1, "dd if=/dev/null conv=excl status=none of=$directory/empty$run"));
-  for (const auto& [flags, request_count] : {std::pair("O_EXCL", 3), std::pair("O_TRUNC", 4)}) {
+  for (const auto& [flags, request_count] : {std::pair("O_EXCL", 4), std::pair("O_TRUNC", 5)}) {
     EXPECT_TRUE(expect_server_requests(request_count, fmt::format(R"sh(perl -MPOSIX -e '
       $name = shift;
       $file = POSIX::open("$name.tmp", O_WRONLY | O_CREAT | {0});
@@ -111,18 +84,18 @@ TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
   for (const int flags : {O_RDONLY, O_PATH}) {
     for (const char* type : {"directory", "file"}) {
       const std::string path = fmt::format("a/{}{:d}", type, flags == O_PATH);
-      ASSERT_TRUE(wait_until_cached(path, 2));
+      ASSERT_TRUE(wait_until_cached(path));
       expect_request(path, open_file(path, flags).get_value());
     }
   }
   for (const char* path : {"a/directory2", "a/file2"}) {
-    ASSERT_TRUE(wait_until_cached(path, 2));
+    ASSERT_TRUE(wait_until_cached(path));
     const FileDescriptor reopened(
         open(fmt::format("/proc/self/fd/{}", open_file(path, O_RDONLY).get_value()).c_str(),
              O_PATH | O_CLOEXEC));
     expect_request(path, reopened.get_value());
   }
-  ASSERT_TRUE(wait_until_cached("a/chdir", 2) && wait_until_cached("a/fchdir", 2));
+  ASSERT_TRUE(wait_until_cached("a/chdir") && wait_until_cached("a/fchdir"));
   std::jthread([&] {
     ASSERT_EQ(unshare(CLONE_FS), 0);
     ASSERT_EQ(chdir(get_path("a/chdir").c_str()), 0);
@@ -140,7 +113,7 @@ TEST_F(MountRequestCountTest, RemoteChangeIsVisibleBesideThreadsThatFillTheKerne
   for (int round = 1; round <= kRoundCount; ++round) {
     const std::string parent = fmt::format("/1/round{}", round);
     const std::string file = parent + "/child/file";
-    ASSERT_TRUE(wait_until_cached("a" + file, 1));
+    ASSERT_TRUE(wait_until_cached("a" + file));
     const FileDescriptor child = open_file("a" + parent + "/child", O_RDONLY);
     const std::jthread reader([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) read_mode(AT_FDCWD, get_path("a" + file));
