@@ -106,7 +106,8 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
                                                          : session.get_attributes(inode);
   Result<Attributes> attributes = co_await std::move(read);
   if (attributes) known_attributes = *attributes;
-  if (!has_error(attributes, ErrorCode::kStaleInode)) co_return attributes;
+  if (!has_error(attributes, ErrorCode::kStaleInode) || is_snapshot_inode(inode))
+    co_return attributes;
   // A call in a removed directory must give ENOENT, so the kernel's check must not give EACCES. The
   // reply to a concurrent stat can replace the mode of this one.
   if (is_check_for_new_entry(request, node, call)) co_return make_error(ErrorCode::kNotFound);

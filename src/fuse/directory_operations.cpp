@@ -70,8 +70,15 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   handle.session = request.get_session();
   handle.reader.set_session(*handle.session);
   const DirectoryCookie cookie(offset > kOffsetAfterParent ? offset : 0);
-  CO_ASSIGN_OR_RETURN(const auto entries, convert_stale_to_not_found(
-                                              co_await handle.reader.read_entries_after(cookie)));
+  const auto entries = co_await handle.reader.read_entries_after(cookie);
+  // The C library takes ENOENT for the end of a listing. That is right only for a removed
+  // directory, and not for one of a deleted snapshot or of a replaced export.
+  if (has_error(entries, ErrorCode::kStaleInode)) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await handle.session->get_attributes(request.get_inode(node)));
+    if (attributes.link_count == 0) co_return make_error(ErrorCode::kNotFound);
+  }
+  CO_RETURN_IF_ERROR(entries);
 
   // The kernel's buffer is at least a page, so these two entries fit.
   ListingReply reply(request, capacity);
@@ -82,7 +89,7 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   if (offset < kOffsetAfterParent) {
     reply.add_entry(make_dot_entry("..", directory.parent_inode, kOffsetAfterParent));
   }
-  for (const DirectoryEntry& entry : entries) {
+  for (const DirectoryEntry& entry : *entries) {
     if (!reply.add_entry(entry)) break;
   }
   reply.send_reply();

@@ -44,6 +44,10 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   const SystemCall call = co_await state.lookups.obtain_system_call(request.get_thread_id());
   if (call.may_keep_hidden_reference()) request.expect_hidden_reference();
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
+  // A directory of a deleted snapshot was not empty.
+  if (has_error(attributes, ErrorCode::kStaleInode) &&
+      is_snapshot_inode(request.get_inode(name.parent)))
+    co_return make_error(ErrorCode::kStaleInode);
   if (has_error(attributes, ErrorCode::kAccessDenied))
     co_return co_await refuse_lookup(request, name);
   if (known_directory &&
