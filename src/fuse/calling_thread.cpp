@@ -12,7 +12,6 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <functional>
 #include <future>
 #include <optional>
 #include <thread>
@@ -69,17 +68,20 @@ constexpr uint64_t make_signal_set(std::initializer_list<int> signal_numbers) {
   return signals;
 }
 
-// A fatal signal makes SIGKILL pending in every thread, until the thread begins its exit. While it
-// then closes its files, it has no address space, and only the original signal is pending.
-bool is_thread_killed(pid_t thread_id) {
-  if ((read_signal_set(thread_id, "SigPnd:") & make_signal_set({SIGKILL})) != 0) return true;
+// A fatal signal makes SIGKILL pending in every thread, unless it dumps core or another signal is
+// pending already. A tracer can discard any signal but SIGKILL.
+std::optional<KilledThread> find_fatal_signal(pid_t thread_id) {
+  const uint64_t own_signals = read_signal_set(thread_id, "SigPnd:");
+  if ((own_signals & make_signal_set({SIGKILL})) != 0) return KilledThread{thread_id};
   uint64_t signals =
-      read_signal_set(thread_id, "ShdPnd:") &
+      (own_signals | read_signal_set(thread_id, "ShdPnd:")) &
       ~make_signal_set({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
   for (const std::string_view line_prefix : {"SigBlk:", "SigIgn:", "SigCgt:"}) {
     if (signals != 0) signals &= ~read_signal_set(thread_id, line_prefix);
   }
-  return signals != 0 && read_status_field(thread_id, "VmSize:").empty();
+  if (signals == 0 || read_status_field(thread_id, "TracerPid:\t") != "0") return std::nullopt;
+  return KilledThread{
+      thread_id, (signals & own_signals) == 0 && read_status_field(thread_id, "Threads:\t") != "1"};
 }
 
 // The line has the daemon's id in each namespace, from that of /proc down to its own.
@@ -167,10 +169,14 @@ Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device) 
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
 
-Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids) {
-  return run_blocking(pool, [thread_ids = std::move(thread_ids)]() mutable {
-    std::erase_if(thread_ids, std::not_fn(is_thread_killed));
-    return thread_ids;
+Task<std::vector<KilledThread>> select_killed_threads(WorkerPool& pool,
+                                                      std::vector<pid_t> thread_ids) {
+  return run_blocking(pool, [thread_ids = std::move(thread_ids)] {
+    std::vector<KilledThread> threads;
+    for (const pid_t thread_id : thread_ids) {
+      if (const auto thread = find_fatal_signal(thread_id)) threads.push_back(*thread);
+    }
+    return threads;
   });
 }
 

@@ -37,8 +37,15 @@ Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device);
 // True if the thread belongs to the daemon.
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
 
+struct KilledThread {
+  pid_t id = 0;
+  // The signal may be for another thread of the process, until whose return this one keeps running.
+  bool may_return_first = false;
+};
+
 // Returns the threads whose process a signal is terminating.
-Task<std::vector<pid_t>> select_killed_threads(WorkerPool& pool, std::vector<pid_t> thread_ids);
+Task<std::vector<KilledThread>> select_killed_threads(WorkerPool& pool,
+                                                      std::vector<pid_t> thread_ids);
 
 // Waits until each thread has been seen blocked, or has used some CPU time. It has then left any
 // short section of the kernel in which it was preempted.

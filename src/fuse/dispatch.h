@@ -31,22 +31,23 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   const auto relocation = state.placeholders.record_request(state.kernel.get_request());
   const uint32_t opcode = parse_request_header(state.kernel.get_request()).opcode;
   const KillAction kill_action = choose_kill_action(state.kernel.get_request());
+  const bool has_caller = kill_action != KillAction::kNone;
   Status status;
   // These use only the session of their handle.
   if (opcode != FUSE_FLUSH && opcode != FUSE_RELEASE) {
     if (auto session = state.sessions.find_live_session()) request.set_session(std::move(session));
     if (!request.get_session() || !request.is_caller_visible()) {
-      status = co_await state.killed_callers.watch_operation(request, kill_action,
+      status = co_await state.killed_callers.watch_operation(request, has_caller,
                                                              request.prepare_operation());
     }
   }
   if (status && relocation) {
     status = co_await state.killed_callers.watch_operation(
-        request, kill_action, wait_for_relocation(request, *relocation));
+        request, has_caller, wait_for_relocation(request, *relocation));
   }
   if (status) {
     status = co_await state.killed_callers.watch_operation(
-        request, kill_action, operation(request, std::move(arguments)...));
+        request, kill_action == KillAction::kCancel, operation(request, std::move(arguments)...));
   }
   if (!request.is_answered()) request.reply_with_status(opcode, status);
 }

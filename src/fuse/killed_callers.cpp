@@ -1,5 +1,7 @@
 #include "fuse/killed_callers.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "fuse/calling_thread.h"
@@ -25,26 +27,25 @@ Task<> KilledCallerMonitor::poll_callers(WorkerPool& inspection_pool) {
       }
     }
     if (thread_ids.empty()) continue;
-    thread_ids = co_await select_killed_threads(inspection_pool, std::move(thread_ids));
-    for (const pid_t thread_id : thread_ids) end_requests(thread_id);
+    const std::vector<KilledThread> threads =
+        co_await select_killed_threads(inspection_pool, std::move(thread_ids));
+    for (const KilledThread& thread : threads) end_requests(thread);
   }
 }
 
-void KilledCallerMonitor::end_requests(pid_t thread_id) {
+void KilledCallerMonitor::end_requests(const KilledThread& thread) {
   for (auto position = operations_.begin(); position != operations_.end();) {
     // The continuation destroys the operation.
     WatchedOperation& operation = *position++;
     Request& request = operation.request_;
-    if (request.is_answered() || request.get_thread_id() != thread_id ||
+    if (request.is_answered() || request.get_thread_id() != thread.id ||
         !operation.was_pending_at_last_poll_) {
       continue;
     }
-    if (operation.action_ == KillAction::kDetach) {
-      fuse_reply_err(request.take_handle(), EINTR);
-    } else {
-      operation.task_.reset();
-      operation.continuation_.resume();
-    }
+    // The kernel interrupts the request of the thread that it has chosen for the signal.
+    if (thread.may_return_first && fuse_req_interrupted(request.get_handle()) == 0) continue;
+    operation.task_.reset();
+    operation.continuation_.resume();
   }
 }
 
@@ -56,12 +57,27 @@ KillAction choose_kill_action(const char* request) {
     case FUSE_WRITE:
       return (parse_request_body<fuse_write_in>(request).write_flags & FUSE_WRITE_CACHE) != 0
                  ? KillAction::kNone
+                 : KillAction::kCancelPreparation;
+    case FUSE_OPEN:
+      return (parse_request_body<fuse_open_in>(request).flags & O_TRUNC) != 0
+                 ? KillAction::kCancelPreparation
                  : KillAction::kCancel;
-    // It must still release the locks of the process.
-    case FUSE_FLUSH:
-      return KillAction::kDetach;
-    default:
+    // The flush that follows an fsync waits for the same writes.
+    case FUSE_FSYNC:
+    case FUSE_GETATTR:
+    case FUSE_GETLK:
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+    case FUSE_LOOKUP:
+    case FUSE_LSEEK:
+    case FUSE_OPENDIR:
+    case FUSE_READ:
+    case FUSE_READDIR:
+    case FUSE_READLINK:
+    case FUSE_STATFS:
       return KillAction::kCancel;
+    default:
+      return KillAction::kCancelPreparation;
   }
 }
 

@@ -1,15 +1,17 @@
 // Once the daemon has read a request, the kernel waits for its reply even after SIGKILL. Without
 // this, a program that used the mount during an outage could not be ended until the outage was
 // over.
+//
+// An operation that changes the cluster is never ended. A copy of its request could otherwise run
+// after the process has been reaped, and destroy what its successor has saved.
 #pragma once
-
-#include <sys/types.h>
 
 #include <boost/intrusive/list.hpp>
 #include <coroutine>
 #include <optional>
 
 #include "base/result.h"
+#include "fuse/calling_thread.h"
 #include "runtime/task_scope.h"
 #include "runtime/worker_pool.h"
 
@@ -21,10 +23,9 @@ class Request;
 enum class KillAction : uint8_t {
   // No thread waits for the reply.
   kNone,
-  // A change may or may not have taken effect; see client::CancelledMutations.
+  // Only the waits that precede the operation end.
+  kCancelPreparation,
   kCancel,
-  // The request is answered, and the operation continues.
-  kDetach,
 };
 
 // `request` is in the kernel's format.
@@ -51,14 +52,13 @@ class KilledCallerMonitor {
    private:
     friend class KilledCallerMonitor;
 
-    WatchedOperation(KilledCallerMonitor& monitor, Request& request, KillAction action,
+    WatchedOperation(KilledCallerMonitor& monitor, Request& request, bool is_cancellable,
                      Task<Status> task)
-        : request_(request), action_(action), task_(std::move(task)) {
-      if (action != KillAction::kNone) monitor.operations_.push_back(*this);
+        : request_(request), task_(std::move(task)) {
+      if (is_cancellable) monitor.operations_.push_back(*this);
     }
 
     Request& request_;
-    KillAction action_;
     bool was_pending_at_last_poll_ = false;
     std::optional<Task<Status>> task_;
     std::coroutine_handle<> continuation_;
@@ -69,13 +69,13 @@ class KilledCallerMonitor {
   }
 
   // The result must be awaited at once.
-  WatchedOperation watch_operation(Request& request, KillAction action, Task<Status> task) {
-    return {*this, request, action, std::move(task)};
+  WatchedOperation watch_operation(Request& request, bool is_cancellable, Task<Status> task) {
+    return {*this, request, is_cancellable, std::move(task)};
   }
 
  private:
   Task<> poll_callers(WorkerPool& inspection_pool);
-  void end_requests(pid_t thread_id);
+  void end_requests(const KilledThread& thread);
 
   boost::intrusive::list<WatchedOperation, boost::intrusive::constant_time_size<false>> operations_;
   TaskScope scope_;

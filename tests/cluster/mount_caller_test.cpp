@@ -22,7 +22,7 @@ namespace {
 // Needs the functions stop_servers and continue_servers. Each job has its own directory, because
 // the kernel's wait for a directory's lock cannot be interrupted.
 constexpr char kKillJobsScript[] = R"sh(
-  mkdir a/{create,rename,unlink,truncate,append,close,lock,survivor}
+  mkdir a/{create,rename,unlink,truncate,append,close,lock,survivor,KILL,QUIT,ABRT,TERM}
   for name in rename unlink truncate append close lock; do echo old >a/$name/frame; done
   jobs=()
   start_job() {
@@ -39,15 +39,25 @@ constexpr char kKillJobsScript[] = R"sh(
   start_job close 'exec 3<>frame' 'echo new >&3; while :; do :; done'
   start_job lock 'exec 3<frame; flock -s 3' 'exec flock 3'
   killed_jobs=("${jobs[@]}")
+  ulimit -c 0
+  read_loop='$SIG{QUIT} = "DEFAULT"; $SIG{USR1} = sub {}; open(F, ">", shift);
+    stat, select(undef, undef, undef, 0.1) for 1..1200'
+  declare -A readers
+  for signal in KILL QUIT ABRT TERM; do
+    start_job $signal "exec perl -e '$read_loop' $PWD/$signal-is-ready" :
+    readers[$signal]=$!
+  done
   start_job survivor 'trap : USR1; exec 3>>frame' 'echo once >&3'
   stop_servers
   trap continue_servers EXIT
   touch is-stopped
-  sleep 1
-  kill -USR1 $!
+  sleep 2
+  kill -USR1 $! ${readers[TERM]}
   kill -KILL "${killed_jobs[@]}"
-  for job in "${killed_jobs[@]}"; do timeout 30 tail --pid=$job -s 0.1 -f /dev/null; done
+  for signal in "${!readers[@]}"; do kill -$signal ${readers[$signal]}; done
+  for job in "${readers[@]}"; do timeout 30 tail --pid=$job -s 0.1 -f /dev/null; done
   continue_servers
+  for job in "${killed_jobs[@]}"; do timeout 30 tail --pid=$job -s 0.1 -f /dev/null; done
   wait $!
   test "$(<b/survivor/frame)" = once
   for name in create rename unlink truncate append; do echo successor >a/$name/frame; done
@@ -55,7 +65,7 @@ constexpr char kKillJobsScript[] = R"sh(
   for name in create rename unlink truncate append; do test "$(<b/$name/frame)" = successor; done
 )sh";
 
-TEST_F(MountSemanticsTest, SigkillEndsChangesThatWaitForAQuorum) {
+TEST_F(MountSemanticsTest, FatalSignalEndsReadsThatWaitForAQuorum) {
   EXPECT_TRUE(
       run_script(fmt::format("stop_servers() {{ kill -STOP {0} {1}; }}\n"
                              "continue_servers() {{ kill -CONT {0} {1}; }}\n{2}",
@@ -63,12 +73,43 @@ TEST_F(MountSemanticsTest, SigkillEndsChangesThatWaitForAQuorum) {
   EXPECT_TRUE(run_fsck());
 }
 
-TEST_F(GuestMountTest, SigkillEndsChangesThatWaitForTheNetwork) {
+TEST_F(GuestMountTest, FatalSignalEndsReadsThatWaitForTheNetwork) {
   EXPECT_TRUE(run_in_guest(std::string(R"sh(
     stop_servers() { ip route add blackhole 10.0.2.2; }
     continue_servers() { ip route flush type blackhole; }
     set +x
   )sh") + kKillJobsScript));
+}
+
+// A paused relay holds the job's request. The successor runs as soon as the job has been reaped.
+TEST_F(MountSemanticsTest, KilledChangeDoesNotDestroyAnotherMountsLaterFrame) {
+  EXPECT_TRUE(run_script("server=" + get_node(0).address + R"sh(
+    setsid socat TCP4-LISTEN:7,bind=127.0.0.1,fork,nodelay TCP4:$server,nodelay &>/dev/null &
+    export relay=$!
+    trap 'kill -CONT -- -$relay; umount -l relayed; kill -- -$relay' EXIT
+    sed '/^addresses/c addresses = ["127.0.0.1:7"]\ndiscover_nodes = false' \
+      cluster/client.toml >cluster/relayed.toml
+    mkdir relayed
+    reelfs mount --config cluster/relayed.toml relayed
+    for change in 'unlink("frame")' 'rename("old", "frame")' 'syswrite(F, "obsolete")'; do
+      echo obsolete | tee b/{frame,old} >/dev/null
+      exec 3< <(exec perl -e 'chdir("relayed") && open(F, "+<frame") or die $!; $| = 1;
+        for (1..25) { stat("frame"); stat("old"); select(undef, undef, undef, 0.05) }
+        kill("-STOP", $ENV{relay}); print "\n";'"$change; sleep")
+      job=$!
+      read -r _ <&3
+      sleep 0.1
+      kill -KILL $job
+      timeout 1.5 tail --pid=$job -s 0.02 -f /dev/null || kill -CONT -- -$relay
+      wait $job || true
+      echo successor >b/frame
+      kill -CONT -- -$relay
+      touch relayed/other
+      sleep 0.5
+      test "$(<b/frame)" = successor || { echo "lost after $change"; has_failed=1; }
+    done
+    test ! -v has_failed
+  )sh"));
 }
 
 // An event loop that read the status of an exiting job would wait for its own write-back.
@@ -202,7 +243,7 @@ TEST_P(PidNamespaceTest, SupplementaryGroupsApply) {
       mv show/shot show/frame final
       rm -r final/*
       if cat secret || cat excluded || chgrp 2009 show/plate; then exit 1; fi'
-    setpriv --reuid 1000 --regid 1000 --clear-groups bash -euxc '
+    setpriv --reuid 1001 --regid 1001 --clear-groups bash -euxc '
       cat excluded
       if ls show || cat show/plate || touch final/frame; then exit 1; fi'
     test "$(grep -c -- --pid=host ../../a.log)" = 1

@@ -138,6 +138,19 @@ TEST_F(MountNameCacheTest, RemovalIsVisibleAfterARenameOfALinkOntoItself) {
       run_script("rm b/1/frame2; echo second >a/1/frame2; cat b/1/frame{1,2}", "first\nsecond\n"));
 }
 
+// The unlink waits until the lease of the paused mount has expired.
+TEST_F(MountNameCacheTest, KilledUnlinkDoesNotRemoveALaterFrameOfItsMount) {
+  ASSERT_TRUE(run_script("echo obsolete >b/1/frame"));
+  ASSERT_TRUE(wait_until_cached("a/1/frame"));
+  ASSERT_EQ(kill(get_daemon_id(), SIGSTOP), 0);
+  EXPECT_TRUE(run_script(R"sh(
+    timeout --foreground -s KILL 0.1 unlink b/1/frame || true
+    echo successor >b/1/frame
+  )sh"));
+  kill(get_daemon_id(), SIGCONT);
+  EXPECT_TRUE(run_script("cat a/1/frame", "successor"));
+}
+
 TEST_F(MountNameCacheTest, MoveIsVisibleAlthoughItsRecallNeverArrives) {
   ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
   EXPECT_TRUE(run_script(fmt::format(R"sh(
