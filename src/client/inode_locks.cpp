@@ -9,23 +9,37 @@ namespace reelfs::client {
 namespace {
 
 constexpr Duration kLockPollTimeout = 1s;
+constexpr Duration kReleaseRetryInterval = 2s;
+
+bool has_same_owner(const FileLock& left, const FileLock& right) {
+  return left.family == right.family && left.owner == right.owner;
+}
+
+bool has_common_byte(const FileLock& left, const FileLock& right) {
+  return left.first_byte <= right.last_byte && right.first_byte <= left.last_byte;
+}
 
 }  // namespace
 
-Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file, FileLock lock) {
+Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file, FileLock lock,
+                                                           LockGrantHandler on_grant) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
-  if (lock.type == LockType::kUnlock) co_return co_await send_change(lock);
-
+  const bool acquires = lock.type != LockType::kUnlock;
   // Recorded first, because a request that is cancelled may still take effect.
-  const Holder holder{lock.family, lock.owner, file};
-  const bool is_new_holder = std::ranges::find(holders_, holder) == holders_.end();
-  if (is_new_holder) holders_.push_back(holder);
+  if (acquires) ranges_.push_back({lock, file});
   auto conflict = co_await send_change(lock);
-  if (conflict && !*conflict) {
+  const bool is_applied = conflict && !*conflict;
+  Status status;
+  if (is_applied && acquires) {
     inode_.invalidate_content();
-  } else if (is_new_holder) {
-    std::erase(holders_, holder);
+    if (on_grant) status = co_await on_grant();
   }
+  if (acquires) ranges_.pop_back();
+  if (!status) {
+    co_await undo_grant(file, lock);
+    co_return make_error(std::move(status.error()));
+  }
+  if (is_applied) apply_change({lock, file});
   co_return conflict;
 }
 
@@ -46,42 +60,132 @@ Task<Status> InodeLocks::wait_for_release(FileLock lock, Interruption& interrupt
 }
 
 Task<Status> InodeLocks::release_owner(LockFamily family, LockOwnerId owner) {
-  const bool is_holder = std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return holder.family == family && holder.owner == owner;
+  return release_ranges([family, owner](const HeldRange& range) {
+    return has_same_owner(range.lock, {.owner = owner, .family = family});
   });
-  if (is_holder) CO_RETURN_IF_ERROR(co_await set_lock(nullptr, {.owner = owner, .family = family}));
-  co_return Status();
 }
 
 Task<Status> InodeLocks::release_file(const OpenFile* file) {
-  if (std::ranges::find(holders_, file, &Holder::file) == holders_.end()) co_return Status();
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  while (true) {
-    const auto holder = std::ranges::find(holders_, file, &Holder::file);
-    if (holder == holders_.end()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await send_change({.owner = holder->owner, .family = holder->family}));
-  }
+  return release_ranges([file](const HeldRange& range) { return range.file == file; });
 }
 
 void InodeLocks::forget_file(const OpenFile* file) {
-  for (Holder& holder : holders_) {
-    if (holder.file == file) holder.file = nullptr;
+  for (HeldRange& range : ranges_) {
+    if (range.file == file) range.file = nullptr;
   }
+}
+
+bool InodeLocks::has_locks_of(const OpenFile* file) const {
+  return std::ranges::find(ranges_, file, &HeldRange::file) != ranges_.end();
+}
+
+std::vector<uint64_t> InodeLocks::list_boundaries() const {
+  std::vector<uint64_t> offsets;
+  for (const HeldRange& range : ranges_) {
+    offsets.push_back(range.lock.first_byte);
+    if (range.lock.last_byte < kMaximumFileSize) offsets.push_back(range.lock.last_byte + 1);
+  }
+  return offsets;
+}
+
+Task<Status> InodeLocks::release_ranges(RangePredicate is_released) {
+  if (std::ranges::none_of(ranges_, is_released)) co_return Status();
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  for (HeldRange& range : ranges_) range.is_abandoned |= is_released(range);
+  co_return co_await release_abandoned_ranges();
+}
+
+// Also keeps the inode held.
+Task<> InodeLocks::repeat_release(std::shared_ptr<OpenInode> inode) {
+  InodeLocks& locks = inode->get_locks();
+  co_await sleep_for(kReleaseRetryInterval);
+  const Semaphore::Permit permit = co_await locks.mutex_.acquire();
+  locks.is_repeating_release_ = false;
+  static_cast<void>(co_await locks.release_abandoned_ranges());
+}
+
+Task<Status> InodeLocks::release_abandoned_ranges() {
+  while (true) {
+    const auto range = std::ranges::find_if(ranges_, &HeldRange::is_abandoned);
+    if (range == ranges_.end()) co_return Status();
+    FileLock unlock{.owner = range->lock.owner, .family = range->lock.family};
+    if (std::ranges::any_of(ranges_, [&](const HeldRange& other) {
+          return !other.is_abandoned && has_same_owner(other.lock, unlock);
+        })) {
+      unlock.first_byte = range->lock.first_byte;
+      unlock.last_byte = range->lock.last_byte;
+    }
+    if (auto reply = co_await send_change(unlock); !reply) {
+      if (!inode_.get_session().has_ended() && !std::exchange(is_repeating_release_, true)) {
+        inode_.spawn_session_task(repeat_release(inode_.shared_from_this()));
+      }
+      co_return make_error(std::move(reply.error()));
+    }
+    apply_change({unlock});
+  }
+}
+
+Task<> InodeLocks::undo_grant(const OpenFile* file, FileLock lock) {
+  std::vector<HeldRange> replaced_ranges;
+  for (HeldRange range : ranges_) {
+    if (!has_same_owner(range.lock, lock) || !has_common_byte(range.lock, lock)) continue;
+    range.lock.first_byte = std::max(range.lock.first_byte, lock.first_byte);
+    range.lock.last_byte = std::min(range.lock.last_byte, lock.last_byte);
+    replaced_ranges.push_back(range);
+  }
+  apply_change({lock, file, /*is_abandoned=*/true});
+  for (const HeldRange& range : replaced_ranges) apply_change(range);
+  for (const HeldRange& range : replaced_ranges) {
+    if (range.lock.type == lock.type || range.is_abandoned) continue;
+    const auto conflict = co_await send_change(range.lock);
+    // Another owner has used the downgrade. The caller must not write as if it were still alone.
+    if (range.lock.type == LockType::kExclusive && (!conflict || *conflict)) {
+      inode_.record_lost_write(ErrorCode::kIoError);
+    }
+  }
+  static_cast<void>(co_await release_abandoned_ranges());
 }
 
 Task<Result<std::optional<FileLock>>> InodeLocks::send_change(FileLock lock) {
   co_await inode_.get_write_buffer().flush_segments();
   Session& session = inode_.get_session();
   lock.session = session.get_id();
-  auto conflict = co_await session.call(SetLockRequest{.inode = inode_.get_id(), .lock = lock});
-  const bool releases_all_locks =
-      lock.type == LockType::kUnlock && lock.first_byte == 0 && lock.last_byte >= kMaximumFileSize;
-  if (conflict && releases_all_locks) {
-    std::erase_if(holders_, [&](const Holder& holder) {
-      return holder.family == lock.family && holder.owner == lock.owner;
-    });
+  co_return co_await session.call(SetLockRequest{.inode = inode_.get_id(), .lock = lock});
+}
+
+void InodeLocks::apply_change(HeldRange change) {
+  const FileLock requested = change.lock;
+  std::vector<HeldRange> result;
+  // Merges `part` into the change if it is adjacent and differs only in its bytes.
+  const auto keep_part = [&](HeldRange part, uint64_t first_byte, uint64_t last_byte) {
+    const bool is_adjacent = last_byte < requested.first_byte
+                                 ? last_byte + 1 == requested.first_byte
+                                 : first_byte - 1 == requested.last_byte;
+    if (is_adjacent && part.lock.type == requested.type && part.file == change.file &&
+        part.is_abandoned == change.is_abandoned) {
+      change.lock.first_byte = std::min(change.lock.first_byte, first_byte);
+      change.lock.last_byte = std::max(change.lock.last_byte, last_byte);
+      return;
+    }
+    part.lock.first_byte = first_byte;
+    part.lock.last_byte = last_byte;
+    result.push_back(part);
+  };
+  for (const HeldRange& range : ranges_) {
+    const FileLock& held = range.lock;
+    if (!has_same_owner(held, requested)) {
+      result.push_back(range);
+      continue;
+    }
+    if (held.first_byte < requested.first_byte) {
+      keep_part(range, held.first_byte, std::min(held.last_byte, requested.first_byte - 1));
+    }
+    if (held.last_byte > requested.last_byte) {
+      keep_part(range, std::max(held.first_byte, requested.last_byte + 1), held.last_byte);
+    }
   }
-  co_return conflict;
+  if (requested.type != LockType::kUnlock) result.push_back(change);
+  ranges_ = std::move(result);
 }
 
 Task<> InodeLocks::poll_until_released(FileLock lock, std::optional<Status>& outcome,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -13,41 +15,59 @@ class Interruption;
 class OpenFile;
 class OpenInode;
 
+// Runs after a lock is granted and before the next change of the inode's locks. Its error undoes
+// the request.
+using LockGrantHandler = std::function<Task<Status>()>;
+
 // One session's lock requests for one inode. Changes run one at a time, in the order of the calls,
-// and each waits for the buffered writes. It remembers which owners may hold locks, so that closing
-// a file without any sends nothing.
+// and each waits for the buffered writes. It remembers the ranges that may be held, and through
+// which file each was last locked.
 class InodeLocks {
  public:
   explicit InodeLocks(OpenInode& inode) : inode_(inode) {}
 
   // `file` is the open file through which the request is made.
-  Task<Result<std::optional<FileLock>>> set_lock(const OpenFile* file, FileLock lock);
+  Task<Result<std::optional<FileLock>>> set_lock(const OpenFile* file, FileLock lock,
+                                                 LockGrantHandler on_grant);
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, Duration wait_timeout = {});
   // Returns when `lock` has no conflict, or kInterrupted.
   Task<Status> wait_for_release(FileLock lock, Interruption& interruption);
+  // A release that is refused returns the error, and is repeated until the session ends.
   Task<Status> release_owner(LockFamily family, LockOwnerId owner);
-  // Releases every owner that has locked through `file`.
+  // Like release_owner, for the ranges that were last locked through `file`. Their owner keeps its
+  // other ranges, because the kernel reuses the owner id of a closed file before it releases that.
   Task<Status> release_file(const OpenFile* file);
   // Called when `file` is destroyed. Its owners keep their locks.
   void forget_file(const OpenFile* file);
 
-  [[nodiscard]] bool has_holders() const { return !holders_.empty(); }
+  [[nodiscard]] bool has_locks() const { return !ranges_.empty(); }
+  [[nodiscard]] bool has_locks_of(const OpenFile* file) const;
+  // Returns the offsets at which a locked range begins, and those that follow its last byte.
+  [[nodiscard]] std::vector<uint64_t> list_boundaries() const;
 
  private:
-  struct Holder {
-    LockFamily family = LockFamily::kByteRange;
-    LockOwnerId owner;
+  struct HeldRange {
+    FileLock lock;
     const OpenFile* file = nullptr;
-
-    bool operator==(const Holder&) const = default;
+    // Its release has not succeeded yet.
+    bool is_abandoned = false;
   };
+  using RangePredicate = std::function<bool(const HeldRange&)>;
 
-  // Requires the mutex.
+  Task<Status> release_ranges(RangePredicate is_released);
+  static Task<> repeat_release(std::shared_ptr<OpenInode> inode);
+  // These require the mutex.
+  Task<Status> release_abandoned_ranges();
+  Task<> undo_grant(const OpenFile* file, FileLock lock);
   Task<Result<std::optional<FileLock>>> send_change(FileLock lock);
+  // Mirrors a change that the shard has applied.
+  void apply_change(HeldRange change);
   Task<> poll_until_released(FileLock lock, std::optional<Status>& outcome, WaitList& waiters);
 
   OpenInode& inode_;
-  std::vector<Holder> holders_;
+  // Those of one owner and family are disjoint, apart from a request without a reply.
+  std::vector<HeldRange> ranges_;
+  bool is_repeating_release_ = false;
   Semaphore mutex_{1};
 };
 

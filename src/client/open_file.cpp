@@ -18,17 +18,19 @@ OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
       options_(options),
       opened_attributes_(attributes),
       was_created_(was_created),
-      reported_error_count_(inode_->get_write_buffer().get_error_count()) {
+      losses_(inode_->get_session().get_lost_writes(), inode_->get_id(), is_writable()) {
   if (options_.is_direct) return;
   read_cache_ = std::make_unique<ReadCache>(
       inode_->get_session().get_client().get_read_caches(),
-      [this](uint64_t offset, uint32_t length) { return fetch_range(offset, length); },
+      [this](uint64_t offset, uint32_t length) {
+        return fetch_range(offset, length, /*is_direct=*/false);
+      },
       inode_->get_generation(), std::move(content));
 }
 
 OpenFile::~OpenFile() { inode_->get_locks().forget_file(this); }
 
-Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length) {
+Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length, bool is_direct) {
   if ((options_.access_mask & (kAccessRead | kAccessExecute)) == 0) {
     co_return make_error(ErrorCode::kBadHandle, "the file is not open for reading");
   }
@@ -41,7 +43,8 @@ Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length) {
   std::string content;
   while (content.size() < length) {
     const uint64_t position = offset + content.size();
-    CO_ASSIGN_OR_RETURN(ReadResponse piece, co_await read_piece(position, length - content.size()));
+    CO_ASSIGN_OR_RETURN(ReadResponse piece,
+                        co_await read_piece(position, length - content.size(), is_direct));
     const bool is_last_piece = piece.data.empty() || content.size() + piece.data.size() >= length ||
                                position + piece.data.size() >= piece.file_size;
     if (is_last_piece && content.empty()) co_return std::move(piece.data);
@@ -59,16 +62,17 @@ Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
   }
   WriteBuffer& buffer = inode_->get_write_buffer();
   for (size_t position = 0; position < data.size(); position += kMaximumTransferSize) {
-    inode_->buffer_write(authority_, offset + position,
+    CO_RETURN_IF_ERROR(check_writable());
+    inode_->buffer_write(write_authority_, offset + position,
                          data.get_view().substr(position, kMaximumTransferSize));
     if (buffer.is_full()) co_await buffer.wait_for_capacity();
   }
   // The server clears setuid and setgid on a write, which must be visible when the write returns.
   const bool changes_mode = (inode_->get_committed_attributes().mode & (S_ISUID | S_ISGID)) != 0;
   if (options_.is_synchronous || options_.is_direct || changes_mode) {
-    co_return co_await flush_writes();
+    co_await buffer.flush_segments();
   }
-  co_return Status();
+  co_return losses_.get_write_error();
 }
 
 Task<Result<uint64_t>> OpenFile::append_data(Bytes data) {
@@ -78,7 +82,7 @@ Task<Result<uint64_t>> OpenFile::append_data(Bytes data) {
   for (size_t position = 0; position < data.size(); position += kMaximumTransferSize) {
     CO_ASSIGN_OR_RETURN(
         const uint64_t offset,
-        co_await inode_->send_write({.credentials = authority_->credentials,
+        co_await inode_->send_write({.credentials = write_authority_->credentials,
                                      .token = authority_->token,
                                      .data = data.get_slice(position, kMaximumTransferSize)}));
     if (!first_offset) first_offset = offset;
@@ -88,19 +92,27 @@ Task<Result<uint64_t>> OpenFile::append_data(Bytes data) {
 
 Task<Status> OpenFile::flush_writes() {
   co_await inode_->get_write_buffer().flush_segments();
-  co_return take_write_error();
+  co_return report_lost_write();
 }
 
 Task<Status> OpenFile::flush_for_descriptor_close() {
   if (is_writable()) co_await inode_->get_write_buffer().flush_segments();
-  co_return get_write_error();
+  co_return losses_.get_write_error();
 }
 
 Task<Status> OpenFile::close_file() {
   // Locks come first, so that this release precedes a lock request that is made after the call.
   Status release_status = co_await inode_->get_locks().release_file(this);
-  if (is_writable()) CO_RETURN_IF_ERROR(co_await flush_writes());
+  CO_RETURN_IF_ERROR(co_await flush_for_descriptor_close());
   co_return release_status;
+}
+
+void OpenFile::set_writer(const Credentials& credentials) {
+  if (credentials.user == write_authority_->credentials.user) return;
+  write_authority_ =
+      credentials.user == authority_->credentials.user
+          ? authority_
+          : std::make_shared<const FileAuthority>(FileAuthority{credentials, authority_->token});
 }
 
 Task<Result<Attributes>> OpenFile::set_attributes(SetAttributesRequest request) {
@@ -116,7 +128,7 @@ Task<Status> OpenFile::truncate_file(uint64_t size) {
 }
 
 Task<Status> OpenFile::allocate_range(AllocateRequest request) {
-  request.credentials = authority_->credentials;
+  request.credentials = write_authority_->credentials;
   request.inode = get_inode();
   request.token = authority_->token;
   co_await inode_->get_write_buffer().flush_segments();
@@ -131,22 +143,24 @@ Task<Result<uint64_t>> OpenFile::seek_offset(uint64_t offset, bool seeks_hole) {
   co_return co_await inode_->get_session().call(SeekRequest{get_inode(), offset, seeks_hole});
 }
 
-Task<Result<std::optional<FileLock>>> OpenFile::set_lock(FileLock lock) {
-  if (lock.type != LockType::kUnlock) {
-    CO_RETURN_IF_ERROR(co_await flush_writes());
-    co_return co_await inode_->get_locks().set_lock(this, lock);
+Task<Result<std::optional<FileLock>>> OpenFile::set_lock(FileLock lock, LockGrantHandler on_grant) {
+  const bool acquires = lock.type != LockType::kUnlock;
+  if (acquires) {
+    co_await inode_->get_write_buffer().flush_segments();
+    if (losses_.has_seen_loss()) CO_RETURN_IF_ERROR(report_lost_write());
   }
+  auto conflict = co_await inode_->get_locks().set_lock(this, lock, std::move(on_grant));
   // The lock is released even if a write under it has failed.
-  auto conflict = co_await inode_->get_locks().set_lock(this, lock);
-  CO_RETURN_IF_ERROR(take_write_error());
+  if (!acquires && losses_.has_seen_loss()) CO_RETURN_IF_ERROR(report_lost_write());
   co_return conflict;
 }
 
-Task<Status> OpenFile::wait_for_lock(FileLock lock, Interruption* interruption) {
+Task<Status> OpenFile::wait_for_lock(FileLock lock, Interruption* interruption,
+                                     LockGrantHandler on_grant) {
   Interruption own_interruption;
   InodeLocks& locks = inode_->get_locks();
   while (true) {
-    CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await set_lock(lock));
+    CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await set_lock(lock, on_grant));
     if (!conflict) co_return Status();
     // flock gives up its old lock during a conversion, so two upgrades do not deadlock.
     if (lock.family == LockFamily::kFlock) {
@@ -162,25 +176,30 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
 }
 
 Task<Status> OpenFile::release_owner_locks(LockOwnerId owner) {
-  return inode_->get_locks().release_owner(LockFamily::kByteRange, owner);
+  return inode_->get_session().release_owner_locks(get_inode(), owner);
+}
+
+std::vector<uint64_t> OpenFile::list_lock_boundaries() const {
+  return inode_->get_locks().list_boundaries();
 }
 
 uint64_t OpenFile::get_known_size() const { return inode_->get_merged_attributes().size; }
 
 bool OpenFile::is_replaceable() const {
-  const WriteBuffer& buffer = inode_->get_write_buffer();
-  return !inode_->get_locks().has_holders() && buffer.is_empty() && buffer.get_error_count() == 0;
+  const InodeLocks& locks = inode_->get_locks();
+  if (!is_writable()) return !locks.has_locks_of(this);
+  return !locks.has_locks() && inode_->get_write_buffer().is_empty() && !losses_.has_seen_loss();
 }
 
-Task<Result<ReadResponse>> OpenFile::read_piece(uint64_t offset, size_t length) {
+Task<Result<ReadResponse>> OpenFile::read_piece(uint64_t offset, size_t length, bool is_direct) {
   const auto piece_length = static_cast<uint32_t>(std::min<size_t>(length, kMaximumTransferSize));
-  if (!read_cache_) return fetch_range(offset, piece_length);
+  if (is_direct || options_.is_direct) return fetch_range(offset, piece_length, /*is_direct=*/true);
   return read_cache_->read_range(offset, piece_length, inode_->get_generation(),
                                  inode_->get_committed_attributes().size);
 }
 
-Task<Result<ReadResponse>> OpenFile::fetch_range(uint64_t offset, uint32_t length) {
-  if (options_.is_direct || !inode_->should_locate_data()) {
+Task<Result<ReadResponse>> OpenFile::fetch_range(uint64_t offset, uint32_t length, bool is_direct) {
+  if (is_direct || !inode_->should_locate_data()) {
     return inode_->get_session().call(
         ReadRequest{authority_->credentials, get_inode(), authority_->token, offset, length});
   }
@@ -190,22 +209,15 @@ Task<Result<ReadResponse>> OpenFile::fetch_range(uint64_t offset, uint32_t lengt
 
 bool OpenFile::is_writable() const { return (options_.access_mask & kAccessWrite) != 0; }
 
-Status OpenFile::check_writable() {
+Status OpenFile::check_writable() const {
   if (!is_writable()) return make_error(ErrorCode::kBadHandle, "the file is not open for writing");
-  RETURN_IF_ERROR(take_write_error());
+  RETURN_IF_ERROR(losses_.get_write_error());
   return inode_->get_session().check_not_ended();
 }
 
-Status OpenFile::get_write_error() const {
-  const WriteBuffer& buffer = inode_->get_write_buffer();
-  if (!is_writable() || reported_error_count_ == buffer.get_error_count()) return {};
-  return make_error(buffer.get_last_error());
-}
-
-Status OpenFile::take_write_error() {
-  Status status = get_write_error();
-  reported_error_count_ = inode_->get_write_buffer().get_error_count();
-  return status;
+Status OpenFile::report_lost_write() {
+  RETURN_IF_ERROR(inode_->get_session().get_lost_writes().report_loss(get_inode()));
+  return losses_.get_write_error();
 }
 
 }  // namespace reelfs::client

@@ -2,10 +2,13 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
 #include "client/file_authority.h"
+#include "client/inode_locks.h"
+#include "client/lost_writes.h"
 #include "client/report_tracker.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
@@ -66,25 +69,28 @@ class OpenFile {
            const Attributes& attributes, std::optional<Bytes> content, bool was_created);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
-  // Without close_file, buffered writes are still sent but their errors are lost, and locks stay.
+  // Without close_file, buffered writes are still sent, and locks stay.
   ~OpenFile();
 
-  // Returns fewer than `length` bytes only at the end of the file.
-  Task<Result<Bytes>> read_at(uint64_t offset, size_t length);
-  // May buffer `data`. The failure of a buffered write is returned once, by the next write,
-  // flush_writes, set_lock or close_file of each writable file of the inode.
+  // Returns fewer than `length` bytes only at the end of the file. `is_direct` gives one call the
+  // effect of OpenOptions::is_direct.
+  Task<Result<Bytes>> read_at(uint64_t offset, size_t length, bool is_direct = false);
+  // May buffer `data`. After the failure of a buffered write, every write, flush, set_lock and
+  // close_file of each writable file of the inode fails; see LostWrites.
   Task<Status> write_at(uint64_t offset, Bytes data);
   // O_APPEND. Returns the offset of the committed data. Atomic up to kMaximumTransferSize bytes.
   Task<Result<uint64_t>> append_data(Bytes data);
   // fsync: on success, all earlier writes of the session to this inode are durable.
   Task<Status> flush_writes();
-  // The close of one of the descriptors that share this file. A failure is also returned by the
-  // next call, because this close may be the unchecked one of a child process that inherited the
-  // file.
+  // Like flush_writes, but fails only for a writable file that was open during the failure.
   Task<Status> flush_for_descriptor_close();
-  // Flushes, and releases the locks of every owner that locked through this file. Sends nothing if
+  // Flushes, and releases the ranges that were last locked through this file. Sends nothing if
   // there are no buffered writes and no locks.
   Task<Status> close_file();
+
+  // Makes later writes and allocations those of `credentials`, with the rights of the open. The
+  // server clears setuid and setgid unless they are root's.
+  void set_writer(const Credentials& credentials);
 
   // ftruncate and other changes under the rights of the open. Assigns the inode and the token.
   Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
@@ -96,14 +102,16 @@ class OpenFile {
 
   // The lock functions assign lock.session. Acquires or releases a lock without waiting, after a
   // flush. Returns a conflicting lock, in which case nothing changed.
-  Task<Result<std::optional<FileLock>>> set_lock(FileLock lock);
+  Task<Result<std::optional<FileLock>>> set_lock(FileLock lock, LockGrantHandler on_grant = {});
   // Waits until the lock is acquired. Deadlocks are not detected.
-  Task<Status> wait_for_lock(FileLock lock, Interruption* interruption = nullptr);
+  Task<Status> wait_for_lock(FileLock lock, Interruption* interruption = nullptr,
+                             LockGrantHandler on_grant = {});
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
-  // Releases the byte-range locks of `owner` on the inode, as closing any descriptor does in POSIX.
-  // Sends nothing if it has none.
+  // See Session::release_owner_locks.
   Task<Status> release_owner_locks(LockOwnerId owner);
+  // See InodeLocks::list_boundaries.
+  [[nodiscard]] std::vector<uint64_t> list_lock_boundaries() const;
 
   [[nodiscard]] InodeId get_inode() const { return opened_attributes_.inode; }
   // The attributes at the time of the open.
@@ -111,24 +119,25 @@ class OpenFile {
   // The newest size that the session has seen, including its buffered writes.
   [[nodiscard]] uint64_t get_known_size() const;
   [[nodiscard]] bool was_created() const { return was_created_; }
-  // True if nothing is lost by replacing this file with one of another session: the inode has no
-  // locks, no buffered writes and no failed writes.
+  // True if nothing is lost by replacing this file with one of another session: it has no locks,
+  // and if it is writable, the inode has no locks, no buffered writes and no failed writes. A write
+  // may rely on a lock that was taken through another file.
   [[nodiscard]] bool is_replaceable() const;
 
  private:
-  Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length);
-  Task<Result<ReadResponse>> fetch_range(uint64_t offset, uint32_t length);
+  Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length, bool is_direct);
+  Task<Result<ReadResponse>> fetch_range(uint64_t offset, uint32_t length, bool is_direct);
   [[nodiscard]] bool is_writable() const;
-  Status check_writable();
-  [[nodiscard]] Status get_write_error() const;
-  Status take_write_error();
+  [[nodiscard]] Status check_writable() const;
+  Status report_lost_write();
 
   std::shared_ptr<OpenInode> inode_;
   std::shared_ptr<const FileAuthority> authority_;
+  std::shared_ptr<const FileAuthority> write_authority_ = authority_;
   OpenOptions options_;
   Attributes opened_attributes_;
   bool was_created_;
-  uint64_t reported_error_count_;
+  LostWrites::Observer losses_;
   // Created on first use.
   std::unique_ptr<LocatedReader> located_reader_;
   std::unique_ptr<ReadCache> read_cache_;

@@ -19,7 +19,7 @@ void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authori
                              std::string_view data) {
   write_buffer_.add_write(authority, offset, data);
   if (!std::exchange(has_write_back_task_, true)) {
-    session_.scope_.spawn_task(write_back_periodically(shared_from_this()));
+    spawn_session_task(write_back_periodically(shared_from_this()));
   }
 }
 
@@ -53,6 +53,13 @@ Task<Result<std::string>> OpenInode::send_upload(UploadRequest request) {
 uint32_t OpenInode::get_upload_size() const {
   return session_.get_client().get_features().upload_size;
 }
+
+void OpenInode::record_lost_write(ErrorCode code) {
+  // The end of the session has recorded the loss of all buffered writes.
+  if (!session_.has_ended()) session_.get_lost_writes().record_loss(inode_, code);
+}
+
+void OpenInode::spawn_session_task(Task<> task) { session_.scope_.spawn_task(std::move(task)); }
 
 bool OpenInode::should_locate_data() const {
   return get_upload_size() != 0 && ((attributes_.size > kMaximumTransferSize && !has_sent_write_) ||

@@ -27,6 +27,10 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   Task<Result<uint64_t>> send_write(WriteRequest request) override;
   Task<Result<std::string>> send_upload(UploadRequest request) override;
   [[nodiscard]] uint32_t get_upload_size() const override;
+  void record_lost_write(ErrorCode code) override;
+  [[nodiscard]] uint64_t get_committed_size() const override { return attributes_.size; }
+  // The task is cancelled when the session is destroyed.
+  void spawn_session_task(Task<> task);
   // False for a small file, which needs no further connection, and for one that this session has
   // written, because each write invalidates the locations.
   [[nodiscard]] bool should_locate_data() const;

@@ -22,8 +22,8 @@ Status discard_response(Result<rpc::Empty> reply) {
 Session::Session(Client& client, Route route, SessionId id)
     : client_(client), route_(route), id_(id) {}
 
-Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
-                                                               std::optional<Duration> timeout) {
+Task<Result<std::unique_ptr<Session>>> Session::create_session(
+    Client& client, std::optional<Duration> timeout, std::shared_ptr<LostWrites> lost_writes) {
   CO_RETURN_IF_ERROR(co_await client.discover_nodes(timeout));
   Route route = client.create_route();
   CO_ASSIGN_OR_RETURN(
@@ -32,6 +32,7 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
           route, CreateSessionRequest{client.get_options().name, get_loop().generate_random()},
           timeout));
   std::unique_ptr<Session> session(new Session(client, route, response.session));
+  session->lost_writes_ = std::move(lost_writes);
   session->squashes_root_ = response.squashes_root;
   session->scope_.spawn_task(
       session->send_keep_alives(std::max(response.keep_alive_interval, kMinimumKeepAliveInterval)));
@@ -40,12 +41,16 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(Client& client,
 
 Task<Status> Session::close_session(std::optional<Duration> timeout) {
   std::vector<std::shared_ptr<OpenInode>> inodes;
-  for (const auto& [id, inode] : open_inodes_) inodes.push_back(inode->shared_from_this());
+  for (const auto& [id, inode] : open_inodes_) {
+    if (!inode->get_write_buffer().is_empty()) inodes.push_back(inode->shared_from_this());
+  }
   for (const auto& inode : inodes) inode->get_write_buffer().start_flush();
   for (const auto& inode : inodes) co_await inode->get_write_buffer().flush_segments();
-  has_ended_ = true;
+  mark_ended();
   co_await cache_.release_leases();
-  co_return discard_response(co_await client_.call(route_, CloseSessionRequest{id_}, timeout));
+  CO_RETURN_IF_ERROR(co_await client_.call(route_, CloseSessionRequest{id_}, timeout));
+  for (const auto& inode : inodes) CO_RETURN_IF_ERROR(lost_writes_->report_loss(inode->get_id()));
+  co_return Status();
 }
 
 Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryName entry,
@@ -97,7 +102,10 @@ Task<Result<Permissions>> Session::get_directory_permissions(InodeId directory) 
 
 Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
   co_await flush_inode(request.inode);
-  co_return merge_local_state(co_await call(std::move(request)));
+  const bool removes_content = request.size == 0;
+  Result<Attributes> attributes = co_await call(std::move(request));
+  if (attributes && removes_content) lost_writes_->forget_loss(attributes->inode);
+  co_return merge_local_state(std::move(attributes));
 }
 
 Task<Result<Attributes>> Session::create_directory(Credentials credentials, EntryName entry,
@@ -216,6 +224,12 @@ Task<> Session::flush_inode(InodeId inode) {
   }
 }
 
+Task<Status> Session::release_owner_locks(InodeId inode, LockOwnerId owner) {
+  const std::shared_ptr<OpenInode> held = find_open_inode(inode);
+  if (!held) co_return Status();
+  co_return co_await held->get_locks().release_owner(LockFamily::kByteRange, owner);
+}
+
 Task<Result<ReadResponse>> Session::read_from_node(std::string holder_address,
                                                    ReadRequest request) {
   CO_RETURN_IF_ERROR(check_not_ended());
@@ -226,6 +240,19 @@ Task<Result<ReadResponse>> Session::read_from_node(std::string holder_address,
 Status Session::check_not_ended() const {
   if (!has_ended_) return {};
   return make_error(ErrorCode::kSessionExpired, "session {} has expired or was closed", id_);
+}
+
+Task<> Session::wait_until_ended() {
+  if (!has_ended_) co_await end_waiters_.wait();
+}
+
+void Session::mark_ended() {
+  if (has_ended_) return;
+  for (const auto& [id, inode] : open_inodes_) {
+    if (!inode->get_write_buffer().is_empty()) inode->record_lost_write(ErrorCode::kSessionExpired);
+  }
+  has_ended_ = true;
+  end_waiters_.notify_all();
 }
 
 Task<> Session::send_keep_alives(Duration interval) {
@@ -247,7 +274,7 @@ Task<Status> Session::renew_session(Duration timeout) {
   }
   const TimePoint send_time = get_loop().get_time();
   Result<ReportRound> round = co_await client_.call(route_, std::move(request), timeout);
-  if (has_error(round, ErrorCode::kSessionExpired)) has_ended_ = true;
+  if (has_error(round, ErrorCode::kSessionExpired)) mark_ended();
   if (!round) co_return make_error(std::move(round.error()));
   reports_.receive_round(*round);
   renewal_time_ = std::max(renewal_time_, send_time);

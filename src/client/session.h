@@ -8,6 +8,7 @@
 
 #include "client/cancelled_mutations.h"
 #include "client/client.h"
+#include "client/lost_writes.h"
 #include "client/metadata_cache.h"
 #include "client/open_file.h"
 #include "client/report_tracker.h"
@@ -25,14 +26,17 @@ namespace reelfs::client {
 // readers and calls.
 class Session {
  public:
-  // Returns a transient error only after `timeout`.
+  // Returns a transient error only after `timeout`. A successor of an expired session shares its
+  // `lost_writes`.
   static Task<Result<std::unique_ptr<Session>>> create_session(
-      Client& client, std::optional<Duration> timeout = std::nullopt);
+      Client& client, std::optional<Duration> timeout = std::nullopt,
+      std::shared_ptr<LostWrites> lost_writes = std::make_shared<LostWrites>());
 
   ~Session() { client_.get_proofs().forget_session(id_); }
 
   // Flushes buffered writes, then ends the session, which releases its locks. `timeout` limits the
   // second step. A session that is destroyed without this expires like that of a crashed client.
+  // Also fails if one of those writes does.
   Task<Status> close_session(std::optional<Duration> timeout = std::nullopt);
 
   // Sends one keep-alive now, in addition to the periodic ones.
@@ -78,7 +82,11 @@ class Session {
   Task<Result<std::unique_ptr<OpenFile>>> create_file(Credentials credentials, EntryName entry,
                                                       CreateFileOptions options = {});
   // Waits until the writes that this session has buffered for `inode` are committed or have failed.
+  // A failure is recorded in get_lost_writes().
   Task<> flush_inode(InodeId inode);
+  // Releases the byte-range locks of `owner` on `inode`, as closing any descriptor does in POSIX.
+  // Sends nothing if it has none.
+  Task<Status> release_owner_locks(InodeId inode, LockOwnerId owner);
 
   // Sends any request of src/protocol, and assigns the RequestId of a mutation. Use it for the
   // operations that have no method above; it does not take buffered writes into account.
@@ -97,6 +105,7 @@ class Session {
   [[nodiscard]] bool squashes_root() const { return squashes_root_; }
   // True once the session is known to have expired, or was closed.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
+  Task<> wait_until_ended();
   // When the last successful keep-alive was sent.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
   // Returns kSessionExpired if has_ended().
@@ -108,6 +117,7 @@ class Session {
     return client_.get_current_address(route_);
   }
   [[nodiscard]] MetadataCache& get_cache() { return cache_; }
+  [[nodiscard]] LostWrites& get_lost_writes() const { return *lost_writes_; }
   [[nodiscard]] Client& get_client() const { return client_; }
 
  private:
@@ -115,6 +125,7 @@ class Session {
 
   Session(Client& client, Route route, SessionId id);
 
+  void mark_ended();
   Task<> send_keep_alives(Duration interval);
   std::shared_ptr<OpenInode> hold_inode(InodeId inode);
   [[nodiscard]] std::shared_ptr<OpenInode> find_open_inode(InodeId inode) const;
@@ -124,6 +135,8 @@ class Session {
   Route route_;
   SessionId id_;
   bool has_ended_ = false;
+  WaitList end_waiters_;
+  std::shared_ptr<LostWrites> lost_writes_;
   TimePoint renewal_time_;
   // The cache checks permissions, so it needs the ids that the server would use.
   bool squashes_root_ = false;
@@ -160,7 +173,7 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
   auto reply = co_await client_.call(route_, std::move(request));
   if (slot) slot->mark_answered();
   if (guard) guard->mark_answered();
-  if (has_error(reply, ErrorCode::kSessionExpired)) has_ended_ = true;
+  if (has_error(reply, ErrorCode::kSessionExpired)) mark_ended();
   co_return reply;
 }
 

@@ -23,6 +23,7 @@ void WriteBuffer::add_write(const std::shared_ptr<const FileAuthority>& authorit
   while (!data.empty()) {
     // A sequential writer has left the previous piece.
     if (offset % piece_size == 0 && dirty_.get_run_size_before(offset) >= kMaximumTransferSize) {
+      seal_windows_below(offset - piece_size, kMaximumInlineResponseSize);
       seal_window(offset - piece_size, offset, kMaximumInlineResponseSize);
     }
     if (dirty_.is_empty()) dirty_time_ = get_loop().get_time();
@@ -109,6 +110,12 @@ bool WriteBuffer::exceeds_limits() const {
          queued_.size() >= kMaximumActiveSegmentCount;
 }
 
+bool WriteBuffer::must_precede(const Segment& earlier, const Segment& later) const {
+  return earlier.content.get_begin() < later.content.get_end() &&
+         std::min(later.content.get_begin(), sender_.get_committed_size()) <
+             earlier.content.get_end();
+}
+
 void WriteBuffer::seal_dirty_ranges() {
   if (dirty_.is_empty()) return;
   const size_t byte_count = dirty_.get_byte_count();
@@ -120,10 +127,14 @@ void WriteBuffer::seal_dirty_ranges() {
   if (fits_one_write && !can_share_commit && !forces_upload) {
     queue_segment(dirty_.take_ranges(0, kMaximumFileSize), SegmentState::kAwaitsWrite);
   }
+  seal_windows_below(kMaximumFileSize, forces_upload ? 0 : kMaximumInlineResponseSize);
+}
+
+void WriteBuffer::seal_windows_below(uint64_t end, uint64_t inline_end) {
   const uint64_t window_size = can_upload() ? UploadRequest::kWindowSize : kMaximumTransferSize;
-  while (!dirty_.is_empty()) {
+  while (!dirty_.is_empty() && dirty_.get_begin() < end) {
     const uint64_t begin = dirty_.get_begin() / window_size * window_size;
-    seal_window(begin, begin + window_size, forces_upload ? 0 : kMaximumInlineResponseSize);
+    seal_window(begin, std::min(begin + window_size, end), inline_end);
   }
 }
 
@@ -167,7 +178,7 @@ bool WriteBuffer::try_start_request() {
     }
     if (segment->state == SegmentState::kAwaitsWrite &&
         std::none_of(active_.begin(), segment,
-                     [&](const Segment& earlier) { return earlier.may_overlap(*segment); })) {
+                     [&](const Segment& earlier) { return must_precede(earlier, *segment); })) {
       scope_.spawn_task(write_segment(segment));
       return true;
     }
@@ -195,7 +206,7 @@ std::vector<WriteBuffer::SegmentIterator> WriteBuffer::select_commit() {
     is_urgent |= segment->state == SegmentState::kAwaitsWrite;
     if (segment->state != SegmentState::kUploaded ||
         std::ranges::any_of(skipped,
-                            [&](const Segment* other) { return other->may_overlap(*segment); })) {
+                            [&](const Segment* other) { return must_precede(*other, *segment); })) {
       skipped.push_back(&*segment);
       continue;
     }
@@ -227,8 +238,7 @@ Task<> WriteBuffer::write_segment(SegmentIterator segment) {
                                        .data = remaining.get_slice(0, length)});
       if (!result) {
         record_coverage("client.buffered_write_failed");
-        ++error_count_;
-        last_error_ = std::move(result.error());
+        sender_.record_lost_write(result.error().code);
       }
       remaining = remaining.get_slice(length);
       range = {range.offset + length, range.length - length};

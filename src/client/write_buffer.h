@@ -23,12 +23,16 @@ class WriteSender {
   virtual Task<Result<uint64_t>> send_write(WriteRequest request) = 0;
   // Returns the receipt.
   virtual Task<Result<std::string>> send_upload(UploadRequest request) = 0;
+  virtual void record_lost_write(ErrorCode code) = 0;
+  // The newest size of the file that the session has seen on the shard.
+  [[nodiscard]] virtual uint64_t get_committed_size() const = 0;
 };
 
 // The uncommitted writes to one inode. Writes are coalesced, and then sealed into segments. A lone
 // small segment is one WriteRequest. Others are uploaded concurrently and committed many at once.
-// A segment takes effect after the earlier ones that it overlaps. Its data is kept until then, so
-// that WriteRequests can replace an upload or a commit that fails. See journal/large-frames.md.
+// A segment takes effect after the earlier ones that it overlaps, and after those that extend the
+// file below it, so that a sequential writer shows no hole. Its data is kept until then, so that
+// WriteRequests can replace an upload or a commit that fails. See journal/large-frames.md.
 class WriteBuffer {
  public:
   // A writer waits while this much data, or kUnstoredPieceCount pieces, is not durable on nodes.
@@ -58,8 +62,6 @@ class WriteBuffer {
   [[nodiscard]] bool is_empty() const { return dirty_.is_empty() && !has_segments(); }
   // The end of the highest buffered byte, or 0.
   [[nodiscard]] uint64_t get_end_offset() const;
-  [[nodiscard]] uint64_t get_error_count() const { return error_count_; }
-  [[nodiscard]] const Error& get_last_error() const { return last_error_; }
 
  private:
   enum class SegmentState : uint8_t {
@@ -71,11 +73,6 @@ class WriteBuffer {
   };
 
   struct Segment {
-    [[nodiscard]] bool may_overlap(const Segment& other) const {
-      return content.get_begin() < other.content.get_end() &&
-             other.content.get_begin() < content.get_end();
-    }
-
     uint64_t sequence = 0;
     std::shared_ptr<const FileAuthority> authority;
     PackedRanges content;
@@ -89,9 +86,11 @@ class WriteBuffer {
   [[nodiscard]] size_t get_piece_size() const;
   [[nodiscard]] size_t get_unstored_limit() const;
   [[nodiscard]] bool exceeds_limits() const;
+  [[nodiscard]] bool must_precede(const Segment& earlier, const Segment& later) const;
 
   void seal_dirty_ranges();
   // A range that ends at or below `inline_end` is not uploaded, because the shard may store it.
+  void seal_windows_below(uint64_t end, uint64_t inline_end);
   void seal_window(uint64_t begin, uint64_t end, uint64_t inline_end);
   void queue_segment(PackedRanges content, SegmentState state);
 
@@ -127,8 +126,6 @@ class WriteBuffer {
   bool is_committing_ = false;
   bool is_starting_requests_ = false;
 
-  uint64_t error_count_ = 0;
-  Error last_error_;
   WaitList progress_waiters_;
   WaitList empty_waiters_;
   TaskScope scope_;

@@ -49,6 +49,7 @@ struct FakeState {
   std::map<std::string, int> upload_counts;
 
   std::optional<FileLock> conflicting_lock;
+  std::optional<ErrorCode> lock_error;
   std::vector<FileLock> applied_locks;
 
   [[nodiscard]] Attributes get_attributes() const {
@@ -188,7 +189,8 @@ class FakeNode {
     state_.writes.push_back(std::move(request));
     co_return WriteResponse{state_.get_attributes(), offset};
   }
-  Task<std::optional<FileLock>> answer_request(SetLockRequest request) {
+  Task<Result<std::optional<FileLock>>> answer_request(SetLockRequest request) {
+    if (state_.lock_error) co_return make_error(*state_.lock_error);
     if (request.lock.type != LockType::kUnlock && state_.conflicting_lock) {
       co_return state_.conflicting_lock;
     }

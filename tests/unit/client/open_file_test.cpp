@@ -17,6 +17,26 @@ Task<std::string> read_text(OpenFile& file, uint64_t offset = 0, size_t length =
   co_return data ? std::string(data->get_view()) : describe_error(data.error());
 }
 
+Task<> lose_buffered_write(FakeState& state, OpenFile& file) {
+  state.write_error = ErrorCode::kNoSpace;
+  EXPECT_TRUE(is_ok(co_await file.write_at(0, Bytes("data"))));
+  co_await sleep_for(2 * WriteBuffer::kWriteBackDelay);
+  state.write_error.reset();
+}
+
+// All locks must have one owner.
+LockType get_lock_type(const FakeState& state, uint64_t offset) {
+  LockType type = LockType::kUnlock;
+  for (const FileLock& lock : state.applied_locks) {
+    if (lock.first_byte <= offset && offset <= lock.last_byte) type = lock.type;
+  }
+  return type;
+}
+
+FileLock make_range_lock(LockType type, uint64_t first_byte, uint64_t last_byte) {
+  return {.owner = LockOwnerId(1), .type = type, .first_byte = first_byte, .last_byte = last_byte};
+}
+
 int count_requests(const FakeState& state) {
   int request_count = 0;
   for (const auto& [address, count] : state.request_counts) request_count += count;
@@ -57,6 +77,8 @@ CO_TEST_F(OpenFileTest, BufferedWritesAreVisibleAndWrittenBackWhenIdle) {
 }
 
 CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
+  // Without uploads, the writes that extend a file are sent one at a time.
+  state.replace_content(std::string(40 * kMebibyte, '.'));
   state.mutation_delay = 50ms;
   CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
   const Bytes piece(std::string(kMebibyte / 8, 'x'));
@@ -115,26 +137,67 @@ CO_TEST_F(OpenFileTest, RandomOperationsMatchModelAndWritesNeverOverlapInFlight)
   EXPECT_FALSE(state.has_overlapping_writes);
 }
 
-CO_TEST_F(OpenFileTest, FailedWriteIsReportedOnceToEachWritableFile) {
+CO_TEST_F(OpenFileTest, GrowingFileIsCommittedInAscendingOrder) {
+  state.mutation_delay = 50ms;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  CO_ASSERT_OK(co_await file->write_at(0, Bytes("x")));
+  CO_ASSERT_OK(co_await file->flush_writes());
+  CO_ASSERT_OK(co_await file->write_at(1, Bytes(std::string(8 * kMebibyte, 'x'))));
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_TRUE(std::ranges::is_sorted(state.writes, {}, &WriteRequest::offset));
+}
+
+CO_TEST_F(OpenFileTest, FailedWriteFailsEveryLaterCallOfEachWritableFile) {
   CO_ASSERT_OK_AND_ASSIGN(const auto first_file, co_await open_file());
   CO_ASSERT_OK_AND_ASSIGN(const auto second_file, co_await open_file());
   CO_ASSERT_OK_AND_ASSIGN(const auto reader, co_await open_file({}));
-  state.write_error = ErrorCode::kNoSpace;
-  CO_ASSERT_OK(co_await first_file->write_at(0, Bytes("data")));
-  co_await sleep_for(1s);
-  EXPECT_TRUE(has_error(co_await first_file->write_at(0, Bytes("data")), ErrorCode::kNoSpace));
-  EXPECT_TRUE(is_ok(co_await first_file->close_file()));
-  EXPECT_TRUE(has_error(co_await second_file->close_file(), ErrorCode::kNoSpace));
+  co_await lose_buffered_write(state, *first_file);
+  for (OpenFile* file : {first_file.get(), second_file.get()}) {
+    EXPECT_TRUE(has_error(co_await file->write_at(0, Bytes("data")), ErrorCode::kNoSpace));
+    EXPECT_TRUE(has_error(co_await file->append_data(Bytes("data")), ErrorCode::kNoSpace));
+    EXPECT_TRUE(has_error(co_await file->flush_for_descriptor_close(), ErrorCode::kNoSpace));
+    EXPECT_TRUE(has_error(co_await file->flush_writes(), ErrorCode::kNoSpace));
+    EXPECT_TRUE(has_error(co_await file->set_lock(kExclusiveLock), ErrorCode::kNoSpace));
+    EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kNoSpace));
+  }
   EXPECT_TRUE(is_ok(co_await reader->close_file()));
 }
 
-CO_TEST_F(OpenFileTest, CloseOfAnInheritedDescriptorDoesNotHideAFailedWriteFromFsync) {
-  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+CO_TEST_F(OpenFileTest, EachOfSeveralFailedDirectWritesReturnsTheError) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto file,
+                          co_await open_file({.access_mask = kAccessWrite, .is_direct = true}));
   state.write_error = ErrorCode::kNoSpace;
-  CO_ASSERT_OK(co_await file->write_at(0, Bytes("data")));
-  EXPECT_TRUE(has_error(co_await file->flush_for_descriptor_close(), ErrorCode::kNoSpace));
-  EXPECT_TRUE(has_error(co_await file->flush_writes(), ErrorCode::kNoSpace));
-  EXPECT_TRUE(is_ok(co_await file->flush_for_descriptor_close()));
+  std::vector<Task<Status>> writes;
+  state.mutation_delay = 50ms;
+  for (uint64_t offset = 0; offset < 160; offset += 10) {
+    writes.push_back(file->write_at(offset, Bytes("data")));
+  }
+  for (const Status& status : co_await wait_for_all(std::move(writes))) {
+    EXPECT_TRUE(has_error(status, ErrorCode::kNoSpace));
+  }
+}
+
+CO_TEST_F(OpenFileTest, FsyncOfAnyFileFailsWhileTheFailedWriterIsOpen) {
+  CO_ASSERT_OK_AND_ASSIGN(auto writer, co_await open_file());
+  co_await lose_buffered_write(state, *writer);
+  CO_ASSERT_OK_AND_ASSIGN(const auto reader, co_await open_file({}));
+  EXPECT_TRUE(has_error(co_await reader->flush_writes(), ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(co_await reader->flush_writes(), ErrorCode::kNoSpace));
+  writer.reset();
+  EXPECT_TRUE(is_ok(co_await reader->flush_writes()));
+}
+
+CO_TEST_F(OpenFileTest, FailedWriteOfAClosedFileFailsOneFsyncUnlessTheFileWasEmptied) {
+  for (const bool truncates : {false, true}) {
+    CO_ASSERT_OK_AND_ASSIGN(auto file, co_await open_file());
+    co_await lose_buffered_write(state, *file);
+    EXPECT_FALSE(co_await file->close_file());
+    file.reset();
+    CO_ASSERT_OK_AND_ASSIGN(
+        file, co_await open_file({.access_mask = kAccessWrite, .truncates = truncates}));
+    EXPECT_EQ((co_await file->flush_writes()).has_value(), truncates);
+    EXPECT_TRUE(is_ok(co_await file->flush_writes()));
+  }
 }
 
 CO_TEST_F(OpenFileTest, SynchronousWritesAndAppendsAreCommittedOnReturn) {
@@ -198,6 +261,47 @@ CO_TEST_F(OpenFileTest, CloseCommitsWritesBeforeReleasingLocks) {
   CO_ASSERT_TRUE(co_await wait_until([&] { return state.applied_locks.size() == 2; }, 1s));
   EXPECT_EQ(state.applied_locks.back().type, LockType::kUnlock);
   EXPECT_EQ(state.content, "data");
+}
+
+// The kernel gives a new file the lock owner of a closed one whose release it has not sent yet.
+CO_TEST_F(OpenFileTest, LateCloseKeepsTheLocksOfANewerFileWithTheSameOwner) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto old_file, co_await open_file());
+  CO_ASSERT_OK_AND_ASSIGN(const auto new_file, co_await open_file());
+  CO_ASSERT_OK(co_await old_file->set_lock(make_range_lock(LockType::kExclusive, 0, 29)));
+  CO_ASSERT_OK(co_await new_file->set_lock(make_range_lock(LockType::kExclusive, 10, 19)));
+  CO_ASSERT_OK(co_await old_file->close_file());
+  for (const uint64_t offset : {9, 20}) EXPECT_EQ(get_lock_type(state, offset), LockType::kUnlock);
+  for (const uint64_t offset : {10, 19}) {
+    EXPECT_EQ(get_lock_type(state, offset), LockType::kExclusive);
+  }
+  CO_ASSERT_OK(co_await new_file->close_file());
+  EXPECT_EQ(get_lock_type(state, 10), LockType::kUnlock);
+}
+
+CO_TEST_F(OpenFileTest, RefusedReleaseOfAClosedFileIsRepeated) {
+  CO_ASSERT_OK_AND_ASSIGN(auto file, co_await open_file());
+  CO_ASSERT_OK(co_await file->set_lock(kExclusiveLock));
+  state.lock_error = ErrorCode::kAccessDenied;
+  EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kAccessDenied));
+  file.reset();
+  co_await sleep_for(1min);
+  state.lock_error.reset();
+  EXPECT_TRUE(co_await wait_until([&] { return !session_->is_inode_open(kFakeFile); }, 5s));
+  EXPECT_EQ(get_lock_type(state, 0), LockType::kUnlock);
+}
+
+CO_TEST_F(OpenFileTest, OnlyFilesThatDependOnALockAreIrreplaceable) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto holder, co_await open_file({}));
+  CO_ASSERT_OK_AND_ASSIGN(const auto reader, co_await open_file({}));
+  CO_ASSERT_OK_AND_ASSIGN(const auto writer, co_await open_file());
+  CO_ASSERT_OK(co_await holder->set_lock(make_range_lock(LockType::kShared, 0, 9)));
+  CO_ASSERT_OK(co_await holder->set_lock(make_range_lock(LockType::kUnlock, 0, 4)));
+  EXPECT_FALSE(holder->is_replaceable());
+  EXPECT_FALSE(writer->is_replaceable());
+  EXPECT_TRUE(reader->is_replaceable());
+  CO_ASSERT_OK(co_await holder->set_lock(make_range_lock(LockType::kUnlock, 5, 9)));
+  EXPECT_TRUE(holder->is_replaceable());
+  EXPECT_TRUE(writer->is_replaceable());
 }
 
 CO_TEST_F(OpenFileTest, BlockedLockEndsOnInterruptionOrRelease) {

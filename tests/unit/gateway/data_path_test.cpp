@@ -109,6 +109,20 @@ TEST_F(DataPathTest, UploadsAreCommittedWithoutAFlush) {
   EXPECT_TRUE(has_expected_content());
 }
 
+TEST_F(DataPathTest, SequentiallyWrittenFileNeverHasAHole) {
+  TestClient observer(cluster_);
+  // The second write begins just before the end of an upload's window, while the first is sent.
+  write_data(0, UploadRequest::kWindowSize - 100);
+  simulator_.run_for(client::WriteBuffer::kWriteBackDelay + 5ms);
+  write_data(expected_.size(), 9 * kMebibyte);
+  for (uint64_t size = 0; size < expected_.size();) {
+    simulator_.run_for(1ms);
+    const Attributes attributes = observer.get_attributes(inode_);
+    ASSERT_EQ(attributes.allocated_bytes, attributes.size);
+    size = attributes.size;
+  }
+}
+
 TEST_F(DataPathTest, UploadsThatWereCollectedAreSentAgain) {
   write_data(0, 17 * kMebibyte);
   simulator_.run_for(200ms);

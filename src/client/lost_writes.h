@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace reelfs::client {
+
+// The inodes of which a write has returned success and then failed. The sessions of one mount share
+// it, so a loss outlasts files and sessions.
+//
+// A file that is writable at the time of a loss fails until it is closed. The inode keeps the loss
+// until those files are closed and report_loss has returned it. The result of a write or a close is
+// no such report, because the kernel or the exit of a process can discard it.
+class LostWrites {
+ public:
+  // The losses that one open file has seen.
+  class Observer {
+   public:
+    Observer(LostWrites& losses, InodeId inode, bool is_writable);
+    Observer(const Observer&) = delete;
+    Observer& operator=(const Observer&) = delete;
+    ~Observer();
+
+    [[nodiscard]] bool has_seen_loss() const { return error_code_.has_value(); }
+    // Returns the first loss of a writable file.
+    [[nodiscard]] Status get_write_error() const;
+
+   private:
+    friend class LostWrites;
+
+    LostWrites& losses_;
+    InodeId inode_;
+    bool is_writable_;
+    std::optional<ErrorCode> error_code_;
+  };
+
+  void record_loss(InodeId inode, ErrorCode code);
+  // Returns the inode's loss as the result of an fsync, a lock call, a rename or a link.
+  Status report_loss(InodeId inode);
+  // For an inode that was truncated to the size 0, which would also have removed the lost data.
+  void forget_loss(InodeId inode) { losses_.erase(inode); }
+
+  [[nodiscard]] bool is_empty() const { return losses_.empty(); }
+  [[nodiscard]] std::vector<InodeId> list_inodes() const;
+
+ private:
+  struct Loss {
+    ErrorCode code = ErrorCode::kIoError;
+    bool is_reported = false;
+  };
+
+  [[nodiscard]] std::vector<Observer*> list_observers(InodeId inode) const;
+  void erase_if_settled(InodeId inode);
+
+  std::map<InodeId, Loss> losses_;
+  absl::btree_set<std::pair<InodeId, Observer*>> observers_;
+};
+
+}  // namespace reelfs::client
