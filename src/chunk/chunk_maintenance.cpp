@@ -8,6 +8,7 @@
 #include "chunk/maintenance/digest_poll.h"
 #include "chunk/maintenance/garbage_collector.h"
 #include "chunk/maintenance/scrubber.h"
+#include "chunk/maintenance/segment_poller.h"
 #include "chunk/validation.h"
 
 namespace reelfs::chunk {
@@ -29,7 +30,9 @@ struct DiskMaintenance {
   }
 
   Task<Result<std::vector<ChunkGroupId>>> handle_request(FindIncompleteGroupsRequest request) {
-    return anti_entropy.find_incomplete_groups(std::move(request));
+    co_await segment_poller.wait_for_check();
+    repairer.collect_damaged_chunks();
+    co_return co_await anti_entropy.find_incomplete_groups(std::move(request));
   }
 
   Task<Result<ChunkList>> handle_request(FindUndeletedChunksRequest request) {
@@ -44,6 +47,8 @@ struct DiskMaintenance {
   void start_tasks() {
     tasks.spawn_task(anti_entropy.run_rounds_forever());
     tasks.spawn_task(repairer.repair_suspects_forever());
+    tasks.spawn_task(repairer.verify_segments_forever());
+    tasks.spawn_task(segment_poller.check_segments_forever());
     tasks.spawn_task(collector.check_candidates_forever());
     tasks.spawn_task(collector.track_segments_forever());
     tasks.spawn_task(collector.recheck_when_due());
@@ -68,6 +73,7 @@ struct DiskMaintenance {
   CopyRepairer repairer;
   AntiEntropy anti_entropy;
   GarbageCollector collector;
+  SegmentPoller segment_poller{context};
   TaskScope tasks;
 };
 

@@ -99,7 +99,14 @@ Task<Result<rpc::Empty>> ChunkService::restore_chunk(RestoreChunkRequest request
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_ASSIGN_OR_RETURN(Bytes data, co_await repair_reader_.read_stored_chunk(request.chunk));
   record_coverage("chunk.copy_restored");
-  CO_RETURN_IF_ERROR(co_await store->write_restored_chunk(request.chunk, std::move(data)));
+  // A group that is moving here could go to another disk, so it gets no part of the reserve.
+  WritePurpose purpose = WritePurpose::kRepair;
+  if (is_receiving_member(map_holder_.get_map(), request.chunk.group, {own_node_, request.disk})) {
+    CO_ASSIGN_OR_RETURN(const auto missing_chunks,
+                        co_await store->find_missing_chunks(std::vector(1, request.chunk)));
+    if (!missing_chunks.empty()) purpose = WritePurpose::kNewData;
+  }
+  CO_RETURN_IF_ERROR(co_await store->write_restored_chunk(request.chunk, std::move(data), purpose));
   co_return rpc::Empty();
 }
 

@@ -15,6 +15,7 @@ namespace reelfs::chunk {
 namespace {
 
 constexpr size_t kMaximumWaitingRequestCount = 4096;
+constexpr size_t kCheckedSegmentPageSize = 1024;
 constexpr Duration kTruncationPause = 2ms;
 // The remaining segments are then removed whole, so that removal keeps up with any rate of writes.
 constexpr Duration kTruncationTimeout = 10s;
@@ -22,9 +23,11 @@ constexpr Duration kTruncationTimeout = 10s;
 // A thread-safe list that drops what does not fit.
 class BoundedChunkList {
  public:
-  void append_chunk(const ChunkReference& chunk) {
+  bool try_append_chunk(const ChunkReference& chunk) {
     const std::lock_guard lock(mutex_);
-    if (chunks_.size() < kCapacity) chunks_.push_back(chunk);
+    if (chunks_.size() == kCapacity) return false;
+    chunks_.push_back(chunk);
+    return true;
   }
   std::vector<ChunkReference> take_chunks() {
     const std::lock_guard lock(mutex_);
@@ -58,11 +61,11 @@ struct ChunkStore::Components {
 
   Status recover_store(Process& process, Disk& disk, const StoreOptions& options,
                        uint32_t skipped_segment_count, LogEntryCounter count_log_entries) {
-    ASSIGN_OR_RETURN(SegmentId next_segment, recover_segments(files, index));
+    ASSIGN_OR_RETURN(SegmentId next_segment, recover_segments(files, index, scrub_log));
     next_segment.value += skipped_segment_count;
     RETURN_IF_ERROR(space.refresh_usage());
-    writer = std::make_unique<BatchWriter>(process, disk, files, index, space, next_segment,
-                                           options, std::move(count_log_entries));
+    writer = std::make_unique<BatchWriter>(process, disk, files, index, checker, space,
+                                           next_segment, options, std::move(count_log_entries));
     reclaimer = std::make_unique<SegmentReclaimer>(files, index, space, *writer, options);
     return {};
   }
@@ -96,11 +99,33 @@ struct ChunkStore::Components {
       const SegmentId segment = location->segment;
       ASSIGN_OR_RETURN(location, index.find_location(chunk));
       if (!location || location->segment != segment) continue;
-      scrub_log.set_segment_suspect(segment, true);
+      if (has_error(result, ErrorCode::kIoError)) ++read_error_count;
+      if (!has_error(result, ErrorCode::kUnavailable)) scrub_log.record_damage(segment);
       if (!has_error(result, ErrorCode::kNotFound)) return result;
       return make_error(ErrorCode::kCorruptData, "chunk segment {} is missing", segment);
     }
     return make_error(ErrorCode::kNotFound);
+  }
+
+  void report_damaged_chunk(const ChunkReference& chunk) {
+    if (!damaged_chunks.try_append_chunk(chunk)) scrub_log.mark_suspect_segments_unverified();
+  }
+
+  Task<Result<Bytes>> read_range(ChunkReference chunk, uint32_t offset, uint32_t length,
+                                 bool is_uncached) {
+    ++read_count;
+    CO_RETURN_IF_ERROR(check_chunk_range(chunk, offset, length));
+    Result<Bytes> data = co_await run_request(read_pool, [=, this] {
+      return read_location(chunk, [=](File& file, const ChunkLocation& location) {
+        if (is_uncached) file.drop_cached_range(location.offset + offset, length);
+        return read_verified_range(file, location, offset, length);
+      });
+    });
+    if (!data && !has_error(data, ErrorCode::kNotFound) &&
+        !has_error(data, ErrorCode::kUnavailable)) {
+      report_damaged_chunk(chunk);
+    }
+    co_return data;
   }
 
   Task<> truncate_segments(const std::vector<SegmentId>& segments) {
@@ -131,6 +156,7 @@ struct ChunkStore::Components {
   DiskMonitor& disk_monitor;
   ChunkIndex index;
   ScrubLog scrub_log;
+  SegmentChecker checker{files, index, scrub_log};
   DiskSpace space;
   WorkerPool& read_pool;
   WorkerPool& maintenance_pool;
@@ -142,6 +168,7 @@ struct ChunkStore::Components {
   std::atomic<size_t> request_count = 0;
   BoundedChunkList damaged_chunks;
   std::atomic<uint64_t> read_count = 0;
+  std::atomic<uint64_t> read_error_count = 0;
 };
 
 Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(Process& process,
@@ -181,10 +208,11 @@ bool ChunkStore::has_failed() { return components_->writer->has_failed(); }
 
 Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
   ++components_->write_count;
-  return write_restored_chunk(chunk, std::move(data));
+  return write_restored_chunk(chunk, std::move(data), WritePurpose::kNewData);
 }
 
-Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data) {
+Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data,
+                                              WritePurpose purpose) {
   CO_RETURN_IF_ERROR(check_chunk_size(data.size(), get_stored_size_limit(chunk)));
   if (const std::optional<FragmentIndex> index = get_fragment_index(chunk.group)) {
     CO_RETURN_IF_ERROR(verify_fragment(data.get_view(), *index));
@@ -193,29 +221,33 @@ Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data) 
     co_return make_error(ErrorCode::kInvalidArgument, "chunk.size={} differs from data size {}",
                          chunk.size, data.size());
   }
-  co_return co_await components_->writer->append_chunk(chunk, std::move(data));
+  co_return co_await components_->writer->append_chunk(chunk, std::move(data), purpose);
 }
 
 Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length) {
-  ++components_->read_count;
-  CO_RETURN_IF_ERROR(check_chunk_range(chunk, offset, length));
-  Result<Bytes> data = co_await components_->run_request(components_->read_pool, [=, this] {
-    return components_->read_location(chunk, [=](File& file, const ChunkLocation& location) {
-      return read_verified_range(file, location, offset, length);
-    });
-  });
-  if (!data && !has_error(data, ErrorCode::kNotFound) &&
-      !has_error(data, ErrorCode::kUnavailable)) {
-    components_->damaged_chunks.append_chunk(chunk);
-  }
-  co_return data;
+  return components_->read_range(chunk, offset, length, /*is_uncached=*/false);
 }
 
 Task<CopyState> ChunkStore::verify_chunk(ChunkReference chunk) {
-  const Result<Bytes> data = co_await read_chunk(chunk, 0, chunk.size);
+  const Result<Bytes> data =
+      co_await components_->read_range(chunk, 0, chunk.size, /*is_uncached=*/true);
   if (data) co_return CopyState::kIntact;
   if (has_error(data, ErrorCode::kUnavailable)) co_return CopyState::kUnreachable;
   co_return has_error(data, ErrorCode::kNotFound) ? CopyState::kMissing : CopyState::kCorrupt;
+}
+
+Task<> ChunkStore::check_segment_files() {
+  for (SegmentRange range = get_segment_range(); range.begin < range.end;) {
+    range.begin = co_await run_blocking(components_->maintenance_pool, [this, range]() mutable {
+      for (size_t count = 0; count < kCheckedSegmentPageSize; ++count) {
+        const std::optional<SegmentId> segment = find_first_segment(range);
+        if (!segment) return range.end;
+        components_->checker.check_segment(*segment);
+        range.begin = segment->get_next();
+      }
+      return range.begin;
+    });
+  }
 }
 
 Task<Result<UndeletedChunks>> ChunkStore::find_undeleted_chunks(
@@ -340,6 +372,8 @@ uint64_t ChunkStore::get_write_count() { return components_->write_count; }
 
 uint64_t ChunkStore::get_read_count() { return components_->read_count; }
 
+uint64_t ChunkStore::get_read_error_count() { return components_->read_error_count; }
+
 uint64_t ChunkStore::get_available_bytes() { return components_->space.get_available_bytes(); }
 
 Task<Status> ChunkStore::refresh_usage() {
@@ -355,7 +389,8 @@ Task<Result<std::vector<SegmentId>>> ChunkStore::reclaim_segments() {
   CO_ASSIGN_OR_RETURN(
       const std::vector<SegmentId> segments,
       co_await run_blocking(pool, [&reclaimer] { return reclaimer.prepare_empty_segments(); }));
-  for (const SegmentId segment : segments) get_scrub_log().set_segment_suspect(segment, false);
+  for (const SegmentId segment : segments)
+    get_scrub_log().record_intact_segment(segment, get_scrub_log().get_finding_count(segment));
   co_await components_->punch_holes();
   co_await components_->truncate_segments(segments);
   co_return co_await run_blocking(pool, [&reclaimer, segments] {
@@ -375,12 +410,12 @@ Task<Status> ChunkStore::relocate_chunk(ChunkReference chunk) {
   });
   if (has_error(copy, ErrorCode::kNotFound)) co_return Status();
   if (!copy) {
-    components_->damaged_chunks.append_chunk(chunk);
+    components_->report_damaged_chunk(chunk);
     co_return make_error(std::move(copy.error()));
   }
   record_coverage("chunk.relocation");
-  co_return co_await components_->writer->append_chunk(chunk, std::move(copy->data),
-                                                       std::move(copy->checksums));
+  co_return co_await components_->writer->append_chunk(
+      chunk, std::move(copy->data), WritePurpose::kRelocation, std::move(copy->checksums));
 }
 
 }  // namespace reelfs::chunk

@@ -39,11 +39,14 @@ class ChunkStore {
   // Stores `data` durably, in place of an existing copy. Fails with kNoSpace rather than use the
   // reserve, and with kUnavailable if the backlog is full.
   Task<Status> write_chunk(ChunkReference chunk, Bytes data);
-  // The same, but get_write_count omits it.
-  Task<Status> write_restored_chunk(ChunkReference chunk, Bytes data);
+  // The same, but get_write_count omits it, and `purpose` may allow a part of the reserve.
+  Task<Status> write_restored_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose);
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
+  // Reads from the device, and not from the page cache.
   Task<CopyState> verify_chunk(ChunkReference chunk);
+  // Compares the size of every segment file with the index; see SegmentChecker.
+  Task<> check_segment_files();
   // Returns, for each of `chunks`, whether it is indexed in a segment that is not suspect.
   Task<std::vector<bool>> check_chunks_in_index(std::vector<ChunkReference> chunks);
   // Returns those of `chunks` that existed. A crash can undo this until the next reclaim_segments.
@@ -74,7 +77,8 @@ class ChunkStore {
   [[nodiscard]] std::optional<SegmentId> find_first_segment(SegmentRange range);
   [[nodiscard]] ScrubLog& get_scrub_log();
   Task<Status> store_scrub_log();
-  // Returns the chunks that could not be read since the last call. The list may be incomplete.
+  // Returns the chunks that could not be read since the last call. If there are too many, their
+  // segments become unverified in the scrub log.
   std::vector<ChunkReference> take_damaged_chunks();
 
   // The disk figures are those of the last write, reclaim_segments or refresh_usage.
@@ -86,6 +90,8 @@ class ChunkStore {
   [[nodiscard]] uint64_t get_write_count();
   // The same for read_chunk and verify_chunk.
   [[nodiscard]] uint64_t get_read_count();
+  // The number of reads of chunks for which the device has returned an error.
+  [[nodiscard]] uint64_t get_read_error_count();
 
   // Removes the segments without live chunks, and flushes the index if a checkpoint is due. Returns
   // the segments that are worth compacting, the sparsest first.

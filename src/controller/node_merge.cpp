@@ -22,6 +22,9 @@ Status check_merge_arguments(const ClusterMap& map, const NodeInfo& node, const 
   if (node.id == target.id) return refuse("they are the same");
   if (node.state == NodeState::kRemoved) return refuse("it has been removed");
   if (!node.data_disks.empty()) return refuse("it has data disks");
+  // The copy of its replicas may have outlasted the timeout. It is active again after its report.
+  if (target.state == NodeState::kDead)
+    return make_error(ErrorCode::kNotEmpty, "node {} is dead", target.id);
   if (!target.accepts_shards()) return refuse("the latter is not active");
   if (node.failure_domain.empty() || node.failure_domain != target.failure_domain)
     return refuse("they are in different failure domains");

@@ -42,6 +42,8 @@ class File {
   virtual Result<uint64_t> get_size() = 0;
   // Makes read_at load only the requested range from the device.
   virtual void disable_read_ahead() {}
+  // Makes the next read_at of a synced range load it from the device.
+  virtual void drop_cached_range(uint64_t /*offset*/, uint64_t /*length*/) {}
   // Like write_at, but bypasses the page cache where possible, which costs less CPU for large
   // writes. The data is durable only after sync_data. The calling thread keeps a buffer of its
   // size.

@@ -34,12 +34,6 @@ std::optional<std::string> remove_envelope(std::string_view input) {
   return std::move(envelope->content);
 }
 
-Result<Bytes> read_whole_file(Disk& disk, const std::string& path) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  return file->read_at(0, size);
-}
-
 Result<Manifest> decode_manifest(std::string_view input) {
   const auto damage = make_error(
       ErrorCode::kCorruptData,
@@ -70,6 +64,12 @@ DiskId find_initial_disk(const ClusterMap& map, NodeId node) {
 }
 
 }  // namespace
+
+Result<Bytes> read_whole_file(Disk& disk, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  return file->read_at(0, size);
+}
 
 Result<std::optional<std::string>> find_content(Disk& disk) {
   ASSIGN_OR_RETURN(std::vector<std::string> names, disk.list_directory(""));
@@ -103,7 +103,7 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, Nod
   Result<Manifest> manifest = read_manifest(disk, cluster);
   if (has_error(manifest, ErrorCode::kNotFound)) {
     ASSIGN_OR_RETURN(const std::optional<std::string> name, find_content(disk));
-    if (!name) return std::nullopt;
+    if (!name || disk.open_file(kImportMarkerPath, OpenMode::kExisting)) return std::nullopt;
     return make_error(ErrorCode::kInvalidArgument,
                       "the data directory contains '{}' but no file '{}'; it must be empty or "
                       "belong to reelfs",

@@ -17,6 +17,12 @@ struct Manifest {
   ClusterMap map;
 };
 
+// In a data directory without a manifest, this file means that import_former_replicas is
+// unfinished.
+inline constexpr const char* kImportMarkerPath = "import";
+
+Result<Bytes> read_whole_file(Disk& disk, const std::string& path);
+
 // Returns the name of something that an empty directory would not contain.
 Result<std::optional<std::string>> find_content(Disk& disk);
 
@@ -25,8 +31,9 @@ Result<std::optional<std::string>> find_content(Disk& disk);
 // that is added later, or whose disk is replaced, starts on an empty directory.
 Status format_data_directory(Disk& disk, const ClusterMap& initial_map, NodeId node);
 
-// Returns nullopt for an empty directory. Fails for a newer format, a damaged manifest, a directory
-// that is not a reelfs data directory, and one that belongs to another `cluster` or `node`.
+// Returns nullopt for an empty directory, and during an import. Fails for a newer format, a damaged
+// manifest, a directory that is not a reelfs data directory, and one that belongs to another
+// `cluster` or `node`.
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, NodeId node);
 // Like load_manifest, for the directory of any node. Fails with kNotFound if it has no manifest.
 Result<Manifest> read_manifest(Disk& disk, ClusterId cluster);

@@ -6,6 +6,7 @@
 
 #include "runtime/test_hooks.h"
 #include "server/disk_prober.h"
+#include "server/replica_import.h"
 
 namespace reelfs::server {
 namespace {
@@ -143,10 +144,10 @@ Task<Status> DataDisk::open_and_serve(Attachment& attachment, DiskIdentity ident
   error_.clear();
   set_store(attachment.store.get());
   monitoring_tasks.spawn_task(probe_faulty_disk_forever(disk, pool_));
-  co_return co_await wait_for_failure();
+  co_return co_await wait_for_failure(attachment);
 }
 
-Task<Status> DataDisk::wait_for_failure() {
+Task<Status> DataDisk::wait_for_failure(Attachment& attachment) {
   // Each poll needs a thread, so the disks of a node must not poll together.
   co_await sleep_for(Duration(get_loop().generate_random() % kDataDiskPollInterval.count()));
   while (true) {
@@ -161,6 +162,10 @@ Task<Status> DataDisk::wait_for_failure() {
                         co_await identify_disk(context_.process.create_disk(path_)));
     if (identity.label.disk != id_)
       co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
+    co_await run_blocking(pool_, [&attachment, is_dead = has_state_in_map(id_, NodeState::kDead)] {
+      attachment.failure_marker.update_marker(is_dead, attachment.store->get_read_error_count());
+      return true;
+    });
   }
 }
 
@@ -171,10 +176,17 @@ Status DataDisk::open_store(Attachment& attachment, const DiskIdentity& identity
     RETURN_IF_ERROR(adopt_data_directory(disk, identity.label,
                                          options.open_former_store(path_, disk), attachment.index));
   }
-  if (const Status status = identity.label.former_node ? remove_former_metadata(disk) : Status();
-      !status)
-    spdlog::warn("the data disk {} keeps unused metadata: {}", path_,
-                 describe_error(status.error()));
+  if (identity.label.former_node) {
+    Status status;
+    if (identity.label.former_node == options.node)
+      status = check_replicas_imported(disk, context_.process.get_data_disk());
+    if (status) status = remove_former_metadata(disk);
+    if (!status) {
+      spdlog::warn("the data disk {} keeps unused metadata: {}", path_,
+                   describe_error(status.error()));
+    }
+  }
+  attachment.failure_marker.update_marker(/*is_disk_dead=*/false, 0);
   ASSIGN_OR_RETURN(attachment.store,
                    chunk::ChunkStore::open_data_disk_store(context_.process, disk, attachment.index,
                                                            options.chunks.data_disk_store));
@@ -213,12 +225,16 @@ Status DataDisk::check_usable(DiskId id) const {
                       "it has failed {} times, and stays closed until the server is reloaded: {}",
                       failure_count_, last_failure_);
   }
-  const std::shared_ptr<const ClusterMap> map = context_.map.get_value();
-  for (const DataDiskInfo& disk : map->nodes[context_.options.node.value].data_disks) {
-    if (disk.id == id && disk.state == NodeState::kRemoved)
-      return make_error(ErrorCode::kUnavailable, "it has been removed from the cluster");
-  }
+  if (has_state_in_map(id, NodeState::kRemoved))
+    return make_error(ErrorCode::kUnavailable, "it has been removed from the cluster");
   return {};
+}
+
+bool DataDisk::has_state_in_map(DiskId id, NodeState state) const {
+  const std::shared_ptr<const ClusterMap> map = context_.map.get_value();
+  return std::ranges::any_of(
+      map->nodes[context_.options.node.value].data_disks,
+      [&](const DataDiskInfo& disk) { return disk.id == id && disk.state == state; });
 }
 
 void DataDisk::set_store(chunk::ChunkStore* store) {

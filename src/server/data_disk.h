@@ -4,6 +4,7 @@
 #include <list>
 
 #include "server/directory_adoption.h"
+#include "server/failure_marker.h"
 #include "server/node_context.h"
 #include "storage/prefixed_store.h"
 
@@ -49,18 +50,20 @@ class DataDisk {
     std::shared_ptr<Disk> disk;
     storage::PrefixedStore index;
     std::unique_ptr<chunk::ChunkStore> store;
+    FailureMarker failure_marker{*disk};
   };
 
   Task<> run_forever();
   // These three return the reason for which the disk does not serve, or no longer does.
   Task<Status> attach_and_serve();
   Task<Status> open_and_serve(Attachment& attachment, DiskIdentity identity);
-  Task<Status> wait_for_failure();
+  Task<Status> wait_for_failure(Attachment& attachment);
   // Blocks.
   Status open_store(Attachment& attachment, const DiskIdentity& identity) const;
   Task<Result<DiskIdentity>> lock_and_identify_disk(std::shared_ptr<Disk> disk);
   Task<Result<DiskIdentity>> identify_disk(std::shared_ptr<Disk> disk);
   [[nodiscard]] Status check_usable(DiskId id) const;
+  [[nodiscard]] bool has_state_in_map(DiskId id, NodeState state) const;
   void set_store(chunk::ChunkStore* store);
   void set_error(const Error& error);
 

@@ -11,14 +11,15 @@
 namespace reelfs::server {
 namespace {
 
-constexpr size_t kCopiedIndexPageRowCount = 4096;
+constexpr size_t kCopiedPageRowCount = 4096;
+constexpr size_t kCopiedPageBytes = size_t{4} << 20;
 
-// The inner result is that of `source`, and the outer that of `destination`.
-Result<Status> copy_chunk_index(storage::KeyValueStore& source,
-                                storage::KeyValueStore& destination) {
-  storage::ScanRequest request{std::string(1, chunk::kIndexKeyPrefix),
-                               std::string(1, chunk::kIndexKeyPrefix + 1),
-                               kCopiedIndexPageRowCount};
+}  // namespace
+
+Result<Status> copy_rows(storage::KeyValueStore& source, storage::KeyValueStore& destination,
+                         std::string begin, std::string end) {
+  storage::ScanRequest request{std::move(begin), std::move(end), kCopiedPageRowCount,
+                               kCopiedPageBytes};
   while (true) {
     const Result<storage::ScanPage> page = source.scan_rows(request, storage::ReadMode::kBlocking);
     if (!page) return Result<Status>(tl::in_place, make_error(page.error()));
@@ -39,8 +40,6 @@ Status remove_flat_directory(Disk& disk, const std::string& path) {
   return disk.remove_directory(path);
 }
 
-}  // namespace
-
 Result<DiskIdentity> read_disk_identity(Disk& disk, ClusterId cluster, NodeId node) {
   const Result<DiskLabel> label = load_disk_label(disk, cluster, node);
   if (label) return DiskIdentity{*label};
@@ -60,7 +59,9 @@ Status adopt_data_directory(Disk& disk, const DiskLabel& label,
   RETURN_IF_ERROR(index.erase_all_rows());
   Status source_status;
   if (former_store) {
-    ASSIGN_OR_RETURN(source_status, copy_chunk_index(**former_store, index));
+    ASSIGN_OR_RETURN(source_status,
+                     copy_rows(**former_store, index, std::string(1, chunk::kIndexKeyPrefix),
+                               std::string(1, chunk::kIndexKeyPrefix + 1)));
     former_store->reset();
   } else {
     source_status = make_error(former_store.error());

@@ -13,6 +13,13 @@ struct DiskIdentity {
   bool is_labeled = true;
 };
 
+// Copies the rows from `begin` up to `end`. The inner result is that of `source`, and the outer
+// that of `destination`.
+Result<Status> copy_rows(storage::KeyValueStore& source, storage::KeyValueStore& destination,
+                         std::string begin, std::string end);
+// Succeeds if `path` does not exist.
+Status remove_flat_directory(Disk& disk, const std::string& path);
+
 // Fails as load_disk_label does, unless `disk` is a data directory of `cluster`.
 Result<DiskIdentity> read_disk_identity(Disk& disk, ClusterId cluster, NodeId node);
 

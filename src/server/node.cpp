@@ -12,6 +12,7 @@
 #include "server/memory_limiter.h"
 #include "server/nfs_supervisor.h"
 #include "server/node_agent.h"
+#include "server/replica_import.h"
 
 namespace reelfs::server {
 namespace {
@@ -103,13 +104,16 @@ class AssembledNode final : public Node {
   Task<Status> start_services(std::optional<Manifest> manifest) {
     Process& process = context_.process;
     if (!manifest) {
+      CO_ASSIGN_OR_RETURN(manifest, co_await import_former_replicas(process, context_.options));
+    }
+    if (!manifest) {
       manifest = {.node = context_.options.node};
       CO_ASSIGN_OR_RETURN(manifest->map,
                           co_await fetch_map_from_seeds(process.get_network(), context_.options));
       CO_RETURN_IF_ERROR(co_await retry_while_disk_is_full(
           [&] { return store_manifest(process.get_data_disk(), *manifest); }));
-      context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
     }
+    context_.map.set_value(std::make_shared<const ClusterMap>(manifest->map));
     CO_RETURN_IF_ERROR(co_await retry_while_disk_is_full([&] { return open_stores(*manifest); }));
     tasks_.spawn_task(run_disk_monitor(context_.get_disk_monitor()));
     tasks_.spawn_task(probe_faulty_disk_forever(process.get_data_disk(),

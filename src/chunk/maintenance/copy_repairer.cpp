@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chunk/maintenance/scrubber.h"
+
 namespace reelfs::chunk {
 namespace {
 
@@ -54,14 +56,47 @@ void CopyRepairer::add_suspect(const ChunkReference& chunk) {
   if (suspects_.size() < kMaximumSuspectCount) suspects_.try_emplace(chunk);
 }
 
+void CopyRepairer::collect_damaged_chunks() {
+  for (const ChunkReference& chunk : context_.store.take_damaged_chunks()) {
+    add_suspect(chunk);
+    if (const auto suspect = suspects_.find(chunk); suspect != suspects_.end()) {
+      suspect->second.is_damaged = true;
+    } else {
+      has_dropped_damage_ = true;
+    }
+  }
+}
+
+Task<> CopyRepairer::verify_segments_forever() {
+  ChunkStore& store = context_.store;
+  ScrubLog& log = store.get_scrub_log();
+  while (true) {
+    co_await sleep_for(context_.options.poll_period);
+    bool has_changes = log.has_last_store_failed();
+    Status status;
+    while (status && suspects_.size() < kMaximumSuspectCount / 2) {
+      if (std::exchange(has_dropped_damage_, false)) log.mark_suspect_segments_unverified();
+      const std::optional<SegmentId> segment = log.take_unverified_segment();
+      if (!segment) break;
+      has_changes = is_verifying_segment_ = true;
+      status = co_await verify_segment(store, throttle_, *segment,
+                                       std::bind_front(&ChunkStore::verify_chunk, &store));
+      if (!status) log.mark_segment_unverified(*segment);
+      collect_damaged_chunks();
+      is_verifying_segment_ = false;
+    }
+    if (has_changes) static_cast<void>(co_await store.store_scrub_log());
+  }
+}
+
 Task<> CopyRepairer::repair_suspects_forever() {
   while (true) {
     co_await sleep_for(context_.options.poll_period);
-    for (const ChunkReference& chunk : context_.store.take_damaged_chunks()) add_suspect(chunk);
+    collect_damaged_chunks();
     if (!co_await verify_replacement()) continue;
     ChunkList due_chunks;
-    for (const auto& [chunk, retry_time] : suspects_) {
-      if (!retry_time || *retry_time <= get_loop().get_time()) due_chunks.push_back(chunk);
+    for (const auto& [chunk, suspect] : suspects_) {
+      if (suspect.attempt_time <= get_loop().get_time()) due_chunks.push_back(chunk);
     }
     static_cast<void>(co_await throttle_.process_chunks(
         due_chunks, std::bind_front(&CopyRepairer::examine_suspect, this)));
@@ -73,7 +108,7 @@ Task<Status> CopyRepairer::examine_suspect(ChunkReference chunk) {
   if (co_await repair_suspect(chunk)) {
     suspects_.erase(chunk);
   } else {
-    suspects_[chunk] = get_loop().get_time() + context_.options.repair_period;
+    suspects_[chunk] = {true, get_loop().get_time() + context_.options.repair_period};
   }
   co_return Status();
 }
@@ -116,8 +151,12 @@ Task<bool> CopyRepairer::verify_replacement() {
 }
 
 bool CopyRepairer::has_unrepaired_copy(ChunkGroupId group) const {
+  if (has_dropped_damage_ || is_verifying_segment_ ||
+      context_.store.get_scrub_log().has_unverified_segment()) {
+    return true;
+  }
   return std::ranges::any_of(suspects_, [&](const auto& suspect) {
-    return suspect.first.group == group && suspect.second.has_value();
+    return suspect.first.group == group && suspect.second.is_damaged;
   });
 }
 

@@ -20,10 +20,20 @@ class CopyRepairer {
   void add_suspect(const ChunkReference& chunk);
   // Processes the suspects and the chunks that the store could not read. Never returns.
   Task<> repair_suspects_forever();
-  // True if the repair of a damaged copy in `group` has failed and will be retried.
+  // Finds the damaged chunks of the scrub log's unverified segments. Never returns.
+  Task<> verify_segments_forever();
+  // Takes the chunks that the store could not read.
+  void collect_damaged_chunks();
+  // True if a copy in `group` is known to be damaged, or a segment is unverified.
   [[nodiscard]] bool has_unrepaired_copy(ChunkGroupId group) const;
 
  private:
+  struct Suspect {
+    // False for a mere hint.
+    bool is_damaged = false;
+    TimePoint attempt_time = TimePoint::min();
+  };
+
   bool has_recent_client_writes();
   Task<Status> restore_chunk(ChunkReference chunk);
   Task<Status> restore_if_available(const std::function<bool()>& should_stop, ChunkReference chunk);
@@ -38,8 +48,10 @@ class CopyRepairer {
   TransferWindow window_{context_.own_target.disk, throttle_};
   uint64_t client_write_count_ = 0;
   TimePoint quiet_time_ = TimePoint::min();
-  // The time of the next attempt; none before the first.
-  std::map<ChunkReference, std::optional<TimePoint>> suspects_;
+  std::map<ChunkReference, Suspect> suspects_;
+  // Set if suspects_ had no room for a damaged chunk, which must then be found again.
+  bool has_dropped_damage_ = false;
+  bool is_verifying_segment_ = false;
   // A copy that was damaged right after its repair. Further repairs would fail too, so they wait.
   std::optional<ChunkReference> unreadable_replacement_;
 };

@@ -49,7 +49,10 @@ class Scrubber {
         checkpoint_time = get_loop().get_time() + kScrubCheckpointPeriod;
         static_cast<void>(co_await store_.store_scrub_log());
       }
-      co_await scrub_segment(*segment);
+      if (!co_await verify_segment(store_, throttle_, *segment,
+                                   std::bind_front(&Scrubber::scrub_chunk, this))) {
+        log_.mark_segment_unverified(*segment);
+      }
       range.begin = segment->get_next();
     }
     log_.set_progress({.start_time = progress.start_time,
@@ -58,22 +61,11 @@ class Scrubber {
     static_cast<void>(co_await store_.store_scrub_log());
   }
 
-  Task<> scrub_segment(SegmentId segment) {
-    const Result<ChunkList> chunks = co_await store_.list_segment_chunks(segment);
-    is_segment_suspect_ = !chunks;
-    if (chunks) {
-      static_cast<void>(co_await throttle_.process_chunks(
-          *chunks, std::bind_front(&Scrubber::scrub_chunk, this)));
-    }
-    log_.set_segment_suspect(segment, is_segment_suspect_);
-  }
-
-  Task<Status> scrub_chunk(ChunkReference chunk) {
+  Task<CopyState> scrub_chunk(ChunkReference chunk) {
     ++own_read_count_;
     const CopyState state = co_await store_.verify_chunk(chunk);
-    is_segment_suspect_ |= state != CopyState::kIntact && state != CopyState::kMissing;
     context_.counters.scrubbed_bytes += chunk.size;
-    co_return Status();
+    co_return state;
   }
 
   bool has_other_requests() {
@@ -88,13 +80,31 @@ class Scrubber {
   ChunkStore& store_;
   ScrubLog& log_;
   Throttle throttle_;
-  bool is_segment_suspect_ = false;
   uint64_t own_read_count_ = 0;
   uint64_t other_request_count_ = 0;
   TimePoint quiet_time_ = TimePoint::min();
 };
 
+Task<Status> require_examination(Task<CopyState> verification) {
+  if (co_await verification == CopyState::kUnreachable)
+    co_return make_error(ErrorCode::kUnavailable);
+  co_return Status();
+}
+
 }  // namespace
+
+Task<Status> verify_segment(ChunkStore& store, Throttle& throttle, SegmentId segment,
+                            std::function<Task<CopyState>(ChunkReference)> verify_chunk) {
+  // The store adds a finding for each failed read.
+  const uint64_t finding_count = store.get_scrub_log().get_finding_count(segment);
+  CO_ASSIGN_OR_RETURN(const ChunkList chunks, co_await store.list_segment_chunks(segment));
+  const auto examine_chunk = [&](ChunkReference chunk) {
+    return require_examination(verify_chunk(chunk));
+  };
+  CO_RETURN_IF_ERROR(co_await throttle.process_chunks(chunks, examine_chunk));
+  store.get_scrub_log().record_intact_segment(segment, finding_count);
+  co_return Status();
+}
 
 Task<> scrub_forever(const MaintenanceContext& context) {
   Scrubber scrubber(context);

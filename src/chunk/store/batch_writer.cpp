@@ -7,23 +7,24 @@
 namespace reelfs::chunk {
 
 BatchWriter::BatchWriter(Process& process, Disk& disk, SegmentFiles& files, ChunkIndex& index,
-                         DiskSpace& space, SegmentId next_segment, const StoreOptions& options,
-                         LogEntryCounter count_log_entries)
+                         SegmentChecker& checker, DiskSpace& space, SegmentId next_segment,
+                         const StoreOptions& options, LogEntryCounter count_log_entries)
     : process_(process),
       disk_(disk),
       files_(files),
       index_(index),
+      checker_(checker),
       space_(space),
       options_(options),
       pool_(process.create_disk_pool(disk, "chunk-write", options.writer_count)),
       limiter_(options, std::move(count_log_entries)),
       next_segment_(next_segment) {}
 
-Task<Status> BatchWriter::append_chunk(ChunkReference chunk, Bytes data,
+Task<Status> BatchWriter::append_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose,
                                        std::optional<BlockChecksums> relocated_checksums) {
   const Future<Status> completion;
   CO_RETURN_IF_ERROR(enqueue_request(
-      {chunk, std::move(data), std::move(relocated_checksums), &get_loop(), completion}));
+      {chunk, std::move(data), purpose, std::move(relocated_checksums), &get_loop(), completion}));
   co_return co_await completion.take_value();
 }
 
@@ -88,12 +89,11 @@ std::vector<BatchWriter::Request> BatchWriter::admit_requests(std::vector<Reques
   std::vector<Request> admitted_requests;
   admitted_requests.reserve(requests.size());
   for (Request& request : requests) {
-    const uint64_t reserve = request.relocated_checksums ? space_.get_relocation_reserve_bytes()
-                                                         : space_.get_reserve_bytes();
+    const uint64_t reserve = space_.get_reserve_bytes(request.purpose);
     if (!usage) {
       complete_request(std::move(request), make_error(usage.error()));
     } else if (free_bytes < reserve + request.data.size() ||
-               (is_metadata_low_on_space && !request.relocated_checksums)) {
+               (is_metadata_low_on_space && request.purpose == WritePurpose::kNewData)) {
       record_coverage("chunk.store_full");
       complete_request(std::move(request),
                        make_error(ErrorCode::kNoSpace, "{} bytes are free and {} are reserved",
@@ -167,17 +167,25 @@ ChunksBySegment BatchWriter::take_new_chunks() {
   return std::exchange(new_chunks_, {});
 }
 
+std::optional<BatchWriter::OpenSegment> BatchWriter::take_idle_segment(bool holds_fragments) {
+  const std::lock_guard lock(mutex_);
+  const auto position = std::ranges::find(idle_segments_.rbegin(), idle_segments_.rend(),
+                                          holds_fragments, &OpenSegment::holds_fragments);
+  if (position == idle_segments_.rend()) return std::nullopt;
+  OpenSegment segment = std::move(*position);
+  idle_segments_.erase(std::next(position).base());
+  return segment;
+}
+
 Result<BatchWriter::OpenSegment> BatchWriter::acquire_segment(bool holds_fragments) {
+  while (std::optional<OpenSegment> segment = take_idle_segment(holds_fragments)) {
+    // An append would go to a removed file, or hide a truncation behind a hole.
+    if (checker_.check_segment(segment->id)) return std::move(*segment);
+    seal_segment(segment->id);
+  }
   SegmentId id;
   {
     const std::lock_guard lock(mutex_);
-    const auto position = std::ranges::find(idle_segments_.rbegin(), idle_segments_.rend(),
-                                            holds_fragments, &OpenSegment::holds_fragments);
-    if (position != idle_segments_.rend()) {
-      OpenSegment segment = std::move(*position);
-      idle_segments_.erase(std::next(position).base());
-      return segment;
-    }
     id = std::exchange(next_segment_, next_segment_.get_next());
   }
   Result<std::shared_ptr<File>> file = files_.create_segment(id);

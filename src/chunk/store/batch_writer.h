@@ -9,6 +9,7 @@
 #include "chunk/options.h"
 #include "chunk/store/chunk_index.h"
 #include "chunk/store/disk_space.h"
+#include "chunk/store/segment_checker.h"
 #include "chunk/store/segment_files.h"
 #include "chunk/store/write_back_limiter.h"
 #include "runtime/future.h"
@@ -24,12 +25,12 @@ using ChunksBySegment = std::map<SegmentId, std::vector<ChunkReference>>;
 class BatchWriter {
  public:
   BatchWriter(Process& process, Disk& disk, SegmentFiles& files, ChunkIndex& index,
-              DiskSpace& space, SegmentId next_segment, const StoreOptions& options,
-              LogEntryCounter count_log_entries);
+              SegmentChecker& checker, DiskSpace& space, SegmentId next_segment,
+              const StoreOptions& options, LogEntryCounter count_log_entries);
 
   // `relocated_checksums` is set if compaction is moving the chunk. It keeps its checksums, so that
-  // damage stays detectable, and may use half of the reserve.
-  Task<Status> append_chunk(ChunkReference chunk, Bytes data,
+  // damage stays detectable.
+  Task<Status> append_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose,
                             std::optional<BlockChecksums> relocated_checksums = std::nullopt);
 
   // Seals the open segments that no writer is using and that satisfy `should_seal`. Blocks.
@@ -42,6 +43,7 @@ class BatchWriter {
   struct Request {
     ChunkReference chunk;
     Bytes data;
+    WritePurpose purpose = WritePurpose::kNewData;
     std::optional<BlockChecksums> relocated_checksums;
     EventLoop* loop = nullptr;
     // Used only on `loop`.
@@ -69,6 +71,7 @@ class BatchWriter {
   std::vector<Request> admit_requests(std::vector<Request> requests);
   Status write_batch(const std::vector<Request>& requests);
   Status append_to_segment(OpenSegment& segment, const std::vector<Request>& requests);
+  std::optional<OpenSegment> take_idle_segment(bool holds_fragments);
   Result<OpenSegment> acquire_segment(bool holds_fragments);
   void seal_segment(SegmentId segment);
 
@@ -76,6 +79,7 @@ class BatchWriter {
   Disk& disk_;
   SegmentFiles& files_;
   ChunkIndex& index_;
+  SegmentChecker& checker_;
   DiskSpace& space_;
   const StoreOptions options_;
   WorkerPool& pool_;

@@ -8,6 +8,14 @@
 
 namespace reelfs::chunk {
 
+// Decides how much of the reserve a write may use.
+enum class WritePurpose : uint8_t {
+  kNewData,
+  // A copy that the disk should have already.
+  kRepair,
+  kRelocation,
+};
+
 // The part of a disk that chunks may use. Thread-safe.
 class DiskSpace {
  public:
@@ -23,11 +31,11 @@ class DiskSpace {
     return usage.available_bytes;
   }
 
-  [[nodiscard]] uint64_t get_reserve_bytes() const { return reserve_bytes_; }
-  // The smaller reserve that applies to compaction. It is below the level at which metadata stops
-  // growing, so that compaction also works on a disk that metadata has filled.
-  [[nodiscard]] uint64_t get_relocation_reserve_bytes() const {
-    return reserve_bytes_ / kRelocationReserveDivisor;
+  // The bytes that a write must leave free. For compaction that is below the level at which
+  // metadata stops growing, so that it also works on a disk that metadata or repairs have filled.
+  [[nodiscard]] uint64_t get_reserve_bytes(WritePurpose purpose) const {
+    if (purpose == WritePurpose::kRelocation) return reserve_bytes_ / kRelocationReserveDivisor;
+    return reserve_bytes_ / (purpose == WritePurpose::kRepair ? kRepairReserveDivisor : 1);
   }
   // These two exclude the reserve.
   [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
@@ -35,6 +43,7 @@ class DiskSpace {
 
  private:
   static constexpr uint64_t kSmallDiskReserveDivisor = 8;
+  static constexpr uint64_t kRepairReserveDivisor = 2;
   static constexpr uint64_t kRelocationReserveDivisor = 16;
 
   Disk& disk_;

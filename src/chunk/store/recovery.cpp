@@ -1,5 +1,7 @@
 #include "chunk/store/recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
@@ -65,15 +67,32 @@ Status replay_batch(File& file, SegmentId segment, const StoredBatch& batch, Chu
   return {};
 }
 
+// Returns the first batch from `offset` on whose header is intact, and sets `offset` to its start.
+// Anti-entropy restores the chunks of the skipped batches.
+Result<std::optional<StoredBatch>> read_intact_batch(File& file, SegmentId segment,
+                                                     uint64_t& offset, ScrubLog& scrub_log) {
+  Result<std::optional<StoredBatch>> batch = read_batch(file, segment, offset);
+  if (batch ? batch->has_value() : !has_error(batch, ErrorCode::kIoError)) return batch;
+  ASSIGN_OR_RETURN(const auto next_offset, find_next_batch(file, segment, offset));
+  // The damage may extend into the preceding chunks.
+  if (next_offset || !batch) scrub_log.record_unverified_segment(segment);
+  if (!next_offset) return std::nullopt;
+  spdlog::warn("chunk segment {} has a damaged header at offset {}; recovery continues at {}",
+               segment, offset, *next_offset);
+  offset = *next_offset;
+  return read_batch(file, segment, offset);
+}
+
 // A batch is written after its predecessor is durable, so only the last one can be torn.
-Status replay_segment(File& file, SegmentId segment, ChunkIndex& index) {
+Status replay_segment(File& file, SegmentId segment, ChunkIndex& index, ScrubLog& scrub_log) {
+  uint64_t offset = index.get_segment(segment).size;
   ASSIGN_OR_RETURN(std::optional<StoredBatch> batch,
-                   read_batch(file, segment, index.get_segment(segment).size));
+                   read_intact_batch(file, segment, offset, scrub_log));
   while (batch) {
+    const uint64_t batch_offset = std::exchange(offset, batch->end_offset);
     ASSIGN_OR_RETURN(std::optional<StoredBatch> next_batch,
-                     read_batch(file, segment, batch->end_offset));
-    if (!next_batch)
-      RETURN_IF_ERROR(recover_last_batch(file, index.get_segment(segment).size, *batch));
+                     read_intact_batch(file, segment, offset, scrub_log));
+    if (!next_batch) RETURN_IF_ERROR(recover_last_batch(file, batch_offset, *batch));
     RETURN_IF_ERROR(replay_batch(file, segment, *batch, index));
     batch = std::move(next_batch);
   }
@@ -136,7 +155,7 @@ Result<std::vector<SegmentId>> omit_truncated_segments(const SegmentFiles::Listi
 }
 
 }  // namespace
-Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
+Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index, ScrubLog& scrub_log) {
   RETURN_IF_ERROR(index.load_summaries());
   ASSIGN_OR_RETURN(const SegmentFiles::Listing listing, files.open_directory());
   const std::vector<SegmentId>& segments = listing.segments;
@@ -152,7 +171,7 @@ Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index) {
     if (index.get_segment(segment).is_sealed) continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
     ASSIGN_OR_RETURN(const bool is_replayed, replay_header_file(files, *file, segment, index));
-    if (!is_replayed) RETURN_IF_ERROR(replay_segment(*file, segment, index));
+    if (!is_replayed) RETURN_IF_ERROR(replay_segment(*file, segment, index, scrub_log));
     RETURN_IF_ERROR(index.seal_segment(segment));
   }
   return used_ids.empty() ? SegmentId(1) : used_ids.rbegin()->get_next();

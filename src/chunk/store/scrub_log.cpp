@@ -24,7 +24,8 @@ ScrubLog::ScrubLog(Disk& disk) : disk_(disk) {
       });
   if (!file) return;
   progress_ = file->progress;
-  suspect_segments_.insert(file->suspect_segments.begin(), file->suspect_segments.end());
+  for (const SegmentId segment : file->suspect_segments) finding_counts_[segment] = 1;
+  mark_suspect_segments_unverified();
 }
 
 ScrubProgress ScrubLog::get_progress() const {
@@ -44,28 +45,70 @@ ScrubStatus ScrubLog::get_status(WallTime now) const {
   return {std::chrono::abs(now - time), progress.completed_start_time.has_value()};
 }
 
-void ScrubLog::set_segment_suspect(SegmentId segment, bool is_suspect) {
-  const std::lock_guard lock(mutex_);
-  if (is_suspect) {
-    suspect_segments_.insert(segment);
-  } else {
-    suspect_segments_.erase(segment);
+void ScrubLog::record_damage(SegmentId segment) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (++finding_counts_[segment] > 1) return;
   }
+  static_cast<void>(store_changes());
+}
+
+void ScrubLog::record_unverified_segment(SegmentId segment) {
+  mark_segment_unverified(segment);
+  record_damage(segment);
+}
+
+void ScrubLog::mark_segment_unverified(SegmentId segment) {
+  const std::lock_guard lock(mutex_);
+  unverified_segments_.insert(segment);
 }
 
 bool ScrubLog::is_segment_suspect(SegmentId segment) const {
   const std::lock_guard lock(mutex_);
-  return suspect_segments_.contains(segment);
+  return finding_counts_.contains(segment) || unverified_segments_.contains(segment);
+}
+
+std::optional<SegmentId> ScrubLog::take_unverified_segment() {
+  const std::lock_guard lock(mutex_);
+  if (unverified_segments_.empty()) return std::nullopt;
+  return unverified_segments_.extract(unverified_segments_.begin()).value();
+}
+
+bool ScrubLog::has_unverified_segment() const {
+  const std::lock_guard lock(mutex_);
+  return !unverified_segments_.empty();
+}
+
+void ScrubLog::mark_suspect_segments_unverified() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [segment, count] : finding_counts_) unverified_segments_.insert(segment);
+}
+
+uint64_t ScrubLog::get_finding_count(SegmentId segment) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = finding_counts_.find(segment);
+  return entry == finding_counts_.end() ? 0 : entry->second;
+}
+
+void ScrubLog::record_intact_segment(SegmentId segment, uint64_t finding_count) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = finding_counts_.find(segment);
+  if (entry != finding_counts_.end() && entry->second == finding_count)
+    finding_counts_.erase(entry);
 }
 
 Status ScrubLog::store_changes() {
+  const std::lock_guard store_lock(store_mutex_);
   std::unique_lock lock(mutex_);
-  const std::string content =
-      encode_value(ScrubFile{progress_, {suspect_segments_.begin(), suspect_segments_.end()}});
+  ScrubFile file{progress_};
+  for (const auto& [segment, count] : finding_counts_) file.suspect_segments.push_back(segment);
   lock.unlock();
-  RETURN_IF_ERROR(replace_file(disk_, kScrubFilePath, kNewScrubFilePath,
-                               format_file_checksum(content) + content));
-  return disk_.sync_directory("");
+  const std::string content = encode_value(file);
+  Status status = replace_file(disk_, kScrubFilePath, kNewScrubFilePath,
+                               format_file_checksum(content) + content)
+                      .and_then([this] { return disk_.sync_directory(""); });
+  has_last_store_failed_ = !status;
+  return status;
 }
 
 }  // namespace reelfs::chunk

@@ -67,6 +67,21 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
   return position->second.file;
 }
 
+void SegmentFiles::close_segment(SegmentId segment) {
+  // Closing a removed file frees its blocks, which is slow, so it happens after the unlock.
+  decltype(open_files_)::node_type cached_file;
+  const std::lock_guard lock(mutex_);
+  cached_file = open_files_.extract(segment);
+}
+
+Result<uint64_t> SegmentFiles::get_stored_size(SegmentId segment) {
+  RETURN_IF_ERROR(check_open());
+  const auto file = disk_.open_file(format_segment_path(segment), OpenMode::kExisting);
+  if (has_error(file, ErrorCode::kNotFound)) return 0;
+  RETURN_IF_ERROR(file);
+  return (*file)->get_size();
+}
+
 Status SegmentFiles::write_header_file(SegmentId segment, std::string_view headers) {
   RETURN_IF_ERROR(check_open());
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
@@ -98,10 +113,7 @@ Status SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
       Status status = disk_.remove_file(path);
       if (!status && !has_error(status, ErrorCode::kNotFound)) return status;
     }
-    // Closing a removed file frees its blocks, which is slow, so it happens after the unlock.
-    decltype(open_files_)::node_type cached_file;
-    const std::lock_guard lock(mutex_);
-    cached_file = open_files_.extract(segment);
+    close_segment(segment);
   }
   return disk_.sync_directory(kSegmentDirectory);
 }

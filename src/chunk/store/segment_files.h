@@ -31,6 +31,10 @@ class SegmentFiles {
   // The new directory entry is durable.
   Result<std::shared_ptr<File>> create_segment(SegmentId segment);
   Result<std::shared_ptr<File>> open_segment(SegmentId segment);
+  // Makes the next open_segment resolve the path again.
+  void close_segment(SegmentId segment);
+  // Returns the size of the file that has the segment's path now, or 0 if there is none.
+  Result<uint64_t> get_stored_size(SegmentId segment);
   // The concatenated batch headers of a sealed segment. The file is not synced, so reading it fails
   // unless it is whole.
   Status write_header_file(SegmentId segment, std::string_view headers);

@@ -17,6 +17,12 @@ constexpr size_t kVersionPosition = 4;
 constexpr size_t kBodySizePosition = 8;
 constexpr size_t kPrefixSize = 12;
 constexpr size_t kMaximumBodySize = kMaximumBatchChunkCount * 256;
+// The body starts with its field count, which has one byte.
+constexpr size_t kSegmentIdPosition = kPrefixSize + 1;
+// The page cache fails a whole page for one bad sector.
+constexpr uint64_t kSearchPageSize = 4096;
+// At least the encoded segment id and offset of a header.
+constexpr size_t kSearchOverlapSize = 20;
 
 uint32_t load_prefix_field(std::string_view header, size_t position) {
   return boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(header.data()) + position);
@@ -103,6 +109,40 @@ Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uin
   return parse_batch(segment, offset, [&](size_t length) {
     return file.read_at(std::exchange(offset, offset + length), length);
   });
+}
+
+Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, uint64_t offset) {
+  ASSIGN_OR_RETURN(const uint64_t file_size, file.get_size());
+  const std::string encoded_segment = encode_value(segment);
+  bool has_readable_page = false;
+  // The current page, and the end of the previous one.
+  std::string window;
+  for (uint64_t page_offset = offset / kSearchPageSize * kSearchPageSize; page_offset < file_size;
+       page_offset += kSearchPageSize) {
+    const Result<Bytes> page = file.read_at(page_offset, kSearchPageSize);
+    window.erase(0, window.size() - (page ? std::min(window.size(), kSearchOverlapSize) : 0));
+    if (has_error(page, ErrorCode::kIoError)) continue;
+    RETURN_IF_ERROR(page);
+    has_readable_page = true;
+    const uint64_t window_offset = page_offset - window.size();
+    window += page->get_view();
+    for (size_t position = window.find(encoded_segment); position != std::string::npos;
+         position = window.find(encoded_segment, position + 1)) {
+      if (window_offset + position < offset + kSegmentIdPosition) continue;
+      const uint64_t candidate = window_offset + position - kSegmentIdPosition;
+      if (!std::string_view(window)
+               .substr(position + encoded_segment.size())
+               .starts_with(encode_value(candidate))) {
+        continue;
+      }
+      const auto batch = read_batch(file, segment, candidate);
+      if (has_error(batch, ErrorCode::kIoError)) continue;
+      RETURN_IF_ERROR(batch);
+      if (*batch) return candidate;
+    }
+  }
+  if (!has_readable_page) RETURN_IF_ERROR(file.read_at(0, 1));
+  return std::nullopt;
 }
 
 Result<std::vector<StoredBatch>> parse_batch_headers(const Bytes& headers, SegmentId segment) {

@@ -56,6 +56,7 @@ constexpr int kDirectoryOpenFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 constexpr size_t kDirectAlignment = 4096;
 // Bounds the buffer that each writing thread keeps.
 constexpr size_t kMaximumDirectWriteSize = size_t{8} << 20;
+constexpr uint64_t kMaximumFolioSize = uint64_t{2} << 20;
 
 size_t get_total_size(std::span<const std::string_view> buffers) {
   size_t size = 0;
@@ -122,6 +123,14 @@ class PosixFile final : public File {
 
   void disable_read_ahead() override {
     posix_fadvise(descriptor_.get_value(), 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  // The kernel keeps a folio that is only partly in the range.
+  void drop_cached_range(uint64_t offset, uint64_t length) override {
+    const uint64_t begin = offset / kMaximumFolioSize * kMaximumFolioSize;
+    const uint64_t end = ((offset + length) / kMaximumFolioSize + 1) * kMaximumFolioSize;
+    posix_fadvise(descriptor_.get_value(), static_cast<off_t>(begin),
+                  static_cast<off_t>(end - begin), POSIX_FADV_DONTNEED);
   }
 
   Status sync_data() override {
@@ -236,6 +245,9 @@ class MonitoredFile final : public File {
   Status set_size(uint64_t size) override { return file_.set_size(size); }
   Result<uint64_t> get_size() override { return file_.get_size(); }
   void disable_read_ahead() override { file_.disable_read_ahead(); }
+  void drop_cached_range(uint64_t offset, uint64_t length) override {
+    file_.drop_cached_range(offset, length);
+  }
 
  private:
   template <typename Call>

@@ -25,13 +25,20 @@ class SimulatedDisk::OpenFile final : public File {
 
   Result<Bytes> read_at(uint64_t offset, size_t length) override {
     RETURN_IF_ERROR(disk_.check_online());
-    if (disk_.read_error_ && path_.starts_with(disk_.unreadable_path_prefix_)) {
-      const Error error{*disk_.read_error_, fmt::format("simulated read error in '{}'", path_)};
+    const BadSector& sector = disk_.bad_sector_;
+    if ((disk_.read_error_ && path_.starts_with(disk_.unreadable_path_prefix_)) ||
+        (sector.path == path_ && !sector.is_cached && offset < sector.offset + sector.length &&
+         sector.offset < offset + length)) {
+      const Error error{disk_.read_error_.value_or(ErrorCode::kIoError),
+                        fmt::format("simulated read error in '{}'", path_)};
       if (error.code == ErrorCode::kIoError) disk_.monitor_->record_error(error.message);
       return make_error(error);
     }
     if (disk_.hard_disk_model_) disk_.hard_disk_model_->record_read(content_.get(), offset, length);
     return Bytes(content_->read_bytes(offset, length));
+  }
+  void drop_cached_range(uint64_t /*offset*/, uint64_t /*length*/) override {
+    if (disk_.bad_sector_.path == path_) disk_.bad_sector_.is_cached = false;
   }
   Status write_at(uint64_t offset, std::span<const std::string_view> buffers) override {
     constexpr uint64_t kPageBytes = 4096;

@@ -59,6 +59,15 @@ class SimulatedDisk final : public Disk {
     read_error_ = code;
     unreadable_path_prefix_ = std::move(path_prefix);
   }
+  // A range of a file whose reads fail with kIoError.
+  struct BadSector {
+    std::string path;
+    uint64_t offset = 0;
+    uint64_t length = 512;
+    // If set, reads succeed until File::drop_cached_range.
+    bool is_cached = false;
+  };
+  void set_bad_sector(BadSector sector) { bad_sector_ = std::move(sector); }
   // Calls `callback` once, at the start of the next sync_data or sync_directory.
   void call_before_next_sync(Callback callback) { before_next_sync_ = std::move(callback); }
   // While offline, every call fails and has no effect.
@@ -113,6 +122,7 @@ class SimulatedDisk final : public Disk {
   bool is_next_sync_failing_ = false;
   std::optional<ErrorCode> read_error_;
   std::string unreadable_path_prefix_;
+  BadSector bad_sector_;
   bool is_offline_ = false;
   Duration latency_ = 300us;
   std::unique_ptr<HardDiskModel> hard_disk_model_;

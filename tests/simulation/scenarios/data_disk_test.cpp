@@ -99,6 +99,26 @@ TEST_F(DataDiskTest, FailedSyncReopensOnlyTheDiskAndRepeatedFailuresCloseIt) {
   EXPECT_EQ(list_terms(), terms);
 }
 
+TEST_F(DataDiskTest, DiskThatDiedOfReadErrorsStaysDeadUntilItIsAccepted) {
+  const DiskIndex index = get_disk_status(0).index;
+  const auto is_dead = [&](const admin::ClusterStatus& status) {
+    return status.map->nodes[kNode.value].data_disks[index.value - 1].state == NodeState::kDead;
+  };
+  get_disk(0).set_read_error(ErrorCode::kIoError, "chunks/");
+  cluster_->run_fsck();
+  ASSERT_TRUE(wait_for_status(is_dead));
+  simulator_.run_for(3min);
+  EXPECT_TRUE(is_dead(collect_status()));
+  // An emptied disk has no failing read.
+  restart_node([&] { get_disk(0).set_read_error(std::nullopt); });
+  simulator_.run_for(1min);
+  ASSERT_TRUE(is_dead(collect_status()));
+
+  ASSERT_TRUE(is_ok(get_disk(0).remove_file("failed")));
+  EXPECT_TRUE(wait_for_status(std::not_fn(is_dead)));
+  expect_recovery();
+}
+
 TEST_F(DataDiskTest, NodeStartsWithAHungAndAnUnreadableDisk) {
   restart_node([&] {
     get_host().set_disk_stalled(get_disk(0), true);

@@ -55,6 +55,15 @@ class NodeMergeTest : public testing::WithParamInterface<uint64_t>, public Clust
     cluster_->prepare_merge(node, list_other_nodes(node));
     cluster_->start_node(node);
   }
+  // The node starts without its former data directory, and so with a new log.
+  void reconfigure_node_with_late_disk(NodeId node) {
+    ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
+    cluster_->get_data_disk(node, 0).set_offline(true);
+    SimulatedDisk& disk = cluster_->get_host(node).get_data_disk();
+    ASSERT_TRUE(simulator_.run_until(
+        [&] { return disk.open_file("manifest", OpenMode::kExisting).has_value(); }, 10s));
+    cluster_->get_data_disk(node, 0).set_offline(false);
+  }
   Status advance_merge(NodeId node) {
     return simulator_.run_task(admin::advance_merge(cluster_->get_admin_connection(), node));
   }
@@ -138,6 +147,58 @@ TEST_P(UninterruptedMergeTest, NodeOfAnotherMachineIsRefused) {
   expect_intact_files();
 }
 
+using ReplicaImportTest = NodeMergeTest;
+
+TEST_P(ReplicaImportTest, NodeKeepsItsVotesThroughAPowerCutOfAllMachines) {
+  constexpr NodeId kNode{0};
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node(kNode));
+  SimulatedDisk& former_directory = cluster_->get_data_disk(kNode, 0);
+  ASSERT_TRUE(simulator_.run_until(
+      [&] { return !former_directory.open_file("manifest", OpenMode::kExisting); }, 10s));
+  for (NodeId node; node.value < machine_count_; node = node.get_next()) cut_machine_power(node);
+  for (NodeId node; node.value < machine_count_; node = node.get_next()) start_machine(node);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  ASSERT_NO_FATAL_FAILURE(finish_merge(kNode, [] {}));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_P(ReplicaImportTest, ImportIsRepeatedAfterAPowerCutAtEachSync) {
+  constexpr NodeId kNode{0};
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node(kNode));
+  // After this reboot, a shard needs the voter of the first machine too.
+  cut_machine_power(NodeId(1));
+  SimulatedHost& host = cluster_->get_host(kNode);
+  SimulatedDisk& disk = host.get_data_disk();
+  int remaining_sync_count = 0;
+  const std::function<void()> count_sync = [&] {
+    if (remaining_sync_count-- > 0) {
+      disk.call_before_next_sync(count_sync);
+    } else {
+      host.cut_power();
+    }
+  };
+  for (int sync_index = 1; !disk.copy_image().entries.contains("manifest"); ++sync_index) {
+    disk.call_before_next_sync(count_sync);
+    ASSERT_TRUE(simulator_.run_until([&] { return host.get_process() == nullptr; }, 10s));
+    remaining_sync_count = sync_index;
+    cluster_->start_node(kNode);
+    ASSERT_LT(sync_index, 200);
+  }
+  start_machine(NodeId(1));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_P(ReplicaImportTest, ReplicasThatWereNotImportedAreKept) {
+  constexpr NodeId kNode{0};
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node_with_late_disk(kNode));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_THAT(cluster_->get_data_disk(kNode, 0).list_file_paths(),
+              testing::IsSupersetOf({"label", "raft/identity"}));
+  expect_intact_files();
+}
+
 TEST_P(NodeMergeTest, SurvivesPowerLossAtRandomPoints) {
   Random& random = simulator_.get_random();
   for (NodeId node; node.value < machine_count_; node = node.get_next()) {
@@ -167,7 +228,7 @@ TEST_P(VoterReplacementTest, SurvivesPowerLossAtEachChangeOfMembers) {
   const auto count_changes = [&] {
     return simulator_.get_hooks().get_coverage_count("raft.change_members");
   };
-  ASSERT_NO_FATAL_FAILURE(reconfigure_node(kNode));
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node_with_late_disk(kNode));
   for (int cut_count = 0; cut_count < 8; ++cut_count) {
     const uint64_t initial_count = count_changes();
     if (!simulator_.run_until([&] { return count_changes() > initial_count; }, 10s)) break;
@@ -179,6 +240,7 @@ TEST_P(VoterReplacementTest, SurvivesPowerLossAtEachChangeOfMembers) {
   expect_intact_files();
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicaImportTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, VoterReplacementTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, UninterruptedMergeTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, NodeMergeTest, testing::Range<uint64_t>(1, kLastMergeSeed + 1));

@@ -308,6 +308,43 @@ TEST_F(ChunkStoreTest, DamagedHeaderAndLostSegmentNeedNoScanOfTheIndex) {
   EXPECT_TRUE(index_store_->scan_rows(batch_table, storage::ReadMode::kBlocking)->rows.empty());
 }
 
+TEST_F(ChunkStoreTest, RecoveryContinuesAfterADamagedHeader) {
+  // The sizes put the third header at every position relative to the end of a 4 KiB page.
+  for (uint32_t size = 3880; size < 4040; ++size) {
+    const ChunkReference first_chunk = write_chunks(1, 10).front();
+    const std::string path = list_segment_paths(disk_).back();
+    const uint64_t header_offset = *disk_.open_file(path, OpenMode::kExisting).value()->get_size();
+    const ChunkReference lost_chunk = write_chunks(1, size).front();
+    const std::vector<ChunkReference> later_chunks = write_chunks(2, 10);
+    ASSERT_TRUE(disk_.corrupt_byte(path, header_offset + size % 20));
+    restart_after_power_loss();
+    ASSERT_NO_FATAL_FAILURE(expect_intact({first_chunk, later_chunks[0], later_chunks[1]}));
+    ASSERT_EQ(run_task(store_->verify_chunk(lost_chunk)), CopyState::kMissing);
+  }
+}
+
+TEST_F(ChunkStoreTest, RecoveryContinuesAfterAnUnreadableHeader) {
+  const std::vector<ChunkReference> earlier_chunks = write_chunks(2, 9000);
+  const uint64_t header_offset = store_->get_usage().segment_bytes;
+  write_chunks(1, 9000);
+  const std::vector<ChunkReference> later_chunks = write_chunks(3, 9000);
+  disk_.set_bad_sector({list_segment_paths(disk_).front(), header_offset});
+  ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+  expect_intact(earlier_chunks);
+  expect_intact(later_chunks);
+}
+
+TEST_F(ChunkStoreTest, RecoveryDiscardsNothingWhileAllReadsFail) {
+  const std::vector<ChunkReference> chunks = write_chunks(3, 9000);
+  host_.cut_power();
+  disk_.set_read_error(ErrorCode::kIoError, "chunks/");
+  EXPECT_TRUE(has_error(try_start_store(), ErrorCode::kIoError));
+  ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
+  disk_.set_read_error(std::nullopt);
+  restart_after_power_loss();
+  expect_intact(chunks);
+}
+
 TEST_F(ChunkStoreTest, SegmentOfTinyLiveChunksIsNotSparse) {
   write_chunks(20, 1);
   restart_after_power_loss();
