@@ -43,8 +43,8 @@ TEST_F(DataDirectoryTest, RefusesAnotherClusterOrNode) {
 }
 
 TEST_F(DataDirectoryTest, RefusesANewerFormat) {
-  write_file("manifest", "reelfs data directory, format 3\nanything");
-  EXPECT_THAT(load_own_manifest().error().message, HasSubstr("has format 3"));
+  write_file("manifest", "reelfs data directory, format 4\nanything");
+  EXPECT_THAT(load_own_manifest().error().message, HasSubstr("has format 4"));
 }
 
 TEST_F(DataDirectoryTest, RefusesForeignContent) {
