@@ -49,8 +49,7 @@ size_t count_endangered_groups(const ClusterStatus& status,
 
 // Any failure that can pass becomes kNotEmpty.
 Task<Status> request_merge(ClusterConnection& connection, controller::MergeNodeRequest request) {
-  const auto response =
-      co_await connection.get_router().call_leader(kControllerShard, request, kControllerTimeout);
+  const auto response = co_await send_command(connection, request, kControllerTimeout);
   if (!response && is_transient(response.error().code))
     co_return make_error({ErrorCode::kNotEmpty, describe_error(response.error())});
   CO_RETURN_IF_ERROR(response);
@@ -76,11 +75,11 @@ Result<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
 
 Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address,
                               std::string failure_domain) {
-  CO_ASSIGN_OR_RETURN(const NodeId node,
-                      co_await connection.get_router().call_leader(
-                          kControllerShard,
-                          controller::AddNodeRequest{std::move(address), std::move(failure_domain)},
-                          kControllerTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const NodeId node,
+      co_await send_command(
+          connection, controller::AddNodeRequest{std::move(address), std::move(failure_domain)},
+          kControllerTimeout));
   const TimePoint deadline = get_loop().get_time() + kControllerTimeout;
   while (connection.get_map().find_node(node) == nullptr) {
     if (get_loop().get_time() >= deadline) {
@@ -94,14 +93,14 @@ Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address
 }
 
 Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state) {
-  CO_RETURN_IF_ERROR(co_await connection.get_router().call_leader(
-      kControllerShard, controller::SetNodeStateRequest{node, state}, kControllerTimeout));
+  CO_RETURN_IF_ERROR(co_await send_command(connection, controller::SetNodeStateRequest{node, state},
+                                           kControllerTimeout));
   co_return Status();
 }
 
 Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state) {
-  CO_RETURN_IF_ERROR(co_await connection.get_router().call_leader(
-      kControllerShard, controller::SetDiskStateRequest{target, state}, kControllerTimeout));
+  CO_RETURN_IF_ERROR(co_await send_command(
+      connection, controller::SetDiskStateRequest{target, state}, kControllerTimeout));
   co_return Status();
 }
 
@@ -153,9 +152,8 @@ Task<Status> advance_merge(ClusterConnection& connection, NodeId target) {
 }
 
 Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation) {
-  CO_RETURN_IF_ERROR(co_await connection.get_router().call_leader(
-      kControllerShard, controller::RevokeCredentialRequest{std::move(revocation)},
-      kControllerTimeout));
+  CO_RETURN_IF_ERROR(co_await send_command(
+      connection, controller::RevokeCredentialRequest{std::move(revocation)}, kControllerTimeout));
   co_return Status();
 }
 

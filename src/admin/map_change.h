@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/cluster_connection.h"
+#include "controller/command_log.h"
 
 namespace reelfs::admin {
 
@@ -10,12 +11,33 @@ inline constexpr Duration kMapChangeTimeout = 10s;
 // Returns when `connection` and every node that answers have `version` of the map.
 Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version);
 
+// Sends `request` to the controller, which runs it at most once, and not after a later command.
+template <typename Request>
+Task<Result<typename Request::Response>> send_command(ClusterConnection& connection,
+                                                      Request request,
+                                                      Duration timeout = kMapChangeTimeout) {
+  ShardRouter& router = connection.get_router();
+  const TimePoint deadline = get_loop().get_time() + timeout;
+  while (true) {
+    if constexpr (requires { request.command; }) {
+      if (connection.get_map().feature_version >= kFeatureVersion3) {
+        CO_ASSIGN_OR_RETURN(request.command,
+                            co_await router.call_leader(
+                                kControllerShard, controller::IssueCommandIdRequest(), timeout));
+      }
+    }
+    auto response = co_await router.call_leader(kControllerShard, request, timeout);
+    if (!has_error(response, ErrorCode::kSupersededRequest) || get_loop().get_time() >= deadline)
+      co_return response;
+  }
+}
+
 // Sends `request`, whose response is a MapVersion, to the controller, and waits for that version.
 template <typename Request>
 Task<Status> change_cluster_map(ClusterConnection& connection, Request request,
                                 Duration timeout = kMapChangeTimeout) {
-  CO_ASSIGN_OR_RETURN(const MapVersion version, co_await connection.get_router().call_leader(
-                                                    kControllerShard, std::move(request), timeout));
+  CO_ASSIGN_OR_RETURN(const MapVersion version,
+                      co_await send_command(connection, std::move(request), timeout));
   co_return co_await wait_for_map_distribution(connection, version);
 }
 

@@ -37,6 +37,7 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
   register_handler<ReportSilentPeerRequest>(PeerRole::kNode);
   register_handler<GetShardCountRequest>(PeerRole::kAdministrator);
   register_handler<RevokeCredentialRequest>(PeerRole::kAdministrator);
+  register_handler<IssueCommandIdRequest>(PeerRole::kAdministrator);
   register_handler<AddNodeRequest>(PeerRole::kAdministrator);
   register_handler<SetNodeStateRequest>(PeerRole::kAdministrator);
   register_handler<SetDiskStateRequest>(PeerRole::kAdministrator);

@@ -115,7 +115,8 @@ Task<Status> Leader::wait_for_map() {
   co_return Status();
 }
 
-Task<Status> Leader::change_map(std::function<Status(ClusterMap&)> change) {
+Task<Status> Leader::change_map_and_rows(std::function<Status(ClusterMap&)> change,
+                                         std::function<void(storage::View&)> store_rows) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire();
   // A change without an effect commits nothing, so a caller that retries would not notice
   // otherwise.
@@ -131,6 +132,7 @@ Task<Status> Leader::change_map(std::function<Status(ClusterMap&)> change) {
   map.version = map.version.get_next();
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     view.put_row(kMapKey, map);
+    store_rows(view);
     return Status();
   }));
   reach_crash_point("controller.map_committed");
@@ -184,6 +186,7 @@ Task<Status> Leader::load_rows() {
   std::optional<ClusterMap> map;
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     map = view.get_row<ClusterMap>(kMapKey);
+    command_log_ = view.get_row<CommandLog>(kCommandLogKey).value_or(CommandLog());
     peak_rates_ = view.get_row<RequestRates>(kBalancedRatesKey).value_or(RequestRates());
     if (const auto holds = view.get_row<SlowNodeDetector::Holds>(kSlowNodesKey)) {
       slow_nodes_.restore_holds(*holds, get_loop().get_time());

@@ -21,8 +21,9 @@
 
 namespace reelfs::controller {
 
-// The controller during one term of kControllerShard. The map, the peak request rates and the slow
-// nodes are the shard's rows; reports and timers are in memory and start afresh in each term.
+// The controller during one term of kControllerShard. The map, the command log, the peak request
+// rates and the slow nodes are the shard's rows; reports and timers are in memory and start afresh
+// in each term.
 class Leader {
  public:
   Leader(std::shared_ptr<storage::Leadership> leadership, ShardRouter& router,
@@ -35,6 +36,7 @@ class Leader {
   Task<Result<rpc::Empty>> handle_request(ReportRequestRatesRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportLatencyRequest request);
   Task<Result<rpc::Empty>> handle_request(ReportSilentPeerRequest request);
+  Task<Result<CommandId>> handle_request(IssueCommandIdRequest request);
   Task<Result<NodeId>> handle_request(AddNodeRequest request);
   Task<Result<rpc::Empty>> handle_request(SetNodeStateRequest request);
   Task<Result<rpc::Empty>> handle_request(SetDiskStateRequest request);
@@ -47,6 +49,8 @@ class Leader {
   Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
 
  private:
+  static constexpr std::string_view kCommandLogKey = "commands";
+
   struct NodeRecord {
     std::optional<NodeStatus> status;
     // The time of `status`, or else when this leader learned of the node.
@@ -61,10 +65,18 @@ class Leader {
   // Waits until the stored map is loaded.
   Task<Status> wait_for_map();
   // Commits the result of `change`, if it differs, as the next version.
-  Task<Status> change_map(std::function<Status(ClusterMap&)> change);
-  // Like change_map, for a change that depends on the reports of the nodes.
+  Task<Status> change_map(std::function<Status(ClusterMap&)> change) {
+    return change_map_and_rows(std::move(change), [](storage::View& /*view*/) {});
+  }
+  // The same. The writes of `store_rows` are atomic with that commit, if there is one.
+  Task<Status> change_map_and_rows(std::function<Status(ClusterMap&)> change,
+                                   std::function<void(storage::View&)> store_rows);
+  // Like change_map, unless the CommandLog has an outcome for `command`.
+  Task<Status> run_command(CommandId command, std::function<Status(ClusterMap&)> change);
+  [[nodiscard]] std::optional<Status> find_command_outcome(CommandId command) const;
+  // Like run_command, for a change that depends on the reports of the nodes.
   Task<Result<rpc::Empty>> change_membership(
-      std::function<Status(ClusterMap&, const Observation&)> change);
+      CommandId command, std::function<Status(ClusterMap&, const Observation&)> change);
   // Runs `change` once the map is loaded, and returns a version that includes it.
   Task<Result<MapVersion>> confirm_map_change(Task<Status> change);
   void publish_map(ClusterMap map);
@@ -100,6 +112,10 @@ class Leader {
   WaitList map_changed_;
   WaitList held_reports_;
   Semaphore change_mutex_{1};
+  Semaphore command_mutex_{1};
+  // As committed.
+  CommandLog command_log_;
+  uint64_t issued_command_count_ = 0;
   // Indexed by NodeId.
   std::vector<NodeRecord> nodes_;
   SilentNodeDetector silence_detector_{options_.report_interval};
@@ -115,7 +131,8 @@ class Leader {
   BalancedRates balanced_rates_;
   SlowNodeDetector slow_nodes_;
   SnapshotCoordinator snapshots_{router_, std::bind_front(&Leader::get_map, this),
-                                 std::bind_front(&Leader::change_map, this)};
+                                 std::bind_front(&Leader::run_command, this),
+                                 std::bind_front(&Leader::find_command_outcome, this)};
   TaskScope tasks_;
 };
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/command_log.h"
 #include "controller/disk_table.h"
 #include "controller/map_update.h"
 #include "controller/node_status.h"
@@ -91,6 +92,7 @@ struct AddNodeRequest {
 
   std::string address;
   std::string failure_domain;
+  CommandId command;
 };
 
 // From an administrator to the controller shard. Removal fails with kNotEmpty until the node has
@@ -101,6 +103,7 @@ struct SetNodeStateRequest {
 
   NodeId node;
   NodeState state = NodeState::kActive;
+  CommandId command;
 };
 
 // Like SetNodeStateRequest, for one data disk.
@@ -110,6 +113,7 @@ struct SetDiskStateRequest {
 
   StorageTarget target;
   NodeState state = NodeState::kActive;
+  CommandId command;
 };
 
 // From an administrator to the controller shard. Starts to move the shard replicas off `node`. With
@@ -122,6 +126,7 @@ struct MergeNodeRequest {
   NodeId node;
   NodeId target;
   bool should_finish = false;
+  CommandId command;
 };
 
 // From an administrator to the controller shard.
@@ -158,6 +163,7 @@ struct ChangeExportsRequest {
   std::optional<Export> added;
   // Every export of this path is removed.
   std::optional<std::string> removed_path;
+  CommandId command;
 };
 
 // Changes ClusterMap::recovery_nonce. From feature version 2.

@@ -20,6 +20,8 @@ constexpr Duration kSchedulePollInterval = 5s;
 constexpr Duration kMinimumScheduleInterval = 1min;
 constexpr size_t kMaximumScheduleNameLength = 200;
 constexpr size_t kMaximumScheduleCount = 16;
+// The current interval, and the previous one for a next leader whose clock is behind.
+constexpr size_t kRetiredNameCount = 2;
 
 Status check_snapshot_support(const ClusterMap& map) {
   if (map.feature_version >= kFeatureVersion2) return {};
@@ -34,9 +36,14 @@ Status check_snapshot_name(std::string_view name, size_t maximum_length) {
                     maximum_length);
 }
 
-Status add_schedule(SnapshotCatalog& catalog, const SnapshotSchedule& schedule) {
+Status add_schedule(SnapshotCatalog& catalog, SnapshotSchedule schedule) {
   RETURN_IF_ERROR(check_snapshot_name(schedule.name, kMaximumScheduleNameLength));
-  std::erase_if(catalog.schedules, [&](const auto& other) { return other.name == schedule.name; });
+  const auto replaced =
+      std::ranges::find(catalog.schedules, schedule.name, &SnapshotSchedule::name);
+  if (replaced != catalog.schedules.end()) {
+    schedule.retired_names = std::move(replaced->retired_names);
+    catalog.schedules.erase(replaced);
+  }
   catalog.schedules.push_back(schedule);
   size_t retained_count = 0;
   for (const SnapshotSchedule& other : catalog.schedules) retained_count += other.retained_count;
@@ -52,14 +59,43 @@ Status add_schedule(SnapshotCatalog& catalog, const SnapshotSchedule& schedule) 
                     kMaximumScheduleCount, kMaximumSnapshotCount - 1);
 }
 
-void remove_expired_snapshots(SnapshotCatalog& catalog, const std::string& schedule_name) {
+// Prevents a schedule from creating `name` again, with later content.
+void retire_name(SnapshotCatalog& catalog, const std::string& name) {
+  const SnapshotInfo* snapshot = catalog.find_snapshot(name);
+  if (snapshot == nullptr) return;
+  for (SnapshotSchedule& schedule : catalog.schedules) {
+    if (schedule.name != snapshot->schedule_name) continue;
+    schedule.retired_names[snapshot->epoch] = name;
+    if (schedule.retired_names.size() > kRetiredNameCount)
+      schedule.retired_names.erase(schedule.retired_names.begin());
+  }
+}
+
+bool is_name_retired(const SnapshotCatalog& catalog, const std::string& schedule_name,
+                     const std::string& name) {
+  const auto schedule =
+      std::ranges::find(catalog.schedules, schedule_name, &SnapshotSchedule::name);
+  return schedule != catalog.schedules.end() &&
+         std::ranges::any_of(schedule->retired_names,
+                             [&](const auto& entry) { return entry.second == name; });
+}
+
+void erase_snapshot(ClusterMap& map, std::string name) {
+  if (map.feature_version >= kFeatureVersion3) retire_name(map.snapshot_catalog, name);
+  std::erase_if(map.snapshot_catalog.snapshots,
+                [&](const SnapshotInfo& snapshot) { return snapshot.name == name; });
+}
+
+void remove_expired_snapshots(ClusterMap& map, const std::string& schedule_name) {
+  SnapshotCatalog& catalog = map.snapshot_catalog;
   const auto schedule =
       std::ranges::find(catalog.schedules, schedule_name, &SnapshotSchedule::name);
   if (schedule == catalog.schedules.end()) return;
   auto& snapshots = catalog.snapshots;
   while (std::ranges::count(snapshots, schedule_name, &SnapshotInfo::schedule_name) >
          schedule->retained_count) {
-    snapshots.erase(std::ranges::find(snapshots, schedule_name, &SnapshotInfo::schedule_name));
+    erase_snapshot(map,
+                   std::ranges::find(snapshots, schedule_name, &SnapshotInfo::schedule_name)->name);
   }
 }
 
@@ -84,10 +120,19 @@ Task<Status> SnapshotCoordinator::create_snapshot(CreateSnapshotRequest request,
   CO_RETURN_IF_ERROR(check_snapshot_name(request.name, kMaximumNameLength));
   const TimePoint deadline = get_loop().get_time() + kSnapshotCreationTimeout;
   const Semaphore::Permit permit = co_await creation_mutex_.acquire();
+  if (const std::optional<Status> outcome = find_outcome_(request.command)) co_return *outcome;
+  const Status status = co_await repeat_attempts(request, std::move(schedule_name), deadline);
+  // Records a failure. A success was recorded with the snapshot.
+  co_return co_await run_command_(request.command, [&](ClusterMap& /*map*/) { return status; });
+}
+
+Task<Status> SnapshotCoordinator::repeat_attempts(CreateSnapshotRequest request,
+                                                  std::string schedule_name, TimePoint deadline) {
   if (const SnapshotInfo* existing = get_map_().snapshot_catalog.find_snapshot(request.name)) {
-    if (existing->epoch > request.known_epoch) co_return Status();
+    if (request.command == CommandId() && existing->epoch > request.known_epoch) co_return Status();
     co_return make_error(ErrorCode::kAlreadyExists, "a snapshot of that name exists");
   }
+  if (is_name_retired(get_map_().snapshot_catalog, schedule_name, request.name)) co_return Status();
   if (get_map_().snapshot_catalog.snapshots.size() >= kMaximumSnapshotCount) {
     co_return make_error(ErrorCode::kNoSpace, "the cluster has the maximum of {} snapshots",
                          kMaximumSnapshotCount);
@@ -95,11 +140,12 @@ Task<Status> SnapshotCoordinator::create_snapshot(CreateSnapshotRequest request,
   // The changes that one attempt has delayed finish before the next.
   Backoff backoff(500ms, 2s);
   while (true) {
-    Status status =
-        co_await attempt_snapshot({.name = request.name, .schedule_name = schedule_name});
+    Status status = co_await attempt_snapshot(
+        request.command, {.name = request.name, .schedule_name = schedule_name});
     if (status) co_return status;
     record_coverage("snapshot.attempt_failed");
-    CO_RETURN_IF_ERROR(co_await change_map_(abandon_attempt));
+    CO_RETURN_IF_ERROR(co_await run_command_(CommandId(), abandon_attempt));
+    if (const std::optional<Status> outcome = find_outcome_(request.command)) co_return *outcome;
     if (get_loop().get_time() >= deadline) {
       co_return make_error(ErrorCode::kIoError, "no attempt succeeded within {} s: {}",
                            kSnapshotCreationTimeout / 1s, describe_error(status.error()));
@@ -118,11 +164,11 @@ Task<Status> SnapshotCoordinator::call_shards(Request request, Duration timeout)
   co_return Status();
 }
 
-Task<Status> SnapshotCoordinator::attempt_snapshot(SnapshotInfo snapshot) {
+Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotInfo snapshot) {
   namespace barrier = metadata::snapshot;
   // Finds the leaders and connects to them, and spares the clients a barrier that cannot succeed.
   CO_RETURN_IF_ERROR(co_await call_shards(metadata::ProbeShardRequest(), kDefaultShardTimeout));
-  CO_RETURN_IF_ERROR(co_await change_map_([&](ClusterMap& map) {
+  CO_RETURN_IF_ERROR(co_await run_command_(CommandId(), [&](ClusterMap& map) {
     SnapshotCatalog& catalog = map.snapshot_catalog;
     snapshot.epoch = catalog.last_epoch = catalog.last_epoch.get_next();
     snapshot.tag = choose_tag(catalog);
@@ -138,7 +184,7 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(SnapshotInfo snapshot) {
                            entry_status ? kDefaultShardTimeout : barrier::kMaximumSuspension);
   CO_RETURN_IF_ERROR(entry_status);
   CO_RETURN_IF_ERROR(exit_status);
-  co_return co_await change_map_([&](ClusterMap& map) -> Status {
+  co_return co_await run_command_(command, [&](ClusterMap& map) -> Status {
     SnapshotCatalog& catalog = map.snapshot_catalog;
     if (map.shards.size() != shard_count || catalog.has_epoch_ended(snapshot.epoch)) {
       return make_error(ErrorCode::kConflict, "shards were added during the barrier");
@@ -146,17 +192,16 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(SnapshotInfo snapshot) {
     catalog.has_pending_attempt = false;
     catalog.last_tag = snapshot.tag;
     catalog.snapshots.push_back(snapshot);
-    remove_expired_snapshots(catalog, snapshot.schedule_name);
+    remove_expired_snapshots(map, snapshot.schedule_name);
     return {};
   });
 }
 
 Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request) {
-  co_return co_await change_map_([&](ClusterMap& map) -> Status {
+  co_return co_await run_command_(request.command, [&](ClusterMap& map) -> Status {
     RETURN_IF_ERROR(check_snapshot_support(map));
     SnapshotCatalog& catalog = map.snapshot_catalog;
-    std::erase_if(catalog.snapshots,
-                  [&](const auto& snapshot) { return snapshot.name == request.deleted_snapshot; });
+    erase_snapshot(map, request.deleted_snapshot);
     std::erase_if(catalog.schedules,
                   [&](const auto& schedule) { return schedule.name == request.removed_schedule; });
     return request.added_schedule ? add_schedule(catalog, *request.added_schedule) : Status();
@@ -166,7 +211,7 @@ Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request)
 Task<> SnapshotCoordinator::run_schedules() {
   if (get_map_().snapshot_catalog.has_pending_attempt) {
     const Semaphore::Permit permit = co_await creation_mutex_.acquire();
-    static_cast<void>(co_await change_map_(abandon_attempt));
+    static_cast<void>(co_await run_command_(CommandId(), abandon_attempt));
   }
   while (true) {
     co_await sleep_for(kSchedulePollInterval);

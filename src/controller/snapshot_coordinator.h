@@ -13,10 +13,15 @@ class SnapshotCoordinator {
  public:
   using MapChange = std::function<Status(ClusterMap&)>;
 
-  // `get_map` returns the newest committed map, and `change_map` commits the next one.
+  // `get_map` returns the newest committed map, and `run_command` commits the next one.
+  // `find_outcome` is CommandLog::find_outcome.
   SnapshotCoordinator(ShardRouter& router, std::function<const ClusterMap&()> get_map,
-                      std::function<Task<Status>(MapChange)> change_map)
-      : router_(router), get_map_(std::move(get_map)), change_map_(std::move(change_map)) {}
+                      std::function<Task<Status>(CommandId, MapChange)> run_command,
+                      std::function<std::optional<Status>(CommandId)> find_outcome)
+      : router_(router),
+        get_map_(std::move(get_map)),
+        run_command_(std::move(run_command)),
+        find_outcome_(std::move(find_outcome)) {}
 
   Task<Status> create_snapshot(CreateSnapshotRequest request, std::string schedule_name = {});
   Task<Status> change_catalog(ChangeSnapshotsRequest request);
@@ -24,7 +29,9 @@ class SnapshotCoordinator {
   Task<> run_schedules();
 
  private:
-  Task<Status> attempt_snapshot(SnapshotInfo snapshot);
+  Task<Status> repeat_attempts(CreateSnapshotRequest request, std::string schedule_name,
+                               TimePoint deadline);
+  Task<Status> attempt_snapshot(CommandId command, SnapshotInfo snapshot);
   // Returns the first failure.
   template <typename Request>
   Task<Status> call_shards(Request request, Duration timeout);
@@ -32,7 +39,8 @@ class SnapshotCoordinator {
 
   ShardRouter& router_;
   std::function<const ClusterMap&()> get_map_;
-  std::function<Task<Status>(MapChange)> change_map_;
+  std::function<Task<Status>(CommandId, MapChange)> run_command_;
+  std::function<std::optional<Status>(CommandId)> find_outcome_;
   Semaphore creation_mutex_{1};
 };
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "controller/command_log.h"
 #include "rpc/method.h"
 #include "topology/cluster_map.h"
 
@@ -14,9 +15,10 @@ struct CreateSnapshotRequest {
   using Response = MapVersion;
 
   std::string name;
-  // SnapshotCatalog::last_epoch before the first copy was sent. A later snapshot of this name
-  // counts as the request's own.
+  // SnapshotCatalog::last_epoch before the first copy was sent. Without `command`, a later snapshot
+  // of this name counts as the request's own.
   SnapshotEpoch known_epoch;
+  CommandId command;
 };
 
 // A name that does not exist is ignored.
@@ -29,6 +31,7 @@ struct ChangeSnapshotsRequest {
   std::string removed_schedule;
   // Replaces the schedule of the same name.
   std::optional<SnapshotSchedule> added_schedule;
+  CommandId command;
 };
 
 }  // namespace reelfs::controller

@@ -1,6 +1,7 @@
 // The snapshots of the file system.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,8 @@ struct SnapshotSchedule {
   std::string name;
   Duration interval{};
   uint32_t retained_count = 0;
+  // Its newest deleted snapshots, which it must not create again. From feature version 3.
+  std::map<SnapshotEpoch, std::string> retired_names;
 
   friend bool operator==(const SnapshotSchedule&, const SnapshotSchedule&) = default;
 };
