@@ -32,6 +32,11 @@ Status check_available_space(const LeaderContext& leader, uint64_t byte_count) {
                     "the disk of node {} is full", router.get_own_node());
 }
 
+Status check_space_for_history(const LeaderContext& leader, storage::View& view, const Key& key) {
+  Status status = check_available_space(leader);
+  return status || leader.get_history().would_copy_row(view, key) ? status : Status();
+}
+
 bool has_space_shortage(const LeaderContext& leader) {
   return has_error(check_available_space(leader), ErrorCode::kNoSpace);
 }

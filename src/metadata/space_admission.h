@@ -17,12 +17,23 @@ namespace reelfs::metadata {
 // summary of the available bytes is overdue.
 Status check_available_space(const LeaderContext& leader, uint64_t byte_count = 1);
 
+// The same for a change of the row `key`, which adds data only if a snapshot keeps its value.
+Status check_space_for_history(const LeaderContext& leader, storage::View& view, const Key& key);
+
 // The requests that check_available_space may refuse.
 template <typename Request>
 inline constexpr bool kNeedsSpace =
     std::is_same_v<Request, CreateRequest> || std::is_same_v<Request, LinkRequest> ||
     std::is_same_v<Request, file::CommitWriteRequest> || std::is_same_v<Request, AllocateRequest> ||
     std::is_same_v<Request, SetExtendedAttributeRequest>;
+
+// The further requests that check_space_for_history may refuse.
+template <typename Request>
+bool may_need_space_for_history(const LeaderContext& leader, const Request& request) {
+  if constexpr (std::is_same_v<Request, SetAttributesRequest>)
+    return request.size && !leader.get_snapshot_state().snapshots.empty();
+  return false;
+}
 
 // True if the latest measurements show no space. Space may have returned since.
 [[nodiscard]] bool has_space_shortage(const LeaderContext& leader);

@@ -119,11 +119,13 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
   CO_ASSIGN_OR_RETURN(const ByteRange range, make_writable_range(request.offset, request.length));
   co_return co_await edit_file(
       leader, request.id, request.inode,
-      [&](storage::View& /*view*/, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
+      [&](storage::View& view, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
         RETURN_IF_ERROR(check_regular_file(row.type));
         RETURN_IF_ERROR(
             check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
         if (request.zeroes_range) {
+          if (range.begin < row.inline_size)
+            RETURN_IF_ERROR(check_space_for_history(leader, view, make_inline_key(request.inode)));
           RETURN_IF_ERROR(editor.erase_range(range));
         } else {
           RETURN_IF_ERROR(check_available_space(leader, count_unallocated_bytes(row, range)));

@@ -1,14 +1,17 @@
 #include "metadata/file/set_attributes.h"
 
 #include "metadata/file/edit_file.h"
+#include "metadata/space_admission.h"
 
 namespace reelfs::metadata::file {
 
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request) {
   co_return co_await edit_file(
       leader, request.id, request.inode,
-      [&](storage::View& /*view*/, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
+      [&](storage::View& view, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
         RETURN_IF_ERROR(apply_attribute_changes(request, leader.make_change_context(), row));
+        if (request.size && *request.size < row.inline_size)
+          RETURN_IF_ERROR(check_space_for_history(leader, view, make_inline_key(request.inode)));
         if (request.size) RETURN_IF_ERROR(editor.set_size(*request.size));
         return make_attributes(request.inode, row);
       });

@@ -1,8 +1,10 @@
 #include "metadata/session/orphan_reclaimer.h"
 
+#include "metadata/file/content_rows.h"
 #include "metadata/file/reclaim_inode.h"
 #include "metadata/leader_context.h"
 #include "metadata/session/messages.h"
+#include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -24,6 +26,15 @@ Duration get_poll_interval(const LeaderContext& leader) {
   const size_t shard_count = leader.get_router().get_map().shards.size();
   return options.tick_interval *
          static_cast<int64_t>(1 + (shard_count - 1) / options.shard_calls_per_tick);
+}
+
+// If a snapshot has the inode, its reclamation copies the large rows, and frees no space.
+bool has_space_to_reclaim(const LeaderContext& leader, storage::View& view, InodeId inode,
+                          const InodeRow& row) {
+  return (row.inline_size == 0 ||
+          check_space_for_history(leader, view, file::make_inline_key(inode))) &&
+         (!row.has_extended_attributes ||
+          check_space_for_history(leader, view, make_extended_attributes_key(inode)));
 }
 
 }  // namespace
@@ -208,6 +219,11 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
           has_held_orphans_ = true;
           if (row->anonymous_state == AnonymousState::kWasLinked)
             newly_deferred_inodes[inode] = row->change_counter;
+          continue;
+        }
+        if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row)) {
+          record_coverage("session.reclamation_awaits_space");
+          has_held_orphans_ = true;
           continue;
         }
         view.erase_row(Key(Table::kOrphan, inode.value));

@@ -23,6 +23,13 @@ bool is_versioned_key(std::string_view key) {
   return key.size() >= kInodeKeySize && std::ranges::count(kTables, get_table(key)) > 0;
 }
 
+// Such a row can be on another shard than its inode.
+bool is_partition_key(std::string_view key) {
+  using enum Table;
+  return std::ranges::count(std::array{kBucket, kPartition, kPartitionCounters}, get_table(key)) >
+         0;
+}
+
 std::string assign_key_tag(std::string_view key, SnapshotTag tag) {
   return std::string(Key(get_table(key), assign_snapshot_tag(get_key_inode(key), tag).value))
       .append(key.substr(kInodeKeySize));
@@ -148,31 +155,57 @@ std::vector<storage::Row> History::scan_virtual_rows(storage::View& view, std::s
   return rows;
 }
 
+std::string History::make_current_history_key(std::string_view key) const {
+  return make_history_key(key, is_bug_planted("snapshot.reuse_earlier_epoch")
+                                   ? state_.snapshots.back().epoch
+                                   : state_.last_epoch);
+}
+
+bool History::would_copy_row(storage::View& view, std::string_view key,
+                             const std::optional<Bytes>& value) const {
+  if (state_.snapshots.empty() || !is_versioned_key(key)) return false;
+  const ShardSnapshot& newest = state_.snapshots.back();
+  if (newest.precedes_inode(get_key_inode(key))) return false;
+  if (get_table(key) == Table::kBucket &&
+      decode_earlier_entries(view.get_value(key), newest).empty() &&
+      decode_earlier_entries(value, newest).empty())
+    return false;
+  if (view.get_value(make_current_history_key(key))) return false;
+  return value || is_partition_key(key) || !is_unlinked_everywhere(view, get_key_inode(key));
+}
+
 void History::prepare_write(storage::View& view, std::string_view key,
                             const std::optional<Bytes>& value) const {
-  if (state_.snapshots.empty() || !is_versioned_key(key)) return;
-  const ShardSnapshot& newest = state_.snapshots.back();
-  if (newest.precedes_inode(get_key_inode(key))) return;
-  const std::optional<Bytes> old_value = view.get_value(key);
-  if (get_table(key) == Table::kBucket && decode_earlier_entries(old_value, newest).empty() &&
-      decode_earlier_entries(value, newest).empty())
-    return;
-  const std::string history_key = make_history_key(
-      key, is_bug_planted("snapshot.reuse_earlier_epoch") ? newest.epoch : state_.last_epoch);
-  if (view.get_value(history_key)) return;
+  if (!would_copy_row(view, key, value)) return;
   record_coverage("snapshot.row_preserved");
-  view.insert_row(history_key, old_value);
+  view.insert_row(make_current_history_key(key), view.get_value(key));
+}
+
+std::vector<Bytes> History::list_retained_values(storage::View& view, std::string_view key) const {
+  if (state_.snapshots.empty() || state_.snapshots.back().precedes_inode(get_key_inode(key)))
+    return {};
+  std::vector<Bytes> values;
+  SnapshotEpoch previous_epoch;
+  for (const storage::Row& row : scan_key_history(view, key, {}, kNoRowLimit)) {
+    HistoryRow parsed = HistoryRow::parse_row(row);
+    if (is_row_needed(parsed, std::exchange(previous_epoch, parsed.epoch)) && parsed.value)
+      values.push_back(std::move(*parsed.value));
+  }
+  return values;
 }
 
 bool History::has_retained_value(storage::View& view, std::string_view key) const {
-  if (state_.snapshots.empty() || state_.snapshots.back().precedes_inode(get_key_inode(key)))
-    return false;
-  SnapshotEpoch previous_epoch;
-  return std::ranges::any_of(
-      scan_key_history(view, key, {}, kNoRowLimit), [&](const storage::Row& row) {
-        const HistoryRow parsed = HistoryRow::parse_row(row);
-        return is_row_needed(parsed, std::exchange(previous_epoch, parsed.epoch)) && parsed.value;
-      });
+  return !list_retained_values(view, key).empty();
+}
+
+bool History::is_unlinked_everywhere(storage::View& view, InodeId inode) const {
+  const auto has_link = [](const Bytes& value) {
+    return storage::decode_row<InodeRow>(value).link_count > 0;
+  };
+  const Key key = make_inode_key(inode);
+  const std::optional<Bytes> current_value = view.get_value(key);
+  return !(current_value && has_link(*current_value)) &&
+         std::ranges::none_of(list_retained_values(view, key), has_link);
 }
 
 bool History::is_row_needed(const HistoryRow& row, SnapshotEpoch previous_epoch) const {

@@ -43,7 +43,7 @@ struct HistoryRow {
 // Keeps the old values of the rows that describe the tree, and reads them for keys whose inode has
 // a snapshot tag. A row's value in a snapshot is that of its first history row from that epoch on,
 // or else the current one. Inodes that are newer than every snapshot, and their entries, need no
-// history.
+// history. Neither does the reclamation of an inode that has a link in no snapshot.
 class History final : public storage::RowInterceptor {
  public:
   explicit History(const SnapshotState& state) : state_(state) {}
@@ -57,6 +57,9 @@ class History final : public storage::RowInterceptor {
   void prepare_write(storage::View& view, std::string_view key,
                      const std::optional<Bytes>& value) const override;
 
+  // True if writing `value` to `key`, or erasing it, would add a row to the history.
+  [[nodiscard]] bool would_copy_row(storage::View& view, std::string_view key,
+                                    const std::optional<Bytes>& value = std::nullopt) const;
   // True if a snapshot has a value of `key` that has since been replaced or erased.
   [[nodiscard]] bool has_retained_value(storage::View& view, std::string_view key) const;
   // True if a snapshot reads `row`. `previous_epoch` is that of the key's preceding history row, or
@@ -65,6 +68,11 @@ class History final : public storage::RowInterceptor {
 
  private:
   [[nodiscard]] const ShardSnapshot* find_snapshot_with(InodeId tagged_inode) const;
+  [[nodiscard]] std::string make_current_history_key(std::string_view key) const;
+  [[nodiscard]] std::vector<Bytes> list_retained_values(storage::View& view,
+                                                        std::string_view key) const;
+  // True if `inode` has no link, neither now nor in any snapshot.
+  [[nodiscard]] bool is_unlinked_everywhere(storage::View& view, InodeId inode) const;
 
   const SnapshotState& state_;
 };

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
+#include "admin/row_scan.h"
+#include "admin/snapshots.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::server {
@@ -120,6 +122,53 @@ TEST_F(FullDiskTest, FullClusterRefusesWithoutWaitingForTheNextReport) {
   EXPECT_TRUE(has_error(run_client(write_and_close_file(*file)), ErrorCode::kNoSpace));
   EXPECT_TRUE(has_error(run_client(publish_file("/refused", 1)), ErrorCode::kNoSpace));
   EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 100);
+}
+
+// A full cluster whose snapshot "before" has the small file "/frame".
+class FullClusterSnapshotTest : public FullDiskTest {
+ protected:
+  FullClusterSnapshotTest() {
+    start_cluster(make_options(3));
+    inode_ = run_client(publish_file("/frame", 1000)).value();
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "before"))));
+    leave_little_space({0, 1, 2});
+    simulator_.run_for(5s);
+  }
+
+  admin::ClusterConnection& get_connection() { return cluster_->get_admin_connection(); }
+  size_t count_rows(metadata::Key prefix) {
+    size_t row_count = 0;
+    EXPECT_TRUE(is_ok(simulator_.run_task(
+        admin::visit_rows(get_connection(), kRootShard, prefix, 5s,
+                          [&](const storage::Row& /*row*/) { return ++row_count > 0; }))));
+    return row_count;
+  }
+
+  const metadata::Key contents_{metadata::Table::kInlineData};
+  const metadata::Key copied_contents_{metadata::Table::kHistory, metadata::Table::kInlineData};
+  InodeId inode_;
+};
+
+TEST_F(FullClusterSnapshotTest, RemovalCopiesNoContentAndFreesItWithTheSnapshot) {
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(copied_contents_), 0);
+  published_files_ = {{"/.snapshot/before/frame", published_files_.at("/frame")}};
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(contents_), 0);
+  EXPECT_EQ(count_rows(copied_contents_), 0);
+}
+
+TEST_F(FullClusterSnapshotTest, TruncationThatWouldCopyContentIsRefused) {
+  const SetAttributesRequest truncation{.inode = inode_, .size = 0};
+  EXPECT_TRUE(has_error(run_client(session_->set_attributes(truncation)), ErrorCode::kNoSpace));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(3s);
+  EXPECT_TRUE(is_ok(run_client(session_->set_attributes(truncation))));
 }
 
 TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
