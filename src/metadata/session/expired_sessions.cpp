@@ -21,13 +21,7 @@ bool ExpiredSessions::contains_session(storage::View& view, SessionId session) {
     IntervalSet expired = load_expired_sessions(view, home_shard);
     position = expired_by_home_.emplace(home_shard, std::move(expired)).first;
   }
-  if (!contains_value(position->second, session.value)) {
-    const auto entry = unlogged.sessions_by_home.find(home_shard);
-    if (entry == unlogged.sessions_by_home.end() || !contains_value(entry->second, session.value))
-      return false;
-    unlogged.has_refused_request = true;
-    unlogged.waiter.notify_all();
-  }
+  if (!contains_value(position->second, session.value)) return false;
   if (is_bug_planted("session.skip_fencing")) return false;
   // The read makes the step's reply wait for the commit of the row.
   view.get_value(make_expired_key(home_shard));
@@ -45,11 +39,4 @@ IntervalSet ExpiredSessions::add_sessions(storage::View& view, ShardId home_shar
   return added;
 }
 
-IntervalSet ExpiredSessions::find_unknown_sessions(storage::View& view, ShardId home_shard,
-                                                   const IntervalSet& sessions) const {
-  IntervalSet unknown = compute_difference(sessions, load_expired_sessions(view, home_shard));
-  const auto entry = unlogged.sessions_by_home.find(home_shard);
-  if (entry == unlogged.sessions_by_home.end()) return unknown;
-  return compute_difference(unknown, entry->second);
-}
 }  // namespace reelfs::metadata::session

@@ -2,10 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
-
 #include "metadata/session/interval_set.h"
-#include "runtime/wait_list.h"
 #include "storage/view.h"
 
 namespace reelfs::metadata::session {
@@ -17,17 +14,6 @@ class ExpiredSessions {
   bool contains_session(storage::View& view, SessionId session);
   // Returns those of `sessions` that are new.
   IntervalSet add_sessions(storage::View& view, ShardId home_shard, const IntervalSet& sessions);
-  // Returns those of `sessions` that are neither logged nor in `unlogged`.
-  IntervalSet find_unknown_sessions(storage::View& view, ShardId home_shard,
-                                    const IntervalSet& sessions) const;
-
-  // Sessions that have no rows on this shard. They are refused, but only this leader knows them.
-  struct {
-    std::map<ShardId, IntervalSet> sessions_by_home;
-    // Set, with a notification, when one of them has been refused.
-    bool has_refused_request = false;
-    WaitList waiter;
-  } unlogged;
 
  private:
   // The decoded kExpiredSessions rows. A step that writes one removes it from here.

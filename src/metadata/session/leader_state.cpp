@@ -12,7 +12,6 @@ Task<Status> LeaderState::recover_state() {
   }
   for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home)
     leader_.spawn_task(fence_.fetch_expired_sessions(ShardId(home)));
-  leader_.spawn_task(fence_.run_deferred_logging());
   leader_.spawn_task(fence_.run_purges());
   leader_.spawn_task(reclaimer_.run_cycles());
   co_return Status();

@@ -11,8 +11,7 @@
 
 namespace reelfs::metadata::session {
 
-// From a home shard to every shard, itself included. Answered when the sessions are fenced. From
-// feature version 2 that may be only in the leader's memory; see ListExpiredSessionsRequest.
+// From a home shard to every shard, itself included. Answered when the fence is committed.
 struct FenceSessionsRequest {
   static constexpr MethodId kMethod{450};
   using Response = rpc::Empty;
@@ -22,7 +21,7 @@ struct FenceSessionsRequest {
   IntervalSet expired_sessions;
 };
 
-// From each new leader to every home shard. From feature version 2.
+// From each new leader to every home shard. Only in feature version 2.
 struct ListExpiredSessionsRequest {
   static constexpr MethodId kMethod{456};
   using Response = IntervalSet;

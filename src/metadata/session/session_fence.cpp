@@ -14,21 +14,7 @@ constexpr size_t kPurgedIntervalsPerCommit = 128;
 constexpr size_t kPurgedRecordsPerStep = 512;
 // Each of these reads another row.
 constexpr size_t kPurgedLocksPerStep = 16;
-constexpr Duration kDeferredLoggingDelay = 1min;
-// Each costs two scans.
-constexpr size_t kMaximumDeferredIntervalCount = 8;
 constexpr Duration kFirstFetchRetryDelay = 20ms;
-
-bool may_have_session_rows(storage::View& view, const IntervalSet& sessions) {
-  if (sessions.size() > kMaximumDeferredIntervalCount) return true;
-  for (const auto& [first, last] : sessions) {
-    for (const Table table : {Table::kRequestRecord, Table::kLockedInode}) {
-      if (!view.scan_rows(Key(table, first), Key(table, last).get_prefix_end(), 1).empty())
-        return true;
-    }
-  }
-  return false;
-}
 
 IntervalSet load_unpurged_sessions(storage::View& view) {
   return view.get_row<IntervalSet>(Key(Table::kUnpurgedSessions)).value_or(IntervalSet());
@@ -38,57 +24,19 @@ IntervalSet load_unpurged_sessions(storage::View& view) {
 
 Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest request) {
   const auto add_sessions = [&](storage::View& view) -> Result<rpc::Empty> {
-    ExpiredSessions& expired = leader_.get_expired_sessions();
-    const IntervalSet unknown =
-        expired.find_unknown_sessions(view, request.home_shard, request.expired_sessions);
-    if (unknown.empty()) return rpc::Empty();
-    if (leader_.get_router().get_map().feature_version < kFeatureVersion2 ||
-        may_have_session_rows(view, unknown)) {
-      log_sessions(view, {{request.home_shard, request.expired_sessions}});
-      return rpc::Empty();
-    }
-    view.end_reads();
-    IntervalSet& unlogged = expired.unlogged.sessions_by_home[request.home_shard];
-    unlogged = compute_union(unlogged, unknown);
-    expired.unlogged.waiter.notify_all();
+    const IntervalSet unpurged = load_unpurged_sessions(view);
+    const IntervalSet added = leader_.get_expired_sessions().add_sessions(view, request.home_shard,
+                                                                          request.expired_sessions);
+    if (!added.empty()) schedule_purge(view, compute_union(unpurged, added));
     return rpc::Empty();
   };
   co_return co_await leader_.get_leadership().execute_step(add_sessions);
 }
 
-void SessionFence::log_sessions(storage::View& view,
-                                const std::map<ShardId, IntervalSet>& sessions_by_home) {
-  const IntervalSet unpurged = load_unpurged_sessions(view);
-  IntervalSet added;
-  for (const auto& [home, sessions] : sessions_by_home)
-    added = compute_union(added, leader_.get_expired_sessions().add_sessions(view, home, sessions));
-  if (!added.empty()) schedule_purge(view, compute_union(unpurged, added));
-}
-
-Task<Status> SessionFence::run_deferred_logging() {
-  auto& unlogged = leader_.get_expired_sessions().unlogged;
-  while (true) {
-    while (unlogged.sessions_by_home.empty()) co_await unlogged.waiter.wait();
-    const TimePoint due_time = get_loop().get_time() + kDeferredLoggingDelay;
-    while (!std::exchange(unlogged.has_refused_request, false) && get_loop().get_time() < due_time)
-      co_await unlogged.waiter.wait_for(due_time - get_loop().get_time());
-    const std::map<ShardId, IntervalSet> sessions_by_home = unlogged.sessions_by_home;
-    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step([&](storage::View& view) {
-      log_sessions(view, sessions_by_home);
-      return Status();
-    }));
-    for (const auto& [home, sessions] : sessions_by_home) {
-      IntervalSet& remaining = unlogged.sessions_by_home[home];
-      remaining = compute_difference(remaining, sessions);
-      if (remaining.empty()) unlogged.sessions_by_home.erase(home);
-    }
-  }
-}
-
 Task<> SessionFence::fetch_expired_sessions(ShardId home_shard) {
   ShardRouter& router = leader_.get_router();
   Backoff backoff(kFirstFetchRetryDelay, leader_.get_options().sessions.tick_interval);
-  while (!is_bug_planted("session.new_leader_forgets_unlogged")) {
+  while (router.get_map().feature_version < kFeatureVersion3) {
     // The previous leader may have had a newer map.
     if (router.get_map().feature_version >= kFeatureVersion2) {
       auto sessions = co_await router.call_leader(home_shard, ListExpiredSessionsRequest());

@@ -13,9 +13,8 @@ class LeaderContext;
 
 namespace reelfs::metadata::session {
 
-// Logs that sessions have expired, and releases their request
-// records and locks afterwards, so neither a late request nor a late write can run. Sessions that
-// never used this shard are refused at once too, but share one log entry per minute.
+// Logs that sessions have expired, and releases their request records and locks afterwards, so
+// neither a late request nor a late write can run.
 class SessionFence {
  public:
   SessionFence(LeaderContext& leader, file::LeaderState& files) : leader_(leader), files_(files) {}
@@ -25,13 +24,11 @@ class SessionFence {
   Task<Result<bool>> repeat_purge(SessionId session);
   // Runs for the whole term, and begins with the sessions that earlier leaders left.
   Task<Status> run_purges();
-  // Runs for the whole term.
-  Task<Status> run_deferred_logging();
-  // Recovers the sessions that an earlier leader had not logged. Retries until it succeeds.
+  // Recovers the sessions that a leader of release 0.3.0 has fenced without logging it. Retries
+  // until it succeeds. After an upgrade, the new leader of each home shard sends them all.
   Task<> fetch_expired_sessions(ShardId home_shard);
 
  private:
-  void log_sessions(storage::View& view, const std::map<ShardId, IntervalSet>& sessions_by_home);
   // `sessions` includes those that were scheduled before.
   void schedule_purge(storage::View& view, const IntervalSet& sessions);
   Task<Status> purge_sessions(IntervalSet sessions);

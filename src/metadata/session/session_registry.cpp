@@ -175,6 +175,8 @@ Task<Result<ReportRound>> SessionRegistry::renew_session(KeepAliveRequest reques
     co_return make_error(ErrorCode::kInvalidArgument, "a session may hold at most {} directories",
                          KeepAliveRequest::kMaximumHeldDirectoryCount);
   }
+  // A snapshot needs no hold, and its tag would break the order by shard that find_reports uses.
+  std::erase_if(request.held_inodes, is_snapshot_inode);
   std::ranges::sort(request.held_inodes);
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<ReportRound> {

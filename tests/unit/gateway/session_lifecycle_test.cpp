@@ -1,6 +1,7 @@
 #include "file_cluster_test.h"
 #include "metadata/session/messages.h"
 #include "runtime/wait_for_all.h"
+#include "storage/view.h"
 
 namespace reelfs::gateway {
 namespace {
@@ -80,18 +81,22 @@ CO_TEST_F(SessionLifecycleTest, ExpiredSessionIsFencedBeforeItsLockIsGranted) {
 
 CO_TEST_F(SessionLifecycleTest, SessionThatNeverUsedAShardIsFencedThereAcrossALeaderChange) {
   const InodeId inode = co_await create_file();
-  for (const bool has_bug : {false, true}) {
-    const SessionId session = co_await create_silent_session();
-    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{session}));
-    co_await sleep_for(3s);
-    if (has_bug) simulator_.get_hooks().plant_bug("session.new_leader_forgets_unlogged");
-    // A refusal is logged, so that the next leader needs no answer of the home shard.
-    if (has_bug)
-      EXPECT_TRUE(is_error(co_await set_lock(session, inode), ErrorCode::kSessionExpired));
-    co_await sleep_for(100ms);
-    co_await restart_leader(kRootShard);
-    EXPECT_TRUE(is_error(co_await set_lock(session, inode), ErrorCode::kSessionExpired));
+  std::vector<SessionId> sessions;
+  for (int index = 0; index < 8; ++index) {
+    sessions.push_back(co_await create_silent_session());
+    CO_ASSERT_OK(co_await send_request(CloseSessionRequest{sessions.back()}));
   }
+  co_await sleep_for(3s);
+  // The next leader must need no answer of the home shard.
+  for (const SessionId session : sessions) {
+    const auto rows = co_await scan_rows({Table::kExpiredSessions, get_home_shard(session).value});
+    EXPECT_TRUE(rows.size() == 1 &&
+                contains_value(storage::decode_row<metadata::session::IntervalSet>(rows[0].value),
+                               session.value));
+  }
+  co_await restart_leader(kRootShard);
+  for (const SessionId session : sessions)
+    EXPECT_TRUE(is_error(co_await set_lock(session, inode), ErrorCode::kSessionExpired));
 }
 
 CO_TEST_F(SessionLifecycleTest, FrequentLeaderChangesDoNotPreventExpiry) {
@@ -204,6 +209,23 @@ CO_TEST_F(SessionLifecycleTest, HeldInodeSurvivesLeaderChangesUntilReleased) {
   EXPECT_TRUE(is_error(co_await send_request(OpenRequest{.inode = held}), ErrorCode::kStaleInode));
   co_await report_rounds(holder, {}, 20s);
   EXPECT_TRUE(co_await is_reclaimed(held));
+}
+
+CO_TEST_F(SessionLifecycleTest, HeldSnapshotFileDoesNotHideAHeldOrphan) {
+  InodeId directory = kRootInode;
+  for (int index = 0; get_home_shard(directory) == kRootShard; ++index) {
+    directory =
+        (co_await session_->create_directory({}, {kRootInode, std::to_string(index)}))->inode;
+  }
+  const SessionId holder = co_await create_silent_session();
+  const InodeId orphan = (co_await session_->create_entry({.entry = {directory, "file"}}))->inode;
+  CO_ASSERT_OK(co_await session_->remove_entry({}, {directory, "file"}));
+  // From 64 on, a tag has bits above those of the shard.
+  const InodeId snapshot_file = assign_snapshot_tag(co_await create_file(), SnapshotTag(64));
+  co_await report_rounds(holder, {orphan, snapshot_file}, 20s);
+  EXPECT_FALSE(co_await is_reclaimed(orphan));
+  co_await report_rounds(holder, {snapshot_file}, 20s);
+  EXPECT_TRUE(co_await is_reclaimed(orphan));
 }
 
 CO_TEST_F(SessionLifecycleTest, ReportOfRoundBeforeUnlinkReleasesNothing) {
