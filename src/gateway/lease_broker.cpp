@@ -113,7 +113,9 @@ std::optional<LeaseGrant> LeaseBroker::grant_keys(LeaseHolder holder,
                                                   std::span<const LeaseKey> keys,
                                                   LeaseGrant grant) {
   const Holder* state = find_holder(holder);
-  if (state == nullptr) return std::nullopt;
+  // In a damaged tree, an inode's type can differ from that under which it was leased.
+  const auto is_held = [this](const LeaseKey& key) { return keys_.contains(key); };
+  if (state == nullptr || !std::ranges::all_of(keys, is_held)) return std::nullopt;
   for (const LeaseKey& key : keys) {
     if (keys_.at(key).holders.insert(holder.id).second) ++grant_count_;
   }

@@ -32,7 +32,7 @@ Result<InodeRow> load_inode(storage::View& view, InodeId inode) {
 
 void record_inode_change(InodeRow& row, const ChangeContext& context) {
   row.change_time = std::max(context.now, row.change_time + Duration(1));
-  ++row.change_counter;
+  context.advance_change_counter(row.change_counter);
   if (row.type == FileType::kDirectory && context.feature_version >= kFeatureVersion2) {
     ++row.time_increment;
   }

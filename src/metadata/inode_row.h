@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "metadata/keys.h"
@@ -54,10 +55,16 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   FileTail tail;
 };
 
-// What the times of a change depend on, besides the rows.
+// What the times and counters of a change depend on, besides the rows.
 struct ChangeContext {
   WallTime now;
   FeatureVersion feature_version = kNewestFeatureVersion;
+  // See get_minimum_change_counter.
+  uint64_t minimum_change_counter = 0;
+
+  void advance_change_counter(uint64_t& counter) const {
+    counter = std::max(counter + 1, minimum_change_counter);
+  }
 };
 
 inline Key make_inode_key(InodeId inode) { return {Table::kInode, inode.value}; }

@@ -6,6 +6,7 @@
 
 #include "metadata/inode_row.h"
 #include "metadata/options.h"
+#include "metadata/recovery_epoch.h"
 #include "metadata/session/expired_sessions.h"
 #include "metadata/snapshot/history.h"
 #include "metadata/transaction/rows.h"
@@ -51,7 +52,8 @@ class LeaderContext {
   // See rpc::ClusterClock.
   [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_clock().get_time(); }
   [[nodiscard]] ChangeContext make_change_context() const {
-    return {get_time(), router_.get_map().feature_version};
+    return {get_time(), router_.get_map().feature_version,
+            get_minimum_change_counter(leadership_->get_term())};
   }
   [[nodiscard]] Age make_age() const { return {get_time(), get_loop().generate_random()}; }
   TermScopedId issue_id() { return {shard_, leadership_->get_term(), ++last_issued_counter_}; }

@@ -5,6 +5,7 @@
 #include "metadata/file/leader_state.h"
 #include "metadata/lane_resources.h"
 #include "metadata/nfs/leader_state.h"
+#include "metadata/recovery_epoch.h"
 #include "metadata/session/leader_state.h"
 #include "metadata/snapshot/snapshot_manager.h"
 #include "metadata/transaction/coordinator.h"
@@ -34,6 +35,7 @@ ShardLeader::ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadershi
 ShardLeader::~ShardLeader() = default;
 
 Task<Status> ShardLeader::recover_state() {
+  CO_RETURN_IF_ERROR(co_await skip_discarded_identifiers(*this));
   CO_RETURN_IF_ERROR(co_await snapshots_->recover_state());
   CO_RETURN_IF_ERROR(co_await initialize_shard());
   CO_RETURN_IF_ERROR(co_await leases_.recover_state());

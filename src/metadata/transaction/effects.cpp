@@ -22,7 +22,8 @@ class EffectWriter {
   EffectWriter(LeaderContext& leader, storage::View& view, WallTime now)
       : leader_(leader),
         view_(view),
-        context_{now, leader.get_router().get_map().feature_version} {}
+        context_{now, leader.get_router().get_map().feature_version,
+                 get_minimum_change_counter(leader.get_leadership().get_term())} {}
 
   // Any read can restart the step, so the effects change only rows until this is called.
   Status finish_effects(EffectObserver& observer) {
@@ -44,7 +45,7 @@ class EffectWriter {
       }
       if (old_target) counters.subtract_entry(*old_target);
       if (effect.target) counters.add_entry(*effect.target);
-      ++counters.change_counter;
+      context_.advance_change_counter(counters.change_counter);
       set_modification_time(directory, counters, std::nullopt);
       changed_entries_.emplace_back(&effect.entry, counters.entry_count);
     });

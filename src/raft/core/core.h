@@ -74,9 +74,6 @@ class Core {
   [[nodiscard]] GroupStatus get_status() const;
 
  private:
-  // Each forced recovery starts a new epoch of this many terms.
-  static constexpr uint64_t kTermsPerEpoch = uint64_t{1} << 24;
-
   struct HeldMessage {
     uint64_t required_write_count = 0;
     OutgoingMessage message;

@@ -1,0 +1,39 @@
+#include "metadata/recovery_epoch.h"
+
+#include "metadata/file/write_epochs.h"
+#include "metadata/leader_context.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata {
+namespace {
+
+// The most identifiers of one kind that the discarded entries of one shard may have issued.
+constexpr uint64_t kMaximumDiscardedIdentifierCount = uint64_t{1} << 32;
+
+void add_to_counter(storage::View& view, Table table, uint64_t increment) {
+  view.put_row(Key(table), view.get_row<uint64_t>(Key(table)).value_or(0) + increment);
+}
+
+}  // namespace
+
+Task<Status> skip_discarded_identifiers(LeaderContext& leader) {
+  return leader.get_leadership().evaluate_step([&leader](storage::View& view) -> Status {
+    const uint64_t epoch = get_recovery_epoch(leader.get_leadership().get_term());
+    if (view.get_row<uint64_t>(Key(Table::kRecoveryEpoch)).value_or(0) == epoch) return {};
+    record_coverage("metadata.discarded_identifiers_skipped");
+    // The discarded entries can include such a skip. The random part makes this one differ.
+    const uint64_t skipped_count = kMaximumDiscardedIdentifierCount +
+                                   get_loop().generate_random() % kMaximumDiscardedIdentifierCount;
+    add_to_counter(view, Table::kInodeCounter, skipped_count);
+    // The skipped ids have no session, so every shard learns that they have expired.
+    if (leader.get_shard_id().value < leader.get_router().get_map().session_shard_count)
+      add_to_counter(view, Table::kSessionCounter, skipped_count);
+    // The collector may have deleted uncommitted chunks of any earlier write epoch.
+    const WriteEpoch write_epoch(file::load_write_epochs(view).current.value + skipped_count);
+    view.put_row(Key(Table::kWriteEpochs), file::WriteEpochs{write_epoch, write_epoch});
+    view.put_row(Key(Table::kRecoveryEpoch), epoch);
+    return {};
+  });
+}
+
+}  // namespace reelfs::metadata
