@@ -84,6 +84,7 @@ Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional
                     traits.is_bulk ? nodes_.get_selector().select_bulk_node(route, stripe)
                                    : router_.select_first_node(route, traits.shard),
                     attempt);
+  if (timeout) call.skip_nodes(std::exchange(route.refusing_nodes, {}));
   TimePoint now = get_loop().get_time();
   const TimePoint start_time = now;
   while (true) {
@@ -92,7 +93,10 @@ Task<Status> Client::run_attempts(Route& route, CallTraits traits, std::optional
     if (!call.has_final_reply()) co_await call.wait_for_outcome(delay);
     if (call.has_final_reply()) co_return Status();
     now = get_loop().get_time();
-    if (timeout && now - start_time >= *timeout) co_return make_error(call.get_last_error());
+    if (timeout && now - start_time >= *timeout) {
+      route.refusing_nodes = call.list_refusing_nodes();
+      co_return make_error(call.get_last_error());
+    }
     // The credentials belong to another cluster, so retries cannot succeed.
     if (!has_node_directory_ && nodes_.are_all_seeds_untrusted(route, traits))
       co_return make_error(call.get_last_error());

@@ -7,7 +7,8 @@
 namespace reelfs::client {
 namespace {
 
-// Bounds the connections that a request to an unavailable shard opens in a large cluster.
+// Bounds the connections that a request opens while nodes are down. Refusals do not count, because
+// only a search of all nodes is sure to find the majority.
 constexpr size_t kMaximumTriedNodes = 8;
 constexpr size_t kMaximumPostponements = 3;
 constexpr size_t kMaximumHedgedCallsPerNode = 4;
@@ -27,6 +28,17 @@ constexpr int kLargeUploadHedgeDelayFactor = 6;
 
 FailoverCall::~FailoverCall() {
   if (hedged_node_index_) --nodes_.get_health(*hedged_node_index_).hedged_call_count;
+}
+
+void FailoverCall::skip_nodes(std::span<const size_t> node_indexes) {
+  tried_nodes_.assign(node_indexes.begin(), node_indexes.end());
+  refusal_count_ = tried_nodes_.size();
+}
+
+// Without a refusal the cause is an overload or an outage, which more connections would prolong.
+std::vector<size_t> FailoverCall::list_refusing_nodes() const {
+  if (refusal_count_ == 0) return {};
+  return {tried_nodes_.begin(), tried_nodes_.end()};
 }
 
 Duration FailoverCall::start_due_attempt(TimePoint now) {
@@ -52,12 +64,13 @@ Error FailoverCall::get_last_error() const {
 
 std::optional<size_t> FailoverCall::select_next_node() {
   const NodeSelector& selector = nodes_.get_selector();
-  if (attempt_count_ == 0) return first_node_index_;
+  if (attempt_count_ == 0 && tried_nodes_.empty()) return first_node_index_;
   if (pending_nodes_.size() >= kMaximumConcurrentAttempts) return std::nullopt;
-  if (tried_nodes_.size() < kMaximumTriedNodes) {
+  if (tried_nodes_.size() < kMaximumTriedNodes + refusal_count_) {
     if (const auto node_index = selector.select_node(route_, tried_nodes_)) return node_index;
   }
   tried_nodes_ = pending_nodes_;
+  refusal_count_ = 0;
   return selector.select_node(route_, tried_nodes_);
 }
 
@@ -133,7 +146,11 @@ Task<> FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
     nodes_.get_health(node_index).last_reply_times[traits_.is_bulk ? 1 : 0] = now;
     handle_final_reply(node_index, now - start_time);
   } else {
-    if (channel.has_failed()) nodes_.suspect_node(node_index, route_);
+    if (channel.has_failed()) {
+      nodes_.suspect_node(node_index, route_);
+    } else {
+      ++refusal_count_;
+    }
     handle_failure(std::move(status.error()));
   }
   outcome_waiters_.notify_all();

@@ -5,6 +5,8 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <span>
+#include <vector>
 
 #include "client/node_pool.h"
 #include "client/transfer_limiter.h"
@@ -38,6 +40,11 @@ class FailoverCall {
   FailoverCall(const FailoverCall&) = delete;
   FailoverCall& operator=(const FailoverCall&) = delete;
   ~FailoverCall();
+
+  // Before the first attempt: continues the search of a call whose timeout has passed.
+  void skip_nodes(std::span<const size_t> node_indexes);
+  // Returns the argument of skip_nodes for the next call.
+  [[nodiscard]] std::vector<size_t> list_refusing_nodes() const;
 
   // Starts an attempt if one is due. Returns the time until the next is due.
   Duration start_due_attempt(TimePoint now);
@@ -75,6 +82,8 @@ class FailoverCall {
   NodeIndexes pending_nodes_;
   size_t attempt_count_ = 0;
   size_t failure_count_ = 0;
+  // How many of tried_nodes_ have answered with a refusal, as the nodes of a minority do.
+  size_t refusal_count_ = 0;
   Backoff backoff_{4ms, 256ms};
   size_t postponement_count_ = 0;
   TimePoint next_attempt_time_ = TimePoint::min();

@@ -23,6 +23,9 @@ struct Route {
   std::optional<size_t> lease_node_index;
   // The node that stores the data of a read.
   std::optional<size_t> holder_index;
+  // The nodes that the latest calls with a timeout have tried in vain. The next such call continues
+  // with the others.
+  std::vector<size_t> refusing_nodes;
 };
 
 // What the calls of one client share about a node, to limit their hedges.
