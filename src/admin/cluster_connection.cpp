@@ -11,12 +11,22 @@ constexpr size_t kSeedBatchSize = 8;
 // A first connection includes a TLS handshake with a node that may be busy.
 constexpr Duration kAdministratorSilenceTimeout = 1s;
 
+// Commands make few attempts, so they would take a slow name server for silent nodes.
+Task<> resolve_host_names(Network& network, std::vector<std::string> addresses) {
+  std::vector<Task<>> resolutions;
+  for (std::string& address : addresses)
+    resolutions.push_back(network.wait_for_resolution(std::move(address)));
+  co_await wait_for_all(std::move(resolutions));
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<ClusterConnection>>> ClusterConnection::connect_to_cluster(
     Network& network, std::vector<std::string> seed_addresses) {
+  co_await resolve_host_names(network, seed_addresses);
   auto connection = std::make_unique<ClusterConnection>(network, std::move(seed_addresses));
   CO_RETURN_IF_ERROR(co_await connection->refresh_map());
+  co_await resolve_host_names(network, connection->list_addresses());
   co_return connection;
 }
 

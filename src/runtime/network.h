@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/spliced_string.h"
+#include "runtime/task.h"
 
 namespace reelfs {
 
@@ -67,6 +68,8 @@ class Network {
 
   // Starts to connect the calling event loop to a node. A failure is reported through on_close.
   virtual std::unique_ptr<Connection> connect_to(const std::string& address, LaneIndex lane) = 0;
+  // Returns when connect_to would no longer wait for a name server, or when a lookup has failed.
+  virtual Task<> wait_for_resolution(std::string /*address*/) { co_return; }
   // Listens on `address`. Called once, after accept_connections for every lane.
   virtual Status listen_on(const std::string& address) = 0;
   // Delivers the authenticated connections for `lane` to the calling event loop.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "cli/commands/commands.h"
 #include "cli/config/server_config.h"
@@ -9,6 +10,7 @@
 #include "cli/monitoring/monitoring_server.h"
 #include "runtime/real/blocked_signals.h"
 #include "runtime/real/linux_process_memory.h"
+#include "runtime/real/tcp_socket.h"
 #include "server/node.h"
 
 namespace reelfs::cli {
@@ -47,9 +49,20 @@ Status serve_until_signal(Process& process, server::Node& node, const ServerConf
   return {};
 }
 
+// After a power cut, the name servers may start later than the node.
+void wait_for_name_service(const std::string& address) {
+  constexpr Duration kRetryDelay = 2s;
+  while (has_error(resolve_address(address), ErrorCode::kTimeout)) {
+    spdlog::warn("no name server answers for this node's address {}; retrying", address);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 Status run_server(const std::string& config_path) {
   spdlog::set_level(spdlog::level::info);
   ASSIGN_OR_RETURN(ServerConfig config, load_server_config(config_path));
+  const std::string& bind_address = config.process.network.bind_address;
+  wait_for_name_service(bind_address.empty() ? config.node.address : bind_address);
   ASSIGN_OR_RETURN(const FileDescriptor data_lock,
                    lock_directory(config.process.data_directory, kPredecessorExitTimeout));
   RETURN_IF_ERROR(ensure_private_directory(config.process.volatile_directory));

@@ -87,6 +87,10 @@ WorkerPool& RealProcess::create_disk_pool(Disk& disk, const std::string& name,
                                           size_t thread_count) {
   // Starting a thread is negligible only in comparison with the latency of a hard disk.
   if (&disk == data_disk_.get()) return create_worker_pool(name, thread_count);
+  return create_on_demand_pool(name, thread_count);
+}
+
+WorkerPool& RealProcess::create_on_demand_pool(const std::string& name, size_t thread_count) {
   constexpr Duration kThreadIdleTimeout = 200ms;
   const std::scoped_lock lock(mutex_);
   return *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count, kThreadIdleTimeout));

@@ -57,6 +57,8 @@ class RealProcess final : public Process {
   HashKey generate_secret() override;
   void exit_with_error(const std::string& message) override;
 
+  // A pool that has threads only while it has work.
+  WorkerPool& create_on_demand_pool(const std::string& name, size_t thread_count);
   // Joins every loop and pool. Not to be called from one of them.
   void stop_threads();
 

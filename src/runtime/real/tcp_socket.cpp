@@ -64,18 +64,21 @@ const sockaddr* get_generic_address(const SocketAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
-Result<SocketAddress> look_up_address(const std::string& address, int flags) {
+Result<SocketAddresses> look_up_address(const std::string& address, int flags) {
   ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(address));
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* matches = nullptr;
   const int error =
       getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &matches);
   if (error != 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve host \"{}\": {}", parts.host,
-                      gai_strerror(error));
+    return make_error(error == EAI_AGAIN ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+                      "cannot resolve host \"{}\": {}", parts.host, gai_strerror(error));
   }
-  SocketAddress result{.length = matches->ai_addrlen};
-  std::memcpy(&result.storage, matches->ai_addr, matches->ai_addrlen);
+  SocketAddresses result;
+  for (const addrinfo* match = matches; match != nullptr; match = match->ai_next) {
+    result.push_back({.length = match->ai_addrlen});
+    std::memcpy(&result.back().storage, match->ai_addr, match->ai_addrlen);
+  }
   freeaddrinfo(matches);
   return result;
 }
@@ -122,11 +125,17 @@ Result<HostAndPort> parse_address(const std::string& address) {
 }
 
 Result<SocketAddress> resolve_numeric_address(const std::string& address) {
-  return look_up_address(address, AI_NUMERICHOST);
+  ASSIGN_OR_RETURN(const SocketAddresses addresses, look_up_address(address, AI_NUMERICHOST));
+  return addresses.front();
+}
+
+Result<SocketAddresses> resolve_all_addresses(const std::string& address) {
+  return look_up_address(address, 0);
 }
 
 Result<SocketAddress> resolve_address(const std::string& address) {
-  return look_up_address(address, 0);
+  ASSIGN_OR_RETURN(const SocketAddresses addresses, resolve_all_addresses(address));
+  return addresses.front();
 }
 
 Result<FileDescriptor> open_listening_socket(const std::string& address) {

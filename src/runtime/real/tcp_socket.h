@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/real/file_descriptor.h"
@@ -21,6 +22,9 @@ struct SocketAddress {
   socklen_t length = sizeof(storage);
 };
 
+// Never empty.
+using SocketAddresses = std::vector<SocketAddress>;
+
 struct AcceptedSocket {
   FileDescriptor descriptor;
   std::string peer_address;
@@ -30,7 +34,9 @@ struct AcceptedSocket {
 Result<HostAndPort> parse_address(const std::string& address);
 // Fails without blocking if the host is not an IP address.
 Result<SocketAddress> resolve_numeric_address(const std::string& address);
-// May block on DNS.
+// May block on DNS. Fails with kTimeout if no name server answers.
+Result<SocketAddresses> resolve_all_addresses(const std::string& address);
+// Returns the first of those.
 Result<SocketAddress> resolve_address(const std::string& address);
 
 Result<FileDescriptor> open_listening_socket(const std::string& address);

@@ -2,6 +2,10 @@
 
 #include <openssl/err.h>
 
+#include <optional>
+
+#include "runtime/task_scope.h"
+
 namespace reelfs {
 namespace {
 
@@ -39,6 +43,22 @@ Task<Status> run_handshake(AuthenticatedSocket& socket, SocketWaiter& waiter) {
   co_return Status();
 }
 
+struct ConnectionAttempts {
+  [[nodiscard]] bool has_succeeded() const { return result && result->has_value(); }
+  Task<> run_attempt(Task<Result<AuthenticatedSocket>> attempt) {
+    ++pending_count;
+    Result<AuthenticatedSocket> socket = co_await attempt;
+    --pending_count;
+    if (!result || (socket && !has_succeeded())) result = std::move(socket);
+    waiter.notify_all();
+  }
+
+  // The first success, or else the first error.
+  std::optional<Result<AuthenticatedSocket>> result;
+  size_t pending_count = 0;
+  WaitList waiter;
+};
+
 }  // namespace
 
 Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& context,
@@ -60,6 +80,24 @@ Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& con
                          get_role_name(socket.peer_identity.role));
   }
   co_return std::move(socket);
+}
+
+Task<Result<AuthenticatedSocket>> connect_to_any_address(const TlsContext& context,
+                                                         SocketAddresses addresses, LaneIndex lane,
+                                                         Duration timeout,
+                                                         CancellationFlag is_cancelled) {
+  // An unreachable address may be silent until `timeout`, so the attempts overlap.
+  constexpr Duration kNextAddressDelay = 100ms;
+  ConnectionAttempts attempts;
+  TaskScope scope;
+  for (const SocketAddress& address : addresses) {
+    if (attempts.pending_count > 0) co_await attempts.waiter.wait_for(kNextAddressDelay);
+    if (attempts.has_succeeded()) break;
+    scope.spawn_task(attempts.run_attempt(
+        connect_and_authenticate(context, address, lane, timeout, is_cancelled)));
+  }
+  while (attempts.pending_count > 0 && !attempts.has_succeeded()) co_await attempts.waiter.wait();
+  co_return std::move(*attempts.result);
 }
 
 Task<Result<AuthenticatedSocket>> authenticate_accepted_socket(const TlsContext& context,

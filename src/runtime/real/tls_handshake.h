@@ -25,6 +25,11 @@ Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& con
                                                            SocketAddress address, LaneIndex lane,
                                                            Duration timeout,
                                                            CancellationFlag is_cancelled);
+// The same for the first of `addresses` that succeeds. Otherwise returns the first error.
+Task<Result<AuthenticatedSocket>> connect_to_any_address(const TlsContext& context,
+                                                         SocketAddresses addresses, LaneIndex lane,
+                                                         Duration timeout,
+                                                         CancellationFlag is_cancelled);
 Task<Result<AuthenticatedSocket>> authenticate_accepted_socket(const TlsContext& context,
                                                                FileDescriptor descriptor,
                                                                Duration timeout);

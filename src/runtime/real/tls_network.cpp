@@ -19,7 +19,8 @@ constexpr Duration kHandshakeLimitPollInterval = 100ms;
 // Peers replace a silent connection after 1.6 s or more. A handshake that begins too late for that
 // only delays the next ones, until none is in time.
 constexpr Duration kBacklogTimeout = 1s;
-constexpr size_t kResolverThreadCount = 2;
+// While a name server is down, each lookup takes seconds.
+constexpr size_t kResolverThreadCount = 64;
 
 size_t choose_handshake_thread_count(const NetworkOptions& options) {
   constexpr size_t kCoresPerThread = 4;
@@ -30,16 +31,16 @@ size_t choose_handshake_thread_count(const NetworkOptions& options) {
 
 }  // namespace
 
-TlsNetwork::TlsNetwork(Process& process, NetworkOptions options)
+TlsNetwork::TlsNetwork(RealProcess& process, NetworkOptions options)
     : process_(process),
       options_(std::move(options)),
-      resolver_pool_(process.create_worker_pool("resolver", kResolverThreadCount)) {}
+      resolver_pool_(process.create_on_demand_pool("resolver", kResolverThreadCount)) {}
 
 Status TlsNetwork::start_handshake_loops(const TlsCredentials& credentials) {
   while (handshake_loops_.size() < choose_handshake_thread_count(options_)) {
     ASSIGN_OR_RETURN(TlsContext context, TlsContext::create(credentials));
-    handshake_loops_.push_back(
-        std::make_unique<HandshakeLoop>(process_.create_loop("handshake"), std::move(context)));
+    handshake_loops_.push_back(std::make_unique<HandshakeLoop>(process_.create_loop("handshake"),
+                                                               std::move(context), resolver_pool_));
   }
   return {};
 }
@@ -52,10 +53,9 @@ std::unique_ptr<Connection> TlsNetwork::connect_to(const std::string& address, L
   }
   auto transport =
       std::make_shared<TlsTransport>(get_loop(), address, options_.key_update_record_count);
-  HandshakeLoop& target = choose_handshake_loop();
+  HandshakeLoop& target = choose_connecting_loop(address);
   target.spawn_task(complete_outgoing_connection(
-      target.context,
-      {address, lane, &get_loop(), transport, transport->create_cancellation_flag()}));
+      target, {address, lane, &get_loop(), transport, transport->create_cancellation_flag()}));
   return Transport::create_connection(std::move(transport));
 }
 
@@ -99,8 +99,27 @@ TlsNetwork::HandshakeLoop& TlsNetwork::choose_handshake_loop() {
   return *handshake_loops_[next_handshake_loop_++ % handshake_loops_.size()];
 }
 
-Task<> TlsNetwork::complete_outgoing_connection(const TlsContext& context, ConnectRequest request) {
-  Result<AuthenticatedSocket> socket = co_await open_socket(context, request);
+TlsNetwork::HandshakeLoop& TlsNetwork::choose_connecting_loop(const std::string& address) {
+  if (resolve_numeric_address(address)) return choose_handshake_loop();
+  return *handshake_loops_[std::hash<std::string>()(address) % handshake_loops_.size()];
+}
+
+Task<> TlsNetwork::wait_for_resolution(std::string address) {
+  const Future<bool> resolution;
+  HandshakeLoop& target = choose_connecting_loop(address);
+  target.spawn_task(complete_resolution(target, std::move(address), get_loop(),
+                                        [resolution] { resolution.set_value(true); }));
+  co_await resolution.get_value();
+}
+
+Task<> TlsNetwork::complete_resolution(HandshakeLoop& target, std::string address, EventLoop& loop,
+                                       Callback completion) {
+  static_cast<void>(co_await target.resolver.resolve_name(std::move(address)));
+  loop.post_from_any_thread(std::move(completion));
+}
+
+Task<> TlsNetwork::complete_outgoing_connection(HandshakeLoop& target, ConnectRequest request) {
+  Result<AuthenticatedSocket> socket = co_await open_socket(target, request);
   request.loop->post_from_any_thread(
       [weak_transport = request.transport, socket = std::move(socket)]() mutable {
         const std::shared_ptr<TlsTransport> transport = weak_transport.lock();
@@ -113,18 +132,13 @@ Task<> TlsNetwork::complete_outgoing_connection(const TlsContext& context, Conne
       });
 }
 
-Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(const TlsContext& context,
+Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(HandshakeLoop& target,
                                                           const ConnectRequest& request) {
-  Result<SocketAddress> address = resolve_numeric_address(request.address);
-  if (!address) {
-    address = co_await run_blocking(resolver_pool_, [request]() -> Result<SocketAddress> {
-      if (*request.is_cancelled) return make_error(ErrorCode::kInterrupted);
-      return resolve_address(request.address);
-    });
-  }
-  if (!address) co_return make_error(std::move(address.error()));
-  co_return co_await connect_and_authenticate(context, *address, request.lane,
-                                              options_.handshake_timeout, request.is_cancelled);
+  CO_ASSIGN_OR_RETURN(SocketAddresses addresses,
+                      co_await target.resolver.resolve_name(request.address));
+  if (*request.is_cancelled) co_return make_error(ErrorCode::kInterrupted);
+  co_return co_await connect_to_any_address(target.context, std::move(addresses), request.lane,
+                                            options_.handshake_timeout, request.is_cancelled);
 }
 
 Task<> TlsNetwork::accept_sockets(FileDescriptor listener) {

@@ -9,6 +9,7 @@
 
 #include "runtime/network.h"
 #include "runtime/process.h"
+#include "runtime/real/host_resolver.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/tls_transport.h"
 #include "runtime/task_scope.h"
@@ -18,12 +19,13 @@ namespace reelfs {
 // Destroyed after the threads of its process have stopped, and before their loops are destroyed.
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(Process& process, NetworkOptions options);
+  TlsNetwork(RealProcess& process, NetworkOptions options);
 
   // Called once, before any other method.
   Status start_handshake_loops(const TlsCredentials& credentials);
 
   std::unique_ptr<Connection> connect_to(const std::string& address, LaneIndex lane) override;
+  Task<> wait_for_resolution(std::string address) override;
   Status listen_on(const std::string& address) override;
   void accept_connections(LaneIndex lane, AcceptHandler handler) override;
 
@@ -33,11 +35,15 @@ class TlsNetwork final : public Network {
     AcceptHandler handler;
   };
   struct HandshakeLoop {
+    HandshakeLoop(EventLoop& new_loop, TlsContext new_context, WorkerPool& resolver_pool)
+        : loop(new_loop), context(std::move(new_context)), resolver(resolver_pool) {}
+
     // Thread-safe.
     void spawn_task(Task<> task);
 
     EventLoop& loop;
     TlsContext context;
+    HostResolver resolver;
     TaskScope tasks;
   };
   struct ConnectRequest {
@@ -54,9 +60,13 @@ class TlsNetwork final : public Network {
   LaneAcceptor* find_local_acceptor(const std::string& address, LaneIndex lane);
 
   HandshakeLoop& choose_handshake_loop();
-  Task<> complete_outgoing_connection(const TlsContext& context, ConnectRequest request);
-  Task<Result<AuthenticatedSocket>> open_socket(const TlsContext& context,
+  // A host name always has the same loop, whose resolver knows it.
+  HandshakeLoop& choose_connecting_loop(const std::string& address);
+  Task<> complete_outgoing_connection(HandshakeLoop& target, ConnectRequest request);
+  Task<Result<AuthenticatedSocket>> open_socket(HandshakeLoop& target,
                                                 const ConnectRequest& request);
+  static Task<> complete_resolution(HandshakeLoop& target, std::string address, EventLoop& loop,
+                                    Callback completion);
   Task<> accept_sockets(FileDescriptor listener);
   Task<> complete_incoming_connection(const TlsContext& context, AcceptedSocket accepted);
 

@@ -10,6 +10,7 @@
 #include "runtime/real/tcp_socket.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/real/wait_until.h"
+#include "unit/runtime/real/fake_name_service.h"
 
 namespace reelfs {
 namespace {
@@ -100,6 +101,64 @@ class TlsNetworkTest : public testing::Test {
   NetworkHost client_{issue_for_role(PeerRole::kClient)};
   std::string address_ = server_.start_listening();
 };
+
+class HostNameTest : public TlsNetworkTest {
+ protected:
+  std::string make_named_address(const std::string& host = "node") {
+    return fmt::format("{}.test:{}", host, parse_address(address_)->port);
+  }
+  static bool wait_for_pending_lookups(size_t lookup_count) {
+    return wait_until([&] { return FakeNameService::get_pending_lookup_count() == lookup_count; });
+  }
+  bool wait_for_connections(size_t connection_count) {
+    return wait_until([&] { return server_.get_end_count() == connection_count; });
+  }
+
+  FakeNameService name_service_;
+};
+
+TEST_F(HostNameTest, LateAnswerServesTheNextAttempt) {
+  FakeNameService::allow_lookups(0);
+  RecordedConnection& first_attempt = client_.connect_to(make_named_address());
+  ASSERT_TRUE(wait_for_pending_lookups(1));
+  client_.run_function([&] { first_attempt.connection.reset(); });
+  FakeNameService::allow_lookups(1);
+  ASSERT_TRUE(wait_for_pending_lookups(0));
+  client_.connect_to(make_named_address());
+  EXPECT_TRUE(wait_for_connections(1));
+}
+
+TEST_F(HostNameTest, LastAnswerOutlastsAFailureOfTheNameService) {
+  client_.connect_to(make_named_address());
+  ASSERT_TRUE(wait_for_connections(1));
+  FakeNameService::set_addresses({});
+  client_.connect_to(make_named_address());
+  EXPECT_TRUE(wait_for_connections(2));
+}
+
+TEST_F(HostNameTest, ChangedAddressIsUsed) {
+  FakeNameService::set_addresses({"127.0.0.2"});
+  client_.wait_for_close(client_.connect_to(make_named_address()));
+  FakeNameService::set_addresses({"127.0.0.1"});
+  EXPECT_TRUE(wait_until([&] {
+    client_.connect_to(make_named_address());
+    return server_.get_end_count() > 0;
+  }));
+}
+
+TEST_F(HostNameTest, NamesOfAWholeClusterAreResolvedConcurrently) {
+  constexpr size_t kNameCount = 48;
+  FakeNameService::allow_lookups(0);
+  for (size_t index = 0; index < kNameCount; ++index)
+    client_.connect_to(make_named_address(fmt::format("node{}", index)));
+  EXPECT_TRUE(wait_for_pending_lookups(kNameCount));
+}
+
+TEST_F(HostNameTest, EveryAddressIsTried) {
+  FakeNameService::set_addresses({"127.0.0.2", "127.0.0.1", "127.0.0.3"});
+  client_.connect_to(make_named_address());
+  EXPECT_TRUE(wait_for_connections(1));
+}
 
 // The parameter selects a connection from the server to itself instead of a socket.
 class TransportTest : public TlsNetworkTest, public testing::WithParamInterface<bool> {
