@@ -6,6 +6,7 @@
 #include "metadata/keys.h"
 #include "protocol/permissions.h"
 #include "protocol/types.h"
+#include "raft/types.h"
 #include "storage/view.h"
 #include "topology/feature_version.h"
 
@@ -55,11 +56,16 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   FileTail tail;
 };
 
+// Exceeds every change counter that a forced recovery until `term` has discarded.
+constexpr uint64_t get_minimum_change_counter(Term term) {
+  constexpr int kChangeCounterBitsPerEpoch = 44;
+  return raft::get_recovery_epoch(term) << kChangeCounterBitsPerEpoch;
+}
+
 // What the times and counters of a change depend on, besides the rows.
 struct ChangeContext {
   WallTime now;
   FeatureVersion feature_version = kNewestFeatureVersion;
-  // See get_minimum_change_counter.
   uint64_t minimum_change_counter = 0;
 
   void advance_change_counter(uint64_t& counter) const {

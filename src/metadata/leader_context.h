@@ -6,7 +6,6 @@
 
 #include "metadata/inode_row.h"
 #include "metadata/options.h"
-#include "metadata/recovery_epoch.h"
 #include "metadata/session/expired_sessions.h"
 #include "metadata/snapshot/history.h"
 #include "metadata/transaction/rows.h"

@@ -2,6 +2,7 @@
 
 #include "metadata/file/write_epochs.h"
 #include "metadata/leader_context.h"
+#include "raft/types.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -18,7 +19,7 @@ void add_to_counter(storage::View& view, Table table, uint64_t increment) {
 
 Task<Status> skip_discarded_identifiers(LeaderContext& leader) {
   return leader.get_leadership().evaluate_step([&leader](storage::View& view) -> Status {
-    const uint64_t epoch = get_recovery_epoch(leader.get_leadership().get_term());
+    const uint64_t epoch = raft::get_recovery_epoch(leader.get_leadership().get_term());
     if (view.get_row<uint64_t>(Key(Table::kRecoveryEpoch)).value_or(0) == epoch) return {};
     record_coverage("metadata.discarded_identifiers_skipped");
     // The discarded entries can include such a skip. The random part makes this one differ.

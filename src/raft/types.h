@@ -14,6 +14,8 @@ namespace reelfs::raft {
 // Each forced recovery starts a new epoch of this many terms.
 inline constexpr uint64_t kTermsPerEpoch = uint64_t{1} << 24;
 
+constexpr uint64_t get_recovery_epoch(Term term) { return term.value / kTermsPerEpoch; }
+
 // The identity of a replica. A node with a new disk is a different member.
 struct Member {
   NodeId node;
