@@ -9,6 +9,7 @@
 #include "gateway/open_token.h"
 #include "gateway/request_validation.h"
 #include "metadata/options.h"
+#include "metadata/refusals.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
@@ -51,6 +52,7 @@ class Gateway {
     return data_path_.upload_data(std::move(request));
   }
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
+  Task<Result<rpc::Empty>> execute_request(metadata::RefuseRequest request);
   template <typename Request>
   Task<Result<typename Request::Response>> execute_request(ConfinedRequest<Request> request) {
     CO_RETURN_IF_ERROR(check_common_fields(request));

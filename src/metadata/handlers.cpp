@@ -7,6 +7,7 @@
 #include "metadata/operations/operations.h"
 #include "metadata/operations/peek_handlers.h"
 #include "metadata/operations/rename_source.h"
+#include "metadata/refusals.h"
 #include "metadata/repair/handlers.h"
 #include "metadata/service.h"
 #include "metadata/session/handlers.h"
@@ -44,6 +45,7 @@ void register_transaction_handlers(MetadataService& service) {
   service.register_handler(read_directory_layout);
   service.register_handler(read_parent);
   service.register_handler(find_reply);
+  service.register_handler(record_refusal);
 }
 
 void register_lease_handlers(MetadataService& service) {

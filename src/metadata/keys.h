@@ -51,6 +51,7 @@ enum class Table : uint8_t {
   kNfsClient = 96,       // session: ClientRow
   kNfsFileStates = 97,   // inode, session: FileStates
   kNfsReservation = 98,  // inode, state number: SessionId
+  kNfsPendingMutation = 99,  // session, hash of the request id: RefuseRequest
   // Tables 128 and 129 belong to snapshots.
   kSnapshotState = 128,  // none: SnapshotState
   kHistory = 129,        // the row's key, epoch: std::optional<Bytes>

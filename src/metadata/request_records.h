@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <type_traits>
+#include <vector>
 
 #include "metadata/directory_rows.h"
 
@@ -14,11 +15,20 @@ class LeaderContext;
 // A response in encoded form, or the request's error.
 using EncodedReply = Result<Bytes>;
 
+struct DigestReply {
+  RequestDigest digest;
+  EncodedReply reply;
+};
+
 struct RequestRecord {
   SequenceNumber sequence;
   // The shard's adoption counter when the request ran.
   AdoptionNumber adoption;
   EncodedReply reply;
+  // From feature version 3.
+  RequestDigest digest;
+  // Those of the earlier requests that had the same sequence.
+  std::vector<DigestReply> earlier_replies;
 };
 
 // What a shard knows about one request.
@@ -37,6 +47,12 @@ inline Key make_record_key(const RequestId& id) {
 [[nodiscard]] RequestHistory load_request_history(LeaderContext& leader, storage::View& view,
                                                   const RequestId& id);
 [[nodiscard]] AdoptionNumber load_adoption_counter(storage::View& view);
+// Returns the record that `id` will have, without its reply.
+[[nodiscard]] RequestRecord prepare_record(storage::View& view, const RequestId& id,
+                                           AdoptionNumber adoption);
+// Reads nothing.
+void store_record(storage::View& view, const RequestId& id, RequestRecord record,
+                  EncodedReply reply);
 void record_reply(storage::View& view, const RequestId& id, AdoptionNumber adoption,
                   EncodedReply reply);
 
@@ -59,9 +75,9 @@ StepResult evaluate_once(LeaderContext& leader, storage::View& view, const Reque
     return StepResult(tl::in_place,
                       decode_reply<typename StepResult::value_type::value_type>(*recorded));
   }
-  const AdoptionNumber adoption = load_adoption_counter(view);
+  RequestRecord record = prepare_record(view, id, load_adoption_counter(view));
   StepResult result = body(view);
-  if (result.has_value()) record_reply(view, id, adoption, encode_reply(*result));
+  if (result.has_value()) store_record(view, id, std::move(record), encode_reply(*result));
   return result;
 }
 

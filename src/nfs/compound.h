@@ -8,6 +8,7 @@
 #include "nfs/directory_changes.h"
 #include "nfs/export_view.h"
 #include "nfs/lock_waiters.h"
+#include "nfs/mutation_timeouts.h"
 #include "nfs/node_services.h"
 #include "nfs/retry.h"
 #include "nfs/session_cache.h"
@@ -28,6 +29,7 @@ struct LaneServices {
   GroupResolver groups{node.name_service_pool, node.look_up_groups};
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};
+  MutationTimeouts mutation_timeouts;
 };
 
 // The current or the saved file of a compound.
@@ -95,19 +97,23 @@ class Compound {
         home::PinResultRequest{make_request_id(step), metadata::encode_reply(result)}));
   }
 
+  // Makes the running operation fail with `status`, if that is an error. The operation goes on to
+  // its mutation, whose shard records the error, unless another copy of the request has a reply.
+  void defer_refusal(Status status);
+  // The caller becomes responsible for the deferred refusal.
+  Status take_refusal() { return std::exchange(refusal_, {}); }
+  // Returns `error`, unless a mutation follows. It is then deferred for each later operation,
+  // except those that release state.
+  Status refuse_access(Error error);
+
   template <typename Request>
   Task<Result<typename Request::Response>> call_gateway(Request request) {
-    services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
-    return retry_transient_errors([&services = services_, request = std::move(request)] {
-      gateway::Gateway& gateway = services.gateway;
-      if constexpr (std::is_same_v<Request, LookupRequest> ||
-                    std::is_same_v<Request, GetAttributesRequest>) {
-        return gateway.get_meter().measure_call(Request::kMethod,
-                                                gateway.read_through_broker(request));
-      } else {
-        return gateway.get_meter().measure_call(Request::kMethod, gateway.execute_request(request));
-      }
-    });
+    return forward_to_gateway(std::move(request));
+  }
+  template <Mutation Request>
+  Task<Result<typename Request::Response>> call_gateway(Request request) {
+    CO_RETURN_IF_ERROR(co_await admit_mutation(request.id, metadata::get_mutation_target(request)));
+    co_return co_await forward_to_gateway(std::move(request));
   }
 
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
@@ -125,13 +131,37 @@ class Compound {
   [[nodiscard]] const Credentials& get_principal() const { return call_.credentials; }
   // As the export of the current file maps them. Requires a current file.
   [[nodiscard]] Credentials get_credentials() const;
-  // Fails with NFS4ERR_ROFS. Requires a current file.
+  // Fails with NFS4ERR_ROFS, also in a snapshot. Requires a current file.
   Status check_export_is_writable() const;
 
   std::optional<SelectedFile> current_file;
   std::optional<SelectedFile> saved_file;
 
  private:
+  template <typename Request>
+  Task<Result<typename Request::Response>> forward_to_gateway(Request request) {
+    services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
+    return retry_transient_errors([&services = services_, request = std::move(request)] {
+      gateway::Gateway& gateway = services.gateway;
+      if constexpr (std::is_same_v<Request, LookupRequest> ||
+                    std::is_same_v<Request, GetAttributesRequest>) {
+        return gateway.get_meter().measure_call(Request::kMethod,
+                                                gateway.read_through_broker(request));
+      } else {
+        return gateway.get_meter().measure_call(Request::kMethod, gateway.execute_request(request));
+      }
+    });
+  }
+  // Succeeds if the mutation may be sent: it is allowed, or it has a recorded success.
+  Task<Status> admit_mutation(RequestId id, metadata::MutationTarget target);
+  [[nodiscard]] bool is_destructive() const;
+  [[nodiscard]] bool needs_announcement() const;
+  Task<Status> announce_mutation(RequestId id, metadata::MutationTarget target);
+
+  // Fails, or defers a refusal, if access_refusal_ applies to the operation at index_.
+  Status admit_operation(Opcode opcode);
+  // Returns nullptr unless the operation at index_ is a GETATTR, and the next one a CLOSE.
+  [[nodiscard]] const CloseOperation* find_following_close() const;
   // Appends the status and the result of the operation at index_.
   Task<Status> execute_next_operation();
   Task<Status> resolve_groups();
@@ -149,12 +179,22 @@ class Compound {
   Bytes record_;
   CompoundCall call_;
   uint32_t index_ = 0;
+  // Both are 0 without a mutation.
+  uint32_t first_mutation_index_ = 0;
   uint32_t last_mutation_index_ = 0;
+  RequestDigest digest_ = compute_digest(call_);
+  TimePoint arrival_time_ = services_.mutation_timeouts.estimate_arrival_time();
+  Status access_refusal_;
+  Status refusal_;
+  // True if the last mutation was refused, but had succeeded earlier.
+  bool has_recorded_success_ = false;
   std::optional<SlotClaim> claim_;
   bool should_cache_reply_ = false;
   size_t sequence_flags_offset_ = 0;
   // Those of the caller according to the server, if an export needs them.
   std::optional<std::vector<GroupId>> resolved_groups_;
+  // The same for the user that the caller becomes where root is squashed.
+  std::optional<std::vector<GroupId>> squashed_groups_;
   std::string reply_;
   XdrEncoder output_{reply_};
   std::optional<Future<Result<home::CloseOpenResponse>>> started_close_;
@@ -174,5 +214,18 @@ Status check_is_regular_file(FileType type);
 // Returns the name as an entry of `directory`, or the protocol's error for an invalid name.
 Result<EntryName> make_entry_name(const FileHandle& directory, std::string_view name);
 [[nodiscard]] NfsStatus convert_to_nfs_status(const Error& error);
+// Returns the status with which SEQUENCE reports `error`, if it concerns the slot as a whole.
+[[nodiscard]] std::optional<NfsStatus> find_sequence_status(const Error& error);
+
+template <typename T>
+bool has_nfs_status(const Result<T>& result, NfsStatus status) {
+  return !result && convert_to_nfs_status(result.error()) == status;
+}
+
+// True if `result` has an error with which an operation can be answered.
+template <typename T>
+bool is_final_refusal(const Result<T>& result) {
+  return !result && !is_transient(result.error().code) && !find_sequence_status(result.error());
+}
 
 }  // namespace reelfs::nfs

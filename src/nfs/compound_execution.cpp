@@ -13,17 +13,6 @@ static_assert(home::kSlotBankCount * kMaximumSessionSlotCount * kMaximumOperatio
                   kStepCount <=
               gateway::kRequestSlotLimit);
 
-bool is_one_of(Opcode opcode, std::initializer_list<Opcode> opcodes) {
-  return std::ranges::find(opcodes, opcode) != opcodes.end();
-}
-
-bool is_mutation(Opcode opcode) {
-  using enum Opcode;
-  return is_one_of(opcode, {kOpen, kClose, kWrite, kRename, kRemove, kCreate, kLink, kSetAttributes,
-                            kLock, kUnlock, kDowngradeOpen, kFreeStateId, kAllocate, kDeallocate,
-                            kCopy, kSetExtendedAttribute, kRemoveExtendedAttribute});
-}
-
 // The outcome of these decides whether, and on which file, the later operations run.
 bool is_resolution(Opcode opcode) {
   using enum Opcode;
@@ -39,14 +28,14 @@ bool is_allowed_without_session(Opcode opcode) {
 // The result of an operation that needs no suspension, or else its task.
 using StartedOperation = std::variant<Status, Task<Status>>;
 
-// Returns the status with which SEQUENCE reports `error`, if it concerns the slot as a whole.
+}  // namespace
+
 std::optional<NfsStatus> find_sequence_status(const Error& error) {
   if (error.code == ErrorCode::kSessionExpired) return NfsStatus::kBadSession;
   if (error.code == ErrorCode::kSupersededRequest) return NfsStatus::kSequenceMisordered;
+  if (find_nfs_status(error) == NfsStatus::kFalseRetry) return NfsStatus::kFalseRetry;
   return std::nullopt;
 }
-
-}  // namespace
 
 Compound::Compound(LaneServices& services, std::shared_ptr<const ExportView> exports,
                    ConnectionId connection, Bytes record, CompoundCall call)
@@ -56,8 +45,11 @@ Compound::Compound(LaneServices& services, std::shared_ptr<const ExportView> exp
       record_(std::move(record)),
       call_(std::move(call)) {
   for (uint32_t index = 0; index < call_.operations.size(); ++index) {
-    if (is_mutation(get_opcode(call_.operations[index]))) last_mutation_index_ = index;
+    if (!is_mutation(get_opcode(call_.operations[index]))) continue;
+    if (first_mutation_index_ == 0) first_mutation_index_ = index;
+    last_mutation_index_ = index;
   }
+  if (exports_->is_empty()) access_refusal_ = make_error(NfsStatus::kAccessDenied);
 }
 
 Task<Result<std::string>> Compound::execute_operations() {
@@ -105,6 +97,7 @@ Task<Status> Compound::execute_next_operation() {
   if (claim_ && index_ == 1 && exports_->has_group_resolution()) {
     if (Status resolved = co_await resolve_groups(); !resolved) started = std::move(resolved);
   }
+  if (std::get<Status>(started)) started = admit_operation(opcode);
   if (std::get<Status>(started)) {
     start_following_close();
     started = std::visit(
@@ -119,6 +112,16 @@ Task<Status> Compound::execute_next_operation() {
   } else {
     status = std::move(std::get<Status>(started));
   }
+  // The operation has ended before its mutation, for a reason that is the same in every execution.
+  if (Status refusal = take_refusal(); !refusal && (status || is_final_refusal(status)))
+    status = std::move(refusal);
+  // The open must end even if its file or its export is gone.
+  if (find_following_close() != nullptr && is_final_refusal(status) && (!access_refusal_ || has_nfs_status(status, NfsStatus::kStale))) {
+    output_.write_values(AttributeList());
+    status = {};
+  }
+  if (needs_announcement() && !metadata::has_transient_error(status))
+    services_.mutation_timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay));
   if (claim_ && has_later_mutation() && is_resolution(opcode)) {
     status = co_await pin_resolution(std::move(status));
   }
@@ -133,22 +136,33 @@ Task<Status> Compound::execute_next_operation() {
 }
 
 Task<Status> Compound::resolve_groups() {
-  auto groups = co_await services_.groups.resolve_groups(call_.credentials.user);
+  const UserId user = call_.credentials.user;
+  auto groups = co_await services_.groups.resolve_groups(user);
+  if (groups) resolved_groups_ = *groups;
+  if (groups && user == kRootUser)
+    groups = co_await services_.groups.resolve_groups(UserId(kAnonymousId));
+  if (groups) {
+    squashed_groups_ = std::move(*groups);
+    co_return Status();
+  }
   // After NFS4ERR_DELAY the client sends a new request, although this one may have been applied.
-  if (!groups && may_be_resend() && last_mutation_index_ > 0)
-    co_return make_error(ErrorCode::kUnavailable);
-  CO_ASSIGN_OR_RETURN(resolved_groups_, std::move(groups));
-  co_return Status();
+  if (may_be_resend() && last_mutation_index_ > 0) co_return make_error(ErrorCode::kUnavailable);
+  co_return refuse_access(std::move(groups.error()));
+}
+
+const CloseOperation* Compound::find_following_close() const {
+  if (index_ + 1 == call_.operations.size() || !std::holds_alternative<GetAttributesOperation>(call_.operations[index_])) {
+    return nullptr;
+  }
+  return std::get_if<CloseOperation>(&call_.operations[index_ + 1]);
 }
 
 // Linux sends GETATTR before each CLOSE. The two concern different shards, and a valid GETATTR of
 // an open file does not fail, so the CLOSE need not wait for it.
 void Compound::start_following_close() {
   constexpr size_t kMaximumAttributeListSize = 1024;
-  if (index_ + 1 == call_.operations.size()) return;
-  const auto* const read = std::get_if<GetAttributesOperation>(&call_.operations[index_]);
-  const auto* const close = std::get_if<CloseOperation>(&call_.operations[index_ + 1]);
-  if (read == nullptr || close == nullptr || read->attributes.has_any_of(kWriteOnlyAttributes) ||
+  const CloseOperation* const close = find_following_close();
+  if (close == nullptr || std::get<GetAttributesOperation>(call_.operations[index_]).attributes.has_any_of(kWriteOnlyAttributes) ||
       !check_reply_size(kMaximumAttributeListSize)) {
     return;
   }
@@ -208,8 +222,8 @@ Task<Status> Compound::pin_resolution(Status status) {
 }
 
 Task<Status> Compound::enter_session(SequenceOperation operation) {
-  const RequestSize size{record_.size(), call_.operation_count};
-  CO_ASSIGN_OR_RETURN(claim_, co_await services_.sessions.claim_slot(operation, size, connection_));
+  const CompoundProperties properties{record_.size(), call_.operation_count, digest_, is_destructive()};
+  CO_ASSIGN_OR_RETURN(claim_, co_await services_.sessions.claim_slot(operation, properties, connection_));
   should_cache_reply_ = operation.should_cache_reply;
   const uint32_t highest_slot = get_session().get_record().fore_channel.slot_count - 1;
   output_.write_values(SequenceOperation::Response{operation.session, operation.sequence,
@@ -232,8 +246,8 @@ RequestId Compound::compute_request_id(uint32_t operation_index, Step step, uint
   const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + operation_index;
   const uint64_t generation = uint64_t{session.id.generation} << (64 - home::kGenerationBits);
   return {
-      session.id.client, SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),
-      SequenceNumber(generation | (claim_->slot->sequence << home::kLockStateIndexBits) | index)};
+      .session = session.id.client, .slot = SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),
+      .sequence = SequenceNumber(generation | (claim_->slot->sequence << home::kLockStateIndexBits) | index), .digest = get_map().feature_version >= kFeatureVersion3 ? digest_ : RequestDigest()};
 }
 
 }  // namespace reelfs::nfs

@@ -31,11 +31,16 @@ Task<Result<Attributes>> Compound::read_current_attributes() {
     co_return make_pseudo_attributes(handle.inode, exports_->get_map_version());
   }
   std::optional<Attributes>& attributes = current_file->attributes;
+  // Linux repeats a system call whose mutation has succeeded if the attributes are then missing.
+  const std::optional<Attributes> changed = last_mutation_index_ != 0 && index_ > first_mutation_index_ ? attributes : std::nullopt;
   if (!attributes || attributes->has_partial_times) {
-    CO_ASSIGN_OR_RETURN(attributes, co_await call_gateway(GetAttributesRequest{handle.inode}));
+    const Result<Attributes> current = co_await call_gateway(GetAttributesRequest{handle.inode});
+    if (changed && has_error(current, ErrorCode::kStaleInode)) co_return *changed;
+    CO_ASSIGN_OR_RETURN(attributes, current);
   }
   if (handle.type == FileType::kDirectory) {
     // Unlike a file, a directory cannot be held open, so it ends with its removal.
+    if (attributes->link_count == 0 && changed) co_return *(attributes = changed);
     if (attributes->link_count == 0) co_return make_error(NfsStatus::kStale);
     services_.directory_changes.record_attributes(*attributes);
   }
@@ -63,14 +68,14 @@ ExportRules Compound::get_export_rules() const {
 Credentials Compound::get_credentials() const {
   Credentials credentials = call_.credentials;
   const ExportRules rules = get_export_rules();
-  if (rules.resolves_groups && resolved_groups_)
-    credentials.supplementary_groups.assign(resolved_groups_->begin(), resolved_groups_->end());
+  const auto& groups = rules.squashes_root ? squashed_groups_ : resolved_groups_;
+  if (rules.resolves_groups && groups) credentials.supplementary_groups = *groups;
   if (rules.squashes_root) squash_root(credentials);
   return credentials;
 }
 
 Status Compound::check_export_is_writable() const {
-  return get_export_rules().is_read_only ? make_error(NfsStatus::kReadOnly) : Status();
+  return get_export_rules().is_read_only || is_snapshot_inode(current_file->handle.inode) ? make_error(NfsStatus::kReadOnly) : Status();
 }
 
 Attributes make_pseudo_attributes(InodeId id, MapVersion version) {

@@ -35,12 +35,13 @@ class Server::ClientConnection {
         id_(id),
         addresses_{std::move(local_address), connection->get_peer_address()},
         connection_(std::move(connection)) {
+    server_.services_->mutation_timeouts.add_connection();
     connection_->start_receiving(
         {.on_frame = [this](Bytes record) { tasks_.spawn_task(serve_record(std::move(record))); },
          .on_close = [this](const Error& /*cause*/) { close_connection(); }});
   }
 
-  ~ClientConnection() { server_.services_->back_channels.unbind_connection(ConnectionId(id_)); }
+  ~ClientConnection() { server_.services_->mutation_timeouts.remove_connection();server_.services_->back_channels.unbind_connection(ConnectionId(id_)); }
 
   void send_record(std::string record) {
     if (connection_) connection_->send_frame(std::move(record));
@@ -70,7 +71,7 @@ class Server::ClientConnection {
     std::string reply;
     if (!call) {
       reply = std::move(call.error());
-    } else if (refresh_exports().is_empty()) {
+    } else if (refresh_exports().is_empty() && !has_session_mutation(*call)) {
       reply = encode_xdr(DeniedReplyHeader{call->transaction_id}, AuthStatus::kTooWeak);
     } else {
       Compound compound(*server_.services_, exports_, ConnectionId(id_), std::move(record),

@@ -13,15 +13,17 @@ constexpr Duration kRenewalValidity = 60s;
 // No slot advances by 2^30 requests in this time, so cached checkpoints are recent enough.
 constexpr Duration kLoadValidity = 10min;
 constexpr uint64_t kCheckpointDistance = uint64_t{1} << 29;
+// Linux has at most 16. A connection that was dropped from the list is attached again.
+constexpr size_t kMaximumAttachedConnectionCount = 64;
 
 uint64_t get_checkpoint(const home::SessionRecord& record, uint32_t slot) {
   return slot < record.slot_checkpoints.size() ? record.slot_checkpoints[slot] : 0;
 }
 
-Status check_channel_limits(const NfsChannelAttributes& channel, uint32_t slot, RequestSize size) {
+Status check_channel_limits(const NfsChannelAttributes& channel, uint32_t slot, const CompoundProperties& properties) {
   if (slot >= channel.slot_count) return make_error(NfsStatus::kBadSlot);
-  if (size.byte_count > channel.maximum_request_size) return make_error(NfsStatus::kRequestTooBig);
-  if (size.operation_count > channel.maximum_operation_count) {
+  if (properties.byte_count > channel.maximum_request_size) return make_error(NfsStatus::kRequestTooBig);
+  if (properties.operation_count > channel.maximum_operation_count) {
     return make_error(NfsStatus::kTooManyOperations);
   }
   return {};
@@ -34,6 +36,12 @@ uint64_t extend_sequence(uint64_t checkpoint, uint32_t sequence) {
   return std::max<int64_t>(static_cast<int64_t>(checkpoint) + distance, 0);
 }
 
+void CachedSession::set_connection_epoch(ConnectionId connection, home::ConnectionEpoch epoch) {
+  connection_epochs_[connection] = std::max(connection_epochs_[connection], epoch);
+  if (connection_epochs_.size() > kMaximumAttachedConnectionCount)
+    connection_epochs_ = {{connection, epoch}};
+}
+
 SessionCache::SessionCache(ShardRouter& router)
     : router_(router),
       front_end_id_(get_loop().generate_random() | 1),
@@ -41,15 +49,23 @@ SessionCache::SessionCache(ShardRouter& router)
   tasks_.spawn_task(run_renewals());
 }
 
-Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation, RequestSize size,
+Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation, CompoundProperties properties,
                                                  ConnectionId connection) {
   SlotClaim claim{.session = find_fresh_session(operation.session), .slot_index = operation.slot};
   if (!claim.session) {
     CO_ASSIGN_OR_RETURN(claim.session, co_await load_session(operation.session));
   }
   CachedSession& session = *claim.session;
-  CO_RETURN_IF_ERROR(check_channel_limits(session.get_record().fore_channel, operation.slot, size));
+  CO_RETURN_IF_ERROR(check_channel_limits(session.get_record().fore_channel, operation.slot, properties));
   session.needs_renewal_ = true;
+  if (router_.get_map().feature_version >= kFeatureVersion3) {
+    CO_ASSIGN_OR_RETURN(claim.connection_epoch, co_await attach_connection(session, connection));
+  }
+  // The client has abandoned its requests above highest_slot, and this one must not overtake them.
+  for (auto position = session.slots_.upper_bound(std::max(operation.highest_slot, operation.slot));
+       position != session.slots_.end(); ++position) {
+    if (position->second.has_destructive_request) co_await position->second.mutex.acquire();
+  }
   Slot& slot = *(claim.slot = &session.slots_[operation.slot]);
   if (slot.mutex.get_available_count() == 0) record_coverage("nfs.request_waited_for_slot");
   claim.permit = co_await slot.mutex.acquire();
@@ -62,12 +78,33 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation, Re
   claim.follows_other_lane = sequence > slot.sequence + 1;
   // A client resends only after it has lost its connection.
   claim.may_be_resend = std::exchange(slot.connection, connection) != connection;
-  if (std::exchange(slot.sequence, sequence) == sequence) {
-    claim.may_be_resend = true;
-  } else {
-    slot.cached_reply.clear();
-  }
+  const bool has_same_sequence = std::exchange(slot.sequence, sequence) == sequence;
+  if (has_same_sequence) claim.may_be_resend = true;
+  if (has_same_sequence && slot.digest == properties.digest) co_return claim;
+  // Linux may reuse the sequence of a killed call. NFS4ERR_SEQ_FALSE_RETRY would make it repeat a
+  // request that another lane has run, so the digest is a part of the request id instead.
+  if (has_same_sequence && router_.get_map().feature_version < kFeatureVersion3)
+    co_return make_error(NfsStatus::kFalseRetry);
+  slot.digest = properties.digest;
+  slot.has_destructive_request = properties.is_destructive;
+  slot.cached_reply.clear();
   co_return claim;
+}
+
+// A new connection may replace one whose node still has requests that the client has abandoned.
+Task<Result<home::ConnectionEpoch>> SessionCache::attach_connection(CachedSession& session,
+                                                                    ConnectionId connection) {
+  Semaphore::Permit permit;
+  if (!session.connection_epochs_.contains(connection)) permit = co_await session.attachment_mutex_.acquire();
+  if (!session.connection_epochs_.contains(connection)) {
+    const SessionId client = session.get_record().id.client;
+    const Result<home::ConnectionEpoch> epoch =
+        co_await call_shard(router_, get_home_shard(client), home::AttachConnectionRequest{client});
+    if (has_error(epoch, ErrorCode::kSessionExpired)) co_return make_error(NfsStatus::kBadSession);
+    CO_RETURN_IF_ERROR(epoch);
+    session.set_connection_epoch(connection, *epoch);
+  }
+  co_return session.connection_epochs_.at(connection);
 }
 
 // Compounds that change nothing are not logged, so a lane cannot know which sequences other lanes

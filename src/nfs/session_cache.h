@@ -26,7 +26,10 @@ struct Slot {
   Semaphore mutex{1};
   // With wraps counted. 0 before the first request.
   uint64_t sequence = 0;
+  RequestDigest digest;
   ConnectionId connection;
+  // See CompoundProperties.
+  bool has_destructive_request = false;
   // The encoded results, if the client asked to cache them.
   std::string cached_reply;
 };
@@ -36,6 +39,8 @@ class CachedSession {
   [[nodiscard]] const home::SessionRecord& get_record() const { return loaded_.session; }
   [[nodiscard]] bool has_completed_reclaim() const { return loaded_.has_completed_reclaim; }
   void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
+  // Applies to the requests that `connection` receives from now on.
+  void set_connection_epoch(ConnectionId connection, home::ConnectionEpoch epoch);
 
  private:
   friend class SessionCache;
@@ -46,11 +51,16 @@ class CachedSession {
   TimePoint renewal_time_;
   bool needs_renewal_ = false;
   std::map<uint32_t, Slot> slots_;
+  Semaphore attachment_mutex_{1};
+  std::map<ConnectionId, home::ConnectionEpoch> connection_epochs_;
 };
 
-struct RequestSize {
+struct CompoundProperties {
   size_t byte_count = 0;
   uint32_t operation_count = 0;
+  RequestDigest digest;
+  // True if its first mutation could destroy later work, and its caller can be killed.
+  bool is_destructive = false;
 };
 
 // The exclusive use of a slot by one execution of a compound.
@@ -62,6 +72,8 @@ struct SlotClaim {
   bool may_be_resend = true;
   // True if another lane served the slot's previous request, as with several connections.
   bool follows_other_lane = false;
+  // That of the connection when the request arrived.
+  home::ConnectionEpoch connection_epoch;
   Semaphore::Permit permit;
 };
 
@@ -74,7 +86,7 @@ class SessionCache {
 
   // Waits until no earlier copy of the request runs on this lane. Fails with the status of
   // SEQUENCE.
-  Task<Result<SlotClaim>> claim_slot(SequenceOperation operation, RequestSize size,
+  Task<Result<SlotClaim>> claim_slot(SequenceOperation operation, CompoundProperties properties,
                                      ConnectionId connection);
   // Asks the home shard, whatever is cached.
   Task<Result<std::shared_ptr<CachedSession>>> load_session(NfsSessionId id);
@@ -84,6 +96,7 @@ class SessionCache {
  private:
   [[nodiscard]] std::shared_ptr<CachedSession> find_fresh_session(const NfsSessionId& id) const;
   Task<Result<std::shared_ptr<CachedSession>>> fetch_session(NfsSessionId id);
+  Task<Result<home::ConnectionEpoch>> attach_connection(CachedSession& session, ConnectionId connection);
   Task<Status> admit_sequence(CachedSession& session, const SequenceOperation& operation,
                               uint64_t sequence);
   Task<> run_renewals();

@@ -29,6 +29,7 @@ using UserId = StrongId<struct UserIdTag, uint32_t>;
 using GroupId = StrongId<struct GroupIdTag, uint32_t>;
 using SlotIndex = StrongId<struct SlotIndexTag, uint32_t>;
 using SequenceNumber = StrongId<struct SequenceNumberTag, uint64_t>;
+using RequestDigest = StrongId<struct RequestDigestTag, uint64_t>;
 // A position in a directory, valid on every node and after its entry is gone. 0 is the start.
 // Cookies of entries are at least 3 and below 2^63.
 using DirectoryCookie = StrongId<struct DirectoryCookieTag, uint64_t>;
@@ -67,6 +68,9 @@ struct RequestId {
   // A shard that owned the request's entry before the request was first sent, if the sender knows
   // one. No earlier owner can have run the request, so that shard need not ask them.
   std::optional<ShardId> prior_owner;
+  // A hash of the arguments, from a sender that may reuse the sequence of an abandoned request.
+  // Different digests identify different requests, and 0 matches any. From feature version 3.
+  RequestDigest digest;
 };
 
 struct Credentials {

@@ -7,10 +7,11 @@
 
 namespace reelfs::metadata::nfs {
 
+// Front ends renew leases in batches, a little after the client's request.
+inline constexpr Duration kRenewalAllowance = 2s;
+
 // False for a client that has been silent for longer than the advertised lease.
 inline bool has_current_lease(const session::SessionRegistry& registry, SessionId client) {
-  // Front ends renew leases in batches, a little after the client's request.
-  constexpr Duration kRenewalAllowance = 2s;
   const std::optional<Duration> idle_time = registry.find_idle_time(client);
   return idle_time && *idle_time < kNfsLeaseDuration + kRenewalAllowance;
 }

@@ -18,6 +18,11 @@ uint32_t find_free_slot_bank(const std::vector<SessionRecord>& sessions) {
   return bank;
 }
 
+// The host is empty before feature version 3.
+bool may_be_same_host(const std::string& left, const std::string& right) {
+  return left == right || left.empty() || right.empty();
+}
+
 ExchangeIdResponse describe_client(SessionId id, const ClientRow& row) {
   return {id, row.creation_sequence + 1, row.last_created_session.has_value()};
 }
@@ -73,14 +78,30 @@ Result<SessionRecord*> ClientTable::find_session(storage::View& view, const NfsS
 }
 
 std::optional<SessionId> ClientTable::find_by_owner(storage::View& view, const ClientOwner& owner,
-                                                    bool is_confirmed) {
+                                                    absl::FunctionRef<bool(SessionId, const ClientRow&)> is_match) {
   for (auto [position, end] = clients_by_owner_.equal_range(owner); position != end; ++position) {
-    const Client* const client = find_client(view, position->second);
-    if (client != nullptr && client->row.last_created_session.has_value() == is_confirmed) {
-      return position->second;
-    }
+    const SessionId id = position->second;
+    if (is_match(id, clients_.at(id).row) && find_client(view, id) != nullptr) return id;
   }
   return std::nullopt;
+}
+
+// Cloned machines have the same owner, and behind a proxy also the same address. One that has
+// renewed its lease after the EXCHANGE_ID of `id` is not an earlier boot of that.
+Result<std::optional<SessionId>> ClientTable::find_previous_boot(storage::View& view,
+                                                                 SessionId id) {
+  const ClientRow& row = clients_.at(id).row;
+  const Duration age = registry_.find_idle_time(id).value_or(Duration());
+  const auto is_silent = [&](SessionId other_id, const ClientRow& other) {
+    return other.last_created_session && may_be_same_host(other.host, row.host) &&
+           registry_.find_idle_time(other_id).value_or(age) + kRenewalAllowance >= age;
+  };
+  const auto may_use_opens = [&](SessionId other_id, const ClientRow& other) {
+    return is_silent(other_id, other) && opens_.has_opens(other_id) &&
+           registry_.find_idle_time(other_id).value_or(kNfsLeaseDuration) + kRenewalAllowance < kNfsLeaseDuration;
+  };
+  if (find_by_owner(view, row.owner, may_use_opens)) return make_error(NfsStatus::kDelay);
+  return find_by_owner(view, row.owner, is_silent);
 }
 
 bool ClientTable::has_state(SessionId id) const {
@@ -109,8 +130,16 @@ ClientTable::execute_ending_step(Body body) {
 Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
                                                     const ExchangeIdRequest& request,
                                                     std::vector<SessionId>& ended_clients) {
-  const std::optional<SessionId> confirmed = find_by_owner(view, request.owner, true);
-  const std::optional<SessionId> unconfirmed = find_by_owner(view, request.owner, false);
+  const auto find_on_host = [&](bool is_confirmed) {
+    return find_by_owner(view, request.owner, [&](SessionId /*id*/, const ClientRow& row) {
+      return row.last_created_session.has_value() == is_confirmed && may_be_same_host(row.host, request.host);
+    });
+  };
+  std::optional<SessionId> confirmed = find_by_owner(view, request.owner, [&](SessionId /*id*/, const ClientRow& row) {
+    return row.last_created_session && row.verifier == request.verifier;
+  });
+  if (!confirmed) confirmed = find_on_host(/*is_confirmed=*/true);
+  const std::optional<SessionId> unconfirmed = find_on_host(/*is_confirmed=*/false);
   if (confirmed) {
     ClientRow& row = clients_.at(*confirmed).row;
     const bool has_same_principal = row.principal == request.principal;
@@ -137,6 +166,7 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
   Client& client =
       clients_[id] = {{request.owner, request.verifier, request.principal}, FrontEndId()};
   client.row.lacks_callbacks = request.lacks_callbacks;
+  client.row.host = request.host;
   clients_by_owner_.emplace(request.owner, id);
   store_client(view, id);
   return describe_client(id, client.row);
@@ -162,7 +192,8 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
   if (!is_confirmed) {
     if (!has_current_lease(registry_, request.client)) return make_error(NfsStatus::kStaleClientId);
     if (request.principal != row.principal) return make_error(NfsStatus::kClientIdInUse);
-    if (const std::optional<SessionId> previous_boot = find_by_owner(view, row.owner, true)) {
+    ASSIGN_OR_RETURN(const std::optional<SessionId> previous_boot, find_previous_boot(view, request.client));
+    if (previous_boot) {
       record_coverage("nfs.client_rebooted");
       ended_clients.push_back(*previous_boot);
     }
@@ -283,6 +314,19 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest requ
         store_client(view, request.id.session);
         return rpc::Empty();
       });
+}
+
+Result<ConnectionEpoch> ClientTable::get_connection_epoch(storage::View& view, SessionId id) {
+  const Client* const client = find_client(view, id);
+  if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
+  return client->row.connection_epoch;
+}
+
+Result<ConnectionEpoch> ClientTable::advance_connection_epoch(storage::View& view, SessionId id) {
+  ASSIGN_OR_RETURN(const ConnectionEpoch epoch, get_connection_epoch(view, id));
+  clients_.at(id).row.connection_epoch = epoch.get_next();
+  store_client(view, id);
+  return epoch.get_next();
 }
 
 }  // namespace reelfs::metadata::nfs

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "metadata/nfs/messages.h"
@@ -27,6 +29,9 @@ struct ClientRow {
   bool has_completed_reclaim = false;
   // From feature version 2.
   bool lacks_callbacks = false;
+  // Both are from feature version 3.
+  std::string host;
+  ConnectionEpoch connection_epoch;
 };
 
 // The records and sessions of the NFS clients whose home is this shard (RFC 8881, sections 18.35
@@ -50,6 +55,10 @@ class ClientTable {
   Task<Result<rpc::Empty>> handle_request(DestroyClientRequest request);
   Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
 
+  // Both are the last reads of a step, and fail with kSessionExpired for a client that has ended.
+  Result<ConnectionEpoch> get_connection_epoch(storage::View& view, SessionId id);
+  Result<ConnectionEpoch> advance_connection_epoch(storage::View& view, SessionId id);
+
  private:
   struct Client {
     ClientRow row;
@@ -64,7 +73,9 @@ class ClientTable {
   // Returns NFS4ERR_BADSESSION for an unknown session.
   Result<SessionRecord*> find_session(storage::View& view, const NfsSessionId& id);
   std::optional<SessionId> find_by_owner(storage::View& view, const ClientOwner& owner,
-                                         bool is_confirmed);
+                                         absl::FunctionRef<bool(SessionId, const ClientRow&)> is_match);
+  // Returns the client that the unconfirmed client `id` replaces, if any.
+  Result<std::optional<SessionId>> find_previous_boot(storage::View& view, SessionId id);
   [[nodiscard]] bool has_state(SessionId id) const;
   void store_client(storage::View& view, SessionId id);
 

@@ -51,6 +51,14 @@ NfsStateId generate_state_id(const FileStates& states, InodeId inode) {
   }
 }
 
+// An overtaken lock invalidates only unlocks, so one of several concurrent changes succeeds.
+bool is_overtaken(const LockState& state, const RecordLockRequest& request) {
+  const std::optional<LockStateVersion>& expected = request.expected_version;
+  return expected && (expected->sequence != state.id.sequence ||
+                      (request.lock.type == LockType::kUnlock &&
+                       expected->overtaken_lock_count != state.overtaken_lock_count));
+}
+
 }  // namespace
 
 Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
@@ -130,6 +138,10 @@ Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) c
       (request.type == LockType::kExclusive && (access & kNfsShareWrite) == 0)) {
     return make_error(NfsStatus::kOpenMode);
   }
+  if (request.returns_version) {
+    const LockState* const state = find_by_lock_owner(lock_states, target.owner);
+    target.version = state == nullptr ? LockStateVersion() : LockStateVersion{state->id.sequence, state->overtaken_lock_count};
+  }
   return target;
 }
 
@@ -143,6 +155,13 @@ Result<NfsStateId> FileStates::record_lock(const RecordLockRequest& request) {
     state = &lock_states.emplace_back(
         generate_state_id(*this, request.inode),
         LockTarget{request.open_number, request.lock.owner, request.owner_name});
+  } else if (is_overtaken(*state, request)) {
+    // CLOSE must release the range if the client does not repeat the lock.
+    if (request.lock.type != LockType::kUnlock) {
+      file::apply_lock(state->locks, request.lock);
+      ++state->overtaken_lock_count;
+    }
+    return make_error(NfsStatus::kOldStateId);
   }
   file::apply_lock(state->locks, request.lock);
   return advance_sequence(state->id);

@@ -11,11 +11,14 @@ namespace reelfs::metadata::nfs {
 struct LockState {
   NfsStateId id;
   LockTarget target;
-  // A copy of the owner's locks at the inode's shard.
+  // A copy of the owner's locks at the inode's shard. It may have more until the client has
+  // repeated an overtaken change.
   file::LockList locks;
+  // From feature version 3.
+  uint32_t overtaken_lock_count = 0;
 };
 
-// The methods that fail change nothing.
+// The methods that fail change nothing, except record_lock for an overtaken lock.
 struct FileStates {
   std::vector<OpenState> opens;
   std::vector<LockState> lock_states;

@@ -10,7 +10,9 @@ Task<Status> LeaderState::recover_state() {
   }
   CO_RETURN_IF_ERROR(co_await clients_.load_clients());
   CO_RETURN_IF_ERROR(co_await opens_.load_indexes());
+  CO_RETURN_IF_ERROR(co_await pending_mutations_.load_mutations());
   leader_.spawn_task(run_purges());
+  leader_.spawn_task(pending_mutations_.run_timeouts());
   co_return Status();
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "metadata/refusals.h"
 #include "protocol/lock_operations.h"
 #include "protocol/nfs_types.h"
 
@@ -18,6 +19,8 @@ namespace reelfs::metadata::nfs {
 using ClientOwner = std::array<uint64_t, 2>;
 // Random identity of one lane of one run of a node.
 using FrontEndId = StrongId<struct FrontEndIdTag, uint64_t>;
+// Counts the connections on which a client has been served.
+using ConnectionEpoch = StrongId<struct ConnectionEpochTag, uint64_t>;
 
 // The concurrent sessions of a client. Each uses its own bank of the client's request slots.
 inline constexpr uint32_t kSlotBankCount = 4;
@@ -71,9 +74,12 @@ struct ExchangeIdRequest {
   std::string client_name;
   // From feature version 2. The client's sessions get no back channel.
   bool lacks_callbacks = false;
+  // From feature version 3. The client's IP address.
+  std::string host;
 };
 
-// Confirms the client, and ends the previous boot of its owner.
+// Confirms the client, and ends the previous boot of its owner. Fails with NFS4ERR_DELAY while that
+// has opens and may be another, running machine.
 struct CreateNfsSessionRequest {
   static constexpr MethodId kMethod{501};
   using Response = SessionRecord;
@@ -161,6 +167,26 @@ struct PinResultRequest {
 
   RequestId id;
   Result<Bytes> result;
+};
+
+// Starts the client's next epoch, and fences its announced mutations. From feature version 3.
+struct AttachConnectionRequest {
+  static constexpr MethodId kMethod{522};
+  using Response = ConnectionEpoch;
+
+  SessionId client;
+};
+
+// Returns the client's epoch. If that is `epoch`, the mutation `id` is logged and may be sent; see
+// PendingMutations. From feature version 3.
+struct AnnounceMutationRequest {
+  static constexpr MethodId kMethod{523};
+  using Response = ConnectionEpoch;
+
+  RequestId id;
+  MutationTarget target;
+  ConnectionEpoch epoch;
+  Duration timeout{};
 };
 
 struct ShareMode {
@@ -262,12 +288,20 @@ struct CheckStatesRequest {
   std::vector<NfsStateId> states;
 };
 
+// Changes with every RecordLockRequest that changes a lock state. Both are 0 for an absent state.
+struct LockStateVersion {
+  uint32_t sequence = 0;
+  uint32_t overtaken_lock_count = 0;
+};
+
 struct LockTarget {
   // The number of the open's state.
   uint32_t open_number = 0;
   LockOwnerId owner;
   // For callbacks. From feature version 2.
   std::string owner_name;
+  // Only in the response to a PrepareLockRequest with returns_version.
+  std::optional<LockStateVersion> version;
 };
 
 // Validates the state id of a LOCK or LOCKU.
@@ -282,6 +316,8 @@ struct PrepareLockRequest {
   LockType type = LockType::kUnlock;
   // See LockTarget.
   std::string new_owner_name;
+  // From feature version 3.
+  bool returns_version = false;
 };
 
 // Records a change that the inode's shard has made, and returns the next lock state id.
@@ -295,6 +331,10 @@ struct RecordLockRequest {
   FileLock lock;
   // See LockTarget.
   std::string owner_name;
+  // From before the change. If another change was recorded since, the inode's shard may have made
+  // the two in either order. The request then fails with NFS4ERR_OLD_STATEID, and the client must
+  // repeat its change. From feature version 3.
+  std::optional<LockStateVersion> expected_version;
 };
 
 struct FreeStateRequest {

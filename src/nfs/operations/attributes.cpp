@@ -63,20 +63,24 @@ Task<Result<uint32_t>> resolve_owner(Compound& compound, OwnerKind kind, std::st
   co_return make_error(NfsStatus::kDelay);
 }
 
+// The name service may answer another copy of the request differently.
+template <typename Id>
+Task<Status> assign_owner(Compound& compound, OwnerKind kind, std::string_view name, std::optional<Id>& owner) {
+  if (name.empty()) co_return Status();
+  Status status = (co_await resolve_owner(compound, kind, name)).map([&](uint32_t id) { owner = Id(id); });
+  if (metadata::has_transient_error(status)) co_return status;
+  compound.defer_refusal(std::move(status));
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<SetAttributesRequest>> resolve_attribute_changes(Compound& compound,
                                                              const AttributeList& list) {
   OwnerNames names;
   CO_ASSIGN_OR_RETURN(SetAttributesRequest request, decode_attribute_changes(list, &names));
-  if (!names.user.empty()) {
-    CO_ASSIGN_OR_RETURN(request.user.emplace().value,
-                        co_await resolve_owner(compound, OwnerKind::kUser, names.user));
-  }
-  if (!names.group.empty()) {
-    CO_ASSIGN_OR_RETURN(request.group.emplace().value,
-                        co_await resolve_owner(compound, OwnerKind::kGroup, names.group));
-  }
+  CO_RETURN_IF_ERROR(co_await assign_owner(compound, OwnerKind::kUser, names.user, request.user));
+  CO_RETURN_IF_ERROR(co_await assign_owner(compound, OwnerKind::kGroup, names.group, request.group));
   co_return request;
 }
 
@@ -130,15 +134,15 @@ Task<Status> execute_operation(Compound& compound, const SetAttributesOperation&
     compound.get_output().write_values(Bitmap());
     co_return Status();
   }
-  CO_RETURN_IF_ERROR(compound.check_export_is_writable());
+  compound.defer_refusal(compound.check_export_is_writable());
   CO_ASSIGN_OR_RETURN(SetAttributesRequest request,
                       co_await resolve_attribute_changes(compound, operation.attributes));
   if (request.size) {
     CO_RETURN_IF_ERROR(check_is_regular_file(handle.type));
     CO_ASSIGN_OR_RETURN(request.token,
-                        co_await authorize_state(compound, operation.state, kNfsShareWrite));
+                        co_await authorize_write(compound, operation.state));
   }
-  if (has_attribute_changes(request)) {
+  if (operation.attributes.attributes != Bitmap()) {
     request.id = compound.make_request_id(Step::kExecute);
     request.credentials = compound.get_credentials();
     request.inode = handle.inode;

@@ -37,18 +37,26 @@ Task<Result<ReadResponse>> read_with_state(Compound& compound, ReadRequest reque
 }  // namespace
 
 Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
-                                                       uint32_t share_access, Step pin_step) {
+                                                       uint32_t share_access) {
   if (state == kAnonymousStateId || state == kBypassStateId) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(state, compound.resolve_file_state(state));
   Result<uint32_t> access = co_await fetch_share_access(compound, state);
   // The compound may go on to close the state.
   if (compound.has_later_mutation())
-    access = co_await compound.pin_result(std::move(access), pin_step);
+    access = co_await compound.pin_result(std::move(access));
   CO_RETURN_IF_ERROR(access);
   if (!allows_access(*access, share_access)) co_return make_error(NfsStatus::kOpenMode);
   if ((*access & share_access) == 0) co_return std::nullopt;
   co_return gateway::issue_open_token(compound.get_map(), compound.get_client(), state.inode,
                                       share_access == kNfsShareRead ? kAccessRead : kAccessWrite);
+}
+
+Task<Result<std::optional<OpenToken>>> authorize_write(Compound& compound, NfsStateId state) {
+  compound.defer_refusal(compound.check_export_is_writable());
+  auto token = co_await authorize_state(compound, state, kNfsShareWrite);
+  if (!is_final_refusal(token)) co_return token;
+  compound.defer_refusal(make_error(std::move(token.error())));
+  co_return std::nullopt;
 }
 
 Task<Status> execute_operation(Compound& compound, const ReadOperation& operation) {
@@ -68,7 +76,6 @@ Task<Status> execute_operation(Compound& compound, const ReadOperation& operatio
 
 Task<Status> execute_operation(Compound& compound, const WriteOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileHandle file, compound.get_current_regular_file());
-  CO_RETURN_IF_ERROR(compound.check_export_is_writable());
   if (operation.stability > Stability::kFileSync) co_return make_error(NfsStatus::kBadXdr);
   WriteRequest request{
       .credentials = compound.get_credentials(),
@@ -77,7 +84,7 @@ Task<Status> execute_operation(Compound& compound, const WriteOperation& operati
       .data = compound.share_bytes(operation.data.substr(0, kMaximumTransferSize))};
   const auto length = static_cast<uint32_t>(request.data.size());
   CO_ASSIGN_OR_RETURN(request.token,
-                      co_await authorize_state(compound, operation.state, kNfsShareWrite));
+                      co_await authorize_write(compound, operation.state));
   request.id = compound.make_request_id(Step::kExecute);
   CO_ASSIGN_OR_RETURN(const WriteResponse response,
                       co_await compound.call_gateway(std::move(request)));

@@ -30,10 +30,10 @@ Result<FileType> convert_created_type(ObjectType type) {
   }
 }
 
-Result<EntryName> make_writable_entry(const Compound& compound, std::string_view name) {
+Result<EntryName> make_writable_entry(Compound& compound, std::string_view name) {
   ASSIGN_OR_RETURN(const FileHandle directory, compound.get_current_directory());
   ASSIGN_OR_RETURN(EntryName entry, make_entry_name(directory, name));
-  RETURN_IF_ERROR(compound.check_export_is_writable());
+  compound.defer_refusal(compound.check_export_is_writable());
   return entry;
 }
 
@@ -79,6 +79,27 @@ void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& reque
   if (changes.size == 0) changes.size.reset();
 }
 
+Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes, Attributes& created, Bitmap& set_attributes) {
+  if (!has_attribute_changes(changes)) co_return Status();
+  const Result<Attributes> changed = co_await finish_attribute_changes(compound, std::move(changes), created.inode);
+  if (is_final_refusal(changed)) {
+    set_attributes = set_attributes & ~Bitmap{Attribute::kSize, Attribute::kOwner, Attribute::kOwnerGroup};
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(created, changed);
+  co_return Status();
+}
+
+Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes, InodeId inode) {
+  changes.id = compound.make_request_id(Step::kFinish);
+  changes.credentials = compound.get_credentials();
+  changes.inode = inode;
+  if (changes.size) {
+    changes.token = gateway::issue_open_token(compound.get_map(), compound.get_client(), inode, kAccessWrite);
+  }
+  return compound.call_gateway(std::move(changes));
+}
+
 Task<Status> execute_operation(Compound& compound, const CreateOperation& operation) {
   CreateRequest request{
       .device_number = makedev(operation.device.major_number, operation.device.minor_number),
@@ -93,18 +114,14 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
   }
   CO_ASSIGN_OR_RETURN(CreateResponse created, co_await change_entry(compound, std::move(request)));
   Attributes& attributes = created.attributes;
-  if (has_attribute_changes(changes)) {
-    changes.id = compound.make_request_id(Step::kFinish);
-    changes.credentials = compound.get_credentials();
-    changes.inode = attributes.inode;
-    CO_ASSIGN_OR_RETURN(attributes, co_await compound.call_gateway(std::move(changes)));
-  }
+  Bitmap set_attributes = operation.attributes.attributes;
+  CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound, std::move(changes), attributes, set_attributes));
   // The link count, size and change counter of a directory come from its partition.
   attributes.has_partial_times = attributes.type == FileType::kDirectory;
   compound.current_file = {
       .handle = {compound.current_file->handle.export_root, attributes.inode, attributes.type},
       .attributes = attributes};
-  compound.get_output().write_values(operation.attributes.attributes);
+  compound.get_output().write_values(set_attributes);
   co_return Status();
 }
 

@@ -10,15 +10,14 @@ std::string add_user_prefix(std::string_view name) {
 
 Task<Status> change_extended_attribute(Compound& compound, ExtendedAttributeMode mode,
                                        std::string_view name, std::string_view value) {
-  CO_ASSIGN_OR_RETURN(const Attributes before, co_await compound.read_current_attributes());
-  CO_RETURN_IF_ERROR(compound.check_export_is_writable());
+  CO_ASSIGN_OR_RETURN(const FileHandle file, compound.get_current_handle());
+  compound.defer_refusal(compound.check_export_is_writable());
   CO_RETURN_IF_ERROR(co_await compound.call_gateway(SetExtendedAttributeRequest{
-      compound.make_request_id(Step::kExecute), compound.get_credentials(), before.inode,
+      compound.make_request_id(Step::kExecute), compound.get_credentials(), file.inode,
       add_user_prefix(name), std::string(value), mode}));
-  // The change has succeeded, even if the inode has been reclaimed since.
-  const Attributes after = (co_await compound.read_current_attributes()).value_or(before);
-  compound.get_output().write_values(
-      ChangeInfo{.before = before.change_counter, .after = after.change_counter});
+  // Linux adopts a higher `after` without discarding the file's pages, and would miss the earlier
+  // writes of other clients. With this one it learns of the change from its next GETATTR.
+  compound.get_output().write_values(ChangeInfo{.before = 0, .after = 1});
   co_return Status();
 }
 

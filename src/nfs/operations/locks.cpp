@@ -56,6 +56,7 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   const InodeId inode = preparation.state.inode;
   preparation.id = compound.make_request_id(Step::kPrepare);
   preparation.type = lock.type;
+  preparation.returns_version = compound.get_map().feature_version >= kFeatureVersion3;
   CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
   lock.owner = target.owner;
   if (should_wait) {
@@ -70,7 +71,12 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   if (conflict) co_return report_conflict(compound, *conflict);
   reach_crash_point("nfs.lock_changed");
   const Result<NfsStateId> state = co_await compound.call_home(home::RecordLockRequest{
-      compound.make_request_id(Step::kSettle), inode, target.open_number, lock, target.owner_name});
+      compound.make_request_id(Step::kSettle), inode, target.open_number, lock, target.owner_name, target.version});
+  // Only a client that has named a sequence of the lock state repeats a change after that status.
+  if (has_nfs_status(state, NfsStatus::kOldStateId)) {
+    const bool has_sequence = !preparation.new_owner && preparation.state.sequence != 0;
+    co_return make_error(has_sequence ? NfsStatus::kOldStateId : NfsStatus::kDelay);
+  }
   // The open was closed meanwhile, so no state id remains with which the client could unlock.
   if (!state && find_nfs_status(state.error())) {
     lock.type = LockType::kUnlock;
@@ -91,6 +97,11 @@ Task<Status> execute_operation(Compound& compound, const LockOperation& operatio
   home::PrepareLockRequest preparation{.state = operation.state};
   if (operation.is_new_owner) {
     preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);
+    // Linux reuses an owner's name for another open, and CLOSE must release only its own locks.
+    if (compound.get_map().feature_version >= kFeatureVersion3) {
+      CO_ASSIGN_OR_RETURN(const NfsStateId open, compound.resolve_file_state(operation.state));
+      preparation.new_owner->value ^= open.number;
+    }
     if (compound.get_session().get_record().callbacks &&
         operation.owner.name.size() <= kMaximumNotifiedOwnerLength) {
       preparation.new_owner_name = operation.owner.name;
@@ -111,9 +122,14 @@ Task<Status> execute_operation(Compound& compound, const TestLockOperation& oper
   CO_ASSIGN_OR_RETURN(FileLock lock,
                       make_file_lock(compound, operation.type, operation.offset, operation.length));
   lock.owner = hash_state_owner(compound.get_map(), operation.owner);
-  CO_ASSIGN_OR_RETURN(
-      const std::optional<FileLock> conflict,
-      co_await compound.call_gateway(TestLockRequest{compound.current_file->handle.inode, lock}));
+  const InodeId inode = compound.current_file->handle.inode;
+  CO_ASSIGN_OR_RETURN(std::optional<FileLock> conflict, co_await compound.call_gateway(TestLockRequest{inode, lock}));
+  // The id of the owner's own locks differs from the hash by the number of their open.
+  if (conflict && conflict->session == lock.session &&
+      (conflict->owner.value ^ lock.owner.value) <= std::numeric_limits<uint32_t>::max()) {
+    lock.owner = conflict->owner;
+    CO_ASSIGN_OR_RETURN(conflict, co_await compound.call_gateway(TestLockRequest{inode, lock}));
+  }
   co_return conflict ? report_conflict(compound, *conflict) : Status();
 }
 

@@ -30,7 +30,7 @@ Status execute_operation(Compound& compound, const PutHandleOperation& operation
   const bool is_exported = handle.is_pseudo_directory()
                                ? exports.find_pseudo_directory(handle.inode) != nullptr
                                : exports.find_rules(handle.export_root) != nullptr;
-  if (!is_exported) return make_error(NfsStatus::kStale);
+  if (!is_exported) RETURN_IF_ERROR(compound.refuse_access(make_error(NfsStatus::kStale).value()));
   compound.current_file = {handle};
   return {};
 }

@@ -64,6 +64,10 @@ class OpenExecution {
     }
     const TimePoint start_time = get_loop().get_time();
     Result<Attributes> found = co_await find_file();
+    // find_file reports the refusals that are not those of its create.
+    static_cast<void>(compound_.take_refusal());
+    // Linux opens a special file by itself only after this status, and otherwise reports EIO.
+    if (has_nfs_status(found, NfsStatus::kWrongType)) found = make_error(NfsStatus::kSymlink);
     reach_crash_point("nfs.open_found_file");
     Future<ChangeInfo> change;
     TaskScope concurrent_tasks;
@@ -76,12 +80,14 @@ class OpenExecution {
     SelectedFile file{{start.export_root, state.inode, FileType::kRegular}, state};
     if (found && found->inode == state.inode) file.attributes = *found;
     // The recorded reply of a create says nothing about how recently the inode was linked.
-    if (!file.attributes || (operation_.should_create && compound_.may_be_resend()) ||
+    if (!file.attributes || file.attributes->link_count == 0 || (operation_.should_create && compound_.may_be_resend()) ||
         get_loop().get_time() >= start_time + kHoldDeadline) {
       CO_RETURN_IF_ERROR(co_await retain_inode(state));
     }
-    if (has_attribute_changes(changes_)) {
-      CO_ASSIGN_OR_RETURN(file.attributes, co_await apply_changes(state.inode));
+    if (is_own_creation_ && file.attributes) {
+      CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound_, changes_, *file.attributes, set_attributes_));
+    } else if (changes_.size) {
+      CO_ASSIGN_OR_RETURN(file.attributes, co_await finish_attribute_changes(compound_, changes_, state.inode));
     }
     compound_.current_file = file;
     const uint32_t flags =
@@ -105,15 +111,16 @@ class OpenExecution {
   Task<Result<Attributes>> find_file() {
     Attributes attributes;
     if (operation_.claim == Claim::kHandle) {
+      CO_RETURN_IF_ERROR(compound_.take_refusal());
       CO_RETURN_IF_ERROR(compound_.get_current_regular_file());
       CO_ASSIGN_OR_RETURN(attributes, co_await compound_.read_current_attributes());
+      // The client looks the name up again.
+      if (attributes.link_count == 0) co_return make_error(NfsStatus::kStale);
     } else {
       CO_ASSIGN_OR_RETURN(attributes, co_await find_by_name());
     }
     if (is_own_creation_) co_return attributes;
     CO_RETURN_IF_ERROR(check_is_regular_file(attributes.type));
-    // The client looks the name up again.
-    if (attributes.link_count == 0) co_return make_error(NfsStatus::kStale);
     CO_RETURN_IF_ERROR(check_permissions(attributes));
     co_return attributes;
   }
@@ -122,7 +129,14 @@ class OpenExecution {
     CO_ASSIGN_OR_RETURN(const FileHandle directory, compound_.get_current_directory());
     CO_ASSIGN_OR_RETURN(EntryName entry, make_entry_name(directory, operation_.name));
     const Status writability = compound_.check_export_is_writable();
-    if (operation_.should_create && writability) co_return co_await create_file(std::move(entry));
+    const Status access = compound_.take_refusal();
+    if (operation_.should_create) {
+      compound_.defer_refusal(access ? writability : access);
+      Result<Attributes> found = co_await create_file(std::move(entry));
+      if (found && !is_own_creation_) CO_RETURN_IF_ERROR(access);
+      if (writability || !has_nfs_status(found, NfsStatus::kReadOnly)) co_return found;
+    }
+    CO_RETURN_IF_ERROR(access);
     // A pseudo-directory contains only directories.
     Status status = co_await execute_operation(compound_, LookupOperation{operation_.name});
     if (!status && operation_.should_create &&
@@ -139,18 +153,17 @@ class OpenExecution {
 
   Task<Result<Attributes>> create_file(EntryName entry) {
     const bool has_verifier = operation_.create_mode >= CreateMode::kExclusive;
-    CO_ASSIGN_OR_RETURN(changes_,
+    CO_ASSIGN_OR_RETURN(SetAttributesRequest changes,
                         co_await resolve_attribute_changes(compound_, operation_.attributes));
-    if (has_verifier && (changes_.access_time || changes_.modification_time)) {
+    if (has_verifier && (changes.access_time || changes.modification_time)) {
       co_return make_error(NfsStatus::kInvalidArgument);
     }
-    const bool truncates = changes_.size == 0 && !has_verifier;
+    const bool truncates = changes.size == 0 && !has_verifier;
     CreateRequest request{.id = compound_.make_request_id(Step::kPrepare),
                           .credentials = compound_.get_credentials(),
                           .entry = std::move(entry),
                           .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
-    move_initial_attributes(changes_, request);
-    set_attributes_ = operation_.attributes.attributes;
+    move_initial_attributes(changes, request);
     if (has_verifier) store_verifier(request);
     counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
     CO_ASSIGN_OR_RETURN(const CreateResponse response, co_await compound_.call_gateway(request));
@@ -160,27 +173,32 @@ class OpenExecution {
                                  attributes.user == request.credentials.user &&
                                  attributes.access_time == request.access_time &&
                                  attributes.modification_time == request.modification_time);
-    if (is_own_creation_) co_return attributes;
+    if (is_own_creation_) {
+      changes_ = std::move(changes);
+      set_attributes_ = operation_.attributes.attributes;
+      if (has_verifier) {
+        set_attributes_.add_attribute(Attribute::kAccessTime);
+        set_attributes_.add_attribute(Attribute::kModificationTime);
+      }
+      co_return attributes;
+    }
     if (has_verifier) co_return make_error(NfsStatus::kAlreadyExists);
 
-    changes_ = {};
-    set_attributes_ = {};
     if (truncates) {
       changes_.size = 0;
       set_attributes_ = {Attribute::kSize};
     }
     if (attributes.link_count > 0) co_return attributes;
-    // The gateway could not read the existing inode.
-    co_return co_await compound_.call_gateway(GetAttributesRequest{attributes.inode});
+    // The gateway could not read the existing inode, or that has lost its name since.
+    const Result<Attributes> current = co_await compound_.call_gateway(GetAttributesRequest{attributes.inode});
+    co_return has_error(current, ErrorCode::kStaleInode) ? make_error(NfsStatus::kDelay) : current;
   }
 
   // The client sets both times when it has the reply (RFC 8881, section 18.16.4).
-  void store_verifier(CreateRequest& request) {
+  void store_verifier(CreateRequest& request) const {
     const uint64_t verifier = operation_.verifier;
     request.access_time = WallTime(std::chrono::seconds(verifier >> kVerifierHalfBits));
     request.modification_time = WallTime(std::chrono::seconds(static_cast<uint32_t>(verifier)));
-    set_attributes_.add_attribute(Attribute::kAccessTime);
-    set_attributes_.add_attribute(Attribute::kModificationTime);
   }
 
   // To execute a file, a client opens it for reading.
@@ -209,7 +227,7 @@ class OpenExecution {
       co_return co_await compound_.call_home(home::AddOpenRequest{
           id, found->inode, hash_state_owner(compound_.get_map(), operation_.owner), mode_});
     }
-    if (is_transient(found.error().code) || !compound_.may_be_resend()) {
+    if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {
       co_return make_error(found.error());
     }
     co_return co_await compound_.call_home(home::FailOpenRequest{id, found.error()});
@@ -227,28 +245,21 @@ class OpenExecution {
   }
 
   // For an open that may have been logged after its inode was unlinked. If the inode is already
-  // reclaimed, the open is undone, and NFS4ERR_DELAY makes the client send a new OPEN.
+  // reclaimed, the open is undone, and NFS4ERR_DELAY makes the client send a new OPEN. That
+  // would repeat a creation, so an open that has created the inode succeeds.
   Task<Status> retain_inode(NfsStateId state) {
     const auto retained =
         co_await call_shard(compound_.get_services().router, get_home_shard(state.inode),
                             metadata::session::RetainInodeRequest{state.inode});
     if (retained) co_return Status();
     if (!has_error(retained, ErrorCode::kStaleInode)) co_return make_error(retained.error());
+    if (is_own_creation_) co_return Status();
     record_coverage("nfs.open_undone");
     state.sequence = 0;
     const auto closed = co_await compound_.call_home(
         home::CloseOpenRequest{compound_.make_request_id(Step::kFinish, 1), state});
     if (metadata::has_transient_error(closed)) co_return make_error(closed.error());
     co_return make_error(NfsStatus::kDelay);
-  }
-
-  Task<Result<Attributes>> apply_changes(InodeId inode) {
-    changes_.id = compound_.make_request_id(Step::kFinish);
-    changes_.credentials = compound_.get_credentials();
-    changes_.inode = inode;
-    changes_.token =
-        gateway::issue_open_token(compound_.get_map(), compound_.get_client(), inode, kAccessWrite);
-    return compound_.call_gateway(changes_);
   }
 
   Compound& compound_;

@@ -51,6 +51,11 @@ Task<Status> execute_operation(Compound& compound, const RemoveOperation& operat
 Task<Status> execute_operation(Compound& compound, const RenameOperation& operation);
 // Moves the values that a create can set from `changes` to `request`.
 void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& request);
+// Applies the other `changes` to the new inode `created`. The creation has succeeded, so a refusal
+// only removes them from `set_attributes`.
+Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes, Attributes& created, Bitmap& set_attributes);
+// The last step of CREATE and OPEN, which have checked the permission to change the size.
+Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes, InodeId inode);
 // Returns the argument of DirectoryChanges::describe_change, before a mutation of `directory`.
 Task<std::optional<uint64_t>> read_counter_before(Compound& compound, InodeId directory);
 
@@ -65,14 +70,14 @@ Task<Status> execute_operation(Compound& compound, const ReadLinkOperation& oper
 // Checks that `state` allows `share_access` to the current file. Returns the gateway's proof of
 // that, or nothing for a special state id, with which the file's mode decides.
 Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
-                                                       uint32_t share_access,
-                                                       Step pin_step = Step::kPrepare);
+                                                       uint32_t share_access);
+// The same for a change of the file's content. Defers the refusals of `state` and of the export.
+Task<Result<std::optional<OpenToken>>> authorize_write(Compound& compound, NfsStateId state);
 
 // ranges.cpp
 Task<Status> execute_operation(Compound& compound, const AllocateOperation& operation);
 Task<Status> execute_operation(Compound& compound, const DeallocateOperation& operation);
 Task<Status> execute_operation(Compound& compound, const SeekOperation& operation);
-Task<Status> execute_operation(Compound& compound, const CopyOperation& operation);
 
 // extended_attributes.cpp
 Task<Status> execute_operation(Compound& compound, const GetExtendedAttributeOperation& operation);

@@ -87,12 +87,16 @@ Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& op
   const bool lacks_callbacks = compound.get_map().feature_version >= kFeatureVersion2 &&
                                operation.implementation &&
                                operation.implementation->domain == kMacOsImplementationDomain;
-  const home::ExchangeIdRequest request{hash_client_owner(compound.get_map(), operation.owner),
+  home::ExchangeIdRequest request{hash_client_owner(compound.get_map(), operation.owner),
                                         operation.verifier,
                                         compound.get_principal().user,
                                         (operation.flags & kExchangeUpdateConfirmed) != 0,
                                         make_client_name(operation.owner),
                                         lacks_callbacks};
+  if (compound.get_map().feature_version >= kFeatureVersion3) {
+    const std::string& address = compound.get_exports().get_peer_address();
+    request.host = address.substr(0, address.rfind(':'));
+  }
   const ShardId shard(request.owner.front() % compound.get_map().session_shard_count);
   CO_ASSIGN_OR_RETURN(const home::ExchangeIdResponse response,
                       co_await call_shard(compound.get_services().router, shard, request));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace reelfs::nfs {
 namespace {
 
@@ -71,6 +73,7 @@ bool decode_compound(XdrDecoder& decoder, CompoundCall& call) {
     if (opcode >= Opcode::kAccess && opcode <= last_opcode)
       decode_arguments(opcode, decoder, operation);
     if (std::holds_alternative<RefusedOperation>(operation)) break;
+    if (call.operations.size() == 1) call.arguments = decoder.get_remaining_input();
   }
   return true;
 }
@@ -87,6 +90,30 @@ Opcode get_opcode(const Operation& operation) {
         }
       },
       operation);
+}
+
+bool is_one_of(Opcode opcode, std::initializer_list<Opcode> opcodes) {
+  return std::ranges::find(opcodes, opcode) != opcodes.end();
+}
+
+bool is_mutation(Opcode opcode) {
+  using enum Opcode;
+  return is_one_of(opcode, {kOpen, kClose, kWrite, kRename, kRemove, kCreate, kLink, kSetAttributes,
+                            kLock, kUnlock, kDowngradeOpen, kFreeStateId, kAllocate, kDeallocate,
+                            kSetExtendedAttribute, kRemoveExtendedAttribute});
+}
+
+bool has_session_mutation(const CompoundCall& call) {
+  return std::ranges::any_of(call.operations, is_mutation, get_opcode) &&
+         std::holds_alternative<SequenceOperation>(call.operations.front());
+}
+
+// Only file data and attribute values exceed kHashedSize, and a checksum of them is much faster.
+RequestDigest compute_digest(const CompoundCall& call) {
+  constexpr size_t kHashedSize = 1024;
+  const std::string summary = encode_xdr(call.credentials.user, compute_crc32c(call.arguments),
+                                         call.arguments.substr(0, kHashedSize));
+  return RequestDigest(compute_keyed_hash({}, summary) | 1);
 }
 
 bool is_rpc_reply(std::string_view record) {

@@ -33,7 +33,7 @@ using Operation = std::variant<
     SecurityInfoNoNameOperation, VerifyOperation, VerifyDifferentOperation, ExchangeIdOperation,
     CreateSessionOperation, DestroySessionOperation, DestroyClientIdOperation,
     BindConnectionOperation, ControlBackChannelOperation, ReclaimCompleteOperation,
-    AllocateOperation, DeallocateOperation, SeekOperation, CopyOperation,
+    AllocateOperation, DeallocateOperation, SeekOperation,
     GetExtendedAttributeOperation, SetExtendedAttributeOperation, ListExtendedAttributesOperation,
     RemoveExtendedAttributeOperation>;
 
@@ -46,9 +46,17 @@ struct CompoundCall {
   // As the client stated it. `operations` may be shorter.
   uint32_t operation_count = 0;
   std::vector<Operation> operations;
+  // The encoded operations after the first. They are the same in each resend, unlike SEQUENCE.
+  std::string_view arguments;
 };
 
 [[nodiscard]] Opcode get_opcode(const Operation& operation);
+[[nodiscard]] bool is_one_of(Opcode opcode, std::initializer_list<Opcode> opcodes);
+[[nodiscard]] bool is_mutation(Opcode opcode);
+// True if `call` starts with SEQUENCE and may change something.
+[[nodiscard]] bool has_session_mutation(const CompoundCall& call);
+// Returns a hash of the caller and call.arguments, which is never 0.
+[[nodiscard]] RequestDigest compute_digest(const CompoundCall& call);
 [[nodiscard]] bool is_rpc_reply(std::string_view record);
 
 // Returns the COMPOUND call in `record`. For any other record it returns the complete reply, or an

@@ -1,7 +1,6 @@
 // The operations that NFSv4.2 adds (RFC 7862 and RFC 8276).
 #pragma once
 
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -32,32 +31,6 @@ struct SeekOperation {
   NfsStateId state;
   uint64_t offset = 0;
   Content content = Content::kData;
-};
-
-// Copies from the saved file to the current one.
-struct CopyOperation {
-  static constexpr Opcode kOpcode = Opcode::kCopy;
-  // The server answers with a short length beyond this, and the client continues.
-  static constexpr uint64_t kMaximumLength = uint64_t{8} << 20;
-  struct Response {
-    std::optional<NfsStateId> callback_state;
-    uint64_t length = 0;
-    Stability stability = Stability::kFileSync;
-    uint64_t verifier = 0;
-    bool is_consecutive = true;
-    bool is_synchronous = true;
-  };
-
-  NfsStateId source_state;
-  NfsStateId destination_state;
-  uint64_t source_offset = 0;
-  uint64_t destination_offset = 0;
-  // 0 copies up to the end of the source.
-  uint64_t length = 0;
-  bool is_consecutive = true;
-  bool is_synchronous = true;
-  // The addresses of other servers follow. They are not decoded, because the operation then fails.
-  uint32_t source_server_count = 0;
 };
 
 // Names lack the prefix "user.".

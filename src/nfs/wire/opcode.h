@@ -48,6 +48,7 @@ enum class Opcode : uint32_t {
   kDestroyClientId = 57,
   kReclaimComplete = 58,
   kAllocate = 59,
+  // Also unsupported: its input is not in the request, so two executions could differ.
   kCopy = 60,
   kDeallocate = 62,
   kSeek = 69,

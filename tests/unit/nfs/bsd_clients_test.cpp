@@ -143,7 +143,7 @@ class NfsFreeBsd : public NfsBsdClient {
   }
 };
 
-TEST_F(NfsFreeBsd, CopyNeedsOnlyReadPermissionOnTheSource) {
+TEST_F(NfsFreeBsd, CopyIsUnsupportedAlsoWithOnlyReadPermissionOnTheSource) {
   nfs_.write_file(nfs_.open_file("source"), 0, "frame");
   const OpenedFile destination = nfs_.open_file("destination");
   nfs_.user = 2001;
@@ -155,11 +155,10 @@ TEST_F(NfsFreeBsd, CopyNeedsOnlyReadPermissionOnTheSource) {
   EXPECT_EQ(
       nfs_.run_compound(PutHandleOperation{source.handle}, SaveHandleOperation(), set_access_time,
                         kGetFileAttributes, PutHandleOperation{destination.handle},
-                        CopyOperation{source.state, destination.state, 0, 0, INT64_MAX},
+                        WholeFileCopyOperation{source.state, destination.state},
                         kGetFileAttributes)
           .status,
-      NfsStatus::kOk);
-  EXPECT_EQ(nfs_.read_file(destination), "frame");
+      NfsStatus::kNotSupported);
   EXPECT_EQ(read_attribute(source, Attribute::kChange), change);
   EXPECT_THAT(nfs_.run_compound(PutHandleOperation{source.handle}, set_access_time).status,
               testing::AnyOf(NfsStatus::kAccessDenied, NfsStatus::kNotPermitted));

@@ -10,12 +10,6 @@ class NfsExtension : public NfsTest {
 
   NfsExtension() { nfs_.minor_version = kExtendedMinorVersion; }
 
-  auto make_copy(const OpenedFile& source, const OpenedFile& destination,
-                 uint64_t source_offset = 0, uint64_t length = 0) {
-    return nfs_.make_call(PutHandleOperation{source.handle}, SaveHandleOperation(),
-                          PutHandleOperation{destination.handle},
-                          CopyOperation{source.state, destination.state, source_offset, 0, length});
-  }
   std::string read_range(const OpenedFile& file, uint64_t offset, uint32_t length) {
     return std::string(nfs_.run_compound(PutHandleOperation{file.handle},
                                          ReadOperation{file.state, offset, length})
@@ -43,37 +37,6 @@ TEST_F(NfsExtension, HolesAreCreatedAndFound) {
             NfsStatus::kNoSuchDevice);
   EXPECT_EQ(read_range(file, kPieceSize - 1, 2), std::string("x\0", 2));
   EXPECT_EQ(read_range(file, 4 * kPieceSize, 9), std::string(1, '\0'));
-}
-
-TEST_F(NfsExtension, CopyChecksBothStatesAndStopsAtTheEndOfTheSource) {
-  write_natively("source", "0123456789");
-  const OpenedFile source = nfs_.open_file("source", kNfsShareRead);
-  const OpenedFile destination = nfs_.open_file("destination");
-  EXPECT_EQ(nfs_.send_call(make_copy(source, destination, 4, 100)).get_result().length, 6);
-  EXPECT_EQ(nfs_.read_file(destination), "456789");
-  EXPECT_EQ(nfs_.send_call(make_copy(source, destination, 11)).status, NfsStatus::kInvalidArgument);
-  EXPECT_EQ(nfs_.send_call(make_copy(destination, destination)).status,
-            NfsStatus::kInvalidArgument);
-  EXPECT_EQ(nfs_.send_call(make_copy(nfs_.open_file("other"), source)).status,
-            NfsStatus::kOpenMode);
-  EXPECT_EQ(nfs_.send_call(make_copy({source.handle, destination.state}, destination)).status,
-            NfsStatus::kBadStateId);
-}
-
-TEST_F(NfsExtension, ResentCopyWritesNothingAgainAndReportsItsFirstLength) {
-  write_natively("source", std::string(kPieceSize + 5, 's'));
-  const OpenedFile destination = nfs_.open_file("destination");
-  const auto call = make_copy(nfs_.open_file("source"), destination);
-  crash_during_call(call, "nfs.compound_executed");
-  for (const auto& [path, offset] : {std::pair("/source", kPieceSize + 5), {"/destination", 0}}) {
-    const auto& file = open_natively(path);
-    ASSERT_TRUE(is_ok(native_.run_task(file->write_at(offset, Bytes(std::string("new"))))));
-    ASSERT_TRUE(is_ok(native_.run_task(file->close_file())));
-  }
-  nfs_.connect_to(NodeId(1));
-  EXPECT_EQ(nfs_.send_call(call).get_result().length, kPieceSize + 5);
-  EXPECT_EQ(read_range(destination, 0, 4), "news");
-  EXPECT_EQ(read_range(destination, kPieceSize, 99), "sssss");
 }
 
 TEST_F(NfsExtension, ExtendedAttributesAreSetListedInPagesAndRemoved) {

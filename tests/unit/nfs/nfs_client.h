@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <tuple>
@@ -47,6 +48,15 @@ struct Call {
 struct OpenedFile {
   std::string handle;
   NfsStateId state;
+};
+
+// COPY4args, which the server does not decode.
+struct WholeFileCopyOperation {
+  static constexpr Opcode kOpcode = Opcode::kCopy;
+  NfsStateId source_state;
+  NfsStateId destination_state;
+  // The offsets, the length, the flags and the number of source servers.
+  std::array<char, 36> zero_fields{};
 };
 
 class NfsClient {
@@ -118,6 +128,10 @@ class NfsClient {
   std::string read_file(const OpenedFile& file);
   void close_file(const OpenedFile& file);
 
+  // The machine's name in EXCHANGE_ID.
+  std::string owner;
+  // Called each time that CREATE_SESSION has to be repeated after NFS4ERR_DELAY.
+  std::function<void()> on_delay = [] {};
   uint32_t user = 0;
   uint32_t minor_version = kNfsMinorVersion;
   uint32_t session_flags = kSessionPersistent;

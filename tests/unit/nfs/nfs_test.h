@@ -57,6 +57,19 @@ class NfsTest : public SimulatedTest {
   void rename_natively(const EntryName& source, const EntryName& destination) {
     EXPECT_TRUE(is_ok(native_.run_task(session_.rename_entry({}, source, destination))));
   }
+  void remove_natively(const std::string& name) {
+    EXPECT_TRUE(
+        is_ok(native_.run_task(session_.remove_entry({}, {kRootInode, name}, RemoveKind::kAny))));
+  }
+  std::optional<FileLock> find_lock_natively(const OpenedFile& file) {
+    return native_.send_copy(TestLockRequest{file.state.inode, {.type = LockType::kExclusive}})
+        .value();
+  }
+  template <typename... Operations>
+  auto run_on_second_slot(const Operations&... operations) {
+    return nfs_.send_call(nfs_.make_raw_call(
+        SequenceOperation{nfs_.session, ++second_slot_sequence_, 1, 1}, operations...));
+  }
   uint64_t get_coverage(std::string_view name) {
     return simulator_.get_hooks().get_coverage_count(name);
   }
@@ -80,6 +93,7 @@ class NfsTest : public SimulatedTest {
   simulation::TestClient native_{cluster_, {.metadata_cache_bytes = 0}};
   client::Session& session_ = native_.get_session();
   NfsClient nfs_{cluster_, "127.0.0.9"};
+  uint32_t second_slot_sequence_ = 0;
 };
 
 }  // namespace reelfs::nfs

@@ -75,6 +75,7 @@ TEST_F(NfsResend, OpenWithoutCreateSucceedsAgainAfterTheNameIsRemoved) {
 TEST_F(NfsResend, DelayedOpenOfARemovedFileIsUsableOrRepeated) {
   std::set<NfsStatus> statuses;
   for (Duration delay = 3s; delay < 12s; delay += 1s) {
+    native_.create_file(kRootInode, "frame");
     const auto call = nfs_.make_call(PutRootHandleOperation(), NfsClient::make_open("frame"),
                                      GetHandleOperation());
     crash_during_call(call, "nfs.open_found_file");

@@ -15,10 +15,6 @@ class NfsState : public NfsTest {
     EXPECT_EQ(reply.status, NfsStatus::kOk);
     return reply.get_result();
   }
-  std::optional<FileLock> find_lock_natively(const OpenedFile& file) {
-    return native_.send_copy(TestLockRequest{file.state.inode, {.type = LockType::kExclusive}})
-        .value();
-  }
   bool does_inode_exist(InodeId inode) {
     return native_.send_copy(GetAttributesRequest{inode}).has_value();
   }

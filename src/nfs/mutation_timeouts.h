@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/time.h"
+#include "protocol/types.h"
+#include "runtime/task_scope.h"
+
+namespace reelfs::nfs {
+
+// Decides for one lane whether a destructive request is too old to run, because its caller may have
+// been killed since. Such a request gets NFS4ERR_DELAY, and only a waiting client repeats it.
+class MutationTimeouts {
+ public:
+  // A lane without connections needs no timer.
+  void add_connection() {
+    if (connection_count_++ == 0) sampling_.spawn_task(sample_time());
+  }
+  void remove_connection() {
+    if (--connection_count_ == 0) sampling_.cancel_tasks();
+  }
+
+  // Returns when a record arrived that the lane reads now. After a pause of the lane, that is the
+  // start of the pause.
+  [[nodiscard]] TimePoint estimate_arrival_time() const;
+  // Doubles with each repetition of a request, so that a slow one finishes.
+  [[nodiscard]] Duration get_timeout(RequestDigest digest) const;
+  void record_reply(RequestDigest digest, bool was_delayed);
+
+ private:
+  Task<> sample_time();
+
+  size_t connection_count_ = 0;
+  // The last two times at which the lane was running. The records that waited during a pause may
+  // be read after the next sample.
+  TimePoint previous_sample_time_;
+  TimePoint last_sample_time_;
+  absl::flat_hash_map<RequestDigest, Duration> raised_timeouts_;
+  TaskScope sampling_;
+};
+
+}  // namespace reelfs::nfs

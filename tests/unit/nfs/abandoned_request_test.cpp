@@ -1,0 +1,105 @@
+// Requests whose callers were killed. The client neither resends them nor waits for their replies.
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+class NfsAbandonedRequest : public NfsTest {
+ protected:
+  void SetUp() override {
+    NfsTest::SetUp();
+    frame_ = nfs_.open_file("frame");
+    nfs_.write_file(frame_, 0, "pixels");
+  }
+
+  void send_destructive_requests() {
+    const std::string zero_size = encode_xdr(uint64_t{0});
+    send_abandoned(PutRootHandleOperation(), RemoveOperation{"frame"});
+    send_abandoned(PutRootHandleOperation(), SaveHandleOperation(),
+                   RenameOperation{"frame", "moved"});
+    send_abandoned(PutHandleOperation{frame_.handle},
+                   SetAttributesOperation{.attributes = {{Attribute::kSize}, zero_size}});
+  }
+  template <typename... Operations>
+  void send_abandoned(const Operations&... operations) {
+    ++last_slot_;
+    nfs_.send_record(nfs_.make_raw_call(SequenceOperation{nfs_.session, 1, last_slot_, last_slot_},
+                                        operations...)
+                         .record);
+  }
+  void set_first_node_paused(bool is_paused) {
+    cluster_.get_host(NodeId(0)).get_process()->set_paused(is_paused);
+  }
+  void expect_intact_frame() {
+    simulator_.run_for(10s);
+    ASSERT_EQ(native_.find_inode(kRootInode, "frame"), frame_.state.inode);
+    EXPECT_EQ(native_.get_attributes(frame_.state.inode).size, 6);
+  }
+  void rewrite_frame() {
+    frame_ = nfs_.open_file("frame");
+    nfs_.write_file(frame_, 0, "pixels");
+  }
+
+  OpenedFile frame_;
+  uint32_t last_slot_ = 0;
+};
+
+TEST_F(NfsAbandonedRequest, DoesNotRunAfterWaitingInTheSocketOfAPausedNode) {
+  set_first_node_paused(true);
+  send_destructive_requests();
+  simulator_.run_for(2s);
+  set_first_node_paused(false);
+  expect_intact_frame();
+}
+
+TEST_F(NfsAbandonedRequest, DoesNotRunWhenItsNodeReturnsFromAPartition) {
+  simulator_.get_network().partition_hosts(
+      {&cluster_.get_host(NodeId(0))},
+      {&cluster_.get_host(NodeId(1)), &cluster_.get_host(NodeId(2))});
+  send_destructive_requests();
+  simulator_.run_for(700ms);
+  simulator_.get_network().heal_partitions();
+  expect_intact_frame();
+}
+
+// The delays cover every stage of the requests.
+TEST_F(NfsAbandonedRequest, DoesNotRunAfterTheRerunOnAnotherConnection) {
+  for (Duration delay{}; delay < 4ms; delay += 250us) {
+    nfs_.connect_to(NodeId(0));
+    nfs_.create_session();
+    last_slot_ = 0;
+    rewrite_frame();
+    send_destructive_requests();
+    simulator_.run_for(delay);
+    set_first_node_paused(true);
+    NfsClient connection(cluster_, fmt::format("127.0.1.{}", delay / 250us));
+    connection.connect_to(NodeId(1));
+    connection.session = nfs_.session;
+    connection.sequence = nfs_.sequence;
+    frame_ = connection.open_file("frame");
+    connection.write_file(frame_, 0, "pixels");
+    set_first_node_paused(false);
+    ASSERT_NO_FATAL_FAILURE(expect_intact_frame());
+  }
+}
+
+TEST_F(NfsAbandonedRequest, IsNotOvertakenByALaterRequestOfItsConnection) {
+  // The node then answers from its cache, which is faster than the removal.
+  for (int count = 0; count < 20; ++count) {
+    simulator_.run_for(1s);
+    nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"});
+  }
+  send_abandoned(PutRootHandleOperation(), RemoveOperation{"frame"});
+  nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), LookupOperation{"frame"}).record);
+  std::vector<NfsStatus> statuses;
+  while (statuses.size() < 2) {
+    const Bytes record = nfs_.receive_record().value();
+    XdrDecoder decoder(record.get_view());
+    decoder.read_value<AcceptedReplyHeader>();
+    statuses.push_back(decoder.read_value<NfsStatus>());
+  }
+  EXPECT_THAT(statuses, testing::ElementsAre(NfsStatus::kOk, NfsStatus::kNotFound));
+}
+
+}  // namespace
+}  // namespace reelfs::nfs

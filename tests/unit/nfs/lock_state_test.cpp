@@ -1,0 +1,93 @@
+// The agreement of lock states with the locks at the inode's shard, and the identity of holders.
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+class NfsLockState : public NfsTest {
+ protected:
+  void SetUp() override {
+    NfsTest::SetUp();
+    file_ = nfs_.open_file("file");
+    handle_ = {file_.handle};
+    state_ = nfs_.run_compound(handle_, NfsClient::make_first_lock(file_, 0, 10)).get_result();
+  }
+
+  // Runs `second` completely while `first` has changed only the inode's shard. Like Linux, repeats
+  // `first` after NFS4ERR_OLD_STATEID. In the end, `first` has the highest sequence.
+  template <typename First, typename Second>
+  void interleave_changes(First first, Second second) {
+    first.state = second.state = state_;
+    const auto call = nfs_.make_call(handle_, first);
+    crash_during_call(call, "nfs.lock_changed");
+    first.state = run_on_second_slot(handle_, second).get_result();
+    auto reply = nfs_.send_call(call);
+    if (reply.status == NfsStatus::kOldStateId) reply = nfs_.run_compound(handle_, first);
+    ASSERT_EQ(reply.status, NfsStatus::kOk);
+    state_ = reply.get_result();
+    ASSERT_GT(state_.sequence, first.state.sequence);
+  }
+
+  void expect_first_machine_keeps_lock(NfsClient& clone) {
+    simulator_.run_for(3s);
+    const OpenedFile file = clone.open_file("file");
+    EXPECT_EQ(clone.run_compound(handle_, NfsClient::make_first_lock(file, 0, 10)).status,
+              NfsStatus::kDenied);
+  }
+
+  OpenedFile file_;
+  PutHandleOperation handle_;
+  NfsStateId state_;
+};
+
+TEST_F(NfsLockState, CloseKeepsTheLockOfAnotherOpenWithTheSameLockOwner) {
+  nfs_.run_compound(handle_, UnlockOperation{.state = state_});
+  OpenOperation open = NfsClient::make_open("file");
+  open.owner.name = "second user";
+  const OpenedFile second{file_.handle,
+                          nfs_.run_compound(PutRootHandleOperation(), open).get_result().state};
+  const LockOperation lock = NfsClient::make_first_lock(second, 0, 10);
+  ASSERT_EQ(nfs_.run_compound(handle_, lock).status, NfsStatus::kOk);
+  nfs_.close_file(file_);
+
+  EXPECT_TRUE(find_lock_natively(file_));
+  EXPECT_EQ(nfs_.run_compound(handle_, TestLockOperation{.owner = lock.owner}).status,
+            NfsStatus::kOk);
+  EXPECT_EQ(nfs_.run_compound(handle_, TestLockOperation{.owner = open.owner}).status,
+            NfsStatus::kDenied);
+}
+
+TEST_F(NfsLockState, LockWithTheHighestSequenceIsHeld) {
+  interleave_changes(LockOperation{.is_new_owner = false}, UnlockOperation());
+  EXPECT_TRUE(find_lock_natively(file_));
+}
+
+TEST_F(NfsLockState, UnlockWithTheHighestSequenceLeavesNoLock) {
+  interleave_changes(UnlockOperation(), LockOperation{.is_new_owner = false});
+  EXPECT_EQ(nfs_.run_compound(FreeStateIdOperation{state_}).status, NfsStatus::kOk);
+  EXPECT_FALSE(find_lock_natively(file_));
+}
+
+TEST_F(NfsLockState, MachineWithTheSameNameAtAnotherAddressIsAnotherClient) {
+  NfsClient clone(cluster_, "127.0.0.10");
+  clone.owner = nfs_.owner;
+  clone.start_session(2);
+  expect_first_machine_keeps_lock(clone);
+  nfs_.write_file(file_, 0, "pixels");
+}
+
+TEST_F(NfsLockState, MachineWithTheSameNameAndAddressIsAnotherClientWhileTheFirstRenews) {
+  const NfsSessionId first_session = nfs_.session;
+  uint32_t first_sequence = nfs_.sequence;
+  const auto renew_first_lease = [&] {
+    return nfs_.send_call(nfs_.make_raw_call(SequenceOperation{first_session, ++first_sequence}))
+        .status;
+  };
+  nfs_.on_delay = renew_first_lease;
+  nfs_.start_session(2);
+  expect_first_machine_keeps_lock(nfs_);
+  EXPECT_EQ(renew_first_lease(), NfsStatus::kOk);
+}
+
+}  // namespace
+}  // namespace reelfs::nfs
