@@ -24,6 +24,7 @@ constexpr Duration kSteadyAnnouncementInterval = 30s;
 // The time for every node to learn a new ring.
 constexpr Duration kRingChangeDelay = 3s;
 constexpr Duration kHostWarningInterval = 10s;
+constexpr Duration kClientProbeInterval = 1s;
 
 }  // namespace
 
@@ -41,9 +42,11 @@ AddressManager::AddressManager(Options options, NodeId node, rpc::Endpoint& endp
   publish_report();
   set_map(map);
   tasks_.spawn_task(run_updates());
+  tasks_.spawn_task(probe_clients());
 }
 
 void AddressManager::set_map(const ClusterMap& map) {
+  feature_version_ = map.feature_version;
   Ring ring(map);
   if (ring == ring_) return;
   const std::vector<NodeId> nodes = ring.list_neighbors(node_);
@@ -150,11 +153,37 @@ Task<bool> AddressManager::confirm_connectivity() {
   co_return co_await majority.wait_for(kConfirmationTimeout);
 }
 
+Task<> AddressManager::probe_clients() {
+  const auto list_reports = [this] {
+    std::vector<const HolderReport*> reports;
+    for (const auto& [node, neighbor] : neighbors_) {
+      if (neighbor.is_reachable && neighbor.report) reports.push_back(&*neighbor.report);
+    }
+    return reports;
+  };
+  while (true) {
+    co_await sleep_for(kClientProbeInterval);
+    if (feature_version_ < kFeatureVersion3) continue;
+    auto probe_hosts = [host = options_.host_network,
+                        hosts = reachability_.select_probed_hosts(report_, list_reports())] {
+      return host->probe_hosts(hosts);
+    };
+    const std::vector<Ipv4Address> answered_hosts =
+        co_await run_blocking(pool_, std::move(probe_hosts));
+    const ClientReachability current = reachability_.finish_round(answered_hosts, list_reports());
+    if (std::exchange(report_.reachability, current) != current) publish_report();
+    if (report_.is_eligible && reachability_.has_lost_clients()) {
+      spdlog::warn("NFS clients such as {} answer another node, but not this one",
+                   format_ipv4_address(current.silent_hosts.front()));
+    }
+  }
+}
+
 // Only this task adds and removes elements of held_addresses_.
 Task<> AddressManager::run_updates() {
   while (true) {
-    const bool is_eligible =
-        quorum_start_time_ && get_loop().get_time() >= *quorum_start_time_ + kEligibilityDelay;
+    const bool is_eligible = !reachability_.has_lost_clients() && quorum_start_time_ &&
+                             get_loop().get_time() >= *quorum_start_time_ + kEligibilityDelay;
     if (std::exchange(report_.is_eligible, is_eligible) != is_eligible) publish_report();
     co_await release_addresses();
     co_await take_addresses();

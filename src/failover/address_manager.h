@@ -7,6 +7,7 @@
 
 #include "failover/messages.h"
 #include "failover/options.h"
+#include "failover/reachability_monitor.h"
 #include "failover/ring.h"
 #include "rpc/endpoint.h"
 #include "runtime/task_scope.h"
@@ -68,6 +69,7 @@ class AddressManager {
   void accept_report(Neighbor& neighbor, HolderReport report);
   Task<bool> confirm_connectivity();
 
+  Task<> probe_clients();
   Task<> run_updates();
   Task<> release_addresses();
   Task<> take_addresses();
@@ -89,6 +91,8 @@ class AddressManager {
   std::optional<TimePoint> quorum_start_time_;
   TimePoint next_warning_time_;
   HolderReport report_;
+  FeatureVersion feature_version_;
+  ReachabilityMonitor reachability_;
   std::map<Ipv4Address, HeldAddress> held_addresses_;
   WaitList report_changes_;
   WaitList neighbor_changes_;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -39,6 +40,9 @@ class HostNetwork {
   // ACK, and this host resets the connection unless it has a socket for it.
   virtual Status announce_address(Ipv4Address address,
                                   std::span<const ClientConnection> connections) = 0;
+  // Sends an ICMP echo request to each of `hosts`. Returns the hosts that have answered since the
+  // previous call.
+  virtual std::vector<Ipv4Address> probe_hosts(std::span<const Ipv4Address> hosts) = 0;
 };
 
 // `interface` is the Ethernet device on the clients' network. Needs CAP_NET_ADMIN and CAP_NET_RAW.

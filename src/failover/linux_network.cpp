@@ -7,6 +7,7 @@
 #include <net/if.h>
 #include <netinet/if_ether.h>
 #include <netinet/ip.h>
+#include <netinet/ip_icmp.h>
 #include <netinet/tcp.h>
 #include <netpacket/packet.h>
 #include <sys/ioctl.h>
@@ -30,11 +31,18 @@ constexpr rlim_t kMaximumDeviceDescriptor = 1 << 17;
 // A tickle ACK occupies the buffer until the client's hardware address is resolved.
 constexpr int kTickleBufferSize = 16 << 20;
 constexpr uint16_t kTickleWindowSize = 1024;
+constexpr uint16_t kEchoIdentifier = 0x7266;
 
 // The kernel fills in the length, identification and checksum of the IP header.
 struct TicklePacket {
   iphdr ip;
   tcphdr tcp;
+};
+
+// One with IP options is ignored.
+struct EchoReplyPacket {
+  iphdr ip;
+  icmphdr icmp;
 };
 
 // RFC 9293, section 3.1.
@@ -85,6 +93,7 @@ class LinuxNetwork final : public HostNetwork {
     ASSIGN_OR_RETURN(tickle_socket_, open_raw_socket(AF_INET, SOCK_RAW, IPPROTO_RAW));
     setsockopt(tickle_socket_.get_value(), SOL_SOCKET, SO_SNDBUFFORCE, &kTickleBufferSize,
                sizeof(kTickleBufferSize));
+    ASSIGN_OR_RETURN(echo_socket_, open_raw_socket(AF_INET, SOCK_RAW, IPPROTO_ICMP));
     netlink_.reset(mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC));
     if (!netlink_ || mnl_socket_bind(netlink_.get(), 0, MNL_SOCKET_AUTOPID) < 0) {
       return make_system_error("open", "a netlink socket");
@@ -121,6 +130,29 @@ class LinuxNetwork final : public HostNetwork {
       }
     }
     return status;
+  }
+
+  std::vector<Ipv4Address> probe_hosts(std::span<const Ipv4Address> hosts) override {
+    std::vector<Ipv4Address> answered_hosts;
+    EchoReplyPacket reply{};
+    for (ssize_t size = 0; size >= 0;) {
+      size = recv(echo_socket_.get_value(), &reply, sizeof(reply), 0);
+      if (size == sizeof(reply) && reply.icmp.type == ICMP_ECHOREPLY &&
+          reply.icmp.un.echo.id == kEchoIdentifier) {
+        answered_hosts.emplace_back(ntohl(reply.ip.saddr));
+      }
+    }
+    icmphdr request{.type = ICMP_ECHO};
+    request.un.echo.id = kEchoIdentifier;
+    // The sum of the two words that are not 0 has no carry.
+    request.checksum = ~(std::bit_cast<std::array<uint16_t, 4>>(request)[0] + kEchoIdentifier);
+    for (const Ipv4Address host : hosts) {
+      const sockaddr_in destination{.sin_family = AF_INET, .sin_addr = {htonl(host.value)}};
+      // A request that cannot be sent counts as unanswered.
+      sendto(echo_socket_.get_value(), &request, sizeof(request), 0,
+             reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
+    }
+    return answered_hosts;
   }
 
  private:
@@ -199,6 +231,7 @@ class LinuxNetwork final : public HostNetwork {
   std::string interface_;
   FileDescriptor arp_socket_;
   FileDescriptor tickle_socket_;
+  FileDescriptor echo_socket_;
   FileDescriptor device_;
   uint32_t device_index_ = 0;
   std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> netlink_{nullptr, mnl_socket_close};

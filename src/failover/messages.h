@@ -19,12 +19,24 @@ struct AddressReport {
   std::vector<ClientConnection> connections;
 };
 
+// See ReachabilityMonitor.
+struct ClientReachability {
+  // Clients that do not answer this node, which its neighbors then probe.
+  std::vector<Ipv4Address> silent_hosts;
+  // The silent hosts of its neighbors that answer this node.
+  std::vector<Ipv4Address> reached_hosts;
+
+  friend bool operator==(const ClientReachability&, const ClientReachability&) = default;
+};
+
 struct HolderReport {
   // Random, and new after each change.
   uint64_t version = 0;
   // True if the node takes the addresses that no better candidate takes.
   bool is_eligible = false;
   std::vector<AddressReport> addresses;
+  // From feature version 3.
+  ClientReachability reachability;
 
   // Returns nullptr if the node has never held `address`.
   [[nodiscard]] const AddressReport* find_address(Ipv4Address address) const {

@@ -44,18 +44,23 @@ Proof compute_proof(const HashKey& key, uint64_t value) {
 Result<ClientAccess> ClientAccess::create_access(const ClusterMap& map,
                                                  const PeerIdentity& identity,
                                                  const std::string& peer_address) {
-  ClientAccess access;
-  if (!identity.export_path.empty()) {
-    const Export* entry = find_client_export(map, identity.export_path, peer_address);
-    if (entry == nullptr) {
-      return make_error(ErrorCode::kAccessDenied,
-                        "credential '{}' is for {}, which is not exported to {}", identity.name,
-                        identity.export_path, peer_address);
-    }
-    access.root_ = entry->root;
-    access.is_read_only_ = entry->is_read_only;
-    access.squashes_root_ = entry->squashes_root;
+  if (identity.export_path.empty()) return create_for_root(map, identity, kRootInode);
+  const Export* entry = find_client_export(map, identity.export_path, peer_address);
+  if (entry == nullptr) {
+    return make_error(ErrorCode::kAccessDenied,
+                      "credential '{}' is for {}, which is not exported to {}", identity.name,
+                      identity.export_path, peer_address);
   }
+  ClientAccess access = create_for_root(map, identity, entry->root);
+  access.is_read_only_ = entry->is_read_only;
+  access.squashes_root_ = entry->squashes_root;
+  return access;
+}
+
+ClientAccess ClientAccess::create_for_root(const ClusterMap& map, const PeerIdentity& identity,
+                                           InodeId root) {
+  ClientAccess access;
+  access.root_ = root;
   access.inode_key_ = derive_key(map, "inode", std::to_string(access.root_.value));
   access.session_key_ = derive_key(map, "session", identity.name);
   access.private_id_key_ = derive_key(map, "id", identity.name);
@@ -108,6 +113,7 @@ Status ClientAccess::admit_request_id(RequestId& id, MethodId method) {
                       kMaximumSlotCount, id.sequence, kSequenceEnd);
   }
   id.sequence = SequenceNumber((id.sequence.value << kMethodBits) | method.value);
+  id.digest = {};
   return {};
 }
 

@@ -18,9 +18,19 @@ class ClientAccess {
   static Result<ClientAccess> create_access(const ClusterMap& map, const PeerIdentity& identity,
                                             const std::string& peer_address);
 
+  // Returns the view of a client whose export has the root `root`.
+  static ClientAccess create_for_root(const ClusterMap& map, const PeerIdentity& identity,
+                                      InodeId root);
+
   // Checks `request`, and converts it from the client's view to that of the cluster.
   template <typename Request>
   Status admit_request(Request& request) const;
+  // Fails with kReadOnly if the export does not allow `request`.
+  template <typename Request>
+  Status check_write_access(const Request& request) const {
+    return is_read_only_ && needs_write_access(request) ? make_error(ErrorCode::kReadOnly)
+                                                        : Status();
+  }
   // Adds proofs to `response`, and converts it to the client's view.
   template <typename Response>
   void convert_response(Response& response) const;
@@ -70,7 +80,7 @@ Status ClientAccess::admit_request(Request& request) const {
     }
   }
   if constexpr (Mutation<Request>) RETURN_IF_ERROR(admit_request_id(request.id, Request::kMethod));
-  if (is_read_only_ && needs_write_access(request)) return make_error(ErrorCode::kReadOnly);
+  RETURN_IF_ERROR(check_write_access(request));
   if constexpr (requires { request.credentials; }) {
     if (squashes_root_) squash_root(request.credentials);
   }

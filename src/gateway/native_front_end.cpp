@@ -104,8 +104,42 @@ auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAcce
   return gateway.renew_lease(request, std::move(send_recalls));
 }
 
+// A client without an export is taken to have had the directory that is now at its path.
+Task<Result<InodeId>> find_export_root(Gateway& gateway, const Result<ClientAccess>& access,
+                                       const std::string& path) {
+  if (access) co_return access->get_export_root();
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, split_export_path(path));
+  InodeId root = kRootInode;
+  for (const std::string& name : names) {
+    CO_ASSIGN_OR_RETURN(const Attributes child,
+                        co_await gateway.execute_request(LookupRequest{{}, {root, name}}));
+    root = child.inode;
+  }
+  co_return root;
+}
+
+// The export may have allowed another copy of `request`, so its record decides the reply.
+template <Mutation Request, typename Response = typename Request::Response>
+Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gateway,
+                                       PeerIdentity identity, Result<ClientAccess> refusing_access,
+                                       Request request, Error error) {
+  const Result<InodeId> root =
+      co_await find_export_root(gateway, refusing_access, identity.export_path);
+  if (!root) co_return make_error(is_transient(root.error().code) ? root.error() : error);
+  const ClientAccess access = ClientAccess::create_for_root(router.get_map(), identity, *root);
+  if (!access.admit_request(request)) co_return make_error(std::move(error));
+  // With a false hint, the request could run at a shard that lacks its record.
+  request.id.prior_owner.reset();
+  CO_RETURN_IF_ERROR(co_await gateway.execute_request(metadata::RefuseRequest{
+      request.id, metadata::get_mutation_target(request), std::move(error)}));
+  Task<Result<Response>> replay = gateway.execute_request(request);
+  if (!request.proofs.accepts_wide_times) replay = clamp_response_times(std::move(replay));
+  if (access.is_confined()) replay = convert_response(access, std::move(replay));
+  co_return co_await replay;
+}
+
 template <typename Request, typename Response = typename Request::Response>
-Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Request&& request,
+Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway, Request&& request,
                                      rpc::CallContext call) {
   using Operation = std::remove_cvref_t<decltype(get_operation(request))>;
   constexpr bool kCreatesSession = std::is_same_v<Request, CreateSessionRequest>;
@@ -117,7 +151,14 @@ Task<Result<Response>> serve_request(const ClusterMap& map, Gateway& gateway, Re
   }
   const ClientAccess* access = nullptr;
   if (call.identity->role == PeerRole::kClient) {
-    const Result<ClientAccess>& cached = get_client_access(map, call);
+    const Result<ClientAccess>& cached = get_client_access(router.get_map(), call);
+    if constexpr (Mutation<Request>) {
+      Status status = cached ? cached->check_write_access(request) : make_error(cached.error());
+      if (!status) {
+        return refuse_mutation(router, gateway, *call.identity, cached,
+                               std::forward<Request>(request), std::move(status.error()));
+      }
+    }
     if (!cached) return return_error<Response>(cached.error());
     access = &*cached;
     if (Status status = access->admit_request(request); !status) {
@@ -144,7 +185,7 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
   (router.get_endpoint().register_handler<Requests>(
        PeerRole::kClient,
        [&router, &gateway](Requests request, rpc::CallContext call) {
-         return serve_request(router.get_map(), gateway, std::move(request), call);
+         return serve_request(router, gateway, std::move(request), call);
        }),
    ...);
 }

@@ -48,9 +48,9 @@ enum class Table : uint8_t {
   kReclamationCycle = 70,    // none: ReclamationCycleRow
   kOrphanPage = 71,          // page index: std::vector<InodeId>
   // Tables 96 to 127 belong to NFS clients.
-  kNfsClient = 96,       // session: ClientRow
-  kNfsFileStates = 97,   // inode, session: FileStates
-  kNfsReservation = 98,  // inode, state number: SessionId
+  kNfsClient = 96,           // session: ClientRow
+  kNfsFileStates = 97,       // inode, session: FileStates
+  kNfsReservation = 98,      // inode, state number: SessionId
   kNfsPendingMutation = 99,  // session, hash of the request id: RefuseRequest
   // Tables 128 and 129 belong to snapshots.
   kSnapshotState = 128,  // none: SnapshotState

@@ -15,7 +15,8 @@ RequestHistory find_recorded_reply(RequestRecord record, RequestDigest digest) {
   std::vector<DigestReply>& replies = record.earlier_replies;
   replies.push_back({record.digest, std::move(record.reply)});
   for (DigestReply& recorded : replies) {
-    if (recorded.digest != digest && recorded.digest != RequestDigest() && digest != RequestDigest())
+    if (recorded.digest != digest && recorded.digest != RequestDigest() &&
+        digest != RequestDigest())
       continue;
     record_coverage("metadata.reply_replayed");
     return {std::move(recorded.reply)};

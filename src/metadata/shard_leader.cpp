@@ -28,7 +28,8 @@ ShardLeader::ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadershi
       directory_reader_(std::make_unique<DirectoryReader>(*this)),
       files_(std::make_unique<file::LeaderState>(*this, lane.chunk_client)),
       sessions_(std::make_unique<session::LeaderState>(*this, *files_)),
-      nfs_(std::make_unique<nfs::LeaderState>(*this, lane.directory_router, sessions_->get_registry())),
+      nfs_(std::make_unique<nfs::LeaderState>(*this, lane.directory_router,
+                                              sessions_->get_registry())),
       snapshots_(std::make_unique<snapshot::SnapshotManager>(
           *this, *participant_, *inode_allocator_, files_->get_maintenance())) {}
 

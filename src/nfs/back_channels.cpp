@@ -1,5 +1,6 @@
 #include "nfs/back_channels.h"
 
+#include "nfs/messages.h"
 #include "nfs/retry.h"
 #include "nfs/wire/callback_operations.h"
 #include "runtime/test_hooks.h"
@@ -50,6 +51,23 @@ void BackChannels::bind_connection(const NfsSessionId& session, ConnectionId con
       start_callback(connection, operation);
     });
   });
+  if (router_.get_map().feature_version < kFeatureVersion3) return;
+  channels_[connection].tasks.spawn_task(call_shard(
+      router_, get_home_shard(session.client),
+      home::UpdateCallbackStateRequest{.session = session, .node = router_.get_own_node()}));
+}
+
+Task<> BackChannels::send_callback(NfsSessionId session, std::string operation) {
+  if (const BackChannelDirectory::Sender send_operation = directory_.find_sender(session)) {
+    send_operation(std::move(operation));
+    co_return;
+  }
+  const auto state = co_await call_shard(router_, get_home_shard(session.client),
+                                         home::UpdateCallbackStateRequest{session});
+  if (!state || !state->node || router_.get_map().find_node(*state->node) == nullptr) co_return;
+  static_cast<void>(co_await router_.call_node(*state->node, LaneIndex(),
+                                               SendCallbackRequest{session, std::move(operation)},
+                                               kFrontEndCallTimeout));
 }
 
 void BackChannels::unbind_connection(ConnectionId connection) {

@@ -32,7 +32,7 @@ class BackChannelDirectory {
 };
 
 // The back channels on the connections of one lane. Callbacks are hints, so each is tried only a
-// few times, and only on the node that wants to send it.
+// few times.
 class BackChannels {
  public:
   using RecordSender = std::function<void(ConnectionId, std::string)>;
@@ -43,6 +43,8 @@ class BackChannels {
   // Replaces the session's previous connection, and the connection's previous session.
   void bind_connection(const NfsSessionId& session, ConnectionId connection);
   void unbind_connection(ConnectionId connection);
+  // Sends the encoded `operation` through the lane, of any node, that has the back channel.
+  Task<> send_callback(NfsSessionId session, std::string operation);
   // `record` is an RPC reply.
   void accept_reply(ConnectionId connection, std::string_view record);
 

@@ -25,7 +25,7 @@ struct LaneServices {
   UsageReader read_usage;
   NodeServices& node;
   BackChannels back_channels;
-  LockWaiters lock_waiters{gateway, node.back_channels};
+  LockWaiters lock_waiters{gateway, back_channels};
   GroupResolver groups{node.name_service_pool, node.look_up_groups};
   SessionCache sessions{router};
   DirectoryChanges directory_changes{gateway};

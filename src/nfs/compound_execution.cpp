@@ -116,7 +116,8 @@ Task<Status> Compound::execute_next_operation() {
   if (Status refusal = take_refusal(); !refusal && (status || is_final_refusal(status)))
     status = std::move(refusal);
   // The open must end even if its file or its export is gone.
-  if (find_following_close() != nullptr && is_final_refusal(status) && (!access_refusal_ || has_nfs_status(status, NfsStatus::kStale))) {
+  if (find_following_close() != nullptr && is_final_refusal(status) &&
+      (!access_refusal_ || has_nfs_status(status, NfsStatus::kStale))) {
     output_.write_values(AttributeList());
     status = {};
   }
@@ -151,7 +152,8 @@ Task<Status> Compound::resolve_groups() {
 }
 
 const CloseOperation* Compound::find_following_close() const {
-  if (index_ + 1 == call_.operations.size() || !std::holds_alternative<GetAttributesOperation>(call_.operations[index_])) {
+  if (index_ + 1 == call_.operations.size() ||
+      !std::holds_alternative<GetAttributesOperation>(call_.operations[index_])) {
     return nullptr;
   }
   return std::get_if<CloseOperation>(&call_.operations[index_ + 1]);
@@ -162,7 +164,9 @@ const CloseOperation* Compound::find_following_close() const {
 void Compound::start_following_close() {
   constexpr size_t kMaximumAttributeListSize = 1024;
   const CloseOperation* const close = find_following_close();
-  if (close == nullptr || std::get<GetAttributesOperation>(call_.operations[index_]).attributes.has_any_of(kWriteOnlyAttributes) ||
+  if (close == nullptr ||
+      std::get<GetAttributesOperation>(call_.operations[index_])
+          .attributes.has_any_of(kWriteOnlyAttributes) ||
       !check_reply_size(kMaximumAttributeListSize)) {
     return;
   }
@@ -222,8 +226,10 @@ Task<Status> Compound::pin_resolution(Status status) {
 }
 
 Task<Status> Compound::enter_session(SequenceOperation operation) {
-  const CompoundProperties properties{record_.size(), call_.operation_count, digest_, is_destructive()};
-  CO_ASSIGN_OR_RETURN(claim_, co_await services_.sessions.claim_slot(operation, properties, connection_));
+  const CompoundProperties properties{record_.size(), call_.operation_count, digest_,
+                                      is_destructive()};
+  CO_ASSIGN_OR_RETURN(claim_,
+                      co_await services_.sessions.claim_slot(operation, properties, connection_));
   should_cache_reply_ = operation.should_cache_reply;
   const uint32_t highest_slot = get_session().get_record().fore_channel.slot_count - 1;
   output_.write_values(SequenceOperation::Response{operation.session, operation.sequence,
@@ -245,9 +251,11 @@ RequestId Compound::compute_request_id(uint32_t operation_index, Step step, uint
   if (is_bug_planted("nfs.new_identity_on_resend") && may_be_resend()) ++index;
   const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + operation_index;
   const uint64_t generation = uint64_t{session.id.generation} << (64 - home::kGenerationBits);
-  return {
-      .session = session.id.client, .slot = SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),
-      .sequence = SequenceNumber(generation | (claim_->slot->sequence << home::kLockStateIndexBits) | index), .digest = get_map().feature_version >= kFeatureVersion3 ? digest_ : RequestDigest()};
+  return {.session = session.id.client,
+          .slot = SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),
+          .sequence = SequenceNumber(generation |
+                                     (claim_->slot->sequence << home::kLockStateIndexBits) | index),
+          .digest = get_map().feature_version >= kFeatureVersion3 ? digest_ : RequestDigest()};
 }
 
 }  // namespace reelfs::nfs

@@ -32,7 +32,8 @@ Task<Result<Attributes>> Compound::read_current_attributes() {
   }
   std::optional<Attributes>& attributes = current_file->attributes;
   // Linux repeats a system call whose mutation has succeeded if the attributes are then missing.
-  const std::optional<Attributes> changed = last_mutation_index_ != 0 && index_ > first_mutation_index_ ? attributes : std::nullopt;
+  const std::optional<Attributes> changed =
+      last_mutation_index_ != 0 && index_ > first_mutation_index_ ? attributes : std::nullopt;
   if (!attributes || attributes->has_partial_times) {
     const Result<Attributes> current = co_await call_gateway(GetAttributesRequest{handle.inode});
     if (changed && has_error(current, ErrorCode::kStaleInode)) co_return *changed;
@@ -75,7 +76,9 @@ Credentials Compound::get_credentials() const {
 }
 
 Status Compound::check_export_is_writable() const {
-  return get_export_rules().is_read_only || is_snapshot_inode(current_file->handle.inode) ? make_error(NfsStatus::kReadOnly) : Status();
+  return get_export_rules().is_read_only || is_snapshot_inode(current_file->handle.inode)
+             ? make_error(NfsStatus::kReadOnly)
+             : Status();
 }
 
 Attributes make_pseudo_attributes(InodeId id, MapVersion version) {

@@ -54,7 +54,8 @@ bool Compound::is_destructive() const {
 }
 
 bool Compound::needs_announcement() const {
-  return index_ == first_mutation_index_ && is_destructive() && get_map().feature_version >= kFeatureVersion3;
+  return index_ == first_mutation_index_ && is_destructive() &&
+         get_map().feature_version >= kFeatureVersion3;
 }
 
 Task<Status> Compound::announce_mutation(RequestId id, metadata::MutationTarget target) {

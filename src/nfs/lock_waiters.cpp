@@ -14,7 +14,7 @@ constexpr size_t kMaximumWaiterCount = 4096;
 
 void LockWaiters::add_waiter(const NfsSessionId& session, InodeId inode, const FileLock& lock,
                              std::string notification) {
-  const WaiterKey key{session, inode, lock.owner};
+  const WaiterKey key{session, inode, lock.owner, lock.type, lock.first_byte, lock.last_byte};
   if (waiters_.size() >= kMaximumWaiterCount && !waiters_.contains(key)) return;
   Waiter waiter{lock, std::move(notification), get_loop().get_time() + kWaiterTimeout};
   if (waiters_.insert_or_assign(key, std::move(waiter)).second)
@@ -29,8 +29,8 @@ Task<> LockWaiters::wait_for_release(WaiterKey key) {
     if (metadata::has_transient_error(conflict)) {
       co_await sleep_for(kReleaseRetryDelay);
     } else if (!conflict || !*conflict) {
-      if (const auto send_callback = back_channels_.find_sender(std::get<NfsSessionId>(key)))
-        send_callback(waiter.notification);
+      tasks_.spawn_task(
+          back_channels_.send_callback(std::get<NfsSessionId>(key), waiter.notification));
       break;
     }
   }

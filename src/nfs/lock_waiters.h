@@ -12,15 +12,16 @@ namespace reelfs::nfs {
 // Tells the clients of one lane when a lock that they wait for has become available.
 class LockWaiters {
  public:
-  LockWaiters(gateway::Gateway& gateway, BackChannelDirectory& back_channels)
+  LockWaiters(gateway::Gateway& gateway, BackChannels& back_channels)
       : gateway_(gateway), back_channels_(back_channels) {}
 
-  // Sends the encoded `notification` once. Replaces the owner's previous wait for `inode`.
+  // Sends the encoded `notification` once. Replaces the owner's previous wait for the range.
   void add_waiter(const NfsSessionId& session, InodeId inode, const FileLock& lock,
                   std::string notification);
 
  private:
-  using WaiterKey = std::tuple<NfsSessionId, InodeId, LockOwnerId>;
+  // Ends with the first and the last byte.
+  using WaiterKey = std::tuple<NfsSessionId, InodeId, LockOwnerId, LockType, uint64_t, uint64_t>;
 
   struct Waiter {
     FileLock lock;
@@ -31,7 +32,7 @@ class LockWaiters {
   Task<> wait_for_release(WaiterKey key);
 
   gateway::Gateway& gateway_;
-  BackChannelDirectory& back_channels_;
+  BackChannels& back_channels_;
   std::map<WaiterKey, Waiter> waiters_;
   TaskScope tasks_;
 };

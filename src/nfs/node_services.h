@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "nfs/back_channels.h"
 #include "nfs/group_resolver.h"
 #include "nfs/listing_table.h"
@@ -22,6 +24,8 @@ struct NodeServices {
   const OwnerLookup look_up_owner;
   ListingTable listings;
   BackChannelDirectory back_channels;
+  // The bytes of the large requests and replies that are in memory.
+  std::atomic<size_t> transfer_memory = 0;
 };
 
 }  // namespace reelfs::nfs

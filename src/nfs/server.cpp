@@ -1,6 +1,9 @@
 #include "nfs/server.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "nfs/compound.h"
+#include "nfs/messages.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::nfs {
@@ -9,7 +12,10 @@ namespace {
 // A connection stops reading while its requests and unsent replies may occupy this much memory.
 constexpr size_t kConnectionMemoryLimit = size_t{32} << 20;
 constexpr size_t kCompoundBaseMemory = size_t{8} << 10;
-constexpr size_t kUnsentByteLimit = size_t{4} << 20;
+// Beyond this much NodeServices::transfer_memory, each connection has one large transfer at a time.
+constexpr size_t kNodeTransferMemoryLimit = size_t{64} << 20;
+constexpr size_t kLargeTransferSize = size_t{16} << 10;
+constexpr size_t kUnsentByteLimit = size_t{64} << 10;
 constexpr Duration kDrainPollInterval = 2ms;
 // Peers without an export stay connected to learn why they are refused, but cannot exhaust a lane.
 constexpr size_t kMaximumRefusedConnectionCount = 32;
@@ -23,6 +29,19 @@ size_t estimate_reply_size(const CompoundCall& call) {
     }
   }
   return std::min(size, kMaximumRecordSize);
+}
+
+Task<Result<rpc::Empty>> forward_callback(NodeServices& node, SendCallbackRequest request) {
+  if (const auto send_operation = node.back_channels.find_sender(request.session))
+    send_operation(std::move(request.operation));
+  co_return rpc::Empty();
+}
+
+Task<Result<std::vector<DirectoryEntry>>> filter_listing(NodeServices& node,
+                                                         FilterListingRequest request) {
+  node.listings.remove_repeated_links({request.client, request.directory, request.verifier},
+                                      request.start_cookie, request.entries);
+  co_return std::move(request.entries);
 }
 
 }  // namespace
@@ -41,9 +60,13 @@ class Server::ClientConnection {
          .on_close = [this](const Error& /*cause*/) { close_connection(); }});
   }
 
-  ~ClientConnection() { server_.services_->mutation_timeouts.remove_connection();server_.services_->back_channels.unbind_connection(ConnectionId(id_)); }
+  ~ClientConnection() {
+    server_.services_->mutation_timeouts.remove_connection();
+    server_.services_->back_channels.unbind_connection(ConnectionId(id_));
+  }
 
   void send_record(std::string record) {
+    queued_byte_count_ += record.size();
     if (connection_) connection_->send_frame(std::move(record));
   }
 
@@ -65,9 +88,18 @@ class Server::ClientConnection {
     }
     ++server_.call_count_;
     auto call = decode_call(record.get_view());
-    const size_t memory_size =
-        kCompoundBaseMemory + record.size() + (call ? estimate_reply_size(*call) : 0);
-    set_used_memory(used_memory_ + memory_size);
+    const size_t reply_size = call ? estimate_reply_size(*call) : 0;
+    const size_t memory_size = kCompoundBaseMemory + record.size() + reply_size;
+    used_memory_ += memory_size;
+    update_receiving();
+    while (reply_size >= kLargeTransferSize && must_limit_transfers())
+      co_await transfer_waiters_.wait();
+    const size_t transfer_size = record.size() + reply_size >= kLargeTransferSize ? memory_size : 0;
+    std::atomic<size_t>& node_memory = server_.services_->node.transfer_memory;
+    node_memory += transfer_size;
+    absl::Cleanup release_node_memory = [&] { node_memory -= transfer_size; };
+    transfer_memory_ += transfer_size;
+    update_receiving();
     std::string reply;
     if (!call) {
       reply = std::move(call.error());
@@ -83,16 +115,27 @@ class Server::ClientConnection {
       close_connection();
     }
     send_record(std::move(reply));
-    while (connection_ && connection_->get_unsent_byte_count() > kUnsentByteLimit) {
+    const uint64_t end_offset = queued_byte_count_;
+    while (connection_ && connection_->get_unsent_byte_count() >
+                              queued_byte_count_ - end_offset + kUnsentByteLimit) {
       co_await sleep_for(kDrainPollInterval);
     }
-    set_used_memory(used_memory_ - memory_size);
+    std::move(release_node_memory).Invoke();
+    transfer_memory_ -= transfer_size;
+    used_memory_ -= memory_size;
+    update_receiving();
+    if (transfer_size > 0) transfer_waiters_.notify_all();
   }
 
-  void set_used_memory(size_t size) {
-    const bool was_full = std::exchange(used_memory_, size) >= kConnectionMemoryLimit;
-    const bool is_full = size >= kConnectionMemoryLimit;
-    if (connection_ && is_full != was_full) connection_->set_receiving_paused(is_full);
+  [[nodiscard]] bool must_limit_transfers() const {
+    return transfer_memory_ > 0 &&
+           server_.services_->node.transfer_memory >= kNodeTransferMemoryLimit;
+  }
+
+  void update_receiving() {
+    const bool is_full = used_memory_ >= kConnectionMemoryLimit || must_limit_transfers();
+    if (connection_ && std::exchange(is_receiving_paused_, is_full) != is_full)
+      connection_->set_receiving_paused(is_full);
   }
 
   // A task must not destroy its own scope, so this object is destroyed later.
@@ -108,6 +151,11 @@ class Server::ClientConnection {
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<const ExportView> exports_;
   size_t used_memory_ = 0;
+  // This connection's part of NodeServices::transfer_memory.
+  size_t transfer_memory_ = 0;
+  uint64_t queued_byte_count_ = 0;
+  bool is_receiving_paused_ = false;
+  WaitList transfer_waiters_;
   TaskScope tasks_;
 };
 
@@ -119,6 +167,14 @@ Server::Server(RecordNetwork& network, NodeServices& node_services, gateway::Gat
                                                 connections_.at(id.value)->send_record(
                                                     std::move(record));
                                               })}) {
+  router.get_endpoint().register_handler<SendCallbackRequest>(
+      PeerRole::kNode, [&node_services](SendCallbackRequest request, rpc::CallContext) {
+        return forward_callback(node_services, std::move(request));
+      });
+  router.get_endpoint().register_handler<FilterListingRequest>(
+      PeerRole::kNode, [&node_services](FilterListingRequest request, rpc::CallContext) {
+        return filter_listing(node_services, std::move(request));
+      });
   network.accept_connections([this](std::unique_ptr<Connection> connection, std::string address) {
     add_connection(std::move(connection), std::move(address));
   });

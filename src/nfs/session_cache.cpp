@@ -20,9 +20,11 @@ uint64_t get_checkpoint(const home::SessionRecord& record, uint32_t slot) {
   return slot < record.slot_checkpoints.size() ? record.slot_checkpoints[slot] : 0;
 }
 
-Status check_channel_limits(const NfsChannelAttributes& channel, uint32_t slot, const CompoundProperties& properties) {
+Status check_channel_limits(const NfsChannelAttributes& channel, uint32_t slot,
+                            const CompoundProperties& properties) {
   if (slot >= channel.slot_count) return make_error(NfsStatus::kBadSlot);
-  if (properties.byte_count > channel.maximum_request_size) return make_error(NfsStatus::kRequestTooBig);
+  if (properties.byte_count > channel.maximum_request_size)
+    return make_error(NfsStatus::kRequestTooBig);
   if (properties.operation_count > channel.maximum_operation_count) {
     return make_error(NfsStatus::kTooManyOperations);
   }
@@ -49,14 +51,16 @@ SessionCache::SessionCache(ShardRouter& router)
   tasks_.spawn_task(run_renewals());
 }
 
-Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation, CompoundProperties properties,
+Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
+                                                 CompoundProperties properties,
                                                  ConnectionId connection) {
   SlotClaim claim{.session = find_fresh_session(operation.session), .slot_index = operation.slot};
   if (!claim.session) {
     CO_ASSIGN_OR_RETURN(claim.session, co_await load_session(operation.session));
   }
   CachedSession& session = *claim.session;
-  CO_RETURN_IF_ERROR(check_channel_limits(session.get_record().fore_channel, operation.slot, properties));
+  CO_RETURN_IF_ERROR(
+      check_channel_limits(session.get_record().fore_channel, operation.slot, properties));
   session.needs_renewal_ = true;
   if (router_.get_map().feature_version >= kFeatureVersion3) {
     CO_ASSIGN_OR_RETURN(claim.connection_epoch, co_await attach_connection(session, connection));
@@ -95,7 +99,8 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation, Co
 Task<Result<home::ConnectionEpoch>> SessionCache::attach_connection(CachedSession& session,
                                                                     ConnectionId connection) {
   Semaphore::Permit permit;
-  if (!session.connection_epochs_.contains(connection)) permit = co_await session.attachment_mutex_.acquire();
+  if (!session.connection_epochs_.contains(connection))
+    permit = co_await session.attachment_mutex_.acquire();
   if (!session.connection_epochs_.contains(connection)) {
     const SessionId client = session.get_record().id.client;
     const Result<home::ConnectionEpoch> epoch =

@@ -96,7 +96,8 @@ class SessionCache {
  private:
   [[nodiscard]] std::shared_ptr<CachedSession> find_fresh_session(const NfsSessionId& id) const;
   Task<Result<std::shared_ptr<CachedSession>>> fetch_session(NfsSessionId id);
-  Task<Result<home::ConnectionEpoch>> attach_connection(CachedSession& session, ConnectionId connection);
+  Task<Result<home::ConnectionEpoch>> attach_connection(CachedSession& session,
+                                                        ConnectionId connection);
   Task<Status> admit_sequence(CachedSession& session, const SequenceOperation& operation,
                               uint64_t sequence);
   Task<> run_renewals();

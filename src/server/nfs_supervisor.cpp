@@ -4,12 +4,17 @@
 
 #include <charconv>
 
+#include "metadata/messages.h"
+#include "runtime/wait_for_all.h"
+
 namespace reelfs::server {
 namespace {
 
 // In Raft ticks. The failed checks together outlast an ordinary election.
 constexpr int kTicksPerQuorumCheck = 4;
 constexpr int kToleratedFailedCheckCount = 4;
+constexpr size_t kProbedShardCount = 8;
+constexpr Duration kLeaderProbeTimeout = 1500ms;
 
 struct Ipv4Endpoint {
   failover::Ipv4Address address;
@@ -55,6 +60,7 @@ NfsSupervisor::NfsSupervisor(NodeContext& context, std::span<LaneSlot> lanes)
         router_.get_map());
   }
   tasks_.spawn_task(run_checks());
+  tasks_.spawn_task(run_leader_probes());
 }
 
 Task<> NfsSupervisor::run_checks() {
@@ -64,12 +70,35 @@ Task<> NfsSupervisor::run_checks() {
     co_await check_quorum();
     if (address_manager_) co_await update_address_manager();
     if (!had_quorum || context_.has_quorum) continue;
-    spdlog::warn("most shards of this node have no leader; closing its NFS connections");
+    spdlog::warn("most shards of this node have no reachable leader; closing its NFS connections");
     co_await close_connections(std::nullopt);
   }
 }
 
-// A node has a quorum unless most of its replicas stay without a leader.
+// The replicas prove nothing about a node that has none, or whose own calls are refused. A recent
+// answer of the controller saves the probes.
+Task<> NfsSupervisor::run_leader_probes() {
+  const Duration interval = context_.options.controller.report_interval / 2;
+  while (true) {
+    co_await sleep_for(interval);
+    const TimePoint now = get_loop().get_time();
+    std::vector<Task<Result<rpc::Empty>>> probes;
+    if (now > router_.get_available_bytes_time() + 3 * interval) {
+      probes.reserve(kProbedShardCount);
+      for (size_t index = 0; index < kProbedShardCount; ++index) {
+        const ShardId shard(index * router_.get_map().shards.size() / kProbedShardCount);
+        probes.push_back(
+            router_.call_leader(shard, metadata::ProbeShardRequest(), kLeaderProbeTimeout));
+      }
+    }
+    const auto replies = co_await wait_for_all(std::move(probes));
+    reaches_leaders_ = replies.empty() || std::ranges::any_of(replies, [](const auto& reply) {
+                         return reply.has_value();
+                       });
+  }
+}
+
+// A node has a quorum unless most of its replicas stay without a leader, or it reaches no leader.
 Task<> NfsSupervisor::check_quorum() {
   ptrdiff_t balance = 0;
   for (const ptrdiff_t part :
@@ -77,7 +106,7 @@ Task<> NfsSupervisor::check_quorum() {
                               [](Lane& lane) { return compute_leader_balance(lane); })) {
     balance += part;
   }
-  if (balance >= 0) {
+  if (balance >= 0 && reaches_leaders_) {
     failed_check_count_ = 0;
     context_.has_quorum = true;
   } else if (context_.has_quorum && ++failed_check_count_ > kToleratedFailedCheckCount) {

@@ -18,6 +18,7 @@ class NfsSupervisor {
  private:
   Task<> run_checks();
   Task<> check_quorum();
+  Task<> run_leader_probes();
   Task<> update_address_manager();
   // Without `address` it closes those to the addresses that do not float.
   Task<> close_connections(std::optional<failover::Ipv4Address> address);
@@ -27,6 +28,7 @@ class NfsSupervisor {
   ShardRouter& router_;
   MapVersion map_version_;
   int failed_check_count_ = 0;
+  bool reaches_leaders_ = true;
   std::optional<failover::AddressManager> address_manager_;
   TaskScope tasks_;
 };

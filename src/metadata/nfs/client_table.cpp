@@ -77,8 +77,9 @@ Result<SessionRecord*> ClientTable::find_session(storage::View& view, const NfsS
   return make_error(NfsStatus::kBadSession);
 }
 
-std::optional<SessionId> ClientTable::find_by_owner(storage::View& view, const ClientOwner& owner,
-                                                    absl::FunctionRef<bool(SessionId, const ClientRow&)> is_match) {
+std::optional<SessionId> ClientTable::find_by_owner(
+    storage::View& view, const ClientOwner& owner,
+    absl::FunctionRef<bool(SessionId, const ClientRow&)> is_match) {
   for (auto [position, end] = clients_by_owner_.equal_range(owner); position != end; ++position) {
     const SessionId id = position->second;
     if (is_match(id, clients_.at(id).row) && find_client(view, id) != nullptr) return id;
@@ -98,7 +99,8 @@ Result<std::optional<SessionId>> ClientTable::find_previous_boot(storage::View& 
   };
   const auto may_use_opens = [&](SessionId other_id, const ClientRow& other) {
     return is_silent(other_id, other) && opens_.has_opens(other_id) &&
-           registry_.find_idle_time(other_id).value_or(kNfsLeaseDuration) + kRenewalAllowance < kNfsLeaseDuration;
+           registry_.find_idle_time(other_id).value_or(kNfsLeaseDuration) + kRenewalAllowance <
+               kNfsLeaseDuration;
   };
   if (find_by_owner(view, row.owner, may_use_opens)) return make_error(NfsStatus::kDelay);
   return find_by_owner(view, row.owner, is_silent);
@@ -132,12 +134,14 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
                                                     std::vector<SessionId>& ended_clients) {
   const auto find_on_host = [&](bool is_confirmed) {
     return find_by_owner(view, request.owner, [&](SessionId /*id*/, const ClientRow& row) {
-      return row.last_created_session.has_value() == is_confirmed && may_be_same_host(row.host, request.host);
+      return row.last_created_session.has_value() == is_confirmed &&
+             may_be_same_host(row.host, request.host);
     });
   };
-  std::optional<SessionId> confirmed = find_by_owner(view, request.owner, [&](SessionId /*id*/, const ClientRow& row) {
-    return row.last_created_session && row.verifier == request.verifier;
-  });
+  std::optional<SessionId> confirmed =
+      find_by_owner(view, request.owner, [&](SessionId /*id*/, const ClientRow& row) {
+        return row.last_created_session && row.verifier == request.verifier;
+      });
   if (!confirmed) confirmed = find_on_host(/*is_confirmed=*/true);
   const std::optional<SessionId> unconfirmed = find_on_host(/*is_confirmed=*/false);
   if (confirmed) {
@@ -192,7 +196,8 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
   if (!is_confirmed) {
     if (!has_current_lease(registry_, request.client)) return make_error(NfsStatus::kStaleClientId);
     if (request.principal != row.principal) return make_error(NfsStatus::kClientIdInUse);
-    ASSIGN_OR_RETURN(const std::optional<SessionId> previous_boot, find_previous_boot(view, request.client));
+    ASSIGN_OR_RETURN(const std::optional<SessionId> previous_boot,
+                     find_previous_boot(view, request.client));
     if (previous_boot) {
       record_coverage("nfs.client_rebooted");
       ended_clients.push_back(*previous_boot);
@@ -275,7 +280,8 @@ Task<Result<CallbackState>> ClientTable::handle_request(UpdateCallbackStateReque
         const bool advances = request.used_sequence == state.used_sequence + 1;
         if (advances) ++state.used_sequence;
         if (request.target) state.target = *request.target;
-        if (advances || request.target) store_client(view, request.session.client);
+        if (request.node) state.node = request.node;
+        if (advances || request.target || request.node) store_client(view, request.session.client);
         return state;
       });
 }

@@ -72,8 +72,9 @@ class ClientTable {
   Client* find_client(storage::View& view, SessionId id);
   // Returns NFS4ERR_BADSESSION for an unknown session.
   Result<SessionRecord*> find_session(storage::View& view, const NfsSessionId& id);
-  std::optional<SessionId> find_by_owner(storage::View& view, const ClientOwner& owner,
-                                         absl::FunctionRef<bool(SessionId, const ClientRow&)> is_match);
+  std::optional<SessionId> find_by_owner(
+      storage::View& view, const ClientOwner& owner,
+      absl::FunctionRef<bool(SessionId, const ClientRow&)> is_match);
   // Returns the client that the unconfirmed client `id` replaces, if any.
   Result<std::optional<SessionId>> find_previous_boot(storage::View& view, SessionId id);
   [[nodiscard]] bool has_state(SessionId id) const;

@@ -140,7 +140,9 @@ Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) c
   }
   if (request.returns_version) {
     const LockState* const state = find_by_lock_owner(lock_states, target.owner);
-    target.version = state == nullptr ? LockStateVersion() : LockStateVersion{state->id.sequence, state->overtaken_lock_count};
+    target.version = state == nullptr
+                         ? LockStateVersion()
+                         : LockStateVersion{state->id.sequence, state->overtaken_lock_count};
   }
   return target;
 }

@@ -32,7 +32,8 @@ void register_handlers(MetadataService& service) {
                           CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
                           PrepareLockRequest, RecordLockRequest, FreeStateRequest>(service);
-  register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest, AnnounceMutationRequest>(service);
+  register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
+                          AnnounceMutationRequest>(service);
   service.register_handler(&pin_result);
 }
 

@@ -9,11 +9,13 @@ namespace reelfs::metadata::nfs {
 // What the leader of a home shard keeps in memory for NFS clients.
 class LeaderState {
  public:
-  LeaderState(LeaderContext& leader, DirectoryRouter& directory_router, session::SessionRegistry& registry)
+  LeaderState(LeaderContext& leader, DirectoryRouter& directory_router,
+              session::SessionRegistry& registry)
       : leader_(leader),
         registry_(registry),
         opens_(leader, registry),
-        clients_(leader, registry, opens_), pending_mutations_(leader, directory_router, clients_) {}
+        clients_(leader, registry, opens_),
+        pending_mutations_(leader, directory_router, clients_) {}
 
   // Follows the recovery of the sessions.
   Task<Status> recover_state();

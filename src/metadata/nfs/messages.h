@@ -40,6 +40,8 @@ struct CallbackState {
   CallbackTarget target;
   // The last sequence of slot 0 that the client is known to have received.
   uint32_t used_sequence = 0;
+  // Where the back channel was last bound. From feature version 3.
+  std::optional<NodeId> node;
 };
 
 // What a front end needs to serve a session on any node.
@@ -136,6 +138,8 @@ struct UpdateCallbackStateRequest {
   // Ignored unless it follows the logged one.
   std::optional<uint32_t> used_sequence;
   std::optional<CallbackTarget> target;
+  // From feature version 3.
+  std::optional<NodeId> node;
 };
 
 struct DestroyNfsSessionRequest {

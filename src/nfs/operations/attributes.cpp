@@ -65,9 +65,11 @@ Task<Result<uint32_t>> resolve_owner(Compound& compound, OwnerKind kind, std::st
 
 // The name service may answer another copy of the request differently.
 template <typename Id>
-Task<Status> assign_owner(Compound& compound, OwnerKind kind, std::string_view name, std::optional<Id>& owner) {
+Task<Status> assign_owner(Compound& compound, OwnerKind kind, std::string_view name,
+                          std::optional<Id>& owner) {
   if (name.empty()) co_return Status();
-  Status status = (co_await resolve_owner(compound, kind, name)).map([&](uint32_t id) { owner = Id(id); });
+  Status status =
+      (co_await resolve_owner(compound, kind, name)).map([&](uint32_t id) { owner = Id(id); });
   if (metadata::has_transient_error(status)) co_return status;
   compound.defer_refusal(std::move(status));
   co_return Status();
@@ -80,7 +82,8 @@ Task<Result<SetAttributesRequest>> resolve_attribute_changes(Compound& compound,
   OwnerNames names;
   CO_ASSIGN_OR_RETURN(SetAttributesRequest request, decode_attribute_changes(list, &names));
   CO_RETURN_IF_ERROR(co_await assign_owner(compound, OwnerKind::kUser, names.user, request.user));
-  CO_RETURN_IF_ERROR(co_await assign_owner(compound, OwnerKind::kGroup, names.group, request.group));
+  CO_RETURN_IF_ERROR(
+      co_await assign_owner(compound, OwnerKind::kGroup, names.group, request.group));
   co_return request;
 }
 
@@ -139,8 +142,7 @@ Task<Status> execute_operation(Compound& compound, const SetAttributesOperation&
                       co_await resolve_attribute_changes(compound, operation.attributes));
   if (request.size) {
     CO_RETURN_IF_ERROR(check_is_regular_file(handle.type));
-    CO_ASSIGN_OR_RETURN(request.token,
-                        co_await authorize_write(compound, operation.state));
+    CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));
   }
   if (operation.attributes.attributes != Bitmap()) {
     request.id = compound.make_request_id(Step::kExecute);

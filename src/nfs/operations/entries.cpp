@@ -79,23 +79,28 @@ void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& reque
   if (changes.size == 0) changes.size.reset();
 }
 
-Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes, Attributes& created, Bitmap& set_attributes) {
+Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes,
+                                        Attributes& created, Bitmap& set_attributes) {
   if (!has_attribute_changes(changes)) co_return Status();
-  const Result<Attributes> changed = co_await finish_attribute_changes(compound, std::move(changes), created.inode);
+  const Result<Attributes> changed =
+      co_await finish_attribute_changes(compound, std::move(changes), created.inode);
   if (is_final_refusal(changed)) {
-    set_attributes = set_attributes & ~Bitmap{Attribute::kSize, Attribute::kOwner, Attribute::kOwnerGroup};
+    set_attributes =
+        set_attributes & ~Bitmap{Attribute::kSize, Attribute::kOwner, Attribute::kOwnerGroup};
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(created, changed);
   co_return Status();
 }
 
-Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes, InodeId inode) {
+Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes,
+                                                  InodeId inode) {
   changes.id = compound.make_request_id(Step::kFinish);
   changes.credentials = compound.get_credentials();
   changes.inode = inode;
   if (changes.size) {
-    changes.token = gateway::issue_open_token(compound.get_map(), compound.get_client(), inode, kAccessWrite);
+    changes.token =
+        gateway::issue_open_token(compound.get_map(), compound.get_client(), inode, kAccessWrite);
   }
   return compound.call_gateway(std::move(changes));
 }
@@ -115,7 +120,8 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
   CO_ASSIGN_OR_RETURN(CreateResponse created, co_await change_entry(compound, std::move(request)));
   Attributes& attributes = created.attributes;
   Bitmap set_attributes = operation.attributes.attributes;
-  CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound, std::move(changes), attributes, set_attributes));
+  CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound, std::move(changes), attributes,
+                                                         set_attributes));
   // The link count, size and change counter of a directory come from its partition.
   attributes.has_partial_times = attributes.type == FileType::kDirectory;
   compound.current_file = {

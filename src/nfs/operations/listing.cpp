@@ -1,5 +1,6 @@
 // READDIR. Cookies stay valid for ever, so the cookie verifier only identifies a listing.
 #include "nfs/attribute_codec.h"
+#include "nfs/messages.h"
 #include "nfs/operations/operations.h"
 
 namespace reelfs::nfs {
@@ -11,6 +12,8 @@ constexpr size_t kListingTrailerSize = 2 * kXdrUnitSize;
 // Estimates that keep the shard from listing many more entries than fit.
 constexpr uint32_t kTypicalEntrySize = 64;
 constexpr uint32_t kTypicalEntrySizeWithInode = 200;
+// A verifier has the id of the node that began the listing, followed by this many random bits.
+constexpr int kVerifierRandomBits = 32;
 
 ReadDirectoryResponse list_pseudo_directory(const ExportView& exports, InodeId id,
                                             uint64_t start_cookie) {
@@ -26,6 +29,30 @@ ReadDirectoryResponse list_pseudo_directory(const ExportView& exports, InodeId i
     cookie = cookie.get_next();
   }
   return page;
+}
+
+uint64_t generate_cookie_verifier(NodeId node) {
+  return (uint64_t{node.value} << kVerifierRandomBits) |
+         static_cast<uint32_t>(get_loop().generate_random()) | 1;
+}
+
+// The node that began the listing knows its links. If that has failed, this node continues.
+Task<> remove_repeated_links(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
+                             std::vector<DirectoryEntry>& entries) {
+  ShardRouter& router = services.router;
+  const auto [client, directory, verifier] = key;
+  const NodeId node(verifier.value >> kVerifierRandomBits);
+  if (node != router.get_own_node() && router.get_map().find_node(node) != nullptr &&
+      router.get_map().feature_version >= kFeatureVersion3 && !router.is_node_silent(node)) {
+    auto remaining = co_await router.call_node(
+        node, LaneIndex(), FilterListingRequest{client, directory, verifier, start_cookie, entries},
+        kFrontEndCallTimeout);
+    if (remaining) {
+      entries = std::move(*remaining);
+      co_return;
+    }
+  }
+  services.node.listings.remove_repeated_links(key, start_cookie, entries);
 }
 
 Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
@@ -48,8 +75,8 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
     CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await listing);
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
     if (key) {
-      compound.get_services().node.listings.remove_repeated_links(
-          *key, DirectoryCookie(operation.cookie), page.entries);
+      co_await remove_repeated_links(compound.get_services(), *key,
+                                     DirectoryCookie(operation.cookie), page.entries);
     }
     if (page.is_last_page || !page.entries.empty()) co_return page;
   }
@@ -81,8 +108,10 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
     co_return make_error(NfsStatus::kBadCookie);
   }
   // A new verifier makes Linux discard the pages that it has cached from an earlier listing.
-  const CookieVerifier verifier(operation.cookie == 0 ? get_loop().generate_random()
-                                                      : operation.cookie_verifier);
+  const CookieVerifier verifier(
+      operation.cookie == 0
+          ? generate_cookie_verifier(compound.get_services().router.get_own_node())
+          : operation.cookie_verifier);
   std::optional<ListingKey> key;
   if (verifier != CookieVerifier()) key.emplace(compound.get_client(), directory.inode, verifier);
   CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,

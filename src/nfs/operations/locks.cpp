@@ -70,8 +70,9 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
     request_notification(compound, lock, {lock.session, target.owner_name});
   if (conflict) co_return report_conflict(compound, *conflict);
   reach_crash_point("nfs.lock_changed");
-  const Result<NfsStateId> state = co_await compound.call_home(home::RecordLockRequest{
-      compound.make_request_id(Step::kSettle), inode, target.open_number, lock, target.owner_name, target.version});
+  const Result<NfsStateId> state = co_await compound.call_home(
+      home::RecordLockRequest{compound.make_request_id(Step::kSettle), inode, target.open_number,
+                              lock, target.owner_name, target.version});
   // Only a client that has named a sequence of the lock state repeats a change after that status.
   if (has_nfs_status(state, NfsStatus::kOldStateId)) {
     const bool has_sequence = !preparation.new_owner && preparation.state.sequence != 0;
@@ -123,7 +124,8 @@ Task<Status> execute_operation(Compound& compound, const TestLockOperation& oper
                       make_file_lock(compound, operation.type, operation.offset, operation.length));
   lock.owner = hash_state_owner(compound.get_map(), operation.owner);
   const InodeId inode = compound.current_file->handle.inode;
-  CO_ASSIGN_OR_RETURN(std::optional<FileLock> conflict, co_await compound.call_gateway(TestLockRequest{inode, lock}));
+  CO_ASSIGN_OR_RETURN(std::optional<FileLock> conflict,
+                      co_await compound.call_gateway(TestLockRequest{inode, lock}));
   // The id of the owner's own locks differs from the hash by the number of their open.
   if (conflict && conflict->session == lock.session &&
       (conflict->owner.value ^ lock.owner.value) <= std::numeric_limits<uint32_t>::max()) {

@@ -80,14 +80,17 @@ class OpenExecution {
     SelectedFile file{{start.export_root, state.inode, FileType::kRegular}, state};
     if (found && found->inode == state.inode) file.attributes = *found;
     // The recorded reply of a create says nothing about how recently the inode was linked.
-    if (!file.attributes || file.attributes->link_count == 0 || (operation_.should_create && compound_.may_be_resend()) ||
+    if (!file.attributes || file.attributes->link_count == 0 ||
+        (operation_.should_create && compound_.may_be_resend()) ||
         get_loop().get_time() >= start_time + kHoldDeadline) {
       CO_RETURN_IF_ERROR(co_await retain_inode(state));
     }
     if (is_own_creation_ && file.attributes) {
-      CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound_, changes_, *file.attributes, set_attributes_));
+      CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound_, changes_, *file.attributes,
+                                                             set_attributes_));
     } else if (changes_.size) {
-      CO_ASSIGN_OR_RETURN(file.attributes, co_await finish_attribute_changes(compound_, changes_, state.inode));
+      CO_ASSIGN_OR_RETURN(file.attributes,
+                          co_await finish_attribute_changes(compound_, changes_, state.inode));
     }
     compound_.current_file = file;
     const uint32_t flags =
@@ -190,7 +193,8 @@ class OpenExecution {
     }
     if (attributes.link_count > 0) co_return attributes;
     // The gateway could not read the existing inode, or that has lost its name since.
-    const Result<Attributes> current = co_await compound_.call_gateway(GetAttributesRequest{attributes.inode});
+    const Result<Attributes> current =
+        co_await compound_.call_gateway(GetAttributesRequest{attributes.inode});
     co_return has_error(current, ErrorCode::kStaleInode) ? make_error(NfsStatus::kDelay) : current;
   }
 

@@ -53,9 +53,11 @@ Task<Status> execute_operation(Compound& compound, const RenameOperation& operat
 void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& request);
 // Applies the other `changes` to the new inode `created`. The creation has succeeded, so a refusal
 // only removes them from `set_attributes`.
-Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes, Attributes& created, Bitmap& set_attributes);
+Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes,
+                                        Attributes& created, Bitmap& set_attributes);
 // The last step of CREATE and OPEN, which have checked the permission to change the size.
-Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes, InodeId inode);
+Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes,
+                                                  InodeId inode);
 // Returns the argument of DirectoryChanges::describe_change, before a mutation of `directory`.
 Task<std::optional<uint64_t>> read_counter_before(Compound& compound, InodeId directory);
 

@@ -12,8 +12,7 @@ Task<Status> change_allocation(Compound& compound, const AllocateOperation& rang
                           .length = range.length,
                           .keeps_size = is_hole,
                           .zeroes_range = is_hole};
-  CO_ASSIGN_OR_RETURN(request.token,
-                      co_await authorize_write(compound, range.state));
+  CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, range.state));
   request.id = compound.make_request_id(Step::kExecute);
   CO_ASSIGN_OR_RETURN(compound.current_file->attributes,
                       co_await compound.call_gateway(std::move(request)));

@@ -88,11 +88,11 @@ Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& op
                                operation.implementation &&
                                operation.implementation->domain == kMacOsImplementationDomain;
   home::ExchangeIdRequest request{hash_client_owner(compound.get_map(), operation.owner),
-                                        operation.verifier,
-                                        compound.get_principal().user,
-                                        (operation.flags & kExchangeUpdateConfirmed) != 0,
-                                        make_client_name(operation.owner),
-                                        lacks_callbacks};
+                                  operation.verifier,
+                                  compound.get_principal().user,
+                                  (operation.flags & kExchangeUpdateConfirmed) != 0,
+                                  make_client_name(operation.owner),
+                                  lacks_callbacks};
   if (compound.get_map().feature_version >= kFeatureVersion3) {
     const std::string& address = compound.get_exports().get_peer_address();
     request.host = address.substr(0, address.rfind(':'));

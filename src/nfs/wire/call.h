@@ -33,8 +33,8 @@ using Operation = std::variant<
     SecurityInfoNoNameOperation, VerifyOperation, VerifyDifferentOperation, ExchangeIdOperation,
     CreateSessionOperation, DestroySessionOperation, DestroyClientIdOperation,
     BindConnectionOperation, ControlBackChannelOperation, ReclaimCompleteOperation,
-    AllocateOperation, DeallocateOperation, SeekOperation,
-    GetExtendedAttributeOperation, SetExtendedAttributeOperation, ListExtendedAttributesOperation,
+    AllocateOperation, DeallocateOperation, SeekOperation, GetExtendedAttributeOperation,
+    SetExtendedAttributeOperation, ListExtendedAttributesOperation,
     RemoveExtendedAttributeOperation>;
 
 // Its views point into the record.

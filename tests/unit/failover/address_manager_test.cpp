@@ -20,7 +20,7 @@ constexpr ClientConnection kConnection{Ipv4Address(99), 700, 2049};
 constexpr Duration kSettleTime = AddressManager::kEligibilityDelay + 2s;
 
 ClusterMap make_map(size_t node_count, size_t nodes_per_domain = 1) {
-  ClusterMap map;
+  ClusterMap map{.feature_version = kFeatureVersion3};
   for (NodeId node; node.value < node_count; node = node.get_next()) {
     map.nodes.push_back({node, fmt::format("node{}:1", node),
                          fmt::format("rack{}", node.value / nodes_per_domain)});
@@ -47,12 +47,17 @@ class FakeHostNetwork final : public HostNetwork {
     tickled_connections.insert(connections.begin(), connections.end());
     return {};
   }
+  std::vector<Ipv4Address> probe_hosts(std::span<const Ipv4Address> hosts) override {
+    return std::exchange(answered_hosts_,
+                         {hosts.begin(), reaches_clients ? hosts.end() : hosts.begin()});
+  }
   [[nodiscard]] bool has_address(Ipv4Address address) const {
     const auto found = expiry_times.find(address);
     return found != expiry_times.end() && found->second > simulator_.get_time();
   }
 
   bool is_failing = false;
+  bool reaches_clients = true;
   std::map<Ipv4Address, Duration> expiry_times;
   std::set<Ipv4Address> announced_addresses;
   std::set<ClientConnection> tickled_connections;
@@ -60,6 +65,7 @@ class FakeHostNetwork final : public HostNetwork {
 
  private:
   Simulator& simulator_;
+  std::vector<Ipv4Address> answered_hosts_;
 };
 
 struct ManagedNode {
@@ -201,6 +207,30 @@ TEST_F(AddressManagerTest, NodeThatCannotRenewAddressesYieldsThem) {
   get_network(0).is_failing = true;
   simulator_.run_for(1s);
   EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+}
+
+TEST_F(AddressManagerTest, NodeYieldsItsAddressesWhileOnlyItsNeighborsReachItsClients) {
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(10s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_THAT(get_network(1).tickled_connections, ElementsAre(kConnection));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_network(0).has_address(kAddress); }, 1min));
+
+  get_network(0).reaches_clients = true;
+  simulator_.run_for(kSettleTime);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+}
+
+TEST_F(AddressManagerTest, NodeWithoutConnectionsProbesTheClientsOfItsNeighbors) {
+  get_network(2).reaches_clients = false;
+  simulator_.run_for(10s);
+  EXPECT_THAT(count_addresses(), ElementsAre(3, 3, 0));
+}
+
+TEST_F(AddressManagerTest, ClientsThatAnswerNoNodeMoveNoAddress) {
+  for (const Machine& machine : machines_) machine.network->reaches_clients = false;
+  simulator_.run_for(1min);
+  EXPECT_THAT(get_network(0).closed_addresses, IsEmpty());
 }
 
 TEST_F(AddressManagerTest, HealthyClusterMovesNoAddress) {

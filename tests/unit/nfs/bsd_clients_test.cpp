@@ -155,8 +155,7 @@ TEST_F(NfsFreeBsd, CopyIsUnsupportedAlsoWithOnlyReadPermissionOnTheSource) {
   EXPECT_EQ(
       nfs_.run_compound(PutHandleOperation{source.handle}, SaveHandleOperation(), set_access_time,
                         kGetFileAttributes, PutHandleOperation{destination.handle},
-                        WholeFileCopyOperation{source.state, destination.state},
-                        kGetFileAttributes)
+                        WholeFileCopyOperation{source.state, destination.state}, kGetFileAttributes)
           .status,
       NfsStatus::kNotSupported);
   EXPECT_EQ(read_attribute(source, Attribute::kChange), change);

@@ -10,13 +10,16 @@ class NfsCallback : public NfsTest {
   NfsCallback() { nfs_.session_flags |= kSessionBackChannel; }
 
   // Returns the flags of SEQUENCE in the reply that denies the lock.
-  uint32_t wait_behind_native_lock() {
+  uint32_t wait_behind_native_lock(uint64_t offset = 0) {
     file_ = nfs_.open_file("file");
     holder_ = open_natively("/file").get();
     set_native_lock(LockType::kExclusive);
-    LockOperation lock = NfsClient::make_first_lock(file_, 0, 1);
+    return request_blocking_lock(nfs_, offset);
+  }
+  uint32_t request_blocking_lock(NfsClient& client, uint64_t offset) {
+    LockOperation lock = NfsClient::make_first_lock(file_, offset, 1);
     lock.type = RangeLockType::kBlockingWrite;
-    const auto reply = nfs_.run_compound(PutHandleOperation{file_.handle}, lock);
+    const auto reply = client.run_compound(PutHandleOperation{file_.handle}, lock);
     EXPECT_EQ(reply.status, NfsStatus::kDenied);
     return reply.get_result<2>().status_flags;
   }
@@ -71,6 +74,27 @@ TEST_F(NfsCallback, AnotherNodeAsksForAChannelAndFindsTheUnloggedSequence) {
   set_native_lock(LockType::kUnlock);
   EXPECT_EQ(receive_notification(NfsStatus::kUncachedReply), 1);
   EXPECT_EQ(receive_notification(NfsStatus::kOk), 2);
+}
+
+TEST_F(NfsCallback, WaitForAnotherRangeKeepsTheFirstNotification) {
+  wait_behind_native_lock();
+  wait_behind_native_lock(/*offset=*/10);
+  simulator_.run_for(3s);
+  EXPECT_FALSE(native_.run_task(holder_->set_lock({.last_byte = 0})).value());
+  EXPECT_EQ(receive_notification(NfsStatus::kOk), 1);
+}
+
+TEST_F(NfsCallback, NotificationReachesTheBackChannelOnAnotherNode) {
+  file_ = nfs_.open_file("file");
+  holder_ = open_natively("/file").get();
+  set_native_lock(LockType::kExclusive);
+  NfsClient second_connection(cluster_, "127.0.0.10");
+  second_connection.connect_to(NodeId(1));
+  second_connection.session = nfs_.session;
+  second_connection.sequence = nfs_.sequence;
+  request_blocking_lock(second_connection, 0);
+  set_native_lock(LockType::kUnlock);
+  EXPECT_EQ(receive_notification(NfsStatus::kOk), 1);
 }
 
 TEST(BackChannelDirectory, KeepsTheChannelThatReplacedAClosedOne) {

@@ -224,6 +224,17 @@ TEST_F(NfsExport, ResentMutationIsNotAnsweredWhileItsGroupsAreUnknown) {
   EXPECT_EQ(remote_client_.send_call(call).status, NfsStatus::kOk);
 }
 
+TEST_F(NfsExport, SquashedRootDoesNotGetTheResolvedGroupsOfRoot) {
+  const GroupId administrator_group(5017);
+  ASSERT_TRUE(is_ok(native_.run_task(session_.call(
+      SetAttributesRequest{.inode = shots_, .mode = 0070, .group = administrator_group}))));
+  root_groups_ = {administrator_group};
+  export_shots(true, /*resolves_groups=*/true);
+  EXPECT_EQ(remote_client_.run_compound(PutHandleOperation{shots_handle_}, LookupOperation{"frame"})
+                .status,
+            NfsStatus::kAccessDenied);
+}
+
 TEST(SystemGroups, RootHasGroupZeroAndAnUnknownUserIsNotFound) {
   EXPECT_THAT(look_up_system_groups(kRootUser).value(), testing::Contains(GroupId(0)));
   EXPECT_TRUE(has_error(look_up_system_groups(UserId(4'000'000'017)), ErrorCode::kNotFound));

@@ -9,13 +9,14 @@ class NfsListing : public NfsTest {
   static constexpr size_t kFileCount = 40;
 
   // Renames each entry after it was listed, and sends each page on a new connection.
-  size_t count_entries_during_renames(bool resends_pages = false) {
+  size_t count_entries_during_renames(bool resends_pages = false, size_t node_count = 1) {
     for (size_t index = 0; index < kFileCount; ++index)
       native_.create_file(kRootInode, fmt::format("frame{}", index));
     ReadDirectoryOperation request{.maximum_size = 256};
     size_t entry_count = 0;
+    size_t page_count = 0;
     for (bool is_last_page = false; !is_last_page;) {
-      nfs_.connect_to(NodeId(0));
+      nfs_.connect_to(NodeId(page_count++ % node_count));
       const auto call = nfs_.make_call(PutRootHandleOperation(), request);
       if (resends_pages) nfs_.send_call(call);
       const auto reply = nfs_.send_call(call);
@@ -37,6 +38,11 @@ TEST_F(NfsListing, RenamedEntryIsListedOnce) {
 
 TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAreResent) {
   EXPECT_EQ(count_entries_during_renames(/*resends_pages=*/true), kFileCount);
+}
+
+TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAlternateBetweenNodes) {
+  EXPECT_EQ(count_entries_during_renames(/*resends_pages=*/false, cluster_.get_node_count()),
+            kFileCount);
 }
 
 TEST_F(NfsListing, PlantedBugListsItAgain) {

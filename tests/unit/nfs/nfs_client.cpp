@@ -11,7 +11,9 @@ constexpr NfsChannelAttributes kTestChannel{0, kMaximumRecordSize, kMaximumRecor
 }  // namespace
 
 NfsClient::NfsClient(simulation::SimulatedCluster& cluster, const std::string& host)
-    : owner(host), cluster_(cluster), process_(cluster.get_simulator().create_host(host).start_process()) {
+    : owner(host),
+      cluster_(cluster),
+      process_(cluster.get_simulator().create_host(host).start_process()) {
   connect_to(NodeId(0));
 }
 
@@ -27,8 +29,8 @@ void NfsClient::connect_to(NodeId node) {
 }
 
 void NfsClient::start_session(uint64_t boot_verifier) {
-  const auto reply = send_call(make_raw_call(
-      ExchangeIdOperation{.verifier = boot_verifier, .owner = owner}));
+  const auto reply =
+      send_call(make_raw_call(ExchangeIdOperation{.verifier = boot_verifier, .owner = owner}));
   ASSERT_EQ(reply.status, NfsStatus::kOk);
   client = reply.get_result().client;
   creation_sequence_ = reply.get_result().sequence;
@@ -37,9 +39,16 @@ void NfsClient::start_session(uint64_t boot_verifier) {
 }
 
 void NfsClient::create_session() {
-  const auto call = make_raw_call(CreateSessionOperation{client, creation_sequence_++, session_flags, kTestChannel, kTestChannel, kCallbackProgram, {CallbackSecurity()}});
+  const auto call = make_raw_call(CreateSessionOperation{client,
+                                                         creation_sequence_++,
+                                                         session_flags,
+                                                         kTestChannel,
+                                                         kTestChannel,
+                                                         kCallbackProgram,
+                                                         {CallbackSecurity()}});
   auto reply = send_call(call);
-  for (Duration delay{}; reply.status == NfsStatus::kDelay && delay < 2 * kNfsLeaseDuration; delay += 1s) {
+  for (Duration delay{}; reply.status == NfsStatus::kDelay && delay < 2 * kNfsLeaseDuration;
+       delay += 1s) {
     cluster_.get_simulator().run_for(1s);
     on_delay();
     reply = send_call(call);

@@ -89,6 +89,7 @@ class NfsClient {
     return make_raw_call(SequenceOperation{session, ++sequence}, operations...);
   }
 
+  void set_receiving_paused(bool is_paused) { connection_->set_receiving_paused(is_paused); }
   void send_record(std::string record);
   // Returns nothing if the connection closes, or stays silent for a minute.
   std::optional<Bytes> receive_record();

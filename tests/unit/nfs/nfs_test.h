@@ -76,7 +76,9 @@ class NfsTest : public SimulatedTest {
 
   simulation::ClusterOptions make_cluster_options() {
     simulation::ClusterOptions options;
-    options.node.look_up_groups = [this](UserId /*user*/) { return name_service_answer_; };
+    options.node.look_up_groups = [this](UserId user) {
+      return user == kRootUser && !root_groups_.empty() ? root_groups_ : name_service_answer_;
+    };
     options.node.look_up_owner = [this](OwnerKind kind,
                                         const std::string& name) -> Result<uint32_t> {
       const auto answer = owner_ids_.find({kind, name});
@@ -88,6 +90,7 @@ class NfsTest : public SimulatedTest {
   }
 
   Result<std::vector<GroupId>> name_service_answer_;
+  std::vector<GroupId> root_groups_;
   std::map<std::pair<OwnerKind, std::string>, Result<uint32_t>> owner_ids_;
   simulation::SimulatedCluster cluster_;
   simulation::TestClient native_{cluster_, {.metadata_cache_bytes = 0}};

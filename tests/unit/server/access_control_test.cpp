@@ -1,4 +1,5 @@
 // What a credential with the role client can and cannot do.
+#include "admin/exports.h"
 #include "admin/snapshots.h"
 #include "client/directory_reader.h"
 #include "protocol/conditional_operations.h"
@@ -251,6 +252,30 @@ TEST_F(AccessControlTest, ExportRulesApplyToARunningClient) {
       get_error_code(worker.run_task(session.open_file({}, frame_, {.access_mask = kAccessWrite}))),
       ErrorCode::kReadOnly);
   EXPECT_TRUE(is_ok(worker.run_task(session.call(ReadRequest{.inode = frame_, .length = 1}))));
+}
+
+TEST_F(AccessControlTest, EveryCopyOfAMutationGetsTheSameReplyAfterItsExportHasChanged) {
+  RestrictedClient worker = start_worker();
+  const SessionId session = worker.session->get_id();
+  const auto create_file = [&](uint32_t slot) {
+    return get_error_code(worker.send_raw(
+        CreateRequest{.id = {session, SlotIndex(slot), SequenceNumber(1)},
+                      .entry = {kRootInode, std::to_string(slot)},
+                      .proofs = {worker.host.client.get_proofs().find_session(session)}}));
+  };
+  ASSERT_EQ(create_file(100), std::nullopt);
+  export_show(/*is_read_only=*/true, /*squashes_root=*/false);
+  EXPECT_EQ(create_file(100), std::nullopt);
+  EXPECT_EQ(create_file(101), ErrorCode::kReadOnly);
+
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::remove_export(cluster_->get_admin_connection(), "/show"))));
+  EXPECT_EQ(create_file(100), std::nullopt);
+  EXPECT_EQ(create_file(102), ErrorCode::kAccessDenied);
+
+  export_show(/*is_read_only=*/false, /*squashes_root=*/false);
+  EXPECT_EQ(create_file(101), ErrorCode::kReadOnly);
+  EXPECT_EQ(create_file(102), ErrorCode::kAccessDenied);
 }
 
 TEST_F(AccessControlTest, CredentialNeedsAnExportForItsPathAndNetwork) {

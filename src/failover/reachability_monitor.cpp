@@ -1,0 +1,65 @@
+#include "failover/reachability_monitor.h"
+
+#include <algorithm>
+
+namespace reelfs::failover {
+namespace {
+
+using Hosts = ReachabilityMonitor::Hosts;
+
+constexpr size_t kMaximumSampledHostCount = 8;
+// The connections of unreachable clients close, so a silent sample is kept for this many rounds.
+constexpr int kSilentSampleRoundCount = 15;
+
+void add_client_hosts(const HolderReport& report, Hosts& hosts) {
+  for (const AddressReport& address : report.addresses) {
+    if (!address.is_held) continue;
+    for (const ClientConnection& connection : address.connections) {
+      if (hosts.size() == kMaximumSampledHostCount) return;
+      if (std::ranges::count(hosts, connection.client) == 0) hosts.push_back(connection.client);
+    }
+  }
+}
+
+bool has_common_host(const Hosts& left, const Hosts& right) {
+  return std::ranges::find_first_of(left, right) != left.end();
+}
+
+}  // namespace
+
+Hosts ReachabilityMonitor::select_probed_hosts(const HolderReport& own_report,
+                                               Reports neighbor_reports) {
+  if (confirmed_round_count_ == 0 && silent_round_count_ % kSilentSampleRoundCount == 0) {
+    sampled_hosts_.clear();
+    add_client_hosts(own_report, sampled_hosts_);
+    // A node without clients may have none because nobody reaches it.
+    if (sampled_hosts_.empty()) {
+      for (const HolderReport* report : neighbor_reports) add_client_hosts(*report, sampled_hosts_);
+    }
+  }
+  Hosts hosts = sampled_hosts_;
+  for (const HolderReport* report : neighbor_reports)
+    std::ranges::copy(report->reachability.silent_hosts, std::back_inserter(hosts));
+  return hosts;
+}
+
+ClientReachability ReachabilityMonitor::finish_round(const Hosts& answered_hosts,
+                                                     Reports neighbor_reports) {
+  const bool is_silent =
+      !sampled_hosts_.empty() && !has_common_host(sampled_hosts_, answered_hosts);
+  silent_round_count_ = is_silent ? silent_round_count_ + 1 : 0;
+  ClientReachability own;
+  if (silent_round_count_ >= kRoundThreshold) own.silent_hosts = sampled_hosts_;
+  bool is_confirmed = false;
+  for (const HolderReport* report : neighbor_reports) {
+    is_confirmed |= report->is_eligible &&
+                    has_common_host(own.silent_hosts, report->reachability.reached_hosts);
+    for (const Ipv4Address host : report->reachability.silent_hosts) {
+      if (std::ranges::count(answered_hosts, host) > 0) own.reached_hosts.push_back(host);
+    }
+  }
+  confirmed_round_count_ = is_confirmed ? confirmed_round_count_ + 1 : 0;
+  return own;
+}
+
+}  // namespace reelfs::failover

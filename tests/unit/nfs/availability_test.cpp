@@ -1,0 +1,54 @@
+// When a node sends its NFS clients elsewhere, and how much work it accepts from them.
+#include "admin/maintenance.h"
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+using NfsAvailability = NfsTest;
+
+TEST_F(NfsAvailability, NodeWithoutReplicasServesOnlyWhileItsOwnCallsSucceed) {
+  const NodeId node = cluster_.add_node().value();
+  ASSERT_TRUE(is_ok(simulator_.run_task(
+      admin::set_node_state(cluster_.get_admin_connection(), node, NodeState::kDraining))));
+  simulator_.run_for(1min);
+  ASSERT_TRUE(cluster_.get_node(node).can_serve_nfs());
+
+  simulator_.get_network().isolate_host(cluster_.get_host(node));
+  EXPECT_TRUE(simulator_.run_until([&] { return !cluster_.get_node(node).can_serve_nfs(); }, 5s));
+  simulator_.get_network().heal_partitions();
+  EXPECT_TRUE(simulator_.run_until([&] { return cluster_.get_node(node).can_serve_nfs(); }, 10s));
+}
+
+TEST_F(NfsAvailability, UnsentRepliesOfAllConnectionsShareOneMemoryLimit) {
+  constexpr uint32_t kClientCount = 16;
+  constexpr uint32_t kReadsPerClient = 8;
+  constexpr uint64_t kLimitMebibytes = 64;
+  const OpenedFile file = nfs_.open_file("texture");
+  nfs_.write_file(file, kMaximumTransferSize, "end");
+  std::deque<NfsClient> readers;
+  while (readers.size() < kClientCount)
+    readers.emplace_back(cluster_, fmt::format("127.0.1.{}", readers.size())).start_session();
+  const uint64_t initial_count = get_coverage("nfs.compound_executed");
+  for (NfsClient& reader : readers) {
+    reader.set_receiving_paused(true);
+    for (uint32_t slot = 0; slot < kReadsPerClient; ++slot) {
+      const SequenceOperation sequence{reader.session, slot == 0 ? ++reader.sequence : 1, slot};
+      reader.send_record(reader
+                             .make_raw_call(sequence, PutHandleOperation{file.handle},
+                                            ReadOperation{.length = kMaximumTransferSize})
+                             .record);
+    }
+  }
+  simulator_.run_for(2s);
+  EXPECT_LE(get_coverage("nfs.compound_executed") - initial_count, kLimitMebibytes + kClientCount);
+
+  for (NfsClient& reader : readers) {
+    reader.set_receiving_paused(false);
+    for (uint32_t count = 0; count < kReadsPerClient; ++count)
+      EXPECT_GT(reader.receive_record().value_or(Bytes()).size(), kMaximumTransferSize);
+  }
+}
+
+}  // namespace
+}  // namespace reelfs::nfs

@@ -1,0 +1,64 @@
+// The results of OPEN on which the Linux client depends.
+#include "admin/snapshots.h"
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+using NfsOpen = NfsTest;
+
+TEST_F(NfsOpen, SpecialFileGetsTheStatusAfterWhichLinuxOpensItLocally) {
+  ASSERT_TRUE(is_ok(native_.run_task(
+      session_.create_entry({.entry = {kRootInode, "fifo"}, .type = FileType::kFifo}))));
+  for (const OpenOperation& open : {OpenOperation{.name = "fifo"}, NfsClient::make_open("fifo")})
+    EXPECT_EQ(nfs_.run_compound(PutRootHandleOperation(), open).status, NfsStatus::kSymlink);
+}
+
+TEST_F(NfsOpen, CreateOpensTheFileThatItFoundAlthoughThatIsReplacedMeanwhile) {
+  const InodeId replaced = native_.create_file(kRootInode, "status");
+  native_.create_file(kRootInode, "next");
+  const auto call = nfs_.make_call(PutRootHandleOperation(), NfsClient::make_open("status"));
+  crash_during_call(call, "nfs.open_found_file");
+  rename_natively({kRootInode, "next"}, {kRootInode, "status"});
+
+  const auto reply = nfs_.send_call(call);
+  EXPECT_EQ(reply.status, NfsStatus::kOk);
+  EXPECT_EQ(reply.get_result().state.inode, replaced);
+}
+
+TEST_F(NfsOpen, FileOfASnapshotIsReadOnly) {
+  write_natively("frame", "pixels");
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), "daily"))));
+  const auto run_in_snapshot = [&](const auto&... operations) {
+    return nfs_.run_compound(PutRootHandleOperation(), LookupOperation{".snapshot"},
+                             LookupOperation{"daily"}, operations...);
+  };
+  const LookupOperation lookup{"frame"};
+  OpenOperation open{.share_access = kNfsShareWrite, .name = "frame"};
+  EXPECT_EQ(run_in_snapshot(open).status, NfsStatus::kReadOnly);
+  open.claim = OpenOperation::Claim::kHandle;
+  EXPECT_EQ(run_in_snapshot(lookup, open).status, NfsStatus::kReadOnly);
+  EXPECT_EQ(run_in_snapshot(NfsClient::make_open("frame", kNfsShareRead)).status, NfsStatus::kOk);
+  const AccessOperation access{AccessOperation::kRead | AccessOperation::kModify};
+  EXPECT_EQ(run_in_snapshot(lookup, access).get_result().granted_rights, AccessOperation::kRead);
+}
+
+// Linux would adopt a higher value without discarding its pages, so its next open would keep them.
+TEST_F(NfsOpen, ExtendedAttributeChangeDoesNotReportTheCounterOfARemoteWrite) {
+  nfs_.minor_version = kExtendedMinorVersion;
+  write_natively("frame", "old");
+  const OpenedFile file = nfs_.open_file("frame");
+  const uint64_t cached_counter = native_.get_attributes(file.state.inode).change_counter;
+  const auto& writer = open_natively("/frame");
+  ASSERT_TRUE(is_ok(native_.run_task(writer->write_at(0, Bytes(std::string("new"))))));
+  ASSERT_TRUE(is_ok(native_.run_task(writer->close_file())));
+
+  const auto reply = nfs_.run_compound(PutHandleOperation{file.handle},
+                                       SetExtendedAttributeOperation{.name = "take"});
+  EXPECT_EQ(reply.status, NfsStatus::kOk);
+  EXPECT_LE(reply.get_result().after, cached_counter);
+}
+
+}  // namespace
+}  // namespace reelfs::nfs
