@@ -1,5 +1,6 @@
 // The Linux kernel's NFS client on one node, and a native mount on another.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -174,7 +175,7 @@ TEST_F(NfsMountTest, FlockOfBothProtocolsProtectsACounter) {
   )sh"));
 }
 
-TEST_F(NfsMountTest, HolesCopiesAndExtendedAttributesUseTheServer) {
+TEST_F(NfsMountTest, HolesAndExtendedAttributesUseTheServerAndCopiesTheClient) {
   ASSERT_TRUE(run_script(R"sh(
     head -c 20000000 /dev/urandom >plate
     cp plate native/plate
@@ -187,10 +188,9 @@ TEST_F(NfsMountTest, HolesCopiesAndExtendedAttributesUseTheServer) {
     fallocate --length 5000 /mnt/allocated
     cp /mnt/copy sparse-copy
     setfattr -x user.shot /mnt/plate
-    for operation in COPY SEEK ALLOCATE DEALLOCATE; do
+    for operation in COPY WRITE SEEK ALLOCATE DEALLOCATE; do
       grep -E "\s$operation: [1-9]" /proc/self/mountstats
     done
-    grep -E '\sWRITE: 0 ' /proc/self/mountstats
   )sh"));
   EXPECT_TRUE(run_script(R"sh(
     cmp plate native/copy
@@ -200,6 +200,50 @@ TEST_F(NfsMountTest, HolesCopiesAndExtendedAttributesUseTheServer) {
     test "$(getfattr --only-values -n user.shot native/copy)" = 010
     test -z "$(getfattr -d native/plate)"
   )sh"));
+}
+
+// Each check is expected to fail; docs/nfs.md describes the causes. A second mount with its own
+// cache stands for another machine.
+TEST_F(NfsMountTest, KnownIssuesOfTheLinuxClient) {
+  ASSERT_TRUE(run_in_guest("/", R"sh(
+mount -t nfs4 -o "nosharecache,$(findmnt -no FS-OPTIONS /mnt)" 10.0.2.2:/ /media
+python3 - <<'PYTHON'
+import fcntl, os, pathlib
+
+def record_result(name, is_correct):
+    pathlib.Path(name).write_text(str(is_correct))
+
+def open_cached_file(name):
+    pathlib.Path("/media", name).write_bytes(b"o" * 20000)
+    descriptor = os.open(f"/mnt/{name}", os.O_RDWR)
+    os.read(descriptor, 20000)
+    return descriptor
+
+open_cached_file("counter")
+pathlib.Path("/media/counter").write_bytes(b"n" * 20000)
+record_result("open-sees-closed-write", pathlib.Path("/mnt/counter").read_bytes()[:1] == b"n")
+
+descriptor = open_cached_file("ledger")
+os.truncate("/media/ledger", 10000)
+fcntl.lockf(descriptor, fcntl.LOCK_EX)
+os.pwrite(descriptor, b"h" * 4096, 0)
+record_result("lock-holder-sees-truncation", os.lseek(descriptor, 0, os.SEEK_END) == 10000)
+
+descriptor = open_cached_file("scratch")
+os.unlink("/media/scratch")
+record_result("removed-file-reopens", os.system(f"true </proc/{os.getpid()}/fd/{descriptor}") == 0)
+
+os.mkdir("/mnt/shot")
+os.stat("/mnt/shot")
+os.rename("/media/shot", "/media/moved")
+record_result("moved-shot-has-one-path", not os.path.exists("/mnt/shot"))
+PYTHON
+umount /media
+  )sh"));
+  for (const std::string name : {"open-sees-closed-write", "lock-holder-sees-truncation",
+                                 "removed-file-reopens", "moved-shot-has-one-path"}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("grep True " + name)) << name, name);
+  }
 }
 
 // The kernel polls every 30 s if it expects a notification, and otherwise more than once in 2 s.

@@ -83,6 +83,16 @@ TEST_F(NfsAbandonedRequest, DoesNotRunAfterTheRerunOnAnotherConnection) {
   }
 }
 
+TEST_F(NfsAbandonedRequest, SlowRequestOfAWaitingClientFinishes) {
+  simulator_.get_network().set_conditions({.minimum_delay = 130ms, .maximum_delay = 131ms});
+  NfsStatus status = NfsStatus::kDelay;
+  for (int count = 0; count < 6 && status == NfsStatus::kDelay; ++count)
+    status = nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"frame"}).status;
+  simulator_.get_network().set_conditions({});
+  EXPECT_EQ(status, NfsStatus::kOk);
+  EXPECT_GT(get_coverage("nfs.mutation_delayed"), 0);
+}
+
 TEST_F(NfsAbandonedRequest, IsNotOvertakenByALaterRequestOfItsConnection) {
   // The node then answers from its cache, which is faster than the removal.
   for (int count = 0; count < 20; ++count) {

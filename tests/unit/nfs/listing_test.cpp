@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "nfs/listing_table.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -16,6 +18,10 @@ class NfsListing : public NfsTest {
     size_t entry_count = 0;
     size_t page_count = 0;
     for (bool is_last_page = false; !is_last_page;) {
+      if (restarts_first_node_ && page_count == 2) {
+        cluster_.get_host(NodeId(0)).kill_process();
+        restart_dead_nodes();
+      }
       nfs_.connect_to(NodeId(page_count++ % node_count));
       const auto call = nfs_.make_call(PutRootHandleOperation(), request);
       if (resends_pages) nfs_.send_call(call);
@@ -30,6 +36,8 @@ class NfsListing : public NfsTest {
     }
     return entry_count;
   }
+
+  bool restarts_first_node_ = false;
 };
 
 TEST_F(NfsListing, RenamedEntryIsListedOnce) {
@@ -43,6 +51,13 @@ TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAreResent) {
 TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAlternateBetweenNodes) {
   EXPECT_EQ(count_entries_during_renames(/*resends_pages=*/false, cluster_.get_node_count()),
             kFileCount);
+}
+
+// The check is expected to fail, because only the first node has the links of the listing.
+TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceAfterTheFirstNodeFails) {
+  restarts_first_node_ = true;
+  const size_t entry_count = count_entries_during_renames();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, kFileCount), "entry_count");
 }
 
 TEST_F(NfsListing, PlantedBugListsItAgain) {

@@ -1,4 +1,6 @@
 // The agreement of lock states with the locks at the inode's shard, and the identity of holders.
+#include <gtest/gtest-spi.h>
+
 #include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
@@ -66,6 +68,19 @@ TEST_F(NfsLockState, UnlockWithTheHighestSequenceLeavesNoLock) {
   interleave_changes(UnlockOperation(), LockOperation{.is_new_owner = false});
   EXPECT_EQ(nfs_.run_compound(FreeStateIdOperation{state_}).status, NfsStatus::kOk);
   EXPECT_FALSE(find_lock_natively(file_));
+}
+
+// The check is expected to fail, because one row has all lock states of a client on a file.
+TEST_F(NfsLockState, KnownIssueOneClientHasMoreThan1024LockOwners) {
+  NfsStatus status = NfsStatus::kOk;
+  for (uint64_t index = 0; index < 1024; ++index) {
+    ASSERT_EQ(status, NfsStatus::kOk);
+    const std::string name = std::to_string(index);
+    LockOperation lock = NfsClient::make_first_lock(file_, 10 + index, 1);
+    lock.owner.name = name;
+    status = nfs_.run_compound(handle_, lock).status;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
 TEST_F(NfsLockState, MachineWithTheSameNameAtAnotherAddressIsAnotherClient) {

@@ -1,0 +1,12 @@
+# A node without the network of its clients kept its floating address
+
+**Found by** the independent test of suspected bugs, find 18. The clients hung and lost their locks.
+
+**Cause.** Only the link state was checked.
+
+**Fix.** Each second a node pings up to eight of its clients, or those of its neighbors. If none answers three times, the neighbors ping them too. The node yields its addresses while an eligible neighbor reaches one.
+Probing only other nodes would miss a failure between the node and the clients.
+
+**Tests.** `AddressManagerTest.NodeYieldsItsAddressesWhileOnlyItsNeighborsReachItsClients` and `NodeWithoutConnectionsProbesTheClientsOfItsNeighbors` failed with the result of the probes ignored.
+
+**Cost.** Eight pings per second and node. **Remains:** clients that ignore pings, and a failure that leaves one sampled client reachable.

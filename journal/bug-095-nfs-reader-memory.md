@@ -1,0 +1,11 @@
+# NFS readers exceeded the memory limit
+
+**Found by** the independent stress test, find 7. 96 slow readers took a node to 2.8 GiB.
+
+**Cause.** The only limit was 32 MiB per connection, and 4 MiB of unsent replies were not counted.
+
+**Fix.** Large requests and replies count towards 64 MiB per node until they are sent. Beyond that, each connection has one at a time, so slow clients cannot stop the others.
+
+**Test.** `NfsAvailability.UnsentRepliesOfAllConnectionsShareOneMemoryLimit` failed without the fix.
+
+**Cost.** Less pipelining on a busy node. **Remains:** one transfer of 1 MiB per connection above the limit.

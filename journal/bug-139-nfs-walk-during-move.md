@@ -1,0 +1,9 @@
+# NFS path walks get `ESTALE` while a shot moves (open)
+
+**Found by** the independent test of histories, find 10.
+
+**Why no server can fix it.** After a successful LOOKUP of the new name, Linux 6.1 must move its one entry for that directory. `__d_unalias` only tries the rename mutex and the lock of the old parent, and returns `ESTALE` if
+another local call holds one. The walk is repeated once. The only input of the server is the file handle. One that depended on the whole path would avoid the alias, but would change after each local rename too,
+and so detach the working directories below it.
+
+No test forces it, because it needs a race inside the kernel of the client.
