@@ -206,7 +206,7 @@ TEST_F(NfsMountTest, HolesAndExtendedAttributesUseTheServerAndCopiesTheClient) {
 // cache stands for another machine.
 TEST_F(NfsMountTest, KnownIssuesOfTheLinuxClient) {
   ASSERT_TRUE(run_in_guest("/", R"sh(
-mount -t nfs4 -o "nosharecache,$(findmnt -no FS-OPTIONS /mnt)" 10.0.2.2:/ /media
+mount -t nfs4 -o "nosharecache,$(findmnt -t nfs4 -no FS-OPTIONS /mnt)" 10.0.2.2:/ /media
 python3 - <<'PYTHON'
 import fcntl, os, pathlib
 
