@@ -15,7 +15,6 @@ class ShardRouter;
 namespace reelfs::metadata {
 
 class DirectoryRouter;
-class ShardLeader;
 
 // Selects the shard that has a mutation's request record.
 struct MutationTarget {
@@ -46,6 +45,5 @@ struct RefuseRequest {
 
 Task<Result<rpc::Empty>> send_refusal(ShardRouter& router, DirectoryRouter& directory_router,
                                       RefuseRequest request);
-Task<Result<rpc::Empty>> record_refusal(ShardLeader& leader, RefuseRequest request);
 
 }  // namespace reelfs::metadata
