@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(reelfs VERSION 0.2.0 LANGUAGES CXX)
+project(reelfs VERSION 0.4.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -44,7 +44,7 @@ foreach(directory
     src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
     src/metadata src/controller src/gateway src/nfs src/failover src/server src/client src/admin
     src/fuse src/nfs_client src/bench src/cli tools/checker tools/posix_bench tools/history
-    tools/soak tools/fill_index tests/simulation tests/fuzz tests/cluster)
+    tools/soak tools/fill_index tests/simulation tests/fuzz tests/cluster tests/known_bugs)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()
