@@ -2,6 +2,8 @@
 #include <absl/debugging/stacktrace.h>
 #include <absl/debugging/symbolize.h>
 #include <execinfo.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -37,9 +39,18 @@ void enable_crash_traces(const char* program_path) {
   std::signal(SIGTERM, SIG_DFL);
 }
 
+// Otherwise the next files that are opened would receive the log, or be replaced by a daemon.
+void open_missing_standard_streams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // NOLINTNEXTLINE(android-cloexec-open): child processes inherit the standard streams.
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  open_missing_standard_streams();
   enable_crash_traces(arguments[0]);
   return reelfs::cli::run_command_line(argument_count, arguments);
 }

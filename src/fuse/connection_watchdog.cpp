@@ -75,6 +75,8 @@ Result<std::unique_ptr<ConnectionWatchdog>> ConnectionWatchdog::start_watchdog(d
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the watchdog");
   if (child == 0) run_watchdog(abort_file.get_value(), status_file.get_value());
+  // Killing the daemon's process group must leave the child running.
+  setpgid(child, child);
   return std::unique_ptr<ConnectionWatchdog>(new ConnectionWatchdog(child));
 }
 

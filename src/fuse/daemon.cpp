@@ -34,8 +34,10 @@ Status receive_status(const FileDescriptor& pipe) {
   return std::move(*status);
 }
 
-// Releases the caller's working directory, terminal and output pipes.
+// Releases the caller's working directory, terminal and output pipes. Until the mount exists,
+// autofs admits only the caller's process group to the mount point.
 void detach_from_caller() {
+  setsid();
   std::ignore = chdir("/");
   const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
   if (!null_device.is_open()) return;
@@ -45,7 +47,6 @@ void detach_from_caller() {
 }
 
 [[noreturn]] void run_daemon(const DaemonFunction& function, FileDescriptor pipe) {
-  setsid();
   // LOG_NDELAY opens the socket now, so that a shortage of descriptors can be logged too.
   spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::syslog_sink_mt>(
       "reelfs", LOG_PID | LOG_NDELAY, LOG_DAEMON, /*enable_formatting=*/false));
