@@ -8,6 +8,10 @@ namespace {
 
 constexpr off_t kOffsetAfterSelf = 1;
 constexpr off_t kOffsetAfterParent = 2;
+// A handle whose entries are freed keeps the links of its last reply.
+constexpr size_t kMaximumListingReplySize = 4096;
+// For all handles together.
+constexpr size_t kMaximumBufferedEntryCount = 4 * client::DirectoryReader::kMaximumReadAheadCount;
 
 // The reply to one readdir request. readdirplus is not used: the kernel caches no names, so it
 // would repeat each lookup anyway.
@@ -50,11 +54,13 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const std::shared_ptr<client::Session>& session = request.get_session();
   const InodeId inode = request.get_inode(node);
   Credentials credentials = request.read_credentials();
-  if (credentials.user != kRootUser) {
+  if (credentials.user != kRootUser || session->squashes_root()) {
     CO_RETURN_IF_ERROR(co_await session->check_access(credentials, inode, kAccessRead));
   }
-  const HandleId id =
-      state.directories.add_handle({session, {*session, std::move(credentials), inode}});
+  const HandleId id = state.directories.add_handle(
+      {session,
+       {*session, std::move(credentials), inode, /*with_attributes=*/false,
+        client::DirectoryReader::kMaximumReadAheadCount}});
   file.fh = id.value;
   if (fuse_reply_open(request.take_handle(), &file) == 0) {
     ++state.nodes.get_directory(node).handle_count;
@@ -64,13 +70,46 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   co_return Status();
 }
 
+void forget_buffered_listing(MountState& state, HandleId id) {
+  if (const auto listing = state.buffered_listings.extract(id))
+    state.buffered_entry_count -= listing.mapped();
+}
+
+// Beyond the limit it frees the entries of the oldest handles.
+void record_buffered_listing(MountState& state, HandleId id) {
+  forget_buffered_listing(state, id);
+  const size_t entry_count = state.directories.get_handle(id).reader.get_buffered_count();
+  while (state.buffered_entry_count + entry_count > kMaximumBufferedEntryCount) {
+    const HandleId oldest_id = state.buffered_listings.begin()->first;
+    DirectoryHandle& oldest = state.directories.get_handle(oldest_id);
+    oldest.reader.release_entries(oldest.last_cookie);
+    forget_buffered_listing(state, oldest_id);
+  }
+  state.buffered_listings.emplace(id, entry_count);
+  state.buffered_entry_count += entry_count;
+}
+
+// The right to list is checked at the open, but the servers check it for each page. So after a
+// chmod the listing continues as root, or, if that is squashed, as the directory's owner.
+Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandle& handle,
+                                                                  InodeId inode,
+                                                                  DirectoryCookie cookie) {
+  auto entries = co_await handle.reader.read_entries_after(cookie);
+  if (!has_error(entries, ErrorCode::kAccessDenied)) co_return entries;
+  CO_ASSIGN_OR_RETURN(const Permissions permissions,
+                      co_await handle.session->get_directory_permissions(inode));
+  handle.reader.set_credentials(
+      {handle.session->squashes_root() ? permissions.user : kRootUser, permissions.group});
+  co_return co_await handle.reader.read_entries_after(cookie);
+}
+
 Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId id, size_t capacity,
                                   off_t offset) {
   DirectoryHandle& handle = request.get_state().directories.get_handle(id);
   handle.session = request.get_session();
   handle.reader.set_session(*handle.session);
   const DirectoryCookie cookie(offset > kOffsetAfterParent ? offset : 0);
-  const auto entries = co_await handle.reader.read_entries_after(cookie);
+  const auto entries = co_await read_open_directory(handle, request.get_inode(node), cookie);
   // The C library takes ENOENT for the end of a listing. That is right only for a removed
   // directory, and not for one of a deleted snapshot or of a replaced export.
   if (has_error(entries, ErrorCode::kStaleInode)) {
@@ -81,7 +120,7 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   CO_RETURN_IF_ERROR(entries);
 
   // The kernel's buffer is at least a page, so these two entries fit.
-  ListingReply reply(request, capacity);
+  ListingReply reply(request, std::min(capacity, kMaximumListingReplySize));
   const KernelDirectory& directory = request.get_state().nodes.get_directory(node);
   if (offset < kOffsetAfterSelf) {
     reply.add_entry(make_dot_entry(".", directory.attributes.inode, kOffsetAfterSelf));
@@ -91,7 +130,9 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   }
   for (const DirectoryEntry& entry : *entries) {
     if (!reply.add_entry(entry)) break;
+    handle.last_cookie = entry.cookie;
   }
+  record_buffered_listing(request.get_state(), id);
   reply.send_reply();
   co_return Status();
 }
@@ -111,6 +152,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.releasedir = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
     Request request(get_mount_state(handle), handle);
     --request.get_state().nodes.get_directory(KernelNodeId(node)).handle_count;
+    forget_buffered_listing(request.get_state(), HandleId(file->fh));
     request.get_state().directories.take_handle(HandleId(file->fh));
     fuse_reply_err(request.take_handle(), 0);
   };

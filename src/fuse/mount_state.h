@@ -43,6 +43,8 @@ struct DirectoryHandle {
   // Owns the session that `reader` uses.
   std::shared_ptr<client::Session> session;
   client::DirectoryReader reader;
+  // Of the last entry that the kernel has received.
+  DirectoryCookie last_cookie;
 };
 
 // The open handles of one kind. The kernel releases a handle after its last request has a reply.
@@ -99,6 +101,9 @@ struct MountState {
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
   nfs::GroupResolver name_service;
+  // The handles that may have buffered entries, with their number at the last reply.
+  absl::btree_map<HandleId, size_t> buffered_listings;
+  size_t buffered_entry_count = 0;
   InvisibleRenameGuard invisible_renames;
   // Reads /proc; see calling_thread.h.
   WorkerPool& inspection_pool;

@@ -1,10 +1,16 @@
 // Listings of a directory that changes while it is open.
-#include "cluster/mount_semantics_fixture.h"
+#include <dirent.h>
+
+#include <future>
+#include <set>
+
+#include "base/time.h"
+#include "cluster/counted_mount_fixture.h"
 
 namespace reelfs::cluster_test {
 namespace {
 
-using MountListingTest = MountSemanticsTest;
+using MountListingTest = CountedMountFixture;
 
 TEST_F(MountListingTest, DirectoryOfADeletedSnapshotIsStaleAndNotEmpty) {
   EXPECT_TRUE(run_script(R"sh(
@@ -17,6 +23,59 @@ TEST_F(MountListingTest, DirectoryOfADeletedSnapshotIsStaleAndNotEmpty) {
       $!{ESTALE} or die "stat: $!";
       do { rewinddir(D); $! = 0 } while defined(readdir(D));
       $!{ESTALE} or die "readdir: $!"'
+  )sh"));
+}
+
+TEST_F(MountListingTest, ReplacedFramesAppearUnderOneName) {
+  constexpr int kFrameCount = 1100;
+  constexpr int kRenameCount = 400;
+  ASSERT_TRUE(run_script(fmt::format("mkdir b/shot; cd b/shot; touch {{1..{}}}.exr {{1..{}}}.tmp",
+                                     kFrameCount, kRenameCount)));
+  const auto publisher = std::async(std::launch::async, [&] {
+    for (int index = 1; index <= kRenameCount; ++index) {
+      const std::string stem = get_path(fmt::format("b/shot/{}", index));
+      ASSERT_EQ(renameat2(AT_FDCWD, (stem + ".tmp").c_str(), AT_FDCWD, (stem + ".exr").c_str(),
+                          index % 2 == 0 ? RENAME_EXCHANGE : 0),
+                0);
+    }
+  });
+  while (publisher.wait_for(0s) != std::future_status::ready) {
+    const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(get_path("a/shot").c_str()),
+                                                        closedir);
+    ASSERT_NE(directory, nullptr);
+    std::set<ino_t> inodes;
+    int frame_count = 0;
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread uses `directory`.
+    while (const dirent* entry = readdir(directory.get())) {
+      ASSERT_TRUE(inodes.insert(entry->d_ino).second) << entry->d_name;
+      if (std::string_view(entry->d_name).ends_with(".exr")) ++frame_count;
+    }
+    ASSERT_EQ(frame_count, kFrameCount);
+  }
+}
+
+TEST_F(MountListingTest, OpenDirectoryStaysReadableAfterAChmod) {
+  EXPECT_TRUE(run_script(R"sh(
+    chmod 755 .; mkdir -m 755 b/shot; touch b/shot/frame
+    perl -e '$> = 9; opendir(D, "a/shot") or die $!; $> = 0; chmod(0700, "b/shot"); $> = 9;
+      opendir(E, "a/shot") and die; print readdir(D)'
+  )sh",
+                         "frame"));
+}
+
+TEST_F(MountListingTest, PartlyReadDescriptorsShareALimitedBuffer) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "the sanitizers keep freed memory";
+#endif
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir b/shot; touch b/shot/{1..1100}
+    ulimit -n 2048
+    perl -e 'sub read_mib { `cat daemon/status` =~ /VmRSS:\s*(\d+)/; $1 >> 10 }
+      $start_mib = read_mib();
+      opendir($handles[$_], "a/shot") && defined(readdir($handles[$_])) or die $! for 0..1200;
+      ($growth_mib = read_mib() - $start_mib) < 200 or die "growth_mib=$growth_mib";
+      ++$names{$_} for @names = readdir($handles[0]);
+      @names == 1101 && keys(%names) == 1101 or die "the listing has " . @names . " names"'
   )sh"));
 }
 

@@ -120,6 +120,19 @@ CO_TEST_F(SessionTest, ListingResumesWithinPageAndRestartsAtEarlierCookie) {
   }
 }
 
+CO_TEST_F(SessionTest, ListingReadsReleasedEntriesAgainAndOmitsThoseThatWereUsed) {
+  state.entries = {make_entry("old", 10, 3), make_entry("b", 11, 4), make_entry("c", 12, 6)};
+  DirectoryReader reader(*session_, {}, kRootInode);
+  CO_ASSERT_OK(co_await reader.read_next_entries());
+  reader.release_entries(DirectoryCookie(4));
+  EXPECT_EQ(reader.get_buffered_count(), 0);
+  state.entries = {make_entry("b", 11, 4), make_entry("new", 10, 5), make_entry("c", 12, 6)};
+  CO_ASSERT_OK_AND_ASSIGN(auto page, co_await reader.read_entries_after(DirectoryCookie(3)));
+  EXPECT_THAT(get_entry_names(page), ElementsAre("b"));
+  CO_ASSERT_OK_AND_ASSIGN(page, co_await reader.read_entries_after(DirectoryCookie(4)));
+  EXPECT_THAT(get_entry_names(page), ElementsAre("c"));
+}
+
 TEST(LinkSetTest, StoresTenMillionDenseInodesInFewBlocks) {
   constexpr uint64_t kEntryCount = 10'000'000;
   LinkSet links(kEntryCount / 64);
