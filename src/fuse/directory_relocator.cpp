@@ -27,9 +27,8 @@ WalkEntry make_walk_entry(const NodeTable& nodes, const KernelName& name) {
   return entry;
 }
 
-// The only error of a lookup after which every kernel keeps its dentry.
 Status abort_walk(Request& request) {
-  fuse_reply_err(request.take_handle(), ENOMEM);
+  request.abort_lookup();
   return {};
 }
 

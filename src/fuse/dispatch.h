@@ -29,7 +29,8 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   state.lookups.record_request(state.kernel.get_request());
   state.invisible_renames.record_request(state.kernel.get_request());
   const auto relocation = state.placeholders.record_request(state.kernel.get_request());
-  const uint32_t opcode = parse_request_header(state.kernel.get_request()).opcode;
+  const fuse_in_header header = parse_request_header(state.kernel.get_request());
+  const uint32_t opcode = header.opcode;
   const KillAction kill_action = choose_kill_action(state.kernel.get_request());
   const bool has_caller = kill_action != KillAction::kNone;
   Status status;
@@ -40,6 +41,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
       status = co_await state.killed_callers.watch_operation(request, has_caller,
                                                              request.prepare_operation());
     }
+    if (status) status = request.load_required_groups(opcode);
   }
   if (status && relocation) {
     status = co_await state.killed_callers.watch_operation(
@@ -49,6 +51,8 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
     status = co_await state.killed_callers.watch_operation(
         request, kill_action == KillAction::kCancel, operation(request, std::move(arguments)...));
   }
+  if (opcode == FUSE_GETATTR && has_error(status, ErrorCode::kStaleInode))
+    request.try_reply_with_last_attributes(KernelNodeId(header.nodeid));
   if (!request.is_answered()) request.reply_with_status(opcode, status);
 }
 

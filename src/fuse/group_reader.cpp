@@ -14,8 +14,11 @@ constexpr Duration kNameServiceRetryInterval = 100ms;
 
 }  // namespace
 
-std::vector<GroupId> GroupReader::read_groups(pid_t thread_id) {
-  return parse_status_groups(status_files_.read_file(thread_id));
+Result<std::vector<GroupId>> GroupReader::read_groups(pid_t thread_id) {
+  const std::string_view status = status_files_.read_file(thread_id);
+  if (status.empty())
+    spdlog::error("cannot read the groups of a caller from /proc/{}/status", thread_id);
+  return parse_status_groups(status);
 }
 
 Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_service,
@@ -32,22 +35,22 @@ Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_
   co_return make_error(ErrorCode::kIoError);
 }
 
-std::vector<GroupId> parse_status_groups(std::string_view status) {
+Result<std::vector<GroupId>> parse_status_groups(std::string_view status) {
   // The kernel escapes newlines in the thread's name, so the name cannot forge this line.
   constexpr std::string_view kLinePrefix = "\nGroups:\t";
   const size_t line_start = status.find(kLinePrefix);
-  if (line_start == std::string_view::npos) return {};
+  if (line_start == std::string_view::npos) return make_error(ErrorCode::kIoError);
   const char* position = status.data() + line_start + kLinePrefix.size();
   const char* end = status.data() + status.size();
   std::vector<GroupId> groups;
-  while (groups.size() < kMaximumGroupCount) {
+  while (groups.size() <= kMaximumGroupCount) {
     GroupId group;
     const auto [next, error] = std::from_chars(position, end, group.value);
-    if (error != std::errc() || next == end) break;
+    if (error != std::errc() || next == end) return groups;
     groups.push_back(group);
     position = next + 1;
   }
-  return groups;
+  return make_error(ErrorCode::kInvalidArgument);
 }
 
 }  // namespace reelfs::fuse

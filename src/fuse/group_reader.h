@@ -15,8 +15,8 @@ namespace reelfs::fuse {
 // are never cached, because setgroups changes them without notice.
 class GroupReader {
  public:
-  // Returns no groups for a thread that is not visible in /proc.
-  std::vector<GroupId> read_groups(pid_t thread_id);
+  // Fails with kIoError if the status of the thread cannot be read.
+  Result<std::vector<GroupId>> read_groups(pid_t thread_id);
 
  private:
   ThreadFileReader status_files_{"status"};
@@ -27,7 +27,8 @@ class GroupReader {
 Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_service,
                                                        UserId user);
 
-// Returns the first kMaximumGroupCount groups in the text of /proc/<id>/status.
-[[nodiscard]] std::vector<GroupId> parse_status_groups(std::string_view status);
+// Returns the groups in the text of /proc/<id>/status. Fails with kInvalidArgument if there are
+// more than kMaximumGroupCount.
+Result<std::vector<GroupId>> parse_status_groups(std::string_view status);
 
 }  // namespace reelfs::fuse

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -51,14 +52,26 @@ void convert_tmpfile_to_create(char* request) {
   std::memcpy(request, &header, sizeof(header));
 }
 
+// Returns a thread that is not joinable if a limit on tasks or memory has been reached.
+std::thread try_start_thread(std::function<void()> function) {
+  try {
+    return std::thread(std::move(function));
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread for a call on the mount: {}", error.what());
+    return {};
+  }
+}
+
 // For calls that wait for this daemon's replies. A thread that shared the device's descriptor would
-// keep a killed daemon from closing it, and wait for ever.
+// keep a killed daemon from closing it, and wait for ever. Without a thread, `function` is not
+// called.
 void run_without_descriptors(absl::FunctionRef<void()> function) {
-  std::thread([function] {
+  std::thread thread = try_start_thread([function] {
     // CLOSE_RANGE_UNSHARE would need Linux 5.9.
     if (unshare(CLONE_FILES) == 0) closefrom(0);
     function();
-  }).join();
+  });
+  if (thread.joinable()) thread.join();
 }
 
 Status remount_unchanged(const std::string& mount_point, dev_t device) {
@@ -214,9 +227,8 @@ Task<int> KernelConnection::call_own_mount(std::function<int()> function) {
     std::thread thread;
   };
   const auto call = std::make_shared<Call>(Call{std::move(function)});
-  ++pending_work_count_;
-  call->thread = std::thread([this, call, &loop = get_loop()] {
-    int result = 0;
+  call->thread = try_start_thread([this, call, &loop = get_loop()] {
+    int result = EAGAIN;
     run_without_descriptors([&] { result = call->function(); });
     loop.post_from_any_thread([this, call, result] {
       call->thread.join();
@@ -224,6 +236,8 @@ Task<int> KernelConnection::call_own_mount(std::function<int()> function) {
       call->result.set_value(result);
     });
   });
+  if (!call->thread.joinable()) co_return EAGAIN;
+  ++pending_work_count_;
   co_return co_await call->result.get_value();
 }
 

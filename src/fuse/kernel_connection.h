@@ -75,6 +75,7 @@ class KernelConnection {
   Task<Status> evict_unused_nodes(dev_t device);
   // Returns the result of `function`, which makes system calls on directories of this mount.
   // Each call has its own thread, because others can be waiting for the kernel's rename mutex.
+  // Returns EAGAIN if no thread can be started.
   Task<int> call_own_mount(std::function<int()> function);
   // Answers a read from another thread, because the kernel copies `data` within the call.
   void reply_in_background(fuse_req_t handle, Bytes data);

@@ -55,8 +55,11 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   const bool may_repeat_source =
       repeats_inode && (!is_directory || thread.lookups.last.is_second_name);
   if (!may_repeat_source && !retried_call) co_return false;
+  // All threads outside the mount's PID namespace have the id 0, so their order shows nothing.
+  const bool is_second_name = thread.lookups.last.is_second_name && thread_id != 0;
   const SystemCall call(co_await read_system_call(thread_id));
-  co_return call == retried_call || (may_repeat_source && call.is_rename());
+  const bool is_rename = call.is_decoded() ? call.is_rename() : is_second_name;
+  co_return call == retried_call || (may_repeat_source && is_rename);
 }
 
 void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call) {
@@ -64,6 +67,11 @@ void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply, bool end
   thread.lookups.last.ends_call = ends_call;
   thread.lookups.last.directory_reply = reply;
   thread.has_directory_lookup = true;
+}
+
+void LookupHistory::record_refusal(pid_t thread_id, ErrorCode code) {
+  record_reply(thread_id, DirectoryReply::kRefusedNode);
+  obtain_thread(thread_id).lookups.last.refusal = code;
 }
 
 std::optional<RecentLookups::Lookup> LookupHistory::take_directory_lookup(pid_t thread_id) {

@@ -38,6 +38,8 @@ struct RecentLookups {
     bool ends_call = false;
     // Of a directory, until take_rename_permissions.
     std::optional<Permissions> permissions;
+    // The error that kRefusedNode has deferred.
+    ErrorCode refusal = ErrorCode::kAccessDenied;
   };
 
   void add_lookup(Lookup lookup);
@@ -74,6 +76,7 @@ class LookupHistory {
   }
   // Describes the reply to the thread's last lookup.
   void record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call = false);
+  void record_refusal(pid_t thread_id, ErrorCode code);
   // Returns that lookup once.
   std::optional<RecentLookups::Lookup> take_directory_lookup(pid_t thread_id);
   // Returns the lookups that preceded the thread's rename or removal, and forgets them.

@@ -15,6 +15,7 @@
 #include "fuse/daemon.h"
 #include "fuse/dispatch.h"
 #include "fuse/node_eviction.h"
+#include "fuse/read_only_export.h"
 #include "runtime/future.h"
 #include "runtime/real/blocked_signals.h"
 #include "runtime/real/run_on_loop.h"
@@ -53,10 +54,13 @@ Task<Status> start_serving(MountState& state, pthread_t main_thread) {
     co_return make_error(session.error().code, "cannot start a session in the cluster: {}",
                          describe_error(session.error()));
   }
-  // The kernel decides access(2), so it must know about a read-only export.
   const Status write_access = co_await (*session)->check_access({}, kRootInode, kAccessWrite);
   std::vector<std::string> flags = state.options.kernel_flags;
-  if (has_error(write_access, ErrorCode::kReadOnly)) flags.emplace_back("ro");
+  if (has_error(write_access, ErrorCode::kReadOnly)) {
+    if (std::ranges::count(flags, "ro") == 0)
+      state.requests.spawn_task(remount_when_export_is_writable(state));
+    flags.emplace_back("ro");
+  }
   co_return state.kernel.mount_device(state.options.mount_point, flags, build_operation_table(),
                                       [main_thread] { pthread_kill(main_thread, SIGHUP); });
 }

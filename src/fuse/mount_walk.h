@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -46,6 +47,11 @@ struct MountWalk {
 // Opens the node `id` with O_PATH and without a lookup. Any node but the root needs
 // CAP_DAC_READ_SEARCH. Changes the working directory of the calling thread.
 FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id);
+
+// Returns the path under which a thread of the daemon finds the file `inode`; see size_refresh.h.
+inline std::string format_own_file_path(const std::string& mount_point, InodeId inode) {
+  return fmt::format("{}/{:0{}}", mount_point, inode.value, kMaximumNameLength + 1);
+}
 
 // Returns 0 or an errno. EXDEV means that a path has left `mount`.
 int perform_mount_walk(const OwnMount& mount, MountWalk& walk);

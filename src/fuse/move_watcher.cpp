@@ -1,5 +1,7 @@
 #include "fuse/move_watcher.h"
 
+#include <algorithm>
+
 #include "fuse/mount_state.h"
 
 namespace reelfs::fuse {
@@ -10,7 +12,10 @@ constexpr Duration kIdleRenewalInterval = 5s;
 // A recall precedes its move, and a name is not leased again until it has been stable for up to 8
 // s.
 constexpr Duration kLocationCheckInterval = 400ms;
-constexpr int kMaximumLocationCheckCount = 30;
+// The interval grows after this many checks, for a name that gets no lease.
+constexpr int kFrequentLocationCheckCount = 30;
+constexpr int kMaximumCheckIntervalFactor = 150;
+constexpr size_t kMaximumUsersPerWatch = 8;
 
 }  // namespace
 
@@ -18,11 +23,19 @@ void MoveWatcher::watch_directory(KernelNodeId id, const Credentials& credential
   if (current_watches_.size() >= kWatchesPerGeneration)
     older_watches_ = std::exchange(current_watches_, {});
   for (const KernelNodeId ancestor : state_.nodes.list_possible_ancestors(id)) {
-    if (current_watches_.try_emplace(ancestor, credentials).second &&
-        older_watches_.erase(ancestor) == 0) {
-      start_checks(ancestor);
-    }
+    if (auto older = older_watches_.extract(ancestor)) current_watches_.insert(std::move(older));
+    if (is_watched(ancestor, credentials.user)) continue;
+    Users& users = current_watches_[ancestor];
+    if (users.size() == kMaximumUsersPerWatch) users.pop_back();
+    users.insert(users.begin(), credentials);
+    start_checks(ancestor);
   }
+}
+
+bool MoveWatcher::is_watched(KernelNodeId id, UserId user) const {
+  const auto watch = current_watches_.find(id);
+  return watch != current_watches_.end() &&
+         std::ranges::count(watch->second, user, &Credentials::user) > 0;
 }
 
 Task<> MoveWatcher::renew_lease_periodically() {
@@ -45,7 +58,7 @@ Task<> MoveWatcher::renew_lease_periodically() {
   }
 }
 
-const Credentials* MoveWatcher::find_credentials(KernelNodeId id) const {
+const MoveWatcher::Users* MoveWatcher::find_credentials(KernelNodeId id) const {
   for (const auto* watches : {&current_watches_, &older_watches_}) {
     if (const auto watch = watches->find(id); watch != watches->end()) return &watch->second;
   }
@@ -81,13 +94,15 @@ void MoveWatcher::handle_recalls(std::span<const LeaseKey> keys) {
 }
 
 void MoveWatcher::start_checks(KernelNodeId id) {
-  if (id != kRootNode && !state_.is_stopping && checked_nodes_.insert(id).second)
+  if (id != kRootNode && !state_.is_stopping && checked_nodes_.insert_or_assign(id, 0).second)
     state_.requests.spawn_task(check_until_leased(id));
 }
 
 Task<> MoveWatcher::check_until_leased(KernelNodeId id) {
-  for (int check_count = 0; check_count < kMaximumLocationCheckCount; ++check_count) {
-    co_await sleep_for(kLocationCheckInterval);
+  while (true) {
+    const int interval_factor = std::clamp(++checked_nodes_.at(id) - kFrequentLocationCheckCount, 1,
+                                           kMaximumCheckIntervalFactor);
+    co_await sleep_for(interval_factor * kLocationCheckInterval);
     const auto permit = co_await check_permits_.acquire();
     if (state_.is_stopping || co_await check_location(id)) break;
   }
@@ -101,24 +116,28 @@ Task<bool> MoveWatcher::check_location(KernelNodeId id) {
   const KernelDirectory* directory = state_.nodes.find_directory_state(id);
   if (directory == nullptr || find_credentials(id) == nullptr || state_.nodes.is_alias(id))
     co_return true;
-  const Credentials credentials = *find_credentials(id);
+  const Users users = *find_credentials(id);
   const InodeId inode = directory->attributes.inode;
   const KernelName location = directory->location;
   const EntryName name{directory->parent_inode, location.name};
-  if (find_credentials(location.parent) == nullptr) watch_directory(location.parent, credentials);
-
-  const Result<Attributes> found = co_await (*session)->lookup_entry(
-      credentials, name, client::LookupDetail::kDirectoryIdentity);
-  if (has_error(found, ErrorCode::kAccessDenied)) co_return true;
-  directory = state_.nodes.find_directory_state(id);
-  if (directory == nullptr) co_return true;
-  if (found && found->inode == inode && directory->former_locations.empty()) {
-    co_return directory->location == location &&
-        (*session)->get_cache().get_values().find_lookup(name, LeaseScope::kPath);
+  if (find_credentials(location.parent) == nullptr) {
+    for (const Credentials& credentials : users) watch_directory(location.parent, credentials);
   }
-  if (co_await state_.relocator.relocate_directory(inode, credentials).get_value() ==
-      RelocationOutcome::kRelocated) {
-    co_return false;
+  for (const Credentials& credentials : users) {
+    const Result<Attributes> found = co_await (*session)->lookup_entry(
+        credentials, name, client::LookupDetail::kDirectoryIdentity);
+    if (has_error(found, ErrorCode::kAccessDenied)) continue;
+    directory = state_.nodes.find_directory_state(id);
+    if (directory == nullptr) co_return true;
+    if (found && found->inode == inode && directory->former_locations.empty()) {
+      co_return directory->location == location &&
+          (*session)->get_cache().get_values().find_lookup(name, LeaseScope::kPath);
+    }
+    if (co_await state_.relocator.relocate_directory(inode, credentials).get_value() ==
+        RelocationOutcome::kRelocated) {
+      checked_nodes_.at(id) = 0;
+      co_return false;
+    }
   }
   const Result<Attributes> attributes = co_await (*session)->get_attributes(inode);
   co_return !attributes || attributes->link_count == 0;

@@ -3,7 +3,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+
+#include <vector>
 
 #include "client/session.h"
 #include "fuse/node_table.h"
@@ -21,14 +22,17 @@ class MoveWatcher {
   // replace them. `credentials` are for the lookups.
   void watch_directory(KernelNodeId id, const Credentials& credentials);
   // False also for a directory whose watch will soon be replaced.
-  [[nodiscard]] bool is_watched(KernelNodeId id) const { return current_watches_.contains(id); }
+  [[nodiscard]] bool is_watched(KernelNodeId id, UserId user) const;
   // Recalls reach an idle mount too, but only a renewal shows that its gateway has failed.
   Task<> renew_lease_periodically();
 
  private:
   static constexpr size_t kMaximumConcurrentCheckCount = 8;
 
-  [[nodiscard]] const Credentials* find_credentials(KernelNodeId id) const;
+  // Of the last users of a directory, the newest first. Each may lack the right to its new path.
+  using Users = std::vector<Credentials>;
+
+  [[nodiscard]] const Users* find_credentials(KernelNodeId id) const;
   [[nodiscard]] std::vector<KernelNodeId> list_watched_nodes() const;
   void attach_session(client::Session& session);
   void handle_recalls(std::span<const LeaseKey> keys);
@@ -39,9 +43,10 @@ class MoveWatcher {
 
   MountState& state_;
   SessionId attached_session_;
-  absl::flat_hash_map<KernelNodeId, Credentials> current_watches_;
-  absl::flat_hash_map<KernelNodeId, Credentials> older_watches_;
-  absl::flat_hash_set<KernelNodeId> checked_nodes_;
+  absl::flat_hash_map<KernelNodeId, Users> current_watches_;
+  absl::flat_hash_map<KernelNodeId, Users> older_watches_;
+  // The number of checks of each since its last recall or move.
+  absl::flat_hash_map<KernelNodeId, int> checked_nodes_;
   Semaphore check_permits_{kMaximumConcurrentCheckCount};
 };
 

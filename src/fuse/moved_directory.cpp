@@ -101,6 +101,45 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
   co_return Status();
 }
 
+std::optional<KernelNodeId> find_directory_in_use(NodeTable& nodes, const KernelName& name) {
+  const std::optional<KernelNodeId> id = nodes.find_directory(name);
+  return id && nodes.get_node(*id).may_be_directory_in_use() ? id : std::nullopt;
+}
+
+// The kernel refuses a rename by its own ancestors of the two parents. No lookup has confirmed
+// those above the directory `id`, at which a path starts.
+Task<Status> follow_moves_before_rename(Request& request, KernelNodeId id) {
+  MountState& state = request.get_state();
+  const pid_t thread_id = request.get_thread_id();
+  if (id == kRootNode || !state.nodes.get_node(id).may_be_directory_in_use() ||
+      state.relocator.is_walking_thread(thread_id))
+    co_return Status();
+  const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+  if (!call.is_rename()) co_return Status();
+  const KernelStack stack(read_kernel_stack(thread_id));
+  if (!stack.is_path_walk()) {
+    // The caller may hold locks. Without its stack, the directory can follow only in the
+    // background.
+    if (!stack.is_getattr_outside_walk()) request.record_hidden_reference(id);
+    co_return Status();
+  }
+  const Credentials credentials = request.read_credentials();
+  for (const KernelNodeId ancestor : state.nodes.list_possible_ancestors(id)) {
+    const KernelDirectory* directory = state.nodes.find_directory_state(ancestor);
+    if (directory == nullptr || ancestor == kRootNode || state.nodes.is_alias(ancestor)) continue;
+    const InodeId inode = directory->attributes.inode;
+    const EntryName entry{directory->parent_inode, directory->location.name};
+    const Result<Attributes> found = co_await request.get_session()->lookup_entry(
+        credentials, entry, client::LookupDetail::kDirectoryIdentity);
+    const bool is_in_place =
+        found ? found->inode == inode : has_error(found, ErrorCode::kAccessDenied);
+    if (is_in_place && !state.nodes.has_former_location(inode)) continue;
+    co_return co_await wait_for_relocation(request,
+                                           state.relocator.relocate_directory(inode, credentials));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> reply_with_directory(Request& request, const KernelName& name,
@@ -128,21 +167,31 @@ Task<Status> reply_with_directory(Request& request, const KernelName& name,
   co_return Status();
 }
 
-Task<Status> refuse_lookup(Request& request, const KernelName& name) {
+Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, ErrorCode code) {
   MountState& state = request.get_state();
-  const std::optional<KernelNodeId> id = state.nodes.find_directory(name);
-  Result<Attributes> attributes = make_error(ErrorCode::kAccessDenied);
-  if (id && request.is_caller_visible() && request.get_primary_credentials().user == kRootUser)
-    attributes = co_await read_directory_permissions(request, *id);
-  if (!attributes || state.nodes.find_directory(name) != id ||
+  const pid_t thread_id = request.get_thread_id();
+  const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+  const std::optional<KernelNodeId> id = find_directory_in_use(state.nodes, name);
+  if (!id || !call.is_known() || state.nodes.get_directory(*id).may_be_mount_point) co_return false;
+  if (!call.sends_final_getattr() && !KernelStack(read_kernel_stack(thread_id)).is_path_walk())
+    co_return false;
+  const Result<Attributes> attributes = co_await read_directory_permissions(request, *id);
+  if (!attributes) co_return false;
+  const bool needs_alias = co_await state.lookups.record_lookup(thread_id, name, *attributes);
+  if (needs_alias || state.nodes.find_directory(name) != id ||
       state.nodes.needs_move(attributes->inode, name.parent)) {
-    state.lookups.record_failed_lookup(request.get_thread_id(), name);
-    co_return make_error(ErrorCode::kAccessDenied);
+    co_return false;
   }
-  if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes))
-    co_return make_error(ErrorCode::kAccessDenied);
-  state.lookups.record_reply(request.get_thread_id(), DirectoryReply::kRefusedNode);
+  state.lookups.record_refusal(thread_id, code);
   request.reply_with_unlisted_entry(name, *attributes);
+  co_return true;
+}
+
+Task<Status> refuse_lookup(Request& request, const KernelName& name, ErrorCode code) {
+  if (co_await try_defer_lookup_error(request, name, code)) co_return Status();
+  request.get_state().lookups.record_failed_lookup(request.get_thread_id(), name);
+  if (!find_directory_in_use(request.get_state().nodes, name)) co_return make_error(code);
+  request.abort_lookup();
   co_return Status();
 }
 
@@ -152,17 +201,22 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
   if (name.empty()) state.relocator.record_getattr(thread_id, node);
   const std::optional<RecentLookups::Lookup> lookup =
       state.lookups.take_directory_lookup(thread_id);
-  if (!lookup || !request.is_caller_visible()) co_return Status();
+  if (!request.is_caller_visible()) co_return Status();
+  if (!lookup)
+    co_return name.empty() ? co_await follow_moves_before_rename(request, node) : Status();
   if (const std::optional<KernelNodeId> id = state.nodes.find_directory(lookup->inode))
     std::erase(state.nodes.get_directory(*id).recent_threads, thread_id);
   if (lookup->directory_reply == DirectoryReply::kRefusedNode) {
     if (request.get_inode(node) != lookup->inode) co_return Status();
-    co_return make_error(ErrorCode::kAccessDenied);
+    co_return make_error(lookup->refusal);
   }
   // The reply has only invalidated the dentry of another directory.
   if (lookup->name.parent == node && lookup->name.name == name) co_return Status();
   if (lookup->directory_reply != DirectoryReply::kRetry) {
     state.lookups.end_retry_at(thread_id, lookup->name);
+    // A lookup without permissions is not from a rename, so a rename's getattr would start a path.
+    if (name.empty() && !lookup->permissions)
+      co_return co_await follow_moves_before_rename(request, node);
     co_return Status();
   }
 

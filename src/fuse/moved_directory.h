@@ -17,11 +17,15 @@ namespace reelfs::fuse {
 Task<Status> reply_with_directory(Request& request, const KernelName& name,
                                   const Attributes& attributes);
 
-// The kernel drops a dentry whose lookup is refused, as a squashed root's can be. That breaks
-// getcwd in it and detaches the mounts below. So for root this confirms the directory that the
-// kernel has at `name`, if any, and finish_directory_lookup refuses the permission check or the
-// stat that follows.
-Task<Status> refuse_lookup(Request& request, const KernelName& name);
+// The kernel drops a dentry whose lookup fails. That breaks getcwd in it and detaches the mounts
+// below. So this confirms the directory that the kernel has at `name`, if that may be in use and
+// the caller is certain to send a getattr for it next. finish_directory_lookup then fails that with
+// `code`. Returns false if it has sent no reply.
+Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, ErrorCode code);
+
+// Fails a lookup with a `code` that concerns only its caller, such as kAccessDenied. If that would
+// drop a dentry that may be in use, the error is ENOMEM instead.
+Task<Status> refuse_lookup(Request& request, const KernelName& name, ErrorCode code);
 
 // Must begin a lookup of `name` in the directory `node`, and with an empty `name` a getattr of it.
 Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::string_view name);

@@ -4,6 +4,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
+#include "fuse/kernel_stack.h"
 #include "fuse/moved_directory.h"
 #include "fuse/publication.h"
 #include "fuse/redundant_lookup.h"
@@ -34,6 +35,21 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
   co_return Status();
 }
 
+// Answers a lookup of a moved directory's old `name` without detaching the mounts below it.
+Task<bool> try_keep_moved_dentry(Request& request, const KernelName& name) {
+  MountState& state = request.get_state();
+  const std::optional<KernelNodeId> id = state.nodes.find_directory(name);
+  if (!id || state.nodes.is_alias(*id) ||
+      state.nodes.get_directory(*id).last_relocation != RelocationOutcome::kRelocated) {
+    co_return false;
+  }
+  const InodeId inode = request.get_inode(*id);
+  Credentials credentials = request.read_credentials();
+  if (!co_await try_defer_lookup_error(request, name, ErrorCode::kNotFound)) co_return false;
+  state.relocator.relocate_directory(inode, std::move(credentials));
+  co_return true;
+}
+
 // A directory's times may be old, because the kernel sends a getattr before it returns them. Its
 // permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
@@ -42,14 +58,20 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
   const SystemCall call = co_await state.lookups.obtain_system_call(request.get_thread_id());
-  if (call.may_keep_hidden_reference()) request.expect_hidden_reference();
+  if (call.may_keep_hidden_reference()) {
+    const bool is_intermediate =
+        call.is_known() && KernelStack(read_kernel_stack(request.get_thread_id())).is_path_walk();
+    request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
+  }
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
   // A directory of a deleted snapshot was not empty.
   if (has_error(attributes, ErrorCode::kStaleInode) &&
       is_snapshot_inode(request.get_inode(name.parent)))
     co_return make_error(ErrorCode::kStaleInode);
-  if (has_error(attributes, ErrorCode::kAccessDenied))
-    co_return co_await refuse_lookup(request, name);
+  if (!attributes && !has_error(convert_stale_to_not_found(attributes), ErrorCode::kNotFound))
+    co_return co_await refuse_lookup(request, name, attributes.error().code);
+  if (!attributes && known_directory && co_await try_keep_moved_dentry(request, name))
+    co_return Status();
   if (known_directory &&
       (!attributes || state.nodes.find_directory(attributes->inode) != known_directory)) {
     record_displacement(request, *known_directory, name);

@@ -12,8 +12,8 @@ constexpr Duration kNodeCountPollInterval = 1s;
 constexpr size_t kEvictionBatchSize = 64;
 
 bool is_node_unused(MountState& state, const KernelNode& node) {
+  if (node.directory) return !node.may_be_directory_in_use();
   if (node.may_have_hidden_reference) return false;
-  if (node.directory) return node.directory->handle_count == 0;
   const auto session = state.sessions.find_current_session();
   return session && !session->is_inode_open(node.inode);
 }

@@ -36,9 +36,11 @@ NodeTable::NodeTable() {
 
 KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
-  // A directory of a snapshot has a path through the `.snapshot` of each of its ancestors.
+  // A directory of a snapshot has a path through the `.snapshot` of each of its ancestors. An
+  // export's root can be moved below a directory that has left the export.
   const bool needs_alias =
-      is_directory && (is_alias(name.parent) || is_snapshot_inode(attributes.inode));
+      is_directory && (is_alias(name.parent) || is_snapshot_inode(attributes.inode) ||
+                       attributes.inode == kRootInode);
   std::optional<KernelNodeId> id =
       needs_alias ? find_directory(name) : find_inode(attributes.inode);
   if (id && get_node(*id).inode == attributes.inode) {
@@ -80,6 +82,13 @@ void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {
   nodes_.erase(id.value);
 }
 
+void NodeTable::mark_hidden_reference(KernelNodeId id) {
+  for (KernelNode* node = find_node(id); node != nullptr && !node->may_have_hidden_reference;) {
+    node->may_have_hidden_reference = true;
+    node = find_node((node->directory ? node->directory->location : node->last_file_name).parent);
+  }
+}
+
 void NodeTable::apply_removal(const ResolvedName& entry) {
   if (const std::optional<KernelNodeId> id = find_resolved_node(entry)) remove_from_indexes(*id);
   remove_name(entry.name);
@@ -99,7 +108,7 @@ void NodeTable::apply_rename(const ResolvedName& source, const ResolvedName& des
 
 bool NodeTable::needs_move(InodeId inode, KernelNodeId parent) const {
   const std::optional<KernelNodeId> id = find_directory(inode);
-  if (!id) return false;
+  if (!id || id == kRootNode) return false;
   const KernelDirectory& directory = *find_directory_state(*id);
   return directory.location.parent != parent || !directory.former_locations.empty();
 }
@@ -111,7 +120,7 @@ bool NodeTable::has_former_location(InodeId inode) const {
 
 bool NodeTable::has_other_location(InodeId inode, const KernelName& name) const {
   const std::optional<KernelNodeId> id = find_directory(inode);
-  if (!id) return false;
+  if (!id || id == kRootNode) return false;
   const KernelDirectory& directory = *find_directory_state(*id);
   return directory.location.name != name.name ||
          directory.parent_inode != nodes_.at(name.parent.value).inode;
@@ -140,7 +149,7 @@ bool NodeTable::may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) 
 std::optional<KernelNodeId> NodeTable::expect_location(InodeId inode, const KernelName& name) {
   const std::optional<KernelNodeId> id = find_directory(inode);
   const std::optional<KernelNodeId> parent = find_directory(get_node(name.parent).inode);
-  if (!id || !parent) return std::nullopt;
+  if (!id || id == kRootNode || !parent) return std::nullopt;
   set_location(*id, {*parent, name.name}, /*has_kernel_moved=*/false);
   return id;
 }
@@ -244,6 +253,7 @@ void NodeTable::set_location(KernelNodeId id, const KernelName& name, bool has_k
     remove_former_locations(id, name.parent);
     directory.version = directory.version.get_next();
     directory.parent_inode = get_node(name.parent).inode;
+    if (get_node(id).may_have_hidden_reference) mark_hidden_reference(name.parent);
   }
   directory.location = name;
   directories_by_name_[name] = id;

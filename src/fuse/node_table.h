@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
 
 #include <memory>
 #include <optional>
@@ -81,15 +82,23 @@ struct KernelDirectory {
   // The current series of getattrs for permission checks; see directory_attributes.h.
   uint64_t permission_check_count = 0;
   TimePoint permission_check_time;
+  // A walk that enters a mount point sends no request for it.
+  bool may_be_mount_point = false;
   uint32_t handle_count = 0;
 };
 
 struct KernelNode {
+  // Requires a directory.
+  [[nodiscard]] bool may_be_directory_in_use() const {
+    return may_have_hidden_reference || directory->handle_count > 0;
+  }
+
   InodeId inode;
   uint64_t lookup_count = 0;
   // The thread whose next request is the permission check that follows its create, or 0.
   pid_t creating_thread = 0;
-  // It may be a working directory, a mount point or the target of an O_PATH descriptor.
+  // It may be a working directory, a mount point or the target of an O_PATH descriptor, or an
+  // ancestor of one.
   bool may_have_hidden_reference = false;
   // Unused for a directory.
   KernelName last_file_name;
@@ -97,6 +106,8 @@ struct KernelNode {
   std::unique_ptr<KernelDirectory> directory;
   // Null unless the node is a symbolic link that stands for a directory; see moved_directory.h.
   std::unique_ptr<std::string> placeholder_target;
+  // The last ones that the kernel was told, if a file can be in use without a FUSE handle.
+  std::unique_ptr<struct stat> last_attributes;
   std::optional<LinkObservation> link_observation;
   PageCacheState page_cache;
   KernelFileSize file_size;
@@ -114,6 +125,7 @@ class NodeTable {
   // Counts one reply with a new node, which no later lookup returns.
   KernelNodeId add_alias(const KernelName& name, const Attributes& attributes);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
+  void mark_hidden_reference(KernelNodeId id);
   // Records that `name` refers to no directory.
   void remove_name(const KernelName& name) { directories_by_name_.erase(name); }
   // These mirror a change that the kernel has made itself. An unknown directory is taken from the

@@ -44,9 +44,10 @@ Task<> PermissionRefresher::refresh_if_changed(pid_t thread_id, KernelNodeId id,
   KernelPermissions& permissions = state_.nodes.get_node(id).permissions;
   permissions.observe_attributes(attributes);
   if (!permissions.needs_refresh() || is_own_thread(thread_id)) co_return;
-  // Requests share no refresh, because one that has started earlier can store older permissions.
-  const Future<bool> completion;
-  state_.requests.spawn_task(run_refresh(id, permissions.get_version(), completion));
+  const auto [position, is_idle] = queued_refreshes_.try_emplace(id);
+  if (!position->second) position->second.emplace();
+  const Future<bool> completion = *position->second;
+  if (is_idle) state_.requests.spawn_task(run_refreshes(id));
   co_await completion.wait_for(kPermissionRefreshTimeout);
 }
 
@@ -54,21 +55,38 @@ bool PermissionRefresher::is_refreshing_thread(pid_t thread_id) const {
   return std::ranges::any_of(thread_ids_, [thread_id](const auto& id) { return *id == thread_id; });
 }
 
-Task<> PermissionRefresher::run_refresh(KernelNodeId id, PermissionVersion version,
-                                        Future<bool> completion) {
+Task<> PermissionRefresher::run_refreshes(KernelNodeId id) {
+  while (queued_refreshes_.at(id)) {
+    const Semaphore::Permit permit = co_await refresh_permits_.acquire();
+    const Future<bool> completion = *std::exchange(queued_refreshes_.at(id), std::nullopt);
+    co_await run_refresh(id);
+    completion.set_value(true);
+  }
+  queued_refreshes_.erase(id);
+}
+
+Task<> PermissionRefresher::run_refresh(KernelNodeId id) {
+  KernelNode* node = state_.nodes.find_node(id);
+  if (node == nullptr) co_return;
+  const PermissionVersion version = node->permissions.get_version();
+  // A daemon without CAP_DAC_READ_SEARCH opens no file handle.
+  const std::string path = state_.nodes.find_file(node->inode) == id
+                               ? format_own_file_path(state_.options.mount_point, node->inode)
+                               : "";
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(-1);
   thread_ids_.push_back(thread_id);
   const OwnMount mount{state_.options.mount_point, state_.device, state_.node_generation};
-  co_await state_.kernel.call_own_mount([thread_id, mount, id] {
+  co_await state_.kernel.call_own_mount([thread_id, mount, id, path] {
     *thread_id = gettid();
-    store_current_permissions(open_own_node(mount, id));
+    FileDescriptor file = open_own_node(mount, id);
+    if (!file.is_open()) file = FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    store_current_permissions(file);
     *thread_id = -1;
     return 0;
   });
   std::erase(thread_ids_, thread_id);
   // Also after a failure: otherwise each getattr of an unreachable node would start a thread.
-  if (KernelNode* node = state_.nodes.find_node(id)) node->permissions.record_refresh(version);
-  completion.set_value(true);
+  if (node = state_.nodes.find_node(id); node != nullptr) node->permissions.record_refresh(version);
 }
 
 }  // namespace reelfs::fuse

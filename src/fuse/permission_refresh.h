@@ -5,12 +5,16 @@
 // and lookups.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "fuse/node_table.h"
 #include "runtime/future.h"
+#include "runtime/semaphore.h"
 
 namespace reelfs::fuse {
 
@@ -27,10 +31,17 @@ class PermissionRefresher {
   [[nodiscard]] bool is_refreshing_thread(pid_t thread_id) const;
 
  private:
-  Task<> run_refresh(KernelNodeId id, PermissionVersion version, Future<bool> completion);
+  static constexpr size_t kMaximumConcurrentRefreshCount = 16;
+
+  Task<> run_refreshes(KernelNodeId id);
+  Task<> run_refresh(KernelNodeId id);
 
   MountState& state_;
   std::vector<std::shared_ptr<std::atomic<pid_t>>> thread_ids_;
+  // Has a key for each running refresh, which can store older permissions than a later request has
+  // read. Such requests share the value, which runs next.
+  absl::flat_hash_map<KernelNodeId, std::optional<Future<bool>>> queued_refreshes_;
+  Semaphore refresh_permits_{kMaximumConcurrentRefreshCount};
 };
 
 }  // namespace reelfs::fuse

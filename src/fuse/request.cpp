@@ -29,6 +29,12 @@ bool needs_groups(uint32_t opcode) {
   }
 }
 
+// No check of root depends on its groups, unless it is squashed.
+bool may_use_groups(const Request& request) {
+  return request.get_primary_credentials().user != kRootUser ||
+         request.get_session()->squashes_root();
+}
+
 }  // namespace
 
 Request::~Request() {
@@ -60,8 +66,10 @@ Task<Status> Request::prepare_operation() {
     CO_RETURN_IF_ERROR(
         co_await InvisibleRenameGuard::refuse_alias(*this, KernelNodeId(header.nodeid)));
   }
-  CO_ASSIGN_OR_RETURN(resolved_groups_, co_await resolve_user_groups(
-                                            state_.name_service, get_primary_credentials().user));
+  if (may_use_groups(*this)) {
+    CO_ASSIGN_OR_RETURN(
+        groups_, co_await resolve_user_groups(state_.name_service, get_primary_credentials().user));
+  }
   co_return Status();
 }
 
@@ -78,12 +86,24 @@ Credentials Request::get_primary_credentials() const {
   return {UserId(caller.uid), GroupId(caller.gid)};
 }
 
+Status Request::load_groups() {
+  if (groups_ || !is_caller_visible() || !may_use_groups(*this)) return {};
+  ASSIGN_OR_RETURN(groups_, state_.groups.read_groups(get_thread_id()));
+  return {};
+}
+
+Status Request::load_required_groups(uint32_t opcode) {
+  // Most cached lookups need none.
+  return needs_groups(opcode) && opcode != FUSE_LOOKUP ? load_groups() : Status();
+}
+
 Credentials Request::read_credentials() const {
   Credentials credentials = get_primary_credentials();
-  // No check of root depends on its groups.
-  if (credentials.user != kRootUser) {
+  if (groups_) {
+    credentials.supplementary_groups = *groups_;
+  } else if (is_caller_visible() && may_use_groups(*this)) {
     credentials.supplementary_groups =
-        is_caller_visible() ? state_.groups.read_groups(get_thread_id()) : resolved_groups_;
+        state_.groups.read_groups(get_thread_id()).value_or(std::vector<GroupId>());
   }
   return credentials;
 }
@@ -142,6 +162,14 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
 void Request::send_entry(fuse_entry_param entry) {
   entry.generation = state_.node_generation;
   if (expects_hidden_reference_) record_hidden_reference(KernelNodeId(entry.ino));
+  KernelNode& node = state_.nodes.get_node(KernelNodeId(entry.ino));
+  // The kernel opens a special file without a request.
+  const bool is_special = !S_ISREG(entry.attr.st_mode) && !S_ISLNK(entry.attr.st_mode);
+  if (node.directory) {
+    node.directory->may_be_mount_point |= expects_mount_point_;
+  } else if (is_special || node.may_have_hidden_reference) {
+    node.last_attributes = std::make_unique<struct stat>(entry.attr);
+  }
   if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
     state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
   if (fuse_reply_entry(take_handle(), &entry) != 0) {
@@ -150,16 +178,26 @@ void Request::send_entry(fuse_entry_param entry) {
 }
 
 void Request::reply_with_attributes(KernelNodeId id, const Attributes& attributes) {
-  state_.nodes.get_node(id).permissions.observe_attributes(attributes);
+  KernelNode& node = state_.nodes.get_node(id);
+  node.permissions.observe_attributes(attributes);
   const struct stat converted = convert_to_stat(attributes);
+  if (node.last_attributes) *node.last_attributes = converted;
   fuse_reply_attr(take_handle(), &converted, /*attr_timeout=*/0);
 }
 
+void Request::try_reply_with_last_attributes(KernelNodeId id) {
+  const KernelNode& node = state_.nodes.get_node(id);
+  if (!node.last_attributes || is_snapshot_inode(node.inode)) return;
+  node.last_attributes->st_nlink = 0;
+  fuse_reply_attr(take_handle(), node.last_attributes.get(), /*attr_timeout=*/0);
+}
+
 void Request::record_hidden_reference(KernelNodeId id) const {
-  KernelNode& node = state_.nodes.get_node(id);
-  node.may_have_hidden_reference = true;
-  if (node.directory && !state_.move_watcher.is_watched(id))
+  state_.nodes.mark_hidden_reference(id);
+  if (state_.nodes.get_node(id).directory &&
+      !state_.move_watcher.is_watched(id, get_primary_credentials().user)) {
     state_.move_watcher.watch_directory(id, read_credentials());
+  }
 }
 
 void Request::reply_with_data(std::string_view data) {

@@ -33,6 +33,10 @@ class Request {
 
   // Omits the supplementary groups, whose reading costs more than a cached lookup.
   [[nodiscard]] Credentials get_primary_credentials() const;
+  // Reads the groups of a visible caller. It must have succeeded before a reply depends on them.
+  Status load_groups();
+  // Calls load_groups for a request of `opcode` that always checks a permission.
+  Status load_required_groups(uint32_t opcode);
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
   [[nodiscard]] bool is_caller_visible() const { return is_thread_visible(get_thread_id()); }
@@ -50,7 +54,10 @@ class Request {
   // directory for moves.
   void record_hidden_reference(KernelNodeId id) const;
   // Makes the reply to this lookup call record_hidden_reference for its node.
-  void expect_hidden_reference() { expects_hidden_reference_ = true; }
+  void expect_hidden_reference(bool may_be_mount_point) {
+    expects_hidden_reference_ = true;
+    expects_mount_point_ = may_be_mount_point;
+  }
 
   // Counts a lookup of an entry whose existence this request has observed. The caller must pass it
   // to the kernel or forget it.
@@ -67,6 +74,10 @@ class Request {
   // Like reply_with_entry, but `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
   void reply_with_attributes(KernelNodeId id, const Attributes& attributes);
+  // Fails with ENOMEM, the only error of a lookup after which every kernel keeps its dentry.
+  void abort_lookup() { fuse_reply_err(take_handle(), ENOMEM); }
+  // Answers a getattr of a reclaimed file that may be in use, and otherwise sends no reply.
+  void try_reply_with_last_attributes(KernelNodeId id);
   void reply_with_data(std::string_view data);
 
  private:
@@ -77,7 +88,8 @@ class Request {
   BackgroundRequests::Registration registration_{state_.background_requests};
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
-  std::vector<GroupId> resolved_groups_;
+  std::optional<std::vector<GroupId>> groups_;
+  bool expects_mount_point_ = false;
   bool expects_hidden_reference_ = false;
 };
 

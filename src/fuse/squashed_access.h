@@ -1,5 +1,6 @@
-// The kernel decides access(2) from the mode, and grants root every right. If the cluster squashes
-// root, the mount refuses the getattr of the call's last permission check instead.
+// The kernel decides access(2), chdir(2) and the open of a special file from the mode, and grants
+// root every right. If the cluster squashes root, the mount refuses the getattr of the call's last
+// permission check instead.
 #pragma once
 
 #include "fuse/request.h"

@@ -1,6 +1,7 @@
 #include "fuse/system_call.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -24,17 +25,22 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
     if (*position != ' ') return;
     argument = std::strtoull(position, &position, 16);
   }
-  stack_pointer_ = std::strtoull(position, nullptr, 16);
   // A worker of io_uring has no user stack, and shows the call in which its creator was.
-  if (stack_pointer_ == 0) return;
+  const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
+  if (stack_pointer <= UINT32_MAX) return;
   number_ = number;
   if (number_ == SYS_open) open_flags_ = arguments[1];
   if (number_ == SYS_openat) open_flags_ = arguments[2];
   if (number_ == SYS_unlinkat) flags_ = arguments[2];
   if (number_ == SYS_renameat2) flags_ = arguments[4];
-  if (is_one_of(number_, {SYS_access, SYS_faccessat, SYS_faccessat2}) &&
-      stack_pointer_ > UINT32_MAX)
-    access_mask_ = arguments[number_ == SYS_access ? 1 : 2] & (R_OK | W_OK | X_OK);
+  if (is_access()) access_mask_ = arguments[number_ == SYS_access ? 1 : 2] & (R_OK | W_OK | X_OK);
+  if (is_chdir()) access_mask_ = X_OK;
+  if (number_ == SYS_newfstatat)
+    accepts_cached_attributes_ = (arguments[3] & AT_STATX_DONT_SYNC) != 0;
+  if (number_ == SYS_statx) {
+    accepts_cached_attributes_ =
+        (arguments[2] & AT_STATX_DONT_SYNC) != 0 || (arguments[3] & STATX_BASIC_STATS) == 0;
+  }
 }
 
 bool SystemCall::is_rename() const {
@@ -53,7 +59,27 @@ bool SystemCall::is_stat() const {
   return is_one_of(number_, {SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx});
 }
 
-// No number here is one that the C library of a 32-bit program uses for stat.
+bool SystemCall::is_access() const {
+  return is_one_of(number_, {SYS_access, SYS_faccessat, SYS_faccessat2});
+}
+
+bool SystemCall::is_chdir() const { return is_one_of(number_, {SYS_chdir, SYS_fchdir}); }
+
+uint8_t SystemCall::get_open_access_mask() const {
+  if (!is_one_of(number_, {SYS_open, SYS_openat}) || (open_flags_ & O_PATH) != 0) return 0;
+  const uint64_t mode = open_flags_ & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);
+}
+
+// EISDIR and EROFS precede the permission check.
+bool SystemCall::sends_final_getattr() const {
+  return (is_stat() && !accepts_cached_attributes_) || is_chdir() ||
+         (is_access() && (access_mask_ & W_OK) == 0) ||
+         (get_open_access_mask() == R_OK && (open_flags_ & (O_CREAT | O_TRUNC)) == 0);
+}
+
+bool SystemCall::may_lead_to_mount() const { return may_keep_hidden_reference() && !is_chdir(); }
+
 bool SystemCall::needs_only_permissions() const {
   return is_rename() || is_removal() || creates_name() ||
          is_one_of(number_,
@@ -78,14 +104,13 @@ bool SystemCall::may_create_file() const {
   return number_ == SYS_creat || (open_flags_ & O_CREAT) != 0;
 }
 
-// A 32-bit program has other numbers: its open is SYS_fstat, and its fchdir is SYS_mknod.
 bool SystemCall::may_keep_hidden_reference() const {
-  return !(is_stat() || needs_only_permissions()) || (open_flags_ & O_PATH) != 0 ||
-         is_one_of(number_, {SYS_chdir, SYS_fchdir, SYS_openat2}) || stack_pointer_ <= UINT32_MAX;
+  return !(is_stat() || needs_only_permissions()) || (open_flags_ & O_PATH) != 0 || is_chdir() ||
+         number_ == SYS_openat2;
 }
 
 bool SystemCall::may_have_create_flag() const {
-  return may_create_file() || number_ == SYS_openat2 || stack_pointer_ <= UINT32_MAX;
+  return may_create_file() || number_ == SYS_openat2;
 }
 
 bool SystemCall::is_repeatable() const {
@@ -96,11 +121,11 @@ bool SystemCall::releases_directories() const {
   return is_stat() || is_rename() || is_removal() || creates_name();
 }
 
-// openat2 can forbid symbolic links. The readlink of a 32-bit program is SYS_creat.
+// openat2 can forbid symbolic links.
 bool SystemCall::follows_symlink(bool is_intermediate) const {
   if (is_intermediate) return number_ != SYS_openat2 && (is_stat() || needs_only_permissions());
   return is_one_of(number_, {SYS_open, SYS_openat, SYS_creat, SYS_chdir}) &&
-         (open_flags_ & (O_NOFOLLOW | O_EXCL)) == 0 && stack_pointer_ > UINT32_MAX;
+         (open_flags_ & (O_NOFOLLOW | O_EXCL)) == 0;
 }
 
 }  // namespace reelfs::fuse

@@ -6,7 +6,7 @@
 namespace reelfs::fuse {
 
 // The system call in which a thread waits for the mount. Every predicate but
-// may_keep_hidden_reference is false for a thread that cannot be inspected.
+// may_keep_hidden_reference and may_lead_to_mount is false for a call that is not decoded.
 class SystemCall {
  public:
   SystemCall() = default;
@@ -14,15 +14,21 @@ class SystemCall {
   explicit SystemCall(std::string description);
 
   [[nodiscard]] bool is_known() const { return !description_.empty(); }
+  // False also for a worker of io_uring, and for a 32-bit program, whose calls have other numbers.
+  [[nodiscard]] bool is_decoded() const { return number_ >= 0; }
   [[nodiscard]] bool is_rename() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
-  // Also true for openat2 and for the calls of 32-bit programs, whose flags are unknown.
+  // Also true for openat2, whose flags are unknown.
   [[nodiscard]] bool may_have_create_flag() const;
   [[nodiscard]] bool creates_name() const;
   // False if the call is known to keep no node in use, unless it opens a FUSE handle for that.
   [[nodiscard]] bool may_keep_hidden_reference() const;
+  // True if it may mount a file system on its last component, or return a descriptor for that.
+  [[nodiscard]] bool may_lead_to_mount() const;
+  // True if a getattr is certain to follow the lookup of a directory as the last component.
+  [[nodiscard]] bool sends_final_getattr() const;
   [[nodiscard]] bool is_removal() const;
   // True for an rmdir, and for a rename that replaces its destination.
   [[nodiscard]] bool may_delete_directory() const;
@@ -35,21 +41,25 @@ class SystemCall {
   // True if the call is known to follow a symbolic link in an intermediate or the last component.
   [[nodiscard]] bool follows_symlink(bool is_intermediate) const;
 
-  // Returns the rights that an access or faccessat checks, and 0 for other calls.
+  // Returns the rights that an access, a faccessat or a chdir checks, and 0 for other calls.
   [[nodiscard]] uint8_t get_access_mask() const { return access_mask_; }
+  // The same for an open.
+  [[nodiscard]] uint8_t get_open_access_mask() const;
 
   // Compares the arguments and the stack pointer too.
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
  private:
   [[nodiscard]] bool is_stat() const;
+  [[nodiscard]] bool is_access() const;
+  [[nodiscard]] bool is_chdir() const;
 
   std::string description_;
   int64_t number_ = -1;
   // Of unlinkat or renameat2.
   uint64_t flags_ = 0;
   uint64_t open_flags_ = 0;
-  uint64_t stack_pointer_ = 0;
+  bool accepts_cached_attributes_ = false;
   uint8_t access_mask_ = 0;
 };
 

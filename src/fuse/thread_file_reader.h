@@ -2,9 +2,9 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "runtime/real/file_descriptor.h"
 
@@ -14,15 +14,14 @@ namespace reelfs::fuse {
 // refers to its thread, not to the id, so it fails once the id is reused.
 class ThreadFileReader {
  public:
-  explicit ThreadFileReader(std::string file_name) : file_name_(std::move(file_name)) {}
+  explicit ThreadFileReader(std::string file_name);
 
   // Returns the start of the file, which is valid until the next call. It is empty if the thread
   // cannot be inspected.
   std::string_view read_file(pid_t thread_id);
 
  private:
-  static constexpr size_t kCachedDescriptorCount = 256;
-  // Holds a status file up to the end of kMaximumGroupCount groups of ten digits.
+  // Holds a status file beyond the end of kMaximumGroupCount groups of ten digits.
   static constexpr size_t kBufferSize = size_t{16} << 10;
 
   struct ThreadFile {
@@ -32,7 +31,7 @@ class ThreadFileReader {
 
   std::string file_name_;
   // Indexed by thread id modulo the size.
-  std::array<ThreadFile, kCachedDescriptorCount> files_;
+  std::vector<ThreadFile> files_;
   std::string buffer_ = std::string(kBufferSize, '\0');
 };
 

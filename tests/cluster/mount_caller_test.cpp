@@ -161,6 +161,17 @@ TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
   EXPECT_EQ(jobs.get(), 0);
 }
 
+TEST_F(MountSemanticsTest, StatOfAnOpenFifoSucceedsAfterItIsReclaimed) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkfifo a/fifo
+    exec 3<>a/fifo
+    rm a/fifo
+    while getfattr -d /proc/self/fd/3; do sleep 0.2; done
+    stat -Lc '%F with %h links' /proc/self/fd/3
+  )sh",
+                         "fifo with 0 links"));
+}
+
 // Gives user 1000 the groups 2001 to 2003 in the name service of a new mount namespace.
 constexpr char kNameServiceScript[] = R"sh(
   echo artist:x:1000:1000::/:/bin/false >passwd

@@ -6,7 +6,8 @@
 #include <fstream>
 #include <future>
 
-#include "cluster/mount_semantics_fixture.h"
+#include "cluster/counted_mount_fixture.h"
+#include "cluster/guest_mount_fixture.h"
 #include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
@@ -121,6 +122,67 @@ TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
     stat -c 'owner %u:%g, size %s' a/group/file
   )sh",
                          "owner 65534:65534, size 4"));
+}
+
+using MountDaemonTest = CountedMountFixture;
+
+TEST_F(MountDaemonTest, WatchdogIsOutsideTheDaemonsProcessGroup) {
+  EXPECT_TRUE(wait_until([&] {
+    pid_t watchdog_id = 0;
+    std::istringstream(
+        run_shell(get_path(""), fmt::format("pgrep -P {}", get_daemon_id())).output) >>
+        watchdog_id;
+    return watchdog_id != 0 && getpgid(watchdog_id) != getpgid(get_daemon_id());
+  }));
+}
+
+TEST_F(MountDaemonTest, CallersShareTheThreadsOfAPermissionRefresh) {
+  constexpr int kCallerCount = 200;
+  const auto count_threads = [&] {
+    return std::ranges::distance(std::filesystem::directory_iterator(get_path("daemon/task")));
+  };
+  const FileDescriptor directory = open_file("a/1", O_RDONLY);
+  const auto start_count = count_threads();
+  auto highest_count = start_count;
+  ASSERT_EQ(chmod(get_path("b/1").c_str(), 0700), 0);
+  std::atomic<int> finished_count = 0;
+  std::vector<std::jthread> callers(kCallerCount);
+  ASSERT_EQ(kill(get_daemon_id(), SIGSTOP), 0);
+  for (std::jthread& caller : callers) {
+    caller = std::jthread([&] {
+      EXPECT_EQ(read_mode(directory.get_value(), ""), 0700);
+      ++finished_count;
+    });
+  }
+  kill(get_daemon_id(), SIGCONT);
+  while (finished_count < kCallerCount) highest_count = std::max(highest_count, count_threads());
+  EXPECT_LE(highest_count - start_count, 16);
+}
+
+TEST_F(MountDaemonTest, MountsWithClosedStandardStreams) {
+  EXPECT_TRUE(run_script(R"sh(
+    umount a
+    reelfs mount --config cluster/client.toml a <&- >&- 2>&-
+    ls a/1
+  )sh"));
+}
+
+// The script's process group stands for the automounter. A process of another group would wait for
+// its answer.
+TEST_F(GuestMountTest, MountsOnAnAutofsTrigger) {
+  EXPECT_TRUE(run_in_guest(R"sh(
+    modprobe autofs4
+    mkdir auto; mkfifo requests
+    timeout -s KILL 60 bash -euxc '
+      exec 3<>requests
+      mount -t autofs -o fd=3,minproto=5,maxproto=5,direct autofs auto
+      setsid ls auto/ &>/dev/null &
+      dd bs=4k count=1 <&3 >/dev/null
+      reelfs mount --config "$0"/cluster/client.toml --busy-poll 0 auto &>/dev/null
+      touch auto/frame
+      kill -KILL $!' "$OLDPWD"
+    test -e a/frame
+  )sh"));
 }
 
 }  // namespace

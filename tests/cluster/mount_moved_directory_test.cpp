@@ -186,5 +186,68 @@ TEST_F(GuestMountTest, DirectoriesFollowRemoteMoves) {
   )sh") + kMovedShotScript));
 }
 
+// Defines start_job, which takes a user and a directory of mount `a`, and wait_for_job_directory.
+constexpr auto kIdleJobScript = R"sh(
+  chmod 755 .
+  trap 'kill $(jobs -p)' EXIT
+  wait_for_job_directory() {
+    for _ in $(seq 300); do
+      test "$(readlink /proc/$1/cwd)" = "$PWD/a/$2" && return
+      sleep 0.1
+    done
+    false
+  }
+  start_job() {
+    setpriv --reuid $1 env -C a/$2 sleep 300 &
+    wait_for_job_directory $! $2
+  }
+)sh";
+
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsWithTheRightsOfALaterUser) {
+  EXPECT_TRUE(run_script(std::string(kIdleJobScript) + R"sh(
+    mkdir -p b/incoming/shot; install -d -o 4001 -m 700 b/private
+    start_job 4002 incoming/shot
+    start_job 4001 incoming/shot
+    mv b/incoming/shot b/private/approved
+    wait_for_job_directory $! private/approved
+  )sh"));
+}
+
+// The name cannot be leased during more checks than the mount makes at its highest rate.
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsAfterItsParentWasPrivate) {
+  EXPECT_TRUE(run_script(std::string(kIdleJobScript) + R"sh(
+    mkdir -p b/{wip/shot,final}
+    start_job 4001 wip/shot
+    chmod 700 b/wip; sleep 13; chmod 755 b/wip
+    mv b/wip/shot b/final
+    wait_for_job_directory $! final/shot
+  )sh"));
+}
+
+TEST_F(MovedDirectoryTest, RenameThroughADescriptorSeesItsCurrentAncestors) {
+  ASSERT_TRUE(run_script("mkdir -p a/{first/child/take,second/child/take}"));
+  const FileDescriptor first = open_file("a/first/child/take", O_RDONLY);
+  const FileDescriptor second = open_file("a/second/child", O_PATH);
+  ASSERT_TRUE(run_script("mv b/first/child b/child1; mv b/second/child b/child2"));
+  EXPECT_EQ(get_error_number(
+                renameat(second.get_value(), "take", AT_FDCWD, get_path("a/second").c_str())),
+            0);
+  EXPECT_EQ(
+      get_error_number(renameat(AT_FDCWD, get_path("a/first").c_str(), first.get_value(), "first")),
+      0);
+}
+
+TEST_F(MovedDirectoryTest, LookupOfTheOldPathKeepsTheMountsInsideAMovedDirectory) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -p b/{wip/shot/cache,final}
+    mount -t tmpfs tmpfs a/wip/shot/cache
+    touch a/wip/shot/cache/simulation
+    sleep 1
+    perl -e 'rename("b/wip/shot", "b/final/shot") && !-e "a/wip/shot" && $!{ENOENT} or die $!'
+    test -e a/final/shot/cache/simulation
+    umount a/final/shot/cache
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

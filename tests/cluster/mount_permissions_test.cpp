@@ -198,5 +198,38 @@ TEST_F(GuestMountTest, OtherUsersNeitherPlantLinksNorInvalidateDirectories) {
   )sh"));
 }
 
+TEST_F(GuestMountTest, CallerWithACapabilityIsRefusedWithoutDetachingAMount) {
+  EXPECT_TRUE(run_in_guest(R"sh(
+    mkdir -m 700 a/private
+    mkdir -p a/private/shot/scratch
+    mount -t tmpfs tmpfs a/private/shot/scratch
+    if setpriv --reuid 4001 --{inh,ambient}-caps=+dac_read_search stat a/private/shot; then exit 1; fi
+    mountpoint a/private/shot/scratch
+  )sh"));
+}
+
+TEST_F(MountPermissionsTest, CallerWithTooManyGroupsIsRefused) {
+  EXPECT_TRUE(expect_failure(R"sh(
+    install -d -g 1025 -m 770 a/shared; cd a
+    setpriv --reuid 4001 --groups "$(seq -s , 2 1025)" ls shared || exit 3
+    setpriv --reuid 4001 --groups "$(seq -s , 1 1025)" ls shared
+  )sh",
+                             2, "Invalid argument"));
+}
+
+TEST_F(MountPermissionsTest, RemoteChmodAppliesBesideWritesWithoutFileHandles) {
+  EXPECT_TRUE(run_script(R"sh(
+    umount a; chmod 755 .
+    setpriv --bounding-set -dac_read_search reelfs mount --config cluster/client.toml a
+    touch b/log
+    perl -e 'open(F, "+<a/log") or die; syswrite(F, 1) until -e "stop"' &
+    trap 'touch stop; wait' EXIT
+    for _ in {1..10}; do
+      chmod 600 b/log; setpriv --reuid 4001 test ! -r a/log
+      chmod 666 b/log; setpriv --reuid 4001 test -r a/log
+    done
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

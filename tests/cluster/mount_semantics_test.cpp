@@ -70,9 +70,10 @@ TEST_F(MountSemanticsTest, UnlinkedFileStaysUsableWhileUnheldOneIsReclaimed) {
   // An O_PATH descriptor names the inode without opening it.
   const FileDescriptor unheld = open_file("a/unheld", O_PATH);
   ASSERT_TRUE(run_script("rm b/held; rm b/unheld"));
+  const std::string unheld_path = fmt::format("/proc/self/fd/{}", unheld.get_value());
   struct stat attributes = {};
   ASSERT_TRUE(wait_until(
-      [&] { return get_error_number(fstat(unheld.get_value(), &attributes)) == ESTALE; }));
+      [&] { return get_error_number(listxattr(unheld_path.c_str(), nullptr, 0)) == ESTALE; }));
 
   ASSERT_EQ(fstat(held.get_value(), &attributes), 0);
   EXPECT_EQ(attributes.st_nlink, 0);

@@ -56,9 +56,11 @@ TEST(ConversionsTest, UnsupportedFlagsAreRefused) {
 }
 
 TEST(GroupReaderTest, ParsesOnlyTheGroupsLine) {
-  EXPECT_THAT(parse_status_groups("Name:\tGroups:\t0\nGroups:\t5 4294967294 \nNStgid:\t9\n"),
-              testing::ElementsAre(GroupId(5), GroupId(4294967294)));
-  EXPECT_THAT(parse_status_groups("Name:\ta\nGroups:\t \nNStgid:\t9\n"), testing::IsEmpty());
+  EXPECT_THAT(
+      parse_status_groups("Name:\tGroups:\t0\nGroups:\t5 4294967294 \nNStgid:\t9\n").value(),
+      testing::ElementsAre(GroupId(5), GroupId(4294967294)));
+  EXPECT_THAT(parse_status_groups("Name:\ta\nGroups:\t \nNStgid:\t9\n").value(),
+              testing::IsEmpty());
 }
 
 TEST(GroupReaderTest, ReadsGroupsOfCallingThread) {
@@ -66,8 +68,13 @@ TEST(GroupReaderTest, ReadsGroupsOfCallingThread) {
   groups.resize(getgroups(static_cast<int>(groups.size()), groups.data()));
   const std::vector<GroupId> expected(groups.begin(), groups.end());
   GroupReader reader;
-  EXPECT_EQ(reader.read_groups(gettid()), expected);
-  EXPECT_EQ(reader.read_groups(gettid()), expected);
+  EXPECT_EQ(reader.read_groups(gettid()).value(), expected);
+  EXPECT_EQ(reader.read_groups(gettid()).value(), expected);
+}
+
+TEST(GroupReaderTest, FailsIfTheStatusCannotBeRead) {
+  EXPECT_TRUE(
+      has_error(GroupReader().read_groups(std::numeric_limits<pid_t>::max()), ErrorCode::kIoError));
 }
 
 TEST(DaemonTest, ReturnsErrorWithWhichDaemonFailedToStart) {

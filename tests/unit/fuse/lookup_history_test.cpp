@@ -53,5 +53,13 @@ CO_TEST_F(LookupHistoryTest, FailedLookupReplacesEarlierDirectory) {
   EXPECT_EQ(lookups.resolve_name(name_).directory, InodeId());
 }
 
+CO_TEST_F(LookupHistoryTest, SecondNameOfOneFileGetsAnAliasWithoutAnInspection) {
+  const Attributes file{.inode = InodeId(20)};
+  EXPECT_FALSE(co_await history_.record_lookup(kUninspectableThread, {kRootNode, "source"}, file));
+  EXPECT_TRUE(co_await history_.record_lookup(kUninspectableThread, name_, file));
+  record_request(FUSE_GETATTR);
+  EXPECT_FALSE(co_await history_.record_lookup(kUninspectableThread, {kRootNode, "link"}, file));
+}
+
 }  // namespace
 }  // namespace reelfs::fuse

@@ -57,5 +57,11 @@ TEST(SystemCallTest, FlagsDecideWhetherADirectoryIsDeleted) {
   EXPECT_FALSE(make_system_call(SYS_renameat2, 0, RENAME_NOREPLACE).may_delete_directory());
 }
 
+// 195 is stat64 there, and llistxattr here.
+TEST(SystemCallTest, NumberOfA32BitProgramIsIgnored) {
+  EXPECT_FALSE(SystemCall("195 0x804a000 0x804b000 0x0 0x0 0x0 0x0 0xffd01000 0x8049000")
+                   .needs_only_permissions());
+}
+
 }  // namespace
 }  // namespace reelfs::fuse

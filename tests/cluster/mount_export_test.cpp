@@ -1,0 +1,77 @@
+// Mounts of an export, whose root is squashed and whose rules and location can change.
+#include <sys/mount.h>
+
+#include <future>
+
+#include "base/time.h"
+#include "cluster/mount_semantics_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountExportTest : public MountSemanticsTest {
+ protected:
+  // Mounts a/show at `show`.
+  [[nodiscard]] Outcome mount_export(std::string_view options) const {
+    return run_script(fmt::format(R"sh(
+      chmod 755 .; mkdir show; mkdir -m 777 a/show
+      reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 {}
+      reelfs issue-credentials --directory cluster --name worker --export /show --output-directory worker
+      until reelfs mount --config worker/client.toml show; do ((SECONDS < 30)); sleep 0.2; done
+    )sh",
+                                  options));
+  }
+  void TearDown() override {
+    umount2(get_path("show").c_str(), MNT_FORCE | MNT_DETACH);
+    MountSemanticsTest::TearDown();
+  }
+};
+
+TEST_F(MountExportTest, SquashedRootGetsNoReferenceBelowAPrivateDirectory) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script(R"sh(
+    setpriv --reuid 4001 sh -ec 'cd show; mkdir -m 700 private; mkdir private/idle private/entered
+      cd private/entered'
+  )sh"));
+  for (const std::string path : {"show/private/idle", "show/private/entered"}) {
+    EXPECT_FALSE(open_file(path, O_PATH).is_open()) << path;
+    EXPECT_TRUE(expect_failure("stat " + path, 1, "Permission denied"));
+  }
+}
+
+TEST_F(MountExportTest, SquashedRootHasOnlyTheRightsOfItsGroups) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(
+      run_script("install -d -o 4001 -g 3000 -m 770 a/show/artists; mkfifo -m 600 a/show/fifo"));
+  for (const char* command : {"cd show/artists", ": <show/artists", ": <>show/fifo"})
+    EXPECT_TRUE(expect_failure(command, 1, "Permission denied")) << command;
+  EXPECT_TRUE(run_script("setpriv --groups 3000 env -C show/artists ls"));
+}
+
+TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildCanBeLookedUp) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script("mkdir -p show/{season,shot/take}"));
+  const FileDescriptor season = open_file("show/season", O_RDONLY);
+  ASSERT_TRUE(run_script("mv a/show/season a; mv a/show a/season/pilot"));
+  auto error_number = std::async(std::launch::async, [&] {
+    return get_error_number(faccessat(season.get_value(), "pilot/shot/take", F_OK, 0));
+  });
+  if (error_number.wait_for(1min) != std::future_status::ready)
+    umount2(get_path("show").c_str(), MNT_FORCE);
+  ASSERT_EQ(error_number.get(), 0);
+  EXPECT_TRUE(run_script("ls show/shot/take"));
+}
+
+TEST_F(MountExportTest, MountBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    test ! -w show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until touch show/frame; do ((SECONDS < 60)); sleep 0.2; done
+    findmnt -no VFS-OPTIONS show
+  )sh",
+                         "rw,nosuid,nodev,noatime"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
