@@ -175,10 +175,6 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
   return inode_->get_locks().test_lock(lock);
 }
 
-Task<Status> OpenFile::release_owner_locks(LockOwnerId owner) {
-  return inode_->get_session().release_owner_locks(get_inode(), owner);
-}
-
 std::vector<uint64_t> OpenFile::list_lock_boundaries() const {
   return inode_->get_locks().list_boundaries();
 }

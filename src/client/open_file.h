@@ -108,8 +108,6 @@ class OpenFile {
                              LockGrantHandler on_grant = {});
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
-  // See Session::release_owner_locks.
-  Task<Status> release_owner_locks(LockOwnerId owner);
   // See InodeLocks::list_boundaries.
   [[nodiscard]] std::vector<uint64_t> list_lock_boundaries() const;
 

@@ -8,6 +8,8 @@
 #include "fuse/moved_directory.h"
 #include "fuse/size_refresh.h"
 #include "fuse/squashed_access.h"
+#include "fuse/write_back.h"
+#include "protocol/permissions.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -39,6 +41,13 @@ std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId
   return request.get_session()->find_open_attributes(node.inode);
 }
 
+// git and rsync rely on a modification time that does not change again without a new write.
+Task<Result<Attributes>> read_committed_attributes(Request& request, KernelNodeId node) {
+  const InodeId inode = request.get_inode(node);
+  co_await request.get_session()->flush_inode(inode);
+  co_return co_await request.get_session()->get_attributes(inode);
+}
+
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
   PermissionRefresher& refresher = request.get_state().permission_refresher;
@@ -61,22 +70,54 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     co_return Status();
   }
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
-    co_await announce_file_size(request.get_state(), *attributes);
+    co_await announce_file_size(request, *attributes);
     request.reply_with_attributes(node, *attributes);
     co_return Status();
   }
-  client::Session& session = *request.get_session();
-  const InodeId inode = request.get_inode(node);
-  // git and rsync rely on a modification time that does not change again without a new write.
-  if (!has_handle) co_await session.flush_inode(inode);
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(inode));
-  co_await announce_file_size(request.get_state(), attributes);
   if (has_handle) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await request.get_session()->get_attributes(request.get_inode(node)));
+    co_await announce_file_size(request, attributes);
     request.get_state().nodes.get_node(node).file_size.add_reader(thread_id);
-  } else {
-    co_await refresher.refresh_if_changed(thread_id, node, attributes);
+    request.reply_with_attributes(node, attributes);
+    co_return Status();
   }
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await read_committed_attributes(request, node));
+  // tar takes a file without blocks for one hole.
+  if (attributes.allocated_bytes == 0 && attributes.size > 0 &&
+      may_have_dirty_pages(request.get_state(), node)) {
+    CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
+    CO_ASSIGN_OR_RETURN(attributes, co_await read_committed_attributes(request, node));
+  }
+  co_await refresher.refresh_if_changed(thread_id, node, attributes);
+  co_await announce_file_size(request, attributes, /*may_wait=*/true);
   request.reply_with_attributes(node, attributes);
+  co_return Status();
+}
+
+Task<Status> serve_size_setattr(Request& request, KernelNodeId node) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await request.get_session()->get_attributes(request.get_inode(node)));
+  attributes.size = co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/true);
+  request.reply_with_attributes(node, attributes);
+  co_return Status();
+}
+
+// The kernel sends a setattr without a field for chown(-1, -1), which must clear setuid and setgid.
+// It also sends one before a write that clears them, whose caller need not be the owner.
+Task<Status> complete_empty_changes(Request& request, SetAttributesRequest& changes) {
+  if (changes.mode || changes.user || changes.group || changes.size || changes.access_time ||
+      changes.modification_time) {
+    co_return Status();
+  }
+  client::Session& session = *request.get_session();
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(changes.inode));
+  Credentials credentials = changes.credentials;
+  if (session.squashes_root()) squash_root(credentials);
+  if ((attributes.mode & (S_ISUID | S_ISGID)) != 0 &&
+      has_owner_rights(credentials, attributes.user)) {
+    changes.user = attributes.user;
+  }
   co_return Status();
 }
 
@@ -93,16 +134,15 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
                                   std::optional<HandleId> handle) {
   changes.credentials = request.read_credentials();
   changes.inode = request.get_inode(node);
+  CO_RETURN_IF_ERROR(co_await complete_empty_changes(request, changes));
   const bool truncates = changes.size.has_value();
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await change_attributes(request, std::move(changes), handle));
-  // The kernel blocks write-back during a truncation, so invalidating a dirty page would deadlock.
   if (truncates) {
-    request.get_state().nodes.get_node(node).file_size.record_truncation(attributes.size);
+    co_await prepare_truncation_reply(request, node, attributes.size, /*holds_inode_lock=*/true);
   } else {
-    co_await announce_file_size(request.get_state(), attributes);
+    attributes.size = co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/true);
   }
-
   request.reply_with_attributes(node, attributes);
   // The kernel applies the reply to a setattr unconditionally.
   KernelPermissions& permissions = request.get_state().nodes.get_node(node).permissions;
@@ -160,7 +200,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.setattr = [](fuse_req_t handle, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
     if (is_size_setattr(fuse_req_ctx(handle)->pid, field_mask)) {
-      dispatch_request(handle, serve_get_attributes, KernelNodeId(node), false);
+      dispatch_request(handle, serve_size_setattr, KernelNodeId(node));
       return;
     }
     dispatch_request(handle, serve_set_attributes, KernelNodeId(node),

@@ -31,7 +31,7 @@ Task<Status> BackgroundRequests::wait_for_queued_requests(KernelNodeId file) {
       co_await reply_waiters_.wait();
     }
     const uint64_t first_count = dispatched_count_;
-    const size_t unanswered_count = unanswered_requests_.size() + kernel_.get_pending_work_count();
+    const size_t unanswered_count = unanswered_requests_.size();
     CO_RETURN_IF_ERROR(co_await kernel_.wait_for_device_queue(file));
     // If fewer requests were active at the start of that wait, the second queue was empty.
     if (unanswered_count + dispatched_count_ - first_count < kMaximumBackgroundRequests) {

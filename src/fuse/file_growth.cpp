@@ -1,40 +1,157 @@
 #include "fuse/file_growth.h"
 
-namespace reelfs::fuse {
+#include "fuse/stale_pages.h"
 
-Task<> announce_file_size(MountState& state, Attributes attributes) {
-  const std::optional<KernelNodeId> id = state.nodes.find_file(attributes.inode);
-  if (!id) co_return;
-  KernelFileSize& file_size = state.nodes.get_node(*id).file_size;
-  file_size.observe_size(attributes.size);
-  if (file_size.get_size() == attributes.size) co_return;
-  if (file_size.has_readable_handle())
-    co_return co_await raise_kernel_file_size(state, *id, attributes.size);
-  // The reply may raise the size, because an open drops changed pages.
-  file_size.raise_size(attributes.size);
+namespace reelfs::fuse {
+namespace {
+
+// Ends the wait of a permission check whose own caller holds the inode lock.
+constexpr Duration kAppliedReplyTimeout = 5s;
+
+KernelFileSize* find_file_size(MountState& state, KernelNodeId id) {
+  KernelNode* node = state.nodes.find_node(id);
+  return node == nullptr ? nullptr : &node->file_size;
 }
 
-Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size) {
-  const SizeVersion version = state.nodes.get_node(id).file_size.get_version();
+// Returns the node of a regular file, after recording its newest size. `attributes` can be older.
+std::optional<KernelNodeId> observe_file_size(Request& request, const Attributes& attributes) {
+  const std::optional<KernelNodeId> id = request.get_state().nodes.find_file(attributes.inode);
+  if (!id || attributes.type != FileType::kRegular) return std::nullopt;
+  KernelFileSize& file_size = request.get_state().nodes.get_node(*id).file_size;
+  file_size.record_request_of_thread(request.get_thread_id());
+  const auto newest = request.get_session()->find_open_attributes(attributes.inode);
+  file_size.observe_size(newest && newest->change_counter >= attributes.change_counter
+                             ? newest->size
+                             : attributes.size);
+  return id;
+}
+
+Task<> store_file_size(MountState& state, KernelNodeId id, uint64_t size) {
+  const SizeVersion version = find_file_size(state, id)->get_version();
   co_await retire_pages(state, id, 0);
-  KernelNode* node = state.nodes.find_node(id);
-  if (node == nullptr || node->file_size.has_shrunk_since(version)) co_return;
-  co_await state.kernel.raise_file_size(id, size);
-  node = state.nodes.find_node(id);
-  if (node == nullptr) co_return;
-  if (node->file_size.has_shrunk_since(version)) {
+  KernelFileSize* file_size = find_file_size(state, id);
+  if (file_size == nullptr || file_size->has_shrunk_since(version) ||
+      file_size->get_unapplied_reply()) {
+    co_return;
+  }
+  const std::shared_ptr<Notification> store = state.file_notifier.start_size_store(id, size);
+  file_size->set_store(store);
+  co_await store->get_completion().get_value();
+  file_size = find_file_size(state, id);
+  if (file_size == nullptr) co_return;
+  file_size->set_store(nullptr);
+  if (file_size->has_shrunk_since(version)) {
     // The kernel may have taken `size` after the smaller one.
-    node->file_size.record_shrink();
+    file_size->record_shrink();
   } else {
-    node->file_size.raise_size(size);
+    file_size->raise_size(size);
   }
 }
 
-// A read takes its pages first and the size second, and can be preempted in between.
-Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset) {
-  co_await state.kernel.invalidate_pages(id, offset);
-  if (KernelNode* node = state.nodes.find_node(id)) {
-    co_await wait_for_thread_progress(state.inspection_pool, node->file_size.list_live_readers());
+// It outlasts a request whose caller is killed.
+Task<> run_size_raise(MountState& state, KernelNodeId id, uint64_t size, Future<bool> completion) {
+  find_file_size(state, id)->set_raise(completion);
+  co_await store_file_size(state, id, size);
+  if (KernelFileSize* file_size = find_file_size(state, id)) file_size->set_raise(std::nullopt);
+  completion.set_value(true);
+}
+
+Task<> confirm_applied_reply(MountState& state, KernelNodeId id, Future<bool> application) {
+  co_await state.file_notifier.wait_for_inode_lock(id);
+  application.set_value(true);
+}
+
+void record_size_reply(Request& request, KernelNodeId id, bool holds_inode_lock) {
+  KernelFileSize& file_size = *find_file_size(request.get_state(), id);
+  file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock);
+  if (file_size.has_readable_handle()) watch_unapplied_reply(request.get_state(), id);
+}
+
+// Without a readable handle the reply may raise the size, because an open drops changed pages.
+Task<> raise_size_for_reply(MountState& state, KernelNodeId id, uint64_t size) {
+  KernelFileSize* file_size = find_file_size(state, id);
+  if (file_size == nullptr) co_return;
+  if (file_size->has_readable_handle()) co_return co_await raise_kernel_file_size(state, id, size);
+  if (!file_size->get_unapplied_reply()) file_size->raise_size(file_size->limit_size(size));
+}
+
+}  // namespace
+
+Task<> announce_file_size(Request& request, Attributes attributes, bool may_wait) {
+  MountState& state = request.get_state();
+  const std::optional<KernelNodeId> id = observe_file_size(request, attributes);
+  if (!id || find_file_size(state, *id)->get_size() == attributes.size) co_return;
+  while (true) {
+    co_await raise_size_for_reply(state, *id, attributes.size);
+    KernelFileSize* file_size = find_file_size(state, *id);
+    if (file_size == nullptr || !file_size->has_readable_handle() ||
+        file_size->get_size() == attributes.size) {
+      co_return;
+    }
+    const UnappliedReply* reply = file_size->get_unapplied_reply();
+    if (!may_wait || reply == nullptr || !file_size->needs_raise(attributes.size) ||
+        !co_await reply->application.wait_for(kAppliedReplyTimeout)) {
+      break;
+    }
+  }
+  state.kernel.invalidate_attributes(*id);
+}
+
+Task<uint64_t> prepare_size_reply(Request& request, Attributes attributes, bool holds_inode_lock) {
+  MountState& state = request.get_state();
+  const std::optional<KernelNodeId> id = observe_file_size(request, attributes);
+  if (!id) co_return attributes.size;
+  if (holds_inode_lock) find_file_size(state, *id)->record_inode_lock_holder();
+  while (true) {
+    co_await raise_size_for_reply(state, *id, attributes.size);
+    const KernelFileSize* file_size = find_file_size(state, *id);
+    if (file_size == nullptr) co_return attributes.size;
+    const std::optional<Future<bool>> raise = file_size->get_raise();
+    if (!raise || !file_size->get_store()) {
+      record_size_reply(request, *id, holds_inode_lock);
+      co_return file_size->get_size();
+    }
+    co_await raise->get_value();
+  }
+}
+
+Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size,
+                                bool holds_inode_lock) {
+  MountState& state = request.get_state();
+  KernelNode& node = state.nodes.get_node(id);
+  if (holds_inode_lock) record_size_reply(request, id, /*holds_inode_lock=*/true);
+  // This discards a raise that has not reached its store.
+  node.file_size.observe_size(size);
+  // The kernel blocks write-back during a truncation, so a page can stay locked until the reply.
+  if (const std::shared_ptr<Notification> store = node.file_size.get_store()) {
+    co_await wait_unless_blocked(node.page_cache, store, {});
+  }
+  const ByteSpan padding = node.page_cache.find_padding({node.file_size.get_size(), size});
+  if (!padding.is_empty()) {
+    co_await retire_unlocked_pages(state, id, padding);
+    if (!node.file_size.has_unconfirmed_shrink()) {
+      node.page_cache.get_baselines().record_extension(padding.begin);
+    }
+  }
+  if (size == 0) node.page_cache.forget_reads();
+  node.file_size.record_truncation(size);
+}
+
+void watch_unapplied_reply(MountState& state, KernelNodeId id) {
+  UnappliedReply* reply = find_file_size(state, id)->get_unapplied_reply();
+  if (reply != nullptr && reply->holds_inode_lock && !std::exchange(reply->is_watched, true)) {
+    state.requests.spawn_task(confirm_applied_reply(state, id, reply->application));
+  }
+}
+
+Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size) {
+  while (KernelFileSize* file_size = find_file_size(state, id)) {
+    if (!file_size->needs_raise(size) || file_size->get_unapplied_reply()) break;
+    const Future<bool> raise = file_size->get_raise().value_or(Future<bool>());
+    if (!file_size->get_raise()) {
+      state.requests.spawn_task(run_size_raise(state, id, file_size->limit_size(size), raise));
+    }
+    co_await raise.get_value();
   }
 }
 

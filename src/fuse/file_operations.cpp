@@ -7,6 +7,8 @@
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
 #include "fuse/size_refresh.h"
+#include "fuse/write_back.h"
+#include "fuse/write_operations.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -43,11 +45,13 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
+  MountState& state = request.get_state();
   if ((file_info.flags & O_ACCMODE) != O_RDONLY)
-    request.get_state().writable_handles.try_emplace({node, id});
-  if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong)
+    state.writable_handles[{node, id}] = &state.files.get_handle(id);
+  if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong) {
     get_file_size(request, node).add_readable_handle(id);
-  if ((file_info.flags & O_TRUNC) != 0) get_file_size(request, node).record_truncation(0);
+    watch_unapplied_reply(state, node);
+  }
 }
 
 std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
@@ -71,8 +75,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   Credentials credentials = request.read_credentials();
   CO_ASSIGN_OR_RETURN(auto file,
                       co_await session.open_file(credentials, request.get_inode(node), options));
-  if (!options.truncates && (file_info.flags & O_ACCMODE) != O_WRONLY &&
-      !co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
+  const bool is_readable = (file_info.flags & O_ACCMODE) != O_WRONLY;
+  if (options.truncates) {
+    co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
+  } else if ((is_readable || (file_info.flags & O_APPEND) != 0) &&
+             !co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
     file_info.direct_io = 1;
   }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
@@ -112,9 +119,16 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   }
   if (!file) co_return make_error(std::move(file.error()));
 
-  co_await announce_file_size(request.get_state(), (*file)->get_opened_attributes());
-  const fuse_entry_param entry = request.register_entry(name, (*file)->get_opened_attributes());
+  const Attributes& attributes = (*file)->get_opened_attributes();
+  fuse_entry_param entry = request.register_entry(name, attributes);
   const KernelNodeId node(entry.ino);
+  if (options.open.truncates) {
+    entry.attr.st_size = 0;
+    co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
+  } else if (!(*file)->was_created() || request.get_state().nodes.get_node(node).lookup_count > 1) {
+    entry.attr.st_size = static_cast<off_t>(
+        co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/false));
+  }
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
@@ -124,81 +138,34 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   co_return Status();
 }
 
-Task<Status> serve_read(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
-                        size_t length) {
-  get_page_cache(request, node).mark_populated();
+Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file_info,
+                        uint64_t offset, size_t length) {
+  const bool is_cached = uses_page_cache(file_info);
+  std::optional<PageCacheState::Transfer> transfer;
+  if (is_cached) {
+    transfer.emplace(get_page_cache(request, node), ByteSpan{offset, offset + length});
+    get_page_cache(request, node).record_read(request.get_thread_id(), transfer->get_span());
+  }
   Result<Bytes> result;
   do {
-    CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-    result = co_await open->file->read_at(offset, length);
+    CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(HandleId(file_info.fh)));
+    result = co_await open->file->read_at(offset, length,
+                                          !is_cached && (file_info.flags & O_DIRECT) != 0);
   } while (has_error(result, ErrorCode::kSessionExpired));
   CO_ASSIGN_OR_RETURN(const Bytes data, std::move(result));
-  if (data.size() < length) get_file_size(request, node).lower_size(offset + data.size());
+  if (transfer) {
+    get_page_cache(request, node)
+        .get_baselines()
+        .record_content(transfer->get_span(), data.get_view());
+    if (data.size() < length) get_file_size(request, node).lower_size(offset + data.size());
+  }
   // A short read changes the kernel's size of the file, so it stays in order with other replies.
   if (data.size() == length && length >= kMinimumBackgroundReplySize) {
-    request.get_state().kernel.reply_in_background(request.take_handle(), data);
+    co_await request.get_state()
+        .kernel.reply_in_background(request.take_handle(), data)
+        .get_value();
   } else {
     request.reply_with_data(data.get_view());
-  }
-  co_return Status();
-}
-
-Task<Status> serve_write(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
-                         Bytes data) {
-  const size_t size = data.size();
-  get_page_cache(request, node).mark_populated();
-  get_page_cache(request, node).mark_modified();
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  CO_RETURN_IF_ERROR(co_await open->file->write_at(offset, std::move(data)));
-  get_file_size(request, node).raise_size(offset + size);
-  fuse_reply_write(request.take_handle(), size);
-  co_return Status();
-}
-
-// A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
-Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
-                               Bytes data) {
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  request.get_state().writable_handles[{node, id}] = open;
-  const uint64_t file_size = open->file->get_known_size();
-  if (offset >= file_size) co_return Status();
-  co_return co_await open->file->write_at(offset, data.get_slice(0, file_size - offset));
-}
-
-Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
-                              Bytes data) {
-  get_page_cache(request, node).mark_modified();
-  Status status = co_await buffer_write_back(request, node, id, offset, data);
-  if (status) {
-    fuse_reply_write(request.take_handle(), data.size());
-  } else {
-    get_page_cache(request, node).record_write_back_error(status.error().code);
-  }
-  co_return status;
-}
-
-// `kernel_offset` is where the kernel believes that the file ends.
-Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint64_t kernel_offset,
-                          Bytes data) {
-  const size_t size = data.size();
-  MountState& state = request.get_state();
-  // O_APPEND that was set by fcntl leaves the handle cached. The kernel then holds the written
-  // pages locked until the reply, so invalidating them first would deadlock.
-  const bool bypasses_cache = state.files.get_handle(id).bypasses_cache;
-  PageCacheState& page_cache = get_page_cache(request, node);
-  page_cache.mark_modified();
-  if (!bypasses_cache) page_cache.mark_populated();
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await open->file->append_data(std::move(data)));
-  const uint64_t first_stale_offset = std::min(offset, kernel_offset);
-  // Another handle may have cached the last page, with zeros where the file has now grown.
-  if (bypasses_cache && page_cache.may_have_pages()) {
-    co_await retire_pages(state, node, first_stale_offset);
-  }
-  get_file_size(request, node).raise_size(kernel_offset + size);
-  fuse_reply_write(request.take_handle(), size);
-  if (!bypasses_cache && offset != kernel_offset) {
-    co_await state.kernel.invalidate_pages(node, first_stale_offset);
   }
   co_return Status();
 }
@@ -206,25 +173,34 @@ Task<Status> serve_append(Request& request, KernelNodeId node, HandleId id, uint
 // Sent for each close of a descriptor.
 Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
+  const InodeId inode = open->file->get_inode();
   Status flush_status = co_await open->file->flush_for_descriptor_close();
-  Status release_status = co_await open->file->release_owner_locks(owner);
+  Status release_status = co_await open->session->release_owner_locks(inode, owner);
+  // The process may have locked the file through a descriptor of a newer session.
+  if (const auto session = request.get_state().sessions.find_current_session();
+      session && session != open->session) {
+    CO_RETURN_IF_ERROR(co_await session->release_owner_locks(inode, owner));
+  }
   co_return flush_status ? release_status : flush_status;
 }
 
 // Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
 Task<Status> serve_release(Request& request, HandleId id) {
-  const std::unique_ptr<FileHandle> handle = unregister_handle(request.get_state(), id);
-  if (handle->unconfirmed_refresh) {
-    get_page_cache(request, handle->node).confirm_refresh(*handle->unconfirmed_refresh);
-  }
+  MountState& state = request.get_state();
+  const std::unique_ptr<FileHandle> handle = unregister_handle(state, id);
+  const KernelNodeId node = handle->node;
+  PageCacheState& page_cache = get_page_cache(request, node);
+  if (handle->unconfirmed_refresh) page_cache.confirm_refresh(*handle->unconfirmed_refresh);
+  // The stores to its mappings precede this request, but can arrive through another handle.
+  if (may_have_dirty_pages(state, node)) co_await state.background_requests.wait_for_writes(node);
   client::OpenFile& file = *handle->current->file;
-  const Status status = co_await file.close_file();
-  const auto writable = request.get_state().writable_handles.extract({handle->node, id});
-  if (!status) {
-    // The kernel discards this error. It can concern writes through a mapping.
-    if (writable && writable.mapped())
-      get_page_cache(request, handle->node).record_write_back_error(status.error().code);
+  // The kernel discards this error. A lost write stays recorded for the inode.
+  if (const Status status = co_await file.close_file(); !status) {
     spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
+  }
+  state.writable_handles.erase({node, id});
+  if (!handle->current->session->has_ended()) {
+    page_cache.get_baselines().retain_pages(file.list_lock_boundaries());
   }
   co_return Status();
 }
@@ -234,18 +210,11 @@ Task<Status> serve_synchronize(Request& request, HandleId id) {
   co_return co_await open->file->flush_writes();
 }
 
-Task<Status> serve_allocate(Request& request, KernelNodeId node, HandleId id, int mode,
-                            off_t offset, off_t length) {
-  CO_ASSIGN_OR_RETURN(AllocateRequest allocation, convert_to_allocation(mode, offset, length));
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  CO_RETURN_IF_ERROR(co_await open->file->allocate_range(std::move(allocation)));
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) get_file_size(request, node).raise_size(offset + length);
-  co_return Status();
-}
-
-Task<Status> serve_seek(Request& request, HandleId id, off_t offset, int whence) {
+Task<Status> serve_seek(Request& request, KernelNodeId node, HandleId id, off_t offset,
+                        int whence) {
   if (whence != SEEK_HOLE && whence != SEEK_DATA) co_return make_error(ErrorCode::kInvalidArgument);
   if (offset < 0) co_return make_error(ErrorCode::kBeyondEndOfFile);
+  CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await open->file->seek_offset(offset, whence == SEEK_HOLE));
@@ -265,14 +234,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.read = [](fuse_req_t handle, fuse_ino_t node, size_t length, off_t offset,
                        fuse_file_info* file) {
-    dispatch_request(handle, serve_read, KernelNodeId(node), HandleId(file->fh), offset, length);
-  };
-  operations.write = [](fuse_req_t handle, fuse_ino_t node, const char* data, size_t size,
-                        off_t offset, fuse_file_info* file) {
-    const auto serve_system_call = (file->flags & O_APPEND) != 0 ? serve_append : serve_write;
-    dispatch_request(handle, file->writepage != 0 ? serve_write_back : serve_system_call,
-                     KernelNodeId(node), HandleId(file->fh), offset,
-                     get_mount_state(handle).kernel.share_request_data({data, size}));
+    dispatch_request(handle, serve_read, KernelNodeId(node), *file, offset, length);
   };
   operations.flush = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
     dispatch_request(handle, serve_flush, HandleId(file->fh), LockOwnerId(file->lock_owner));
@@ -284,14 +246,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                         fuse_file_info* file) {
     dispatch_request(handle, serve_synchronize, HandleId(file->fh));
   };
-  operations.fallocate = [](fuse_req_t handle, fuse_ino_t node, int mode, off_t offset,
-                            off_t length, fuse_file_info* file) {
-    dispatch_request(handle, serve_allocate, KernelNodeId(node), HandleId(file->fh), mode, offset,
-                     length);
-  };
-  operations.lseek = [](fuse_req_t handle, fuse_ino_t /*node*/, off_t offset, int whence,
+  operations.lseek = [](fuse_req_t handle, fuse_ino_t node, off_t offset, int whence,
                         fuse_file_info* file) {
-    dispatch_request(handle, serve_seek, HandleId(file->fh), offset, whence);
+    dispatch_request(handle, serve_seek, KernelNodeId(node), HandleId(file->fh), offset, whence);
   };
 }
 

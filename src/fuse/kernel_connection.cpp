@@ -24,7 +24,6 @@ namespace {
 
 constexpr size_t kLookupThreadCount = 4;
 constexpr size_t kExpiryThreadCount = 1;
-constexpr size_t kInvalidationThreadCount = 4;
 constexpr size_t kReplyThreadCount = 2;
 constexpr size_t kRequestHeaderCapacity = 4096;
 constexpr size_t kRequestBufferSize = kMaximumTransferSize + kRequestHeaderCapacity;
@@ -99,9 +98,8 @@ std::optional<dev_t> find_device_number(int directory, const std::string& path) 
 
 KernelConnection::KernelConnection(MountState& state, Process& process)
     : state_(state),
-      lookup_pool_(process.create_worker_pool("size-lookup", kLookupThreadCount)),
+      lookup_pool_(process, "size-lookup", kLookupThreadCount),
       expiry_pool_(process.create_worker_pool("expire", kExpiryThreadCount)),
-      invalidation_pool_(process.create_worker_pool("invalidate", kInvalidationThreadCount)),
       reply_pool_(process.create_worker_pool("read-reply", kReplyThreadCount)) {}
 
 KernelConnection::~KernelConnection() {
@@ -160,41 +158,6 @@ Future<bool> KernelConnection::invalidate_names(std::vector<KernelName> names) {
   });
 }
 
-Task<> KernelConnection::invalidate_pages(KernelNodeId node, uint64_t offset) {
-  const Future<bool> completion =
-      start_work(invalidation_pool_, [session = session_, node, offset] {
-        fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 0);
-      });
-  co_await completion.get_value();
-}
-
-// The kernel raises the size for a store before it copies the data, and ignores a store of no
-// bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
-// overwrite a newer one in a dirty page.
-Task<> KernelConnection::raise_file_size(KernelNodeId node, uint64_t size) {
-  const auto store_last_byte = [session = session_, node, offset = size - 1] {
-    struct {
-      fuse_out_header header;
-      fuse_notify_store_out store;
-    } message = {{.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
-                 {.nodeid = node.value, .offset = offset, .size = 1}};
-    const std::array<iovec, 2> buffers = {{{&message, sizeof(message)}, {nullptr, 1}}};
-    std::ignore = writev(fuse_session_fd(session), buffers.data(), buffers.size());
-    // The store has left a page without content, which a reader would wait for synchronously.
-    fuse_lowlevel_notify_inval_inode(session, node.value, static_cast<off_t>(offset), 1);
-  };
-  std::erase_if(size_raises_, [](const auto& size_raise) { return size_raise.second.is_ready(); });
-  size_raises_.emplace_back(node, start_work(invalidation_pool_, store_last_byte));
-  co_await size_raises_.back().second.get_value();
-}
-
-Task<> KernelConnection::wait_for_size_raises(KernelNodeId node) {
-  const auto started_raises = size_raises_;
-  for (const auto& [raised_node, completion] : started_raises) {
-    if (raised_node == node) co_await completion.get_value();
-  }
-}
-
 Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string path,
                                                                  bool sends_setattr) {
   const auto size = std::make_shared<std::optional<uint64_t>>();
@@ -241,9 +204,8 @@ Task<int> KernelConnection::call_own_mount(std::function<int()> function) {
   co_return co_await call->result.get_value();
 }
 
-// `work` blocks in the kernel until the event loop has answered other requests.
-Future<bool> KernelConnection::start_work(WorkerPool& pool, Callback work) {
-  Future<bool> completion;
+Future<bool> KernelConnection::start_work(WorkerPool& pool, Callback work,
+                                          Future<bool> completion) {
   ++pending_work_count_;
   pool.submit_work(std::move(work), [this, completion] {
     finish_work();
@@ -252,11 +214,10 @@ Future<bool> KernelConnection::start_work(WorkerPool& pool, Callback work) {
   return completion;
 }
 
-void KernelConnection::reply_in_background(fuse_req_t handle, Bytes data) {
-  ++pending_work_count_;
-  reply_pool_.submit_work(
-      [handle, data = std::move(data)] { fuse_reply_buf(handle, data.data(), data.size()); },
-      [this] { finish_work(); });
+Future<bool> KernelConnection::reply_in_background(fuse_req_t handle, Bytes data) {
+  return start_work(reply_pool_, [handle, data = std::move(data)] {
+    fuse_reply_buf(handle, data.data(), data.size());
+  });
 }
 
 void KernelConnection::finish_work() {

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "fuse/node_table.h"
+#include "fuse/overflow_pool.h"
 #include "runtime/future.h"
 #include "runtime/process.h"
 #include "runtime/real/poller.h"
@@ -60,15 +61,8 @@ class KernelConnection {
   // Removes the dentries of `names`, those below them, and their mounts. It waits for the locks of
   // their parents.
   Future<bool> invalidate_names(std::vector<KernelName> names);
-  // Makes the kernel write back and drop the node's pages from `offset` on.
-  Task<> invalidate_pages(KernelNodeId node, uint64_t offset);
-  // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
-  // the attributes in the replies to earlier requests.
-  Task<> raise_file_size(KernelNodeId node, uint64_t size);
-  // Waits for the calls of raise_file_size on `node` that have started, also for cancelled ones.
-  Task<> wait_for_size_raises(KernelNodeId node);
   // Looks up `path` in this mount, and returns the kernel's size of the file without a getattr.
-  // With `sends_setattr` it first makes the kernel send one, which the mount answers as a getattr.
+  // With `sends_setattr` it first makes the kernel send one, for which the mount changes nothing.
   Task<std::optional<uint64_t>> read_cached_size(std::string path, bool sends_setattr);
   // Makes the kernel forget the nodes that nothing uses, and drop their pages. `device` is the
   // mount's st_dev.
@@ -78,9 +72,12 @@ class KernelConnection {
   // Returns EAGAIN if no thread can be started.
   Task<int> call_own_mount(std::function<int()> function);
   // Answers a read from another thread, because the kernel copies `data` within the call.
-  void reply_in_background(fuse_req_t handle, Bytes data);
+  Future<bool> reply_in_background(fuse_req_t handle, Bytes data);
+  // Runs `work`, which can block in the kernel until the event loop has answered other requests.
+  // Sets and returns `completion`.
+  Future<bool> start_work(WorkerPool& pool, Callback work, Future<bool> completion = {});
+  [[nodiscard]] fuse_session* get_session() const { return session_; }
   Task<> wait_for_workers();
-  [[nodiscard]] size_t get_pending_work_count() const { return pending_work_count_; }
   // Waits until the requests that could be read from the device now have been dispatched. `file`
   // is any regular file. Returns kStaleInode if the kernel does not have it.
   Task<Status> wait_for_device_queue(KernelNodeId file);
@@ -88,7 +85,6 @@ class KernelConnection {
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
 
-  Future<bool> start_work(WorkerPool& pool, Callback work);
   void finish_work();
   void watch_device();
   void read_requests();
@@ -96,9 +92,8 @@ class KernelConnection {
 
   MountState& state_;
   // Each pool's work can wait in the kernel for that of the next one.
-  WorkerPool& lookup_pool_;
+  OverflowPool lookup_pool_;
   WorkerPool& expiry_pool_;
-  WorkerPool& invalidation_pool_;
   WorkerPool& reply_pool_;
   fuse_session* session_ = nullptr;
   bool owns_mount_point_ = true;
@@ -112,7 +107,6 @@ class KernelConnection {
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
   WaitList marker_waiters_;
-  std::vector<std::pair<KernelNodeId, Future<bool>>> size_raises_;
 };
 
 }  // namespace reelfs::fuse

@@ -5,16 +5,28 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/ids.h"
+#include "fuse/notification.h"
 
 namespace reelfs::fuse {
 
 using HandleId = StrongId<struct HandleIdTag, uint64_t>;
 // Counts the changes of a file's size that the mount has seen.
 using SizeVersion = StrongId<struct SizeVersionTag, uint64_t>;
+
+// A reply whose size the kernel takes unconditionally, whenever its caller next runs.
+struct UnappliedReply {
+  // 0 if it is unknown.
+  pid_t thread_id = 0;
+  bool holds_inode_lock = false;
+  bool is_watched = false;
+  Future<bool> application;
+};
 
 // What the mount knows about the kernel's size of one file, and about the reads that depend on it;
 // see file_growth.h and size_refresh.h.
@@ -25,6 +37,12 @@ class KernelFileSize {
   void raise_size(uint64_t size) {
     size_ = std::max(size_, size);
     newest_size_ = std::max(newest_size_, size);
+  }
+  // Records a write or an allocation that ends at `end`, after which the file has `file_size`
+  // bytes.
+  void record_extension(uint64_t end, uint64_t file_size) {
+    raise_size(end);
+    if (file_size < end) observe_size(file_size);
   }
   void lower_size(uint64_t size) {
     if (size >= size_) return;
@@ -45,6 +63,32 @@ class KernelFileSize {
   }
   // The kernel's size may now be too large.
   void record_shrink() { last_shrink_version_ = version_ = version_.get_next(); }
+
+  // Returns `size`, or less if the file has been seen to shrink since it had that.
+  [[nodiscard]] uint64_t limit_size(uint64_t size) const { return std::min(size, newest_size_); }
+  [[nodiscard]] bool needs_raise(uint64_t size) const { return size_ < limit_size(size); }
+  // The completion of the raise in progress, and the notification with which it sets the size.
+  [[nodiscard]] const std::optional<Future<bool>>& get_raise() const { return raise_; }
+  void set_raise(std::optional<Future<bool>> raise) { raise_ = std::move(raise); }
+  [[nodiscard]] std::shared_ptr<Notification> get_store() const { return store_; }
+  void set_store(std::shared_ptr<Notification> store) { store_ = std::move(store); }
+
+  [[nodiscard]] UnappliedReply* get_unapplied_reply() {
+    if (reply_ && reply_->application.is_ready()) reply_.reset();
+    return reply_.get();
+  }
+  // Without the inode lock, only the caller's next request shows that it has applied the reply.
+  void record_unapplied_reply(pid_t thread_id, bool holds_inode_lock) {
+    if (!holds_inode_lock && (thread_id == 0 || get_unapplied_reply() != nullptr)) return;
+    mark_reply_applied();
+    reply_ = std::make_unique<UnappliedReply>(UnappliedReply{thread_id, holds_inode_lock});
+  }
+  void record_request_of_thread(pid_t thread_id) {
+    if (reply_ && thread_id != 0 && reply_->thread_id == thread_id) mark_reply_applied();
+  }
+  void record_inode_lock_holder() {
+    if (reply_ && reply_->holds_inode_lock) mark_reply_applied();
+  }
 
   [[nodiscard]] SizeVersion get_version() const { return version_; }
   [[nodiscard]] bool has_shrunk_since(SizeVersion version) const {
@@ -71,15 +115,24 @@ class KernelFileSize {
   void remove_handle(HandleId id) {
     readable_handles_.erase(id);
     if (readable_handles_.empty()) readers_.clear();
+    // A killed creator sends no further request.
+    if (reply_ && !reply_->holds_inode_lock) mark_reply_applied();
   }
   [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
 
  private:
+  void mark_reply_applied() {
+    if (reply_) std::exchange(reply_, nullptr)->application.set_value(true);
+  }
+
   uint64_t size_ = 0;
   uint64_t newest_size_ = 0;
   SizeVersion version_;
   SizeVersion last_shrink_version_;
   SizeVersion confirmed_version_;
+  std::optional<Future<bool>> raise_;
+  std::shared_ptr<Notification> store_;
+  std::unique_ptr<UnappliedReply> reply_;
   absl::flat_hash_set<pid_t> readers_;
   absl::flat_hash_set<HandleId> readable_handles_;
 };

@@ -4,6 +4,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/size_refresh.h"
+#include "fuse/write_back.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -36,26 +37,37 @@ Task<Status> serve_test_lock(Request& request, HandleId id, FileLock lock) {
   co_return Status();
 }
 
-Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
-                            bool waits) {
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+// The new holder must read up to the end that the previous one left, and append there.
+Task<Status> refresh_size_for_lock(MountState& state, KernelNodeId id, const SessionFile& open) {
+  CO_RETURN_IF_ERROR(co_await open.session->get_attributes(open.file->get_inode()));
+  Status status = co_await refresh_kernel_file_size(state, id, *open.file);
+  co_return state.nodes.get_node(id).file_size.has_readable_handle() ? std::move(status) : Status();
+}
+
+Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
+                         FileLock lock, bool waits) {
+  const auto on_grant = [&] { return refresh_size_for_lock(request.get_state(), node, open); };
   if (waits) {
     InterruptListener listener(request);
-    CO_RETURN_IF_ERROR(co_await open->file->wait_for_lock(lock, &listener.get_interruption()));
-  } else {
-    CO_ASSIGN_OR_RETURN(const auto conflict, co_await open->file->set_lock(lock));
-    if (conflict) co_return make_error(ErrorCode::kLockConflict);
+    co_return co_await open.file->wait_for_lock(lock, &listener.get_interruption(), on_grant);
   }
-  if (lock.type == LockType::kUnlock) co_return Status();
-  // The new holder must read what the previous one wrote.
+  CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(lock, on_grant));
+  co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
+}
+
+Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
+                            bool waits) {
   MountState& state = request.get_state();
-  const KernelNode& locked_node = state.nodes.get_node(node);
-  if (locked_node.file_size.has_readable_handle()) {
-    // An error leaves the lock held: a release could also end an earlier lock of its owner.
-    CO_RETURN_IF_ERROR(co_await open->session->get_attributes(locked_node.inode));
-    CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state, node, *open->file));
+  CO_RETURN_IF_ERROR(co_await collect_mapped_stores(state, node));
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
+  // The new holder must read what the previous one wrote.
+  if (lock.type != LockType::kUnlock && page_cache.may_have_pages()) {
+    co_await state.file_notifier.invalidate_pages(node);
   }
-  if (locked_node.page_cache.may_have_pages()) co_await state.kernel.invalidate_pages(node, 0);
+  page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
   co_return Status();
 }
 

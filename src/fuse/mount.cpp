@@ -16,6 +16,8 @@
 #include "fuse/dispatch.h"
 #include "fuse/node_eviction.h"
 #include "fuse/read_only_export.h"
+#include "fuse/session_recovery.h"
+#include "fuse/write_operations.h"
 #include "runtime/future.h"
 #include "runtime/real/blocked_signals.h"
 #include "runtime/real/run_on_loop.h"
@@ -44,6 +46,7 @@ fuse_lowlevel_ops build_operation_table() {
   add_attribute_operations(operations);
   add_directory_operations(operations);
   add_file_operations(operations);
+  add_write_operations(operations);
   add_lock_operations(operations);
   return operations;
 }
@@ -118,6 +121,7 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
     raise_kernel_read_ahead(*device);
     run_on_loop(loop, [&] {
       state->device = *device;
+      state->requests.spawn_task(recover_handles_after_expiries(*state));
       state->requests.spawn_task(evict_nodes_periodically(*state, *device));
       state->requests.spawn_task(state->move_watcher.renew_lease_periodically());
     });

@@ -4,11 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <vector>
 
 #include "client/directory_reader.h"
 #include "fuse/background_requests.h"
 #include "fuse/calling_thread.h"
 #include "fuse/directory_relocator.h"
+#include "fuse/file_notifier.h"
 #include "fuse/group_reader.h"
 #include "fuse/invisible_rename_guard.h"
 #include "fuse/kernel_connection.h"
@@ -57,6 +59,15 @@ class HandleTable {
     return last_id_;
   }
   [[nodiscard]] Handle& get_handle(HandleId id) const { return *handles_.at(id); }
+  [[nodiscard]] Handle* find_handle(HandleId id) const {
+    return handles_.contains(id) ? &get_handle(id) : nullptr;
+  }
+  [[nodiscard]] std::vector<HandleId> list_ids() const {
+    std::vector<HandleId> ids;
+    ids.reserve(handles_.size());
+    for (const auto& [id, handle] : handles_) ids.push_back(id);
+    return ids;
+  }
   std::unique_ptr<Handle> take_handle(HandleId id) {
     return std::move(handles_.extract(id).mapped());
   }
@@ -75,6 +86,7 @@ struct MountState {
         client(process.get_network(), options.client),
         sessions(client),
         kernel(*this, process),
+        file_notifier(kernel, process),
         name_service(process.create_worker_pool("groups", 1), nfs::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
     client.get_proofs().enable_eviction([this] { return nodes.list_inodes(); });
@@ -84,6 +96,7 @@ struct MountState {
   client::Client client;
   SessionProvider sessions;
   KernelConnection kernel;
+  FileNotifier file_notifier;
   BackgroundRequests background_requests{kernel};
   NodeTable nodes;
   // Part of each handle of name_to_handle_at. Node ids start again in the next mount.
@@ -96,8 +109,8 @@ struct MountState {
   // Of the mounted file system; 0 until that is known.
   dev_t device = 0;
   HandleTable<FileHandle> files;
-  // Each stays until its release is complete, with the file of its last write-back or nullptr.
-  absl::btree_map<std::pair<KernelNodeId, HandleId>, std::shared_ptr<SessionFile>> writable_handles;
+  // Each stays until its release is complete.
+  absl::btree_map<std::pair<KernelNodeId, HandleId>, const FileHandle*> writable_handles;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
   nfs::GroupResolver name_service;

@@ -1,19 +1,16 @@
 #include "fuse/mount_walk.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/match.h>
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
 #include <cstring>
-#include <filesystem>
-#include <fstream>
 
 #include "fuse/kernel_connection.h"
+#include "fuse/own_thread.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace reelfs::fuse {
@@ -69,10 +66,8 @@ OpenedDirectory open_parent_directory(const OwnMount& mount, const WalkEntry& en
 
 bool MountWalk::is_blocked() const {
   if (thread_id == -1) return false;
-  std::string fields;
-  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", proc_thread_id.load())),
-               fields);
-  return fields.empty() ? thread_id != -1 : absl::StrContains(fields, ") D ");
+  const std::optional<bool> is_blocked = is_own_thread_blocked(proc_thread_id);
+  return is_blocked.value_or(thread_id != -1);
 }
 
 FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id) {
@@ -82,9 +77,7 @@ FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id) {
 }
 
 int perform_mount_walk(const OwnMount& mount, MountWalk& walk) {
-  std::error_code error;
-  const std::filesystem::path proc_path = std::filesystem::read_symlink("/proc/thread-self", error);
-  if (!error) walk.proc_thread_id = std::stoi(proc_path.filename());
+  walk.proc_thread_id = read_own_proc_thread_id();
   walk.thread_id = gettid();
   const absl::Cleanup reset_thread_id = [&walk] { walk.thread_id = -1; };
   const OpenedDirectory parent = open_parent_directory(mount, walk.destination);

@@ -24,7 +24,7 @@ bool is_relocator_request(fuse_req_t handle) {
 Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
                                     Result<Attributes> result) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, convert_stale_to_not_found(std::move(result)));
-  co_await announce_file_size(request.get_state(), attributes);
+  co_await announce_file_size(request, attributes);
   // Another client can move a new directory, and a thread find it there, before mkdir has its
   // reply.
   if (request.get_state().nodes.needs_move(attributes.inode, name.parent)) {
@@ -106,10 +106,13 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
   CO_RETURN_IF_ERROR(co_await commit_before_link(request, node));
-  co_return co_await reply_with_found_entry(
-      request, name,
-      co_await request.get_session()->link_inode(request.read_credentials(),
-                                                 request.get_inode(node), request.get_entry(name)));
+  CO_ASSIGN_OR_RETURN(
+      Attributes attributes,
+      convert_stale_to_not_found(co_await request.get_session()->link_inode(
+          request.read_credentials(), request.get_inode(node), request.get_entry(name))));
+  attributes.size = co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/true);
+  request.reply_with_entry(name, attributes);
+  co_return Status();
 }
 
 Task<Status> request_retry(Request& request, KernelName name) {

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <algorithm>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <optional>
 #include <utility>
 
-#include "base/result.h"
+#include "fuse/byte_span.h"
+#include "fuse/page_baselines.h"
 
 namespace reelfs::fuse {
 
@@ -15,6 +20,19 @@ class PageCacheState {
   struct Refresh {
     uint64_t change_counter = 0;
     uint64_t epoch = 0;
+  };
+
+  // Exists while the kernel's pages wait for the reply to a read or a write-back.
+  class Transfer : public boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    Transfer(PageCacheState& page_cache, ByteSpan span) : span_(span) {
+      page_cache.transfers_.push_back(*this);
+    }
+    [[nodiscard]] ByteSpan get_span() const { return span_; }
+
+   private:
+    ByteSpan span_;
   };
 
   // Returns nothing if the kernel may keep its pages for an open that saw `change_counter`.
@@ -37,18 +55,56 @@ class PageCacheState {
   void mark_populated() { may_have_pages_ = true; }
   [[nodiscard]] bool may_have_pages() const { return may_have_pages_; }
 
-  // Keeps the failure of a write-back for the next rename or link, because munmap returns no error.
-  void record_write_back_error(ErrorCode code) { write_back_error_ = code; }
-  Status take_write_back_error() {
-    const std::optional<ErrorCode> code = std::exchange(write_back_error_, std::nullopt);
-    return code ? make_error(*code) : Status();
+  [[nodiscard]] bool has_transfer(ByteSpan span) const {
+    span.begin = round_down_to_page(span.begin);
+    return std::ranges::any_of(transfers_, [span](const Transfer& transfer) {
+      return !transfer.get_span().compute_intersection(span).is_empty();
+    });
   }
 
+  // Records a read that fills pages. `thread_id` is 0 if it is unknown.
+  void record_read(pid_t thread_id, ByteSpan span) {
+    mark_populated();
+    read_end_ = std::max(read_end_, span.end);
+    select_thread(thread_id);
+    reads_of_thread_ = reads_of_thread_.compute_hull(span);
+  }
+  // The kernel unlocks the pages of a write before it sends the request. Another thread can drop
+  // and read them meanwhile, and so gives them their old content. Returns a span with every read
+  // since the previous call that can have done that to a write of `thread_id`.
+  ByteSpan take_reads_of_other_threads(pid_t thread_id) {
+    select_thread(thread_id);
+    reads_of_thread_ = {};
+    return std::exchange(reads_of_other_threads_, {});
+  }
+  // Returns the part of `span`, which begins at the kernel's size, that a read may have padded.
+  [[nodiscard]] ByteSpan find_padding(ByteSpan span) const {
+    return span.compute_intersection({0, read_end_});
+  }
+  // For a truncation after which the kernel drops every page.
+  void forget_reads() {
+    read_end_ = 0;
+    reads_of_thread_ = reads_of_other_threads_ = {};
+  }
+
+  [[nodiscard]] PageBaselines& get_baselines() { return baselines_; }
+
  private:
+  void select_thread(pid_t thread_id) {
+    if (std::exchange(thread_id_, thread_id) == thread_id && thread_id != 0) return;
+    reads_of_other_threads_ =
+        reads_of_other_threads_.compute_hull(std::exchange(reads_of_thread_, {}));
+  }
+
   std::optional<uint64_t> cached_counter_;
   uint64_t epoch_ = 0;
   bool may_have_pages_ = false;
-  std::optional<ErrorCode> write_back_error_;
+  pid_t thread_id_ = 0;
+  ByteSpan reads_of_thread_;
+  ByteSpan reads_of_other_threads_;
+  uint64_t read_end_ = 0;
+  boost::intrusive::list<Transfer, boost::intrusive::constant_time_size<false>> transfers_;
+  PageBaselines baselines_;
 };
 
 }  // namespace reelfs::fuse

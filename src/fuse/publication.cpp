@@ -2,72 +2,68 @@
 
 #include <vector>
 
+#include "fuse/write_back.h"
+#include "runtime/wait_for_all.h"
+
 namespace reelfs::fuse {
 namespace {
 
-bool has_writable_handle(const MountState& state, KernelNodeId node) {
-  const auto first = state.writable_handles.lower_bound({node, HandleId()});
-  return first != state.writable_handles.end() && first->first.first == node;
+bool was_seen_below(MountState& state, InodeId file, InodeId directory) {
+  const std::optional<KernelNodeId> file_node = state.nodes.find_file(file);
+  const std::optional<KernelNodeId> directory_node = state.nodes.find_directory(directory);
+  return file_node && directory_node &&
+         state.nodes.may_be_ancestor(*directory_node,
+                                     state.nodes.get_node(*file_node).last_file_name.parent);
 }
 
-// Covers the write-backs that have been dispatched.
-Task<Status> commit_write_backs(MountState& state, KernelNodeId node) {
-  co_await state.background_requests.wait_for_writes(node);
-  std::vector<std::shared_ptr<SessionFile>> files;
-  for (const auto& [key, file] :
-       std::ranges::subrange(state.writable_handles.lower_bound({node, HandleId()}),
-                             state.writable_handles.lower_bound({node.get_next(), HandleId()}))) {
-    if (file) files.push_back(file);
-  }
-  for (const auto& open : files) {
-    CO_RETURN_IF_ERROR(co_await open->file->flush_for_descriptor_close());
-  }
+Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores) {
+  if (collects_stores)
+    CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
+  // The stores are buffered in a newer session if that of the request has expired.
+  CO_RETURN_IF_ERROR(request.get_session()->check_not_ended());
+  co_await request.get_session()->flush_inode(inode);
   co_return Status();
 }
 
-// Waits for the dispatch of the write-backs that the kernel has queued. A file that the kernel does
-// not have has none.
-Task<Status> receive_write_backs(MountState& state) {
-  for (auto handle = state.writable_handles.begin(); handle != state.writable_handles.end();) {
-    const KernelNodeId node = handle->first.first;
-    Status status = co_await state.background_requests.wait_for_queued_requests(node);
-    if (!has_error(status, ErrorCode::kStaleInode)) co_return status;
-    handle = state.writable_handles.lower_bound({node.get_next(), HandleId()});
-  }
-  co_return Status();
-}
-
-Task<Status> wait_for_all_write_backs(MountState& state) {
-  CO_RETURN_IF_ERROR(co_await receive_write_backs(state));
+Task<Status> commit_directory(Request& request, InodeId directory) {
+  MountState& state = request.get_state();
   std::vector<KernelNodeId> nodes;
-  for (const auto& [key, file] : state.writable_handles) {
-    if (file) nodes.push_back(key.first);
+  std::vector<Task<Status>> commits;
+  for (const auto& [key, handle] : state.writable_handles) {
+    if (!nodes.empty() && nodes.back() == handle->node) continue;
+    nodes.push_back(handle->node);
+    const InodeId inode = request.get_inode(handle->node);
+    commits.push_back(
+        commit_file(request, handle->node, inode, was_seen_below(state, inode, directory)));
   }
-  // A failure may concern a file outside the renamed directory.
-  for (const KernelNodeId node : nodes) static_cast<void>(co_await commit_write_backs(state, node));
-  co_return Status();
+  CO_RETURN_IF_ERROR(co_await collect_write_backs(state, std::move(nodes)));
+  for (Status& status : co_await wait_for_all(std::move(commits))) {
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
+  client::LostWrites& losses = request.get_session()->get_lost_writes();
+  Status status;
+  for (const InodeId inode : losses.list_inodes()) {
+    if (inode == directory || was_seen_below(state, inode, directory)) {
+      status = losses.report_loss(inode);
+    }
+  }
+  co_return status;
 }
 
 }  // namespace
 
 Task<Status> commit_before_link(Request& request, KernelNodeId node) {
-  MountState& state = request.get_state();
   const InodeId inode = request.get_inode(node);
-  Status status;
-  if (has_writable_handle(state, node)) {
-    CO_RETURN_IF_ERROR(co_await receive_write_backs(state));
-    status = co_await commit_write_backs(state, node);
-    co_await request.get_session()->flush_inode(inode);
-  }
-  if (KernelNode* file = state.nodes.find_node(node)) {
-    CO_RETURN_IF_ERROR(file->page_cache.take_write_back_error());
-  }
-  co_return status;
+  CO_RETURN_IF_ERROR(co_await commit_file(request, node, inode, /*collects_stores=*/true));
+  co_return request.get_session()->get_lost_writes().report_loss(inode);
 }
 
 Task<Status> commit_before_rename(Request& request, const KernelName& name, InodeId inode) {
   MountState& state = request.get_state();
-  if (inode == InodeId() && !state.writable_handles.empty()) {
+  if (state.writable_handles.empty() && request.get_session()->get_lost_writes().is_empty()) {
+    co_return Status();
+  }
+  if (inode == InodeId()) {
     const Result<Attributes> target = co_await request.get_session()->lookup_entry(
         request.read_credentials(), request.get_entry(name),
         client::LookupDetail::kDirectoryIdentity);
@@ -78,7 +74,7 @@ Task<Status> commit_before_rename(Request& request, const KernelName& name, Inod
   if (const std::optional<KernelNodeId> node = state.nodes.find_file(inode)) {
     co_return co_await commit_before_link(request, *node);
   }
-  co_return co_await wait_for_all_write_backs(state);
+  co_return co_await commit_directory(request, inode);
 }
 
 }  // namespace reelfs::fuse

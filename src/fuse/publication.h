@@ -1,17 +1,18 @@
-// A rename or a link publishes a file, so it must not overtake the file's uncommitted data. No
-// close commits the stores to a mapping that outlives its descriptor, and munmap can return before
-// the mount has received them.
+// A rename or a link publishes a file, so it must not overtake the file's uncommitted data, or
+// succeed after the loss of some.
 #pragma once
 
 #include "fuse/request.h"
 
 namespace reelfs::fuse {
 
-// Commits the writes and write-backs of the file `node`. Fails if a write-back has failed.
+// Commits the writes and mapped stores of the file `node`. Fails if it has lost any; see
+// client::LostWrites.
 Task<Status> commit_before_link(Request& request, KernelNodeId node);
 
-// The same for the target of `name`. For a directory, it waits for the write-backs of all files.
-// `inode` is what the kernel's lookup of `name` has found, or InodeId() if that is unknown.
+// The same for the target of `name`. For a directory, it commits the writes and write-backs of all
+// files, and treats those that were last seen below it like the source of a link. `inode` is what
+// the kernel's lookup of `name` has found, or InodeId() if that is unknown.
 Task<Status> commit_before_rename(Request& request, const KernelName& name, InodeId inode);
 
 }  // namespace reelfs::fuse

@@ -4,6 +4,7 @@
 
 #include "fuse/conversions.h"
 #include "fuse/kernel_request.h"
+#include "fuse/session_recovery.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -113,18 +114,9 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
   if (const auto refresh = std::exchange(handle.unconfirmed_refresh, std::nullopt)) {
     state_.nodes.get_node(handle.node).page_cache.confirm_refresh(*refresh);
   }
-  const std::shared_ptr<SessionFile> previous = handle.current;
-  if (!previous->session->has_ended()) co_return previous;
-  if (state_.is_stopping || !previous->file->is_replaceable())
-    co_return make_error(ErrorCode::kSessionExpired);
-
-  CO_ASSIGN_OR_RETURN(auto session, co_await state_.sessions.obtain_session());
-  set_session(std::move(session));
-  auto file =
-      co_await session_->open_file(handle.credentials, previous->file->get_inode(), handle.options);
-  if (!file) co_return make_error(ErrorCode::kSessionExpired);
-  if (handle.current == previous) {
-    handle.current = std::make_shared<SessionFile>(session_, std::move(*file));
+  if (handle.current->session->has_ended()) {
+    CO_RETURN_IF_ERROR(co_await reopen_handle(state_, id));
+    set_session(handle.current->session);
   }
   co_return handle.current;
 }

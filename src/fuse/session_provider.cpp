@@ -50,7 +50,7 @@ Task<> SessionProvider::restore_session(std::optional<Duration> timeout,
         session_->get_id());
   }
   check_time_ = get_loop().get_time();
-  auto session = co_await client::Session::create_session(client_, timeout);
+  auto session = co_await client::Session::create_session(client_, timeout, lost_writes_);
   if (session) session_ = std::move(*session);
   completion.set_value(session ? Status() : make_error(std::move(session.error())));
 }

@@ -36,6 +36,7 @@ class SessionProvider {
 
   client::Client& client_;
   std::shared_ptr<client::Session> session_;
+  std::shared_ptr<client::LostWrites> lost_writes_ = std::make_shared<client::LostWrites>();
   // When the request was sent that last created or checked the session.
   TimePoint check_time_;
   // The outcome of the last call of restore_session.

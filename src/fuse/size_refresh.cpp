@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/file_growth.h"
+#include "fuse/write_back.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -13,14 +14,16 @@ constexpr int kMaximumRefreshAttemptCount = 64;
 
 // Returns true once the kernel has been seen with the size of `version`, or a later one.
 Task<bool> send_size_lookups(MountState& state, const KernelFileSize& file_size,
-                             SizeVersion version, const client::OpenFile& file) {
+                             SizeVersion version, const client::OpenFile& file,
+                             bool starts_with_setattr) {
   const std::string path = fmt::format("{}/{:0{}}", state.options.mount_point,
                                        file.get_inode().value, kMaximumNameLength + 1);
   // The kernel ignores the reply to a lookup that overlaps a write, but never that to a setattr.
-  // The first attempt omits the setattr, which inotify reports and a read-only mount refuses.
+  // The first attempt can omit the setattr, which inotify reports and a read-only mount refuses.
   for (int attempt = 0; attempt < kMaximumRefreshAttemptCount; ++attempt) {
     const uint64_t start_size = file.get_known_size();
-    const auto kernel_size = co_await state.kernel.read_cached_size(path, attempt > 0);
+    const auto kernel_size =
+        co_await state.kernel.read_cached_size(path, starts_with_setattr || attempt > 0);
     if (file_size.is_confirmed(version)) co_return true;
     if (!kernel_size) break;
     // The file may keep changing meanwhile.
@@ -37,10 +40,20 @@ Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
   // The handle, or the pending open, keeps the node.
   KernelFileSize& file_size = state.nodes.get_node(id).file_size;
   file_size.observe_size(file.get_known_size());
-  if (file_size.has_unconfirmed_shrink()) co_await state.kernel.wait_for_size_raises(id);
+  if (file_size.is_confirmed(file_size.get_version())) co_return Status();
+  watch_unapplied_reply(state, id);
+  if (const UnappliedReply* reply = file_size.get_unapplied_reply()) {
+    co_await reply->application.get_value();
+  }
+  if (const auto raise = file_size.get_raise(); raise && file_size.has_unconfirmed_shrink()) {
+    co_await raise->get_value();
+  }
   const SizeVersion version = file_size.get_version();
   if (file_size.is_confirmed(version)) co_return Status();
-  if (!co_await send_size_lookups(state, file_size, version, file)) {
+  // A write in progress can restore the old size. A setattr waits for it.
+  const bool starts_with_setattr =
+      file_size.has_unconfirmed_shrink() && has_writable_handle(state, id);
+  if (!co_await send_size_lookups(state, file_size, version, file, starts_with_setattr)) {
     // A notification needs no mount point, but can only raise the size.
     const uint64_t size = file.get_known_size();
     file_size.observe_size(size);
@@ -74,7 +87,7 @@ std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name)
 Task<Status> serve_size_lookup(Request& request, KernelName name, InodeId inode) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.get_session()->get_attributes(inode));
-  co_await announce_file_size(request.get_state(), attributes);
+  co_await announce_file_size(request, attributes);
   request.reply_with_unlisted_entry(name, attributes);
   co_return Status();
 }

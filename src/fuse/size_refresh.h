@@ -15,7 +15,7 @@ namespace reelfs::fuse {
 Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
                                       const client::OpenFile& file);
 
-// True if the setattr comes from refresh_kernel_file_size. It must be answered as a getattr.
+// True if the setattr comes from refresh_kernel_file_size. It must change nothing.
 [[nodiscard]] bool is_size_setattr(pid_t thread_id, int field_mask);
 // Returns the file if the lookup of `name` comes from refresh_kernel_file_size.
 [[nodiscard]] std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name);

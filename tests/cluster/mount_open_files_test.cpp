@@ -2,93 +2,11 @@
 #include <sys/mman.h>
 #include <sys/statvfs.h>
 
-#include <algorithm>
-#include <fstream>
-
 #include "cluster/linux_guest_fixture.h"
-#include "cluster/mount_semantics_fixture.h"
+#include "cluster/mount_open_files_fixture.h"
 
 namespace reelfs::cluster_test {
 namespace {
-
-constexpr size_t kMappedPageSize = 4096;
-
-class SharedMapping {
- public:
-  SharedMapping(const FileDescriptor& file, size_t size)
-      : address_(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get_value(), 0)),
-        error_number_(address_ == MAP_FAILED ? errno : 0),
-        size_(size) {}
-  SharedMapping(const SharedMapping&) = delete;
-  SharedMapping& operator=(const SharedMapping&) = delete;
-  ~SharedMapping() { munmap(address_, size_); }
-
-  [[nodiscard]] int get_error_number() const { return error_number_; }
-  [[nodiscard]] char* get_data() const { return static_cast<char*>(address_); }
-
- private:
-  void* address_;
-  int error_number_;
-  size_t size_;
-};
-
-class MountOpenFilesTest : public MountSemanticsTest {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(start_cluster(1));
-    ASSERT_TRUE(mount_through_node(0, "a"));
-    ASSERT_TRUE(mount_through_node(0, "b"));
-    std::ofstream(get_path("functions")) << R"sh(
-      # Mounts at $1 with further options, and sets daemon_pid.
-      start_daemon() {
-        mkdir -p $1
-        reelfs mount --config cluster/client.toml --foreground "$@" >>$1.log 2>&1 3>&- &
-        daemon_pid=$!
-        trap "kill -CONT $daemon_pid; fusermount3 -quz $1" EXIT
-        until mountpoint -q $1; do kill -0 $daemon_pid; sleep 0.05; done
-      }
-      evict_session() {
-        reelfs evict --config cluster/client.toml --session \
-          "$(reelfs sessions --config cluster/client.toml | grep "$PWD/$1" | awk '{ print $1 }')"
-      }
-    )sh";
-  }
-
-  // Creates `path`, and stores to every second page after the close, so that each page needs its
-  // own write-back. Returns an unused mapping, which postpones the release of the handle.
-  [[nodiscard]] std::unique_ptr<SharedMapping> store_after_close(const std::string& path,
-                                                                 size_t page_count) const {
-    const size_t size = page_count * kMappedPageSize;
-    FileDescriptor file = open_file(path);
-    EXPECT_EQ(ftruncate(file.get_value(), static_cast<off_t>(size)), 0);
-    auto unused_mapping = std::make_unique<SharedMapping>(file, 1);
-    const SharedMapping mapping(file, size);
-    file = FileDescriptor();
-    for (size_t offset = 0; offset < size; offset += 2 * kMappedPageSize) {
-      mapping.get_data()[offset] = 'x';
-    }
-    return unused_mapping;
-  }
-
-  // Begins at the end of the file, which is written back last.
-  [[nodiscard]] size_t count_stored_bytes(const std::string& path) const {
-    const FileDescriptor file = open_file(path, O_RDONLY);
-    std::string block(size_t{1} << 20, '\0');
-    size_t byte_count = 0;
-    for (off_t end = lseek(file.get_value(), 0, SEEK_END); end > 0; end -= std::ssize(block)) {
-      const off_t size = std::min(end, std::ssize(block));
-      EXPECT_EQ(pread(file.get_value(), block.data(), size, end - size), size);
-      byte_count += std::count(block.begin(), block.begin() + size, 'x');
-    }
-    return byte_count;
-  }
-
-  [[nodiscard]] int rename_path(const std::string& source, const std::string& destination,
-                                unsigned flags = 0) const {
-    return get_error_number(renameat2(AT_FDCWD, get_path(source).c_str(), AT_FDCWD,
-                                      get_path(destination).c_str(), flags));
-  }
-};
 
 TEST_F(MountOpenFilesTest, RenameAndLinkCommitTheStoresToAMapping) {
   ASSERT_TRUE(run_script("mkdir a/wip"));
@@ -124,22 +42,6 @@ TEST_F(MountOpenFilesTest, RenameCommitsTheWritesOfAnOpenDescriptor) {
   ASSERT_TRUE(write_file_text(file, "pixels"));
   ASSERT_EQ(rename_path("a/temporary", "a/frame"), 0);
   EXPECT_EQ(read_file_text(open_file("b/frame", O_RDONLY)), "pixels");
-}
-
-TEST_F(MountOpenFilesTest, RenameFailsOnceIfStoresToAMappingWereLost) {
-  const FileDescriptor file = open_file("a/temporary");
-  ASSERT_EQ(ftruncate(file.get_value(), 1), 0);
-  // A descriptor with a lock is not opened again in the next session.
-  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), 0);
-  ASSERT_EQ(read_file_text(file).size(), 1);
-  ASSERT_TRUE(run_script(R"sh(
-    source functions
-    evict_session a
-    until reelfs sessions --config cluster/client.toml | grep "$PWD/a"; do ls a || true; sleep 0.1; done
-  )sh"));
-  *SharedMapping(file, 1).get_data() = 'x';
-  EXPECT_EQ(rename_path("a/temporary", "a/frame"), EIO);
-  EXPECT_EQ(rename_path("a/temporary", "a/frame"), 0);
 }
 
 TEST_F(MountOpenFilesTest, DescriptorsWorkAfterTheSessionOfAStoppedDaemonHasEnded) {

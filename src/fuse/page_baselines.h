@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fuse/byte_span.h"
+
+namespace reelfs::fuse {
+
+// The kernel writes a mapped page back whole, which would revert what another client has written to
+// it. This keeps the content without the stores for the pages of one file that the session has
+// locked in part, so that their write-back commits only the changed bytes. No I/O.
+//
+// Other pages have no baseline. Without a lock a page can be out of date, and a comparison would
+// then miss the store of a byte's old value.
+class PageBaselines {
+ public:
+  // Each page in which a locked range begins or ends gets a baseline when the kernel next reads it.
+  void add_pages(const std::vector<uint64_t>& lock_boundaries);
+  void retain_pages(const std::vector<uint64_t>& lock_boundaries);
+
+  // Records that the kernel's pages have `data` at the start of `span`, and zeros in the rest of
+  // it.
+  void record_content(ByteSpan span, std::string_view data);
+  // Records that a truncation extends the file beyond `size`. The kernel writes the page at that
+  // offset back with its padding, and then drops it.
+  void record_extension(uint64_t size) { padding_offset_ = size; }
+
+  // Returns the parts of a write-back that may have been stored to.
+  [[nodiscard]] std::vector<ByteSpan> list_changed_spans(uint64_t offset,
+                                                         std::string_view data) const;
+
+ private:
+  // By offset. The content is empty while it is unknown.
+  std::map<uint64_t, std::string> pages_;
+  std::optional<uint64_t> padding_offset_;
+};
+
+}  // namespace reelfs::fuse

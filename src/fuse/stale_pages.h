@@ -1,0 +1,23 @@
+// Drops pages that no read may use once a reply has been sent.
+#pragma once
+
+#include "fuse/mount_state.h"
+
+namespace reelfs::fuse {
+
+// Drops the node's pages from `offset` on, and waits until no read can still copy from them.
+Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset);
+
+// Drops the pages of `span` during a request for which the kernel may keep some of them locked: a
+// write locks a page that has no valid content, and before Linux 5.13 all of its pages. No read can
+// use such a page, and it is dropped after the reply.
+Task<> invalidate_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan span);
+// The same, followed by the wait of retire_pages.
+Task<> retire_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan span);
+
+// Waits until `notification` is complete, or stays blocked although no read or write-back of `span`
+// has a page locked.
+Task<> wait_unless_blocked(const PageCacheState& page_cache,
+                           std::shared_ptr<Notification> notification, ByteSpan span);
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,96 @@
+#include "fuse/write_back.h"
+
+#include <algorithm>
+
+#include "fuse/session_recovery.h"
+
+namespace reelfs::fuse {
+namespace {
+
+template <typename Predicate>
+bool has_writable_handle_with(const MountState& state, KernelNodeId node, Predicate predicate) {
+  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
+                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
+                     [&](const auto& entry) { return predicate(*entry.second); });
+}
+
+bool is_readable_handle(const FileHandle& handle) {
+  return (handle.options.access_mask & kAccessRead) != 0;
+}
+
+Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                               Bytes data) {
+  MountState& state = request.get_state();
+  const std::vector<ByteSpan> spans =
+      state.nodes.get_node(node).page_cache.get_baselines().list_changed_spans(offset,
+                                                                               data.get_view());
+  std::shared_ptr<SessionFile> open;
+  Result<Attributes> attributes;
+  do {
+    CO_ASSIGN_OR_RETURN(open, co_await request.obtain_file(id));
+    attributes = co_await open->session->get_attributes(open->file->get_inode());
+  } while (has_error(attributes, ErrorCode::kSessionExpired));
+  if (!attributes) co_return make_error(std::move(attributes.error()));
+  // The kernel writes a page back through any handle, so it may hold a former lock holder's stores.
+  if (has_writable_handle_with(state, node, [](const FileHandle& handle) {
+        return is_readable_handle(handle) && has_failed_by_expiry(handle);
+      })) {
+    co_return make_error(ErrorCode::kSessionExpired);
+  }
+  for (ByteSpan span : spans) {
+    // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
+    span = span.compute_intersection({0, attributes->size});
+    if (span.is_empty()) break;
+    CO_RETURN_IF_ERROR(co_await open->file->write_at(
+        span.begin, data.get_slice(span.begin - offset, span.get_length())));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+bool has_writable_handle(const MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, [](const FileHandle& /*handle*/) { return true; });
+}
+
+bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, is_readable_handle) &&
+         state.nodes.get_node(node).page_cache.may_have_pages();
+}
+
+Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  co_await state.file_notifier.invalidate_pages(node);
+  co_return co_await collect_write_backs(state, {node});
+}
+
+Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes) {
+  // Any file that the kernel still has identifies the end of its queues.
+  for (const KernelNodeId node : nodes) {
+    Status status = co_await state.background_requests.wait_for_queued_requests(node);
+    if (status) break;
+    if (!has_error(status, ErrorCode::kStaleInode)) co_return status;
+  }
+  for (const KernelNodeId node : nodes) co_await state.background_requests.wait_for_writes(node);
+  co_return Status();
+}
+
+// The reply is never an error. After one, the kernel would omit the flush of the next close, which
+// releases its POSIX locks.
+Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                              Bytes data) {
+  MountState& state = request.get_state();
+  const ByteSpan span{offset, offset + data.size()};
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  [[maybe_unused]] PageCacheState::Transfer transfer(page_cache, span);
+  page_cache.mark_modified();
+  if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
+    request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
+                                                         status.error().code);
+    state.file_notifier.start_invalidation(node, span);
+  }
+  fuse_reply_write(request.take_handle(), data.size());
+  co_return Status();
+}
+
+}  // namespace reelfs::fuse

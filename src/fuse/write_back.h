@@ -1,0 +1,24 @@
+// The stores to shared mappings, which reach the mount only when the kernel writes their pages
+// back. No close commits the stores to a mapping that outlives its descriptor, and munmap can
+// return before the mount has received them.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace reelfs::fuse {
+
+[[nodiscard]] bool has_writable_handle(const MountState& state, KernelNodeId node);
+// True if the node has a handle that can be mapped for writing. The kernel does not report a
+// mapping.
+[[nodiscard]] bool may_have_dirty_pages(MountState& state, KernelNodeId node);
+
+// Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
+// session has buffered those writes, or has recorded their loss.
+Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
+// The same for the write-backs of `nodes` that the kernel has already started.
+Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes);
+
+Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                              Bytes data);
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,122 @@
+// The FUSE operations that change a file's content under the kernel's inode lock.
+#include "fuse/write_operations.h"
+
+#include <fcntl.h>
+
+#include "fuse/conversions.h"
+#include "fuse/dispatch.h"
+#include "fuse/stale_pages.h"
+#include "fuse/write_back.h"
+
+namespace reelfs::fuse {
+namespace {
+
+struct KernelWrite {
+  [[nodiscard]] ByteSpan get_span() const { return {offset, offset + data.size()}; }
+
+  HandleId handle;
+  // For an append, where the kernel believes that the file ends.
+  uint64_t offset = 0;
+  Bytes data;
+  // Those of the open, as fcntl and the flags of this call have changed them.
+  int flags = 0;
+  // The kernel has copied `data` to its pages.
+  bool is_cached = false;
+};
+
+Task<Result<std::shared_ptr<SessionFile>>> obtain_written_file(Request& request, KernelNode& node,
+                                                               HandleId id) {
+  node.file_size.record_inode_lock_holder();
+  node.page_cache.mark_modified();
+  CO_ASSIGN_OR_RETURN(auto open, co_await request.obtain_file(id));
+  open->file->set_writer(request.get_primary_credentials());
+  co_return open;
+}
+
+// Must precede a reply that extends the kernel's size over `span`, of which the call has written
+// nothing. Another client may have, where a cached page has padding.
+Task<> retire_padding(MountState& state, KernelNodeId id, ByteSpan span) {
+  const ByteSpan padding = state.nodes.get_node(id).page_cache.find_padding(span);
+  if (!padding.is_empty()) co_await retire_unlocked_pages(state, id, padding);
+}
+
+// Returns the offset of the data.
+Task<Result<uint64_t>> perform_write(client::OpenFile& file, const KernelWrite& write) {
+  if ((write.flags & O_APPEND) != 0) co_return co_await file.append_data(write.data);
+  CO_RETURN_IF_ERROR(co_await file.write_at(write.offset, write.data));
+  if ((write.flags & (O_DIRECT | O_DSYNC)) != 0) {
+    CO_RETURN_IF_ERROR(co_await file.flush_for_descriptor_close());
+  }
+  co_return write.offset;
+}
+
+Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
+  MountState& state = request.get_state();
+  KernelNode& node = state.nodes.get_node(id);
+  const ByteSpan span = write.get_span();
+  if (write.is_cached) {
+    node.page_cache.mark_populated();
+    node.page_cache.get_baselines().record_content(span, write.data.get_view());
+  }
+  CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(*open->file, write));
+
+  const ByteSpan refilled_span =
+      node.page_cache.take_reads_of_other_threads(request.get_thread_id())
+          .compute_intersection(span);
+  const uint64_t old_size = node.file_size.get_size();
+  if (state.files.get_handle(write.handle).bypasses_cache) {
+    // Another handle may have cached these bytes, or zeros where the file has now grown.
+    if (node.page_cache.may_have_pages()) {
+      co_await retire_pages(state, id, std::min({offset, write.offset, old_size}));
+    }
+  } else {
+    if (old_size < write.offset) co_await retire_padding(state, id, {old_size, write.offset});
+    // With O_APPEND from fcntl, the kernel has cached the data at its own offset.
+    const ByteSpan stale_span = offset == write.offset ? refilled_span : span;
+    if (!stale_span.is_empty()) co_await invalidate_unlocked_pages(state, id, stale_span);
+  }
+  node.file_size.record_extension(span.end, open->file->get_known_size());
+  fuse_reply_write(request.take_handle(), write.data.size());
+  co_return Status();
+}
+
+Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, int mode,
+                            off_t offset, off_t length) {
+  CO_ASSIGN_OR_RETURN(const AllocateRequest allocation,
+                      convert_to_allocation(mode, offset, length));
+  KernelNode& node = request.get_state().nodes.get_node(id);
+  CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, handle));
+  CO_RETURN_IF_ERROR(co_await open->file->allocate_range(allocation));
+  const ByteSpan span{allocation.offset, allocation.offset + allocation.length};
+  if (!allocation.keeps_size) {
+    co_await retire_padding(request.get_state(), id, {node.file_size.get_size(), span.end});
+    node.file_size.record_extension(span.end, open->file->get_known_size());
+  }
+  if (allocation.zeroes_range) node.page_cache.get_baselines().record_content(span, {});
+  co_return Status();
+}
+
+}  // namespace
+
+void add_write_operations(fuse_lowlevel_ops& operations) {
+  operations.write = [](fuse_req_t handle, fuse_ino_t node, const char* content, size_t size,
+                        off_t offset, fuse_file_info* file) {
+    Bytes data = get_mount_state(handle).kernel.share_request_data({content, size});
+    if (file->writepage != 0) {
+      dispatch_request(handle, serve_write_back, KernelNodeId(node), HandleId(file->fh), offset,
+                       std::move(data));
+      return;
+    }
+    dispatch_request(handle, serve_write, KernelNodeId(node),
+                     KernelWrite{HandleId(file->fh), static_cast<uint64_t>(offset), std::move(data),
+                                 file->flags, uses_page_cache(*file)});
+  };
+  operations.fallocate = [](fuse_req_t handle, fuse_ino_t node, int mode, off_t offset,
+                            off_t length, fuse_file_info* file) {
+    dispatch_request(handle, serve_allocate, KernelNodeId(node), HandleId(file->fh), mode, offset,
+                     length);
+  };
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,115 @@
+// Stores to shared mappings, beside locks, seeks and the changes of another mount.
+#include <sys/stat.h>
+
+#include <functional>
+#include <map>
+
+#include "cluster/mount_open_files_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountMappingTest : public MountOpenFilesTest {
+ protected:
+  void TearDown() override {
+    local_ = FileDescriptor();
+    remote_ = FileDescriptor();
+    MountOpenFilesTest::TearDown();
+  }
+
+  // Creates a file, and opens it on both mounts. No program may be started afterwards, because its
+  // exec would write the pages back.
+  void create_file(std::string_view content, const std::string& name = "file") {
+    remote_ = open_file("b/" + name, O_RDWR | O_CREAT | O_DIRECT);
+    EXPECT_TRUE(write_file_text(remote_, content));
+    local_ = open_file("a/" + name);
+  }
+
+  FileDescriptor local_;
+  FileDescriptor remote_;
+};
+
+TEST_F(MountMappingTest, UnlockAndDowngradeCommitTheStores) {
+  create_file("..");
+  const SharedMapping mapping(local_, 2);
+  for (const auto& [type, text] :
+       {std::pair<int16_t, const char*>{F_UNLCK, "a."}, {F_RDLCK, "ab"}}) {
+    ASSERT_EQ(lock_range(local_, F_SETLK, F_WRLCK), 0);
+    mapping.store_text(0, text);
+    ASSERT_EQ(lock_range(local_, F_SETLK, type), 0);
+    EXPECT_EQ(read_file_text(remote_), text);
+  }
+}
+
+TEST_F(MountMappingTest, WriteBackKeepsTheRecordThatAnotherMountHasLocked) {
+  create_file("......");
+  const SharedMapping mapping(local_, 6);
+  ASSERT_EQ(lock_range(local_, F_SETLK, F_WRLCK, 0, 2), 0);
+  mapping.store_text(0, "A");
+  // The store restores the byte that was read, after a write has changed it.
+  ASSERT_TRUE(write_file_text(local_, "W", 1));
+  mapping.store_text(1, ".");
+  mapping.store_text(5, "U");
+  ASSERT_EQ(lock_range(remote_, F_SETLK, F_WRLCK, 2, 2), 0);
+  ASSERT_TRUE(write_file_text(remote_, "BB", 2));
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_file_text(remote_), "A.BB.U");
+}
+
+TEST_F(MountMappingTest, StoresAreNotReportedAsHoles) {
+  create_file("");
+  ASSERT_EQ(ftruncate(local_.get_value(), 3 * kMappedPageSize), 0);
+  const SharedMapping mapping(local_, 3 * kMappedPageSize);
+  mapping.store_text(0, "x");
+  // tar does not seek in a file without blocks.
+  struct stat attributes = {};
+  ASSERT_EQ(fstat(local_.get_value(), &attributes), 0);
+  EXPECT_GT(attributes.st_blocks, 0);
+  mapping.store_text(2 * kMappedPageSize, "x");
+  EXPECT_EQ(lseek(local_.get_value(), 2 * kMappedPageSize, SEEK_DATA), 2 * kMappedPageSize);
+}
+
+TEST_F(MountMappingTest, StoreSurvivesARemoteTruncationAndRegrowth) {
+  create_file(std::string(2 * kMappedPageSize, '.'));
+  const SharedMapping mapping(local_, 2 * kMappedPageSize);
+  ASSERT_EQ(read_file_text(local_).size(), 2 * kMappedPageSize);
+  ASSERT_EQ(ftruncate(remote_.get_value(), 10), 0);
+  mapping.store_text(0, "x");
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_file_text(remote_).size(), 10);
+  ASSERT_EQ(ftruncate(remote_.get_value(), 2 * kMappedPageSize), 0);
+  mapping.store_text(kMappedPageSize, "y");
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_file_text(remote_).at(kMappedPageSize), 'y');
+}
+
+TEST_F(MountMappingTest, ExtensionKeepsWhatAnotherMountHasAppended) {
+  const std::map<std::string, std::function<bool()>> extensions = {
+      {"near_write", [&] { return write_file_text(local_, "c", 100); }},
+      {"far_write", [&] { return write_file_text(local_, "c", 2 * kMappedPageSize); }},
+      {"allocation", [&] { return fallocate(local_.get_value(), 0, 0, 100) == 0; }},
+      {"truncation", [&] { return ftruncate(local_.get_value(), 100) == 0; }}};
+  for (const auto& [name, extend_file] : extensions) {
+    create_file("aa", name);
+    const SharedMapping mapping(local_, 2);
+    mapping.store_text(0, "A");
+    ASSERT_TRUE(write_file_text(remote_, "BB", 2));
+    ASSERT_TRUE(extend_file());
+    EXPECT_EQ(std::string_view(mapping.get_data(), 4), "AaBB") << name;
+    ASSERT_EQ(mapping.synchronize_pages(), 0);
+    EXPECT_EQ(read_file_text(remote_).substr(0, 4), "AaBB") << name;
+  }
+}
+
+// The kernel keeps the page of this write locked until the reply.
+TEST_F(MountMappingTest, WriteBehindTheEndOfAnEvictedPageReturns) {
+  create_file("aa");
+  ASSERT_EQ(read_file_text(local_), "aa");
+  ASSERT_EQ(posix_fadvise(local_.get_value(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  ASSERT_TRUE(write_file_text(remote_, "BB", 2));
+  ASSERT_TRUE(write_file_text(local_, "c", 4));
+  EXPECT_EQ(read_file_text(local_), "aaBBc");
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test

@@ -1,0 +1,151 @@
+// The order of the changes to the kernel's size and pages of one file.
+#include <sys/stat.h>
+
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "base/time.h"
+#include "cluster/mount_open_files_fixture.h"
+#include "cluster/starved_threads.h"
+#include "runtime/real/wait_until.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using MountSizeOrderTest = MountOpenFilesTest;
+
+// With AT_STATX_DONT_SYNC it is the size that limits reads and mappings.
+uint64_t read_descriptor_size(const FileDescriptor& file, int sync_flag) {
+  struct statx attributes = {};
+  EXPECT_EQ(statx(file.get_value(), "", AT_EMPTY_PATH | sync_flag, STATX_SIZE, &attributes), 0);
+  return attributes.stx_size;
+}
+
+// Within the kernel's size, this sends no getattr.
+std::string read_range_text(const FileDescriptor& file, off_t offset, size_t length) {
+  std::string text(length, '\0');
+  text.resize(std::max<ssize_t>(pread(file.get_value(), text.data(), length, offset), 0));
+  return text;
+}
+
+std::vector<std::jthread> repeat_on_threads(size_t thread_count,
+                                            const std::function<void()>& function) {
+  std::vector<std::jthread> threads(thread_count);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([function](const std::stop_token& stop) {
+      while (!stop.stop_requested()) function();
+    });
+  }
+  return threads;
+}
+
+// The kernel discards the dirty pages beyond a size that it lowers.
+TEST_F(MountSizeOrderTest, ReplyToAStarvedSetattrDoesNotLowerTheSize) {
+  const FileDescriptor file = open_file("a/file");
+  const FileDescriptor remote = open_file("b/file");
+  StarvedThreads starved_threads;
+  starved_threads.start_thread([&](const std::stop_token& stop) {
+    starved_threads.starve_current_thread();
+    while (!stop.stop_requested()) EXPECT_EQ(fchmod(file.get_value(), 0644), 0);
+  });
+  const auto deadline = std::chrono::steady_clock::now() + 3s;
+  for (off_t size = 1; std::chrono::steady_clock::now() < deadline; ++size) {
+    ASSERT_EQ(ftruncate(remote.get_value(), size), 0);
+    ASSERT_EQ(read_descriptor_size(file, AT_STATX_FORCE_SYNC), size);
+    const uint64_t cached_size = read_descriptor_size(file, AT_STATX_DONT_SYNC);
+    std::this_thread::sleep_for(5ms);
+    ASSERT_GE(read_descriptor_size(file, AT_STATX_DONT_SYNC), cached_size);
+  }
+}
+
+TEST_F(MountSizeOrderTest, RaiseForAReaderDoesNotFollowALocalTruncation) {
+  const FileDescriptor file = open_file("a/file");
+  const FileDescriptor remote = open_file("b/file", O_WRONLY | O_SYNC);
+  const auto readers = repeat_on_threads(4, [&] { read_range_text(file, 0, 100); });
+  for (int round = 0; round < 500; ++round) {
+    ASSERT_TRUE(write_file_text(remote, std::string(6000, 'x')));
+    ASSERT_EQ(ftruncate(file.get_value(), 0), 0);
+    std::this_thread::sleep_for(1ms);
+    ASSERT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 0);
+    ASSERT_EQ(read_range_text(file, 0, 4), "");
+  }
+}
+
+TEST_F(MountSizeOrderTest, OpenAfterARemoteTruncationReadsNoZerosBesideAnAppender) {
+  const FileDescriptor appender = open_file("a/log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor remote = open_file("b/log");
+  std::atomic<int> append_count = 0;
+  const auto appenders = repeat_on_threads(1, [&] {
+    EXPECT_TRUE(write_file_text(appender, std::string(100, 'x')));
+    ++append_count;
+    append_count.notify_all();
+  });
+  const auto wait_for_appends = [&](int count) {
+    while (count-- > 0) append_count.wait(append_count);
+  };
+  for (int round = 0; round < 40; ++round) {
+    wait_for_appends(10);
+    ASSERT_EQ(ftruncate(remote.get_value(), 0), 0);
+    const FileDescriptor reader = open_file("a/log", O_RDONLY);
+    wait_for_appends(1);
+    const uint64_t cached_size = read_descriptor_size(reader, AT_STATX_DONT_SYNC);
+    ASSERT_LE(cached_size, read_descriptor_size(remote, AT_STATX_FORCE_SYNC));
+    ASSERT_EQ(read_file_text(reader).find('\0'), std::string::npos);
+  }
+}
+
+TEST_F(MountSizeOrderTest, WriterReadsItsWriteWhileOthersOpenAndRead) {
+  const FileDescriptor file = open_file("a/file");
+  const auto readers =
+      repeat_on_threads(2, [&] { read_range_text(open_file("a/file", O_RDONLY), 0, 1); });
+  const std::array contents = {std::string(size_t{1} << 20, 'a'),
+                               std::string(size_t{1} << 20, 'b')};
+  const auto deadline = std::chrono::steady_clock::now() + 3s;
+  for (size_t round = 0; std::chrono::steady_clock::now() < deadline; ++round) {
+    ASSERT_TRUE(write_file_text(file, contents.at(round % 2)));
+    ASSERT_EQ(read_range_text(file, 0, 1), contents.at(round % 2).substr(0, 1));
+  }
+}
+
+TEST_F(MountSizeOrderTest, OffsetAfterAnAppendUnderALockIsTheEndOfTheFile) {
+  const std::array files = {open_file("a/log", O_WRONLY | O_CREAT | O_APPEND),
+                            open_file("b/log", O_WRONLY | O_APPEND)};
+  for (off_t size = 1; size < 6; ++size) {
+    const FileDescriptor& file = files.at(size % 2);
+    ASSERT_EQ(lock_range(file, F_SETLK, F_WRLCK), 0);
+    ASSERT_EQ(write(file.get_value(), "x", 1), 1);
+    EXPECT_EQ(lseek(file.get_value(), 0, SEEK_CUR), size);
+    ASSERT_EQ(lock_range(file, F_SETLK, F_UNLCK), 0);
+  }
+}
+
+TEST_F(MountSizeOrderTest, AppendFlagFromFcntlShowsNoRecordAtTheOffsetOfTheKernel) {
+  const FileDescriptor file = open_file("a/log");
+  ASSERT_EQ(fcntl(file.get_value(), F_SETFL, O_APPEND), 0);
+  const FileDescriptor remote = open_file("b/log", O_WRONLY | O_APPEND);
+  for (off_t offset = 0; offset < 400; offset += 2) {
+    ASSERT_EQ(read_file_text(file).size(), offset);
+    ASSERT_TRUE(write_file_text(remote, "R"));
+    ASSERT_TRUE(write_file_text(file, "L"));
+    ASSERT_EQ(read_range_text(file, offset, 1), "R");
+  }
+}
+
+TEST_F(MountSizeOrderTest, LockCallThatCannotLowerTheSizeRestoresTheEarlierLocks) {
+  ASSERT_TRUE(run_script("mkdir parent; printf content >b/file"));
+  ASSERT_TRUE(mount_through_node(0, "parent/mount"));
+  const FileDescriptor holder = open_file("parent/mount/file");
+  ASSERT_EQ(lock_range(holder, F_OFD_SETLK, F_RDLCK, 10, 10), 0);
+  ASSERT_TRUE(run_script("mv parent moved; truncate -s 3 b/file"));
+  EXPECT_EQ(lock_range(holder, F_OFD_SETLK, F_WRLCK), EIO);
+  const FileDescriptor remote = open_file("b/file");
+  EXPECT_EQ(lock_range(remote, F_SETLK, F_WRLCK, 0, 10), 0);
+  EXPECT_EQ(lock_range(remote, F_SETLK, F_WRLCK, 10, 10), EAGAIN);
+  EXPECT_EQ(lock_range(remote, F_SETLK, F_RDLCK, 10, 10), 0);
+  EXPECT_EQ(lock_range(remote, F_SETLK, F_WRLCK, 20, 0), 0);
+  EXPECT_TRUE(run_script("mv moved parent"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
