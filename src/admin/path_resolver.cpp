@@ -2,6 +2,7 @@
 
 #include "admin/row_scan.h"
 #include "metadata/directory_rows.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::admin {
 namespace {
@@ -15,11 +16,16 @@ constexpr size_t kSearchedBucketLimit = 50'000;
 // Parents that were read at different instants can form a loop.
 constexpr size_t kPathDepthLimit = 256;
 
+metadata::BucketRow decode_bucket(const storage::Row& row) {
+  return decode_value<metadata::BucketRow>(row.value).value_or(metadata::BucketRow());
+}
+
 }  // namespace
 
 Task<std::string> PathResolver::find_path(InodeId inode) {
   if (get_loop().get_time() >= expiry_time_) {
     entries_.clear();
+    scans_.clear();
     expiry_time_ = get_loop().get_time() + kPathLifetime;
   }
   std::string path;
@@ -47,13 +53,43 @@ Task<PathResolver::ParentEntry> PathResolver::find_parent_entry(InodeId inode) {
                           kPathCallTimeout, read_inode);
   if (status.has_value() && row.change_counter != entry.change_counter) {
     entry = {.directory = row.parent, .change_counter = row.change_counter};
-    if (row.parent != InodeId()) entry.name = co_await search_name(row.parent, inode);
+    if (row.parent != InodeId()) co_await search_name(inode, entry);
   }
   entry.next_validation_time = get_loop().get_time() + kPathValidationInterval;
   co_return entries_[inode] = std::move(entry);
 }
 
-Task<std::optional<std::string>> PathResolver::search_name(InodeId directory, InodeId inode) {
+Task<> PathResolver::search_name(InodeId inode, ParentEntry& entry) {
+  entry.name = co_await read_scanned_name(entry.directory, inode);
+  if (entry.name) co_return;
+  if (get_loop().get_time() < scans_[entry.directory].next_scan_time) {
+    // The scan may precede the inode's last rename, so the next validation searches again.
+    entry.change_counter = 0;
+    co_return;
+  }
+  co_await scan_directory(entry.directory);
+  entry.name = co_await read_scanned_name(entry.directory, inode);
+}
+
+Task<std::optional<std::string>> PathResolver::read_scanned_name(InodeId directory, InodeId inode) {
+  const auto& locations = scans_[directory].locations;
+  const auto location = locations.find(inode);
+  if (location == locations.end()) co_return std::nullopt;
+  const auto [shard, name_hash] = location->second;
+  std::optional<std::string> name;
+  const auto search_bucket = [&](const storage::Row& row) {
+    for (const metadata::BucketEntry& entry : decode_bucket(row)) {
+      if (entry.target.inode == inode) name = entry.name;
+    }
+    return false;
+  };
+  const metadata::Key bucket(metadata::Table::kBucket, directory.value, name_hash);
+  std::ignore = co_await visit_rows(connection_, shard, bucket, kPathCallTimeout, search_bucket);
+  co_return name;
+}
+
+Task<> PathResolver::scan_directory(InodeId directory) {
+  record_coverage("admin.directory_scanned");
   const ShardId home_shard = get_home_shard(directory);
   metadata::LayoutRow layout = {{.shard = home_shard}};
   const auto read_layout = [&](const storage::Row& row) {
@@ -63,23 +99,20 @@ Task<std::optional<std::string>> PathResolver::search_name(InodeId directory, In
   std::ignore = co_await visit_rows(connection_, home_shard, metadata::make_layout_key(directory),
                                     kPathCallTimeout, read_layout);
 
-  std::optional<std::string> name;
+  DirectoryScan scan;
   size_t bucket_count = 0;
-  const auto is_unfinished = [&] { return !name && bucket_count < kSearchedBucketLimit; };
-  const auto search_bucket = [&](const storage::Row& row) {
-    ++bucket_count;
-    for (const metadata::BucketEntry& entry :
-         decode_value<metadata::BucketRow>(row.value).value_or(metadata::BucketRow())) {
-      if (entry.target.inode == inode) name = entry.name;
-    }
-    return is_unfinished();
-  };
   const metadata::Key buckets(metadata::Table::kBucket, directory.value);
-  for (size_t index = 0; index < layout.size() && is_unfinished(); ++index) {
-    std::ignore = co_await visit_rows(connection_, layout[index].shard, buckets, kPathCallTimeout,
-                                      search_bucket);
+  for (size_t index = 0; index < layout.size() && bucket_count < kSearchedBucketLimit; ++index) {
+    const ShardId shard = layout[index].shard;
+    const auto record_bucket = [&](const storage::Row& row) {
+      for (const metadata::BucketEntry& entry : decode_bucket(row))
+        scan.locations[entry.target.inode] = {shard, metadata::Key::parse_integer(row.key, 1)};
+      return ++bucket_count < kSearchedBucketLimit;
+    };
+    std::ignore = co_await visit_rows(connection_, shard, buckets, kPathCallTimeout, record_bucket);
   }
-  co_return name;
+  scan.next_scan_time = get_loop().get_time() + kPathValidationInterval;
+  scans_[directory] = std::move(scan);
 }
 
 }  // namespace reelfs::admin

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <string>
@@ -28,11 +30,24 @@ class PathResolver {
     TimePoint next_validation_time;
   };
 
+  struct BucketLocation {
+    ShardId shard;
+    uint64_t name_hash = 0;
+  };
+  struct DirectoryScan {
+    absl::flat_hash_map<InodeId, BucketLocation> locations;
+    TimePoint next_scan_time;
+  };
+
   Task<ParentEntry> find_parent_entry(InodeId inode);
-  Task<std::optional<std::string>> search_name(InodeId directory, InodeId inode);
+  Task<> search_name(InodeId inode, ParentEntry& entry);
+  // Reads the bucket in which the last scan of `directory` found `inode`.
+  Task<std::optional<std::string>> read_scanned_name(InodeId directory, InodeId inode);
+  Task<> scan_directory(InodeId directory);
 
   ClusterConnection& connection_;
   std::map<InodeId, ParentEntry> entries_;
+  std::map<InodeId, DirectoryScan> scans_;
   TimePoint expiry_time_;
 };
 

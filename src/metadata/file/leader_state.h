@@ -4,6 +4,7 @@
 
 #include "metadata/file/background_encoder.h"
 #include "metadata/file/content_maintenance.h"
+#include "metadata/file/lock_reader.h"
 #include "metadata/file/release_auditor.h"
 #include "metadata/file/write_epochs.h"
 
@@ -35,6 +36,7 @@ class LeaderState {
   ContentMaintenance& get_maintenance() { return maintenance_; }
   ChunkClassifier& get_classifier() { return classifier_; }
   ReleaseAuditor& get_auditor() { return auditor_; }
+  LockReader& get_lock_reader() { return lock_reader_; }
   LockSignal& get_lock_signal(InodeId inode) {
     return lock_signals_[inode.value % lock_signals_.size()];
   }
@@ -46,6 +48,7 @@ class LeaderState {
   ContentMaintenance maintenance_;
   BackgroundEncoder encoder_;
   std::array<LockSignal, 64> lock_signals_;
+  LockReader lock_reader_{leader_};
 };
 
 }  // namespace reelfs::metadata::file

@@ -62,18 +62,19 @@ Task<LockReply> test_lock(ShardLeader& leader, TestLockRequest request) {
   const TimePoint deadline =
       get_loop().get_time() + std::clamp(request.wait_timeout, Duration(), kMaximumLockWait);
   LockSignal& signal = leader.get_files().get_lock_signal(request.inode);
-  const auto find_conflict = [&](storage::View& view) -> LockReply {
-    RETURN_IF_ERROR(load_inode(view, request.inode));
-    return find_conflicting_lock(load_locks(view, request.inode), request.lock);
-  };
+  std::optional<FileLock> conflict;
   while (true) {
     const uint64_t change_count = signal.change_count;
-    LockReply reply = co_await leader.read_inode(request.inode, find_conflict);
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<LockSnapshot> locks,
+                        co_await leader.get_files().get_lock_reader().read_locks(request.inode));
+    conflict = locks->find_conflict(request.lock, conflict);
     const Duration remaining = deadline - get_loop().get_time();
-    if (!reply || !*reply || remaining <= Duration()) co_return reply;
-    if (signal.change_count == change_count && !co_await signal.waiters.wait_for(remaining)) {
-      co_return reply;
-    }
+    // Of waiters that exclude each other, all but one would only log a refusal.
+    if (remaining <= Duration() || (!conflict && locks->try_select_waiter(request.lock)))
+      co_return conflict;
+    locks.reset();
+    if (signal.change_count == change_count && !co_await signal.waiters.wait_for(remaining))
+      co_return conflict;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/keys.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -15,6 +16,7 @@ Key make_locked_inode_key(SessionId session, InodeId inode) {
 }  // namespace
 
 LockList load_locks(storage::View& view, InodeId inode) {
+  record_coverage("file.locks_decoded");
   return view.get_row<LockList>(make_locks_key(inode)).value_or(LockList());
 }
 

@@ -1,0 +1,67 @@
+#include "file_cluster_test.h"
+
+namespace reelfs::gateway {
+namespace {
+
+class LockWaiterTest : public FileClusterTest {
+ protected:
+  using Reply = Future<Result<std::optional<FileLock>>>;
+
+  static constexpr uint64_t kWaiterCount = 200;
+
+  [[nodiscard]] FileLock make_lock(uint64_t owner, LockType type, uint64_t byte = 0) const {
+    return {session_->get_id(), LockOwnerId(owner), LockFamily::kByteRange, type, byte, byte};
+  }
+  Task<> set_lock(InodeId inode, FileLock lock) {
+    EXPECT_FALSE((co_await session_->call(SetLockRequest{.inode = inode, .lock = lock})).value());
+  }
+  // The owners 1 to kWaiterCount wait for byte 0, which owner 0 holds.
+  Task<> start_waiters(InodeId inode, LockType type) {
+    co_await set_lock(inode, make_lock(0, LockType::kExclusive));
+    for (uint64_t owner = 1; owner <= kWaiterCount; ++owner) {
+      replies_.push_back(
+          start_on_loop(simulator_.get_test_process().get_main_loop(),
+                        send_request(TestLockRequest{inode, make_lock(owner, type), 1s})));
+    }
+    co_await sleep_for(100ms);
+  }
+  [[nodiscard]] size_t count_replies() const {
+    return std::ranges::count_if(replies_, &Reply::is_ready);
+  }
+
+  std::vector<Reply> replies_;
+};
+
+CO_TEST_F(LockWaiterTest, WaitersShareTheDecodingOfTheLocks) {
+  const InodeId inode = co_await create_file();
+  co_await start_waiters(inode, LockType::kExclusive);
+  const uint64_t initial_count = get_coverage_count("file.locks_decoded");
+  co_await set_lock(inode, make_lock(0, LockType::kShared, 5));
+  co_await sleep_for(100ms);
+  EXPECT_LE(get_coverage_count("file.locks_decoded") - initial_count, 3);
+  EXPECT_EQ(count_replies(), 0);
+  for (const Reply& reply : replies_) EXPECT_TRUE((co_await reply.get_value()).value());
+}
+
+CO_TEST_F(LockWaiterTest, ReleaseAnswersFewOfTheWaitersThatExcludeEachOther) {
+  const InodeId inode = co_await create_file();
+  co_await start_waiters(inode, LockType::kExclusive);
+  co_await set_lock(inode, make_lock(0, LockType::kUnlock));
+  co_await sleep_for(100ms);
+  EXPECT_GE(count_replies(), 1);
+  EXPECT_LE(count_replies(), 2);
+  // None of those takes the lock, so the others learn at their timeout that it is free.
+  for (const Reply& reply : replies_) EXPECT_FALSE((co_await reply.get_value()).value());
+}
+
+CO_TEST_F(LockWaiterTest, ReleaseAnswersAllSharedWaiters) {
+  const InodeId inode = co_await create_file();
+  co_await start_waiters(inode, LockType::kShared);
+  co_await set_lock(inode, make_lock(0, LockType::kUnlock));
+  co_await sleep_for(100ms);
+  EXPECT_EQ(count_replies(), kWaiterCount);
+  for (const Reply& reply : replies_) EXPECT_FALSE((co_await reply.get_value()).value());
+}
+
+}  // namespace
+}  // namespace reelfs::gateway
