@@ -13,4 +13,4 @@ A condition on the map's version was rejected. The controller changes the map by
 
 **Cost.** One more round trip per command, and a commit per refusal. It needs feature version 3 and the new program; commands of an earlier release still run once per copy.
 
-**Test.** Four cases of `LateCommandTest` delay each request of a killed command, and failed before the fix. The report's script matches the request by its packet length, which changed; see below.
+**Test.** Four cases of `LateCommandTest` delay each request of a killed command, and failed before the fix. The report's script matches the request by its packet length, and no longer matched it in most rounds. With the range widened from 320 to 300 bytes at its lower end, it shows the bug at 1634120 and passes now.

@@ -134,11 +134,20 @@ rocksdb::Options make_database_options(const CacheSizes& sizes, size_t table_byt
   return options;
 }
 
+// RocksDB's files are readable by all users, and contain the content of small files.
+Status create_private_directory(const std::string& directory) {
+  std::error_code error;
+  std::filesystem::create_directory(directory, error);
+  if (!error) std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  if (!error) return {};
+  return make_error(convert_from_errno(error.value()), "cannot create {} with mode 0700: {}",
+                    directory, error.message());
+}
+
 // A small disk has a small reserve, which must hold a flush and the copy of a blob file.
 void limit_file_sizes_to_disk(rocksdb::Options& options, const std::string& directory) {
   // After an error, the capacity is the maximum value, and opening the database fails.
   std::error_code error;
-  std::filesystem::create_directory(directory, error);
   const uint64_t disk_bytes = std::filesystem::space(directory, error).capacity;
   const uint64_t byte_limit =
       std::max<uint64_t>(disk_bytes / kFileSizeDiskDivisor, kMinimumMemtableBytes);
@@ -307,6 +316,7 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   const rocksdb::BlockBasedTableOptions table = make_table_options(sizes, table_bytes);
   rocksdb::DB* database = nullptr;
   rocksdb::Options options = make_database_options(sizes, table_bytes, table);
+  RETURN_IF_ERROR(create_private_directory(directory));
   limit_file_sizes_to_disk(options, directory);
   const auto listener = std::make_shared<FullDiskListener>();
   options.listeners.push_back(listener);

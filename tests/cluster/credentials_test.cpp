@@ -83,6 +83,39 @@ TEST_F(CredentialsTest, NodeIsRenewedByARestart) {
                              1, "not signed by the authority"));
 }
 
+TEST_F(CredentialsTest, InterruptedAdditionOfAnAuthorityIsRepeatedAndNeverRetired) {
+  ASSERT_TRUE(run_script("reelfs init --directory site --node 127.0.0.1:7000 --replicas 1"));
+  EXPECT_TRUE(expect_failure("reelfs authority retire --directory site", 1, "authority add"));
+  // An addition writes the certificates first.
+  ASSERT_TRUE(run_script(R"sh(
+    cp site/authority.key old.key
+    reelfs authority add --directory site
+    cp old.key site/authority.key
+  )sh"));
+  EXPECT_TRUE(expect_failure("reelfs authority retire --directory site", 1, "authority add"));
+  EXPECT_TRUE(run_script(R"sh(
+    reelfs authority add --directory site
+    [ "$(cat old.key)" != "$(cat site/authority.key)" ]
+    [ "$(grep -c BEGIN site/authority.crt)" = 2 ]
+    reelfs renew-credentials --directory site --certificate site/administrator.crt --output-directory renewed
+    mv renewed/administrator.* site
+    reelfs authority retire --directory site
+  )sh"));
+}
+
+TEST_F(CredentialsTest, OtherUsersOfANodeCannotReadItsStores) {
+  ASSERT_TRUE(start_cluster(1));
+  // Earlier releases created the directories with this mode.
+  EXPECT_TRUE(run_script(R"sh(
+    stores=$(find cluster/node-0/data -name CURRENT -printf '%h\n')
+    [ "$(stat -c %a $stores | uniq)" = 700 ]
+    reelfs cluster stop --directory cluster
+    chmod 755 $stores
+    reelfs cluster start --directory cluster
+    [ "$(stat -c %a $stores | uniq)" = 700 ]
+  )sh"));
+}
+
 TEST_F(CredentialsTest, AuthorityIsReplacedWhileAClientKeepsItsFileOpen) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(run_script(R"sh(

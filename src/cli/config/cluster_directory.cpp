@@ -161,6 +161,13 @@ Status ClusterDirectory::add_authority() const {
 
 Status ClusterDirectory::retire_authority() const {
   ASSIGN_OR_RETURN(CertificateAuthority authority, read_authority());
+  ASSIGN_OR_RETURN(const bool is_being_replaced, is_authority_being_replaced(authority));
+  if (!is_being_replaced) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is the key of the oldest authority in {}; run 'reelfs authority add' first",
+        kAuthorityKeyName, (path_ / kAuthorityCertificateName).native());
+  }
   ASSIGN_OR_RETURN(authority.certificate, find_issuing_certificate(authority));
   const std::filesystem::path config_path = path_ / kClientConfigName;
   ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));

@@ -14,7 +14,7 @@ namespace reelfs {
 namespace {
 
 constexpr std::array<std::string_view, 3> kRoleNames = {"client", "administrator", "node"};
-// A machine whose wall clock is behind the issuer's must accept a new certificate.
+// Releases before 0.4.0 check the start of the validity, perhaps on a wall clock that is behind.
 constexpr int kBackdatingDays = 365;
 constexpr int kAuthorityValidityDays = 30 * 365;
 constexpr int kCredentialValidityDays = 10 * 365;
@@ -117,14 +117,21 @@ Result<CertificateAuthority> create_certificate_authority() {
   return CertificateAuthority{format_certificate(certificate), format_private_key(*authority.key)};
 }
 
-Result<CertificateAuthority> add_certificate_authority(const CertificateAuthority& authority) {
+Result<bool> is_authority_being_replaced(const CertificateAuthority& authority) {
   ASSIGN_OR_RETURN(const auto certificates, parse_authority_certificates(authority.certificate));
-  if (certificates.size() > 1) {
+  ASSIGN_OR_RETURN(const std::string issuer, find_issuing_certificate(authority));
+  return issuer != format_certificate(*certificates.front());
+}
+
+Result<CertificateAuthority> add_certificate_authority(const CertificateAuthority& authority) {
+  ASSIGN_OR_RETURN(const bool is_being_replaced, is_authority_being_replaced(authority));
+  if (is_being_replaced) {
     return make_error(ErrorCode::kAlreadyExists,
                       "the authority is already being replaced; retire the old one first");
   }
   ASSIGN_OR_RETURN(CertificateAuthority result, create_certificate_authority());
-  result.certificate.insert(0, format_certificate(*certificates.front()));
+  ASSIGN_OR_RETURN(const std::string old_certificate, find_issuing_certificate(authority));
+  result.certificate.insert(0, old_certificate);
   return result;
 }
 

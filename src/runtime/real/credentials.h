@@ -23,6 +23,8 @@ struct TlsCredentials {
 };
 
 Result<CertificateAuthority> create_certificate_authority();
+// True if the private key belongs to a later certificate than the first.
+Result<bool> is_authority_being_replaced(const CertificateAuthority& authority);
 // Returns a new authority whose `certificate` also has that of `authority`.
 Result<CertificateAuthority> add_certificate_authority(const CertificateAuthority& authority);
 // Returns the one certificate that belongs to the private key.

@@ -1,6 +1,7 @@
 #include "runtime/real/tls_transport.h"
 
 #include <linux/sockios.h>
+#include <openssl/err.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -117,6 +118,8 @@ Status TlsTransport::receive_input() {
 
 Status TlsTransport::decrypt_input() {
   const std::span<char> scratch = get_tls_thread_buffers().decrypted;
+  // SSL_get_error requires an empty error queue.
+  ERR_clear_error();
   while (!input_.empty() || SSL_pending(session_->ssl.get()) > 0) {
     const std::span<char> buffer = assembler_.prepare_buffer(scratch);
     size_t size = 0;

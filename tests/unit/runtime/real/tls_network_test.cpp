@@ -1,10 +1,12 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 #include <sys/socket.h>
 
 #include <deque>
 
 #include "runtime/real/frame_assembler.h"
+#include "runtime/real/openssl_support.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/run_on_loop.h"
 #include "runtime/real/tcp_socket.h"
@@ -101,6 +103,24 @@ class TlsNetworkTest : public testing::Test {
   NetworkHost client_{issue_for_role(PeerRole::kClient)};
   std::string address_ = server_.start_listening();
 };
+
+TEST_F(TlsNetworkTest, ClockBeforeTheStartOfTheValidityDoesNotPreventAConnection) {
+  TlsCredentials credentials = issue_for_role(PeerRole::kNode);
+  const auto certificate = parse_certificate(credentials.certificate, "the certificate").value();
+  ASSERT_NE(X509_time_adj_ex(X509_getm_notBefore(certificate.get()), 400, 0, nullptr), nullptr);
+  ASSERT_GT(
+      X509_sign(certificate.get(), parse_private_key(authority_.private_key)->get(), EVP_sha256()),
+      0);
+  const OpenSslPointer<BIO> output(BIO_new(BIO_s_mem()));
+  PEM_write_bio_X509(output.get(), certificate.get());
+  char* text = nullptr;
+  const auto size = BIO_get_mem_data(output.get(), &text);
+  credentials.certificate.assign(text, size);
+
+  NetworkHost server(credentials);
+  client_.connect_to(server.start_listening());
+  EXPECT_TRUE(wait_until([&] { return server.get_end_count() == 1; }));
+}
 
 class HostNameTest : public TlsNetworkTest {
  protected:
