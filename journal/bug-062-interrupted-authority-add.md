@@ -9,4 +9,4 @@
 **Fix.** A replacement is in progress only if the key belongs to a later certificate than the first. Otherwise `add` discards a certificate without a key and starts again, and `retire` fails.
 A repeated `retire` therefore exits with 1.
 
-**Test.** `CredentialsTest.InterruptedAdditionOfAnAuthorityIsRepeatedAndNeverRetired` failed before the fix.
+**Test.** `CredentialsTest.InterruptedAdditionOfAnAuthorityIsRepeatedAndNeverRetired` failed before the fix. The report's script passes.

@@ -8,4 +8,4 @@
 
 **Fix.** Opening a store sets its directory to 0700, which also corrects existing nodes.
 
-**Test.** `CredentialsTest.OtherUsersOfANodeCannotReadItsStores` failed before the fix.
+**Test.** `CredentialsTest.OtherUsersOfANodeCannotReadItsStores` failed before the fix. The report's script passes.

@@ -10,4 +10,4 @@
 
 **Cost.** A lock test that arrives during another one of that inode waits for up to two confirmation rounds instead of one.
 
-**Test.** `LockWaiterTest.WaitersShareTheDecodingOfTheLocks` failed before the fix.
+**Test.** `LockWaiterTest.WaitersShareTheDecodingOfTheLocks` failed before the fix. The report's script passes.

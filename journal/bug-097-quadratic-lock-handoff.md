@@ -11,4 +11,4 @@
 
 **Cost.** If the answered waiter has died, the others notice the free lock up to 1 s later.
 
-**Test.** `LockWaiterTest.ReleaseAnswersFewOfTheWaitersThatExcludeEachOther` and `PathResolverTest.FilesOfOneDirectoryShareAScanAndFollowRenames` failed before the fix.
+**Test.** `LockWaiterTest.ReleaseAnswersFewOfTheWaitersThatExcludeEachOther` and `PathResolverTest.FilesOfOneDirectoryShareAScanAndFollowRenames` failed before the fix. The report's two scripts pass.

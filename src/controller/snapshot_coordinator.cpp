@@ -121,7 +121,7 @@ Task<Status> SnapshotCoordinator::create_snapshot(CreateSnapshotRequest request,
   const TimePoint deadline = get_loop().get_time() + kSnapshotCreationTimeout;
   const Semaphore::Permit permit = co_await creation_mutex_.acquire();
   if (const std::optional<Status> outcome = find_outcome_(request.command)) co_return *outcome;
-  const Status status = co_await repeat_attempts(request, std::move(schedule_name), deadline);
+  Status status = co_await repeat_attempts(request, std::move(schedule_name), deadline);
   // Records a failure. A success was recorded with the snapshot.
   co_return co_await run_command_(request.command, [&](ClusterMap& /*map*/) { return status; });
 }
