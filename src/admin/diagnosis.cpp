@@ -8,12 +8,17 @@
 #include "admin/display_text.h"
 #include "controller/node_merge.h"
 #include "controller/voter_count.h"
+#include "topology/erasure_policy.h"
 #include "topology/repair_priority.h"
 
 namespace reelfs::admin {
 namespace {
 
 constexpr Duration kHighDiskLatency = 100ms;
+constexpr std::string_view kAbsentDataRemedy =
+    "start the nodes that do not answer, and mount the disks that are unavailable; if they are "
+    "lost for ever, remove them with --accept-data-loss, and delete the files that 'reelfs fsck' "
+    "reports";
 
 class Diagnosis {
  public:
@@ -31,6 +36,8 @@ class Diagnosis {
                   "wait; the others are added on nodes that answer and have space")
           .shards.push_back(shard.shard);
     }
+    if (!policy_.are_replicas_spread(info.replicas))
+      diagnose_spread().shards.push_back(shard.shard);
     const bool is_moving = !info.leaving_replicas.empty();
     if (is_moving) diagnose_move().shards.push_back(shard.shard);
     for (const NodeId node : info.replicas) {
@@ -45,15 +52,22 @@ class Diagnosis {
     const ChunkGroupInfo& info = map_.chunk_groups[group.group.value];
     const std::vector<StorageTarget> members = info.list_member_targets();
     const auto is_serving = [&](StorageTarget target) { return status_.is_serving(target); };
-    const size_t serving_count = std::max<size_t>(std::ranges::count_if(members, is_serving),
-                                                  count_source_members(info, is_serving));
-    if (serving_count < info.get_required_member_count()) {
+    if (count_readable_members(info, group) < info.get_required_member_count()) {
       get_problem(Health::kUnavailable,
                   info.is_encoded() ? "some file data has too few fragments on disks that serve"
                                     : "some file data is on no node that answers",
-                  "start the nodes that do not answer, and mount the disks that are unavailable")
+                  std::string(kAbsentDataRemedy))
+          .chunk_groups.push_back(group.group);
+    } else if (group.complete_copies.size() == members.size() &&
+               may_have_unlisted_chunks(map_, info, is_serving)) {
+      get_problem(Health::kDegraded,
+                  "the rebuilt copies may lack file data that only absent disks have",
+                  fmt::format("wait for their comparison with the metadata; if this lasts, {}",
+                              kAbsentDataRemedy))
           .chunk_groups.push_back(group.group);
     }
+    if ((!info.is_closed || group.member_bytes > 0) && !policy_.is_group_spread(info))
+      diagnose_spread().chunk_groups.push_back(group.group);
     if (!info.leaving_members.empty()) diagnose_move().chunk_groups.push_back(group.group);
     for (size_t index = 0; index < members.size(); ++index) {
       const bool is_receiving = info.is_member_receiving(index) && is_serving(members[index]);
@@ -163,6 +177,18 @@ class Diagnosis {
   }
 
  private:
+  // A successor that has nothing to compare itself with is complete, although it is empty.
+  [[nodiscard]] size_t count_readable_members(const ChunkGroupInfo& info,
+                                              const ChunkGroupHealth& group) const {
+    size_t count =
+        count_source_members(info, std::bind_front(&ClusterStatus::is_serving, &status_));
+    for (const Handover& handover : info.list_handovers()) {
+      if (!status_.is_serving(handover.predecessors.front()) && group.member_bytes > 0)
+        count += std::ranges::count(group.complete_copies, handover.successor) > 0 ? 1 : 0;
+    }
+    return count;
+  }
+
   [[nodiscard]] std::string describe_data_disk(NodeId node,
                                                const controller::DataDiskStatus& disk) const {
     const std::string path = escape_control_characters(disk.path);
@@ -230,6 +256,12 @@ class Diagnosis {
                         "start it, or run 'reelfs node remove --node {}' when its copies have been "
                         "rebuilt, which needs {} active nodes",
                         node, map_.replica_count));
+  }
+
+  Problem& diagnose_spread() {
+    return get_problem(Health::kDegraded, "copies or fragments are in too few racks or machines",
+                       "start or replace the nodes that do not answer, and add space to full "
+                       "racks; then wait for the moves");
   }
 
   Problem& diagnose_move() {
@@ -307,6 +339,7 @@ class Diagnosis {
 
   const ClusterStatus& status_;
   const ClusterMap& map_;
+  ErasurePolicy policy_{map_};
   size_t voter_count_ = controller::choose_voter_count(map_);
   // By cause.
   std::map<std::string, Problem> problems_;

@@ -7,6 +7,7 @@
 #include "controller/disk_states.h"
 #include "controller/requests.h"
 #include "server/requests.h"
+#include "topology/repair_priority.h"
 
 namespace reelfs::admin {
 namespace {
@@ -41,7 +42,12 @@ size_t count_endangered_groups(const ClusterStatus& status,
         std::ranges::count_if(health.complete_copies, [&](StorageTarget member) {
           return !is_stopped(member) && is_disk_working(status, member);
         });
-    return std::ranges::any_of(group.list_member_targets(), is_stopped) &&
+    // A drain makes a disk a leaving member long before its chunks are copied.
+    const auto stops_serving = [&](StorageTarget target) {
+      return is_stopped(target) && status.is_serving(target);
+    };
+    return (std::ranges::any_of(group.list_member_targets(), is_stopped) ||
+            std::ranges::any_of(group.list_leaving_targets(), stops_serving)) &&
            remaining_count <=
                (group.is_encoded() ? group.data_fragment_count : group.members.size() / 2);
   });
@@ -92,15 +98,19 @@ Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address
   co_return node;
 }
 
-Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state) {
-  CO_RETURN_IF_ERROR(co_await send_command(connection, controller::SetNodeStateRequest{node, state},
-                                           kControllerTimeout));
+Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state,
+                            bool accepts_data_loss) {
+  CO_RETURN_IF_ERROR(co_await send_command(
+      connection, controller::SetNodeStateRequest{node, state, {}, accepts_data_loss},
+      kControllerTimeout));
   co_return Status();
 }
 
-Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state) {
+Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state,
+                            bool accepts_data_loss) {
   CO_RETURN_IF_ERROR(co_await send_command(
-      connection, controller::SetDiskStateRequest{target, state}, kControllerTimeout));
+      connection, controller::SetDiskStateRequest{target, state, {}, accepts_data_loss},
+      kControllerTimeout));
   co_return Status();
 }
 
@@ -175,6 +185,16 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
 
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
   RETURN_IF_ERROR(controller::check_data_disk_exists(*status.map, disk));
+  for (const ChunkGroupInfo& group : status.map->chunk_groups) {
+    if (!status.is_serving(disk) && std::ranges::count(group.list_leaving_targets(), disk) > 0 &&
+        may_have_unlisted_chunks(*status.map, group,
+                                 std::bind_front(&ClusterStatus::is_serving, &status))) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "disk {} of node {} may have the last copies in chunk group {}; see 'reelfs status'",
+          disk.disk, disk.node, group.id);
+    }
+  }
   const size_t group_count =
       count_endangered_groups(status, [&](StorageTarget member) { return member == disk; });
   if (group_count == 0) return {};

@@ -13,9 +13,11 @@ namespace reelfs::admin {
 Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address,
                               std::string failure_domain);
 // See controller::SetNodeStateRequest.
-Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state);
+Task<Status> set_node_state(ClusterConnection& connection, NodeId node, NodeState state,
+                            bool accepts_data_loss = false);
 // See controller::SetDiskStateRequest.
-Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state);
+Task<Status> set_disk_state(ClusterConnection& connection, StorageTarget target, NodeState state,
+                            bool accepts_data_loss = false);
 // Takes the next step to merge the nodes whose data directories are data disks of `target` into it.
 // Fails with kNotEmpty, which names what it waits for, until all of those disks serve.
 Task<Status> advance_merge(ClusterConnection& connection, NodeId target);
@@ -26,7 +28,7 @@ Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocat
 // Fails, naming the reason, if without `node` some shard would lack a majority of current replicas,
 // some chunk group a majority of complete copies, or some encoded group a spare fragment.
 Status check_safe_to_stop(const ClusterStatus& status, NodeId node);
-// The same for one data disk.
+// The same for one data disk. Also fails for an unavailable disk that may have the last copies.
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
 
 // What a forced recovery of one shard would do.

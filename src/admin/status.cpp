@@ -211,8 +211,11 @@ ClusterStatus evaluate_status(std::shared_ptr<const ClusterMap> map,
   status.shards.push_back(
       evaluate_shard(status, status.map->controller, observation.find_leader(kControllerShard)));
 
+  const std::vector<uint64_t> member_sizes = controller::list_member_sizes(
+      controller::TargetTable(*status.map, answers), status.map->chunk_groups.size());
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
-    status.chunk_groups.push_back({group.id, group.list_member_targets()});
+    status.chunk_groups.push_back(
+        {group.id, group.list_member_targets(), member_sizes[group.id.value]});
     std::erase_if(status.chunk_groups.back().complete_copies,
                   [&](StorageTarget member) { return !status.is_serving(member); });
   }

@@ -50,6 +50,8 @@ struct ChunkGroupHealth {
   ChunkGroupId group;
   // The members that serve and have every chunk.
   std::vector<StorageTarget> complete_copies;
+  // The most that one disk reports.
+  uint64_t member_bytes = 0;
 };
 
 struct ClusterStatus {

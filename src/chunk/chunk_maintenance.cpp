@@ -35,6 +35,11 @@ struct DiskMaintenance {
     co_return co_await anti_entropy.find_incomplete_groups(std::move(request));
   }
 
+  Task<Result<ChunkList>> handle_request(FindMissingChunksRequest request) const {
+    CO_RETURN_IF_ERROR(check_list_length(request.chunks.size()));
+    co_return co_await context.store.find_missing_chunks(std::move(request.chunks));
+  }
+
   Task<Result<ChunkList>> handle_request(FindUndeletedChunksRequest request) {
     CO_RETURN_IF_ERROR(check_list_length(request.chunks.size()));
     CO_ASSIGN_OR_RETURN(UndeletedChunks found,
@@ -157,6 +162,7 @@ ChunkMaintenance::ChunkMaintenance(ShardRouter& router, const ClusterMapHolder& 
   components_->register_message<GarbageHintMessage>();
   components_->register_message<RepairHintMessage>();
   components_->register_request<ScheduleRepairRequest>(PeerRole::kNode);
+  components_->register_request<FindMissingChunksRequest>(PeerRole::kNode);
   components_->register_request<FindUndeletedChunksRequest>(PeerRole::kNode);
   components_->register_request<FindIncompleteGroupsRequest>(PeerRole::kAdministrator);
   components_->tasks.spawn_task(components_->follow_stores_forever());

@@ -1,6 +1,7 @@
 #include "chunk/inspection.h"
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <set>
 #include <span>
@@ -22,12 +23,12 @@ struct TargetCheck {
   std::set<ChunkGroupId> incomplete_groups;
 };
 
-Task<> probe_target(rpc::Channel& channel, DiskIndex disk, Duration timeout, TargetCheck& check) {
+Task<> probe_target(PeerPath path, DiskIndex disk, Duration timeout, TargetCheck& check) {
   check.is_reachable =
-      (co_await call_with_one_retry(channel, GetChunkUsageRequest{disk}, timeout)).has_value();
+      (co_await call_with_one_retry(path, GetChunkUsageRequest{disk}, timeout)).has_value();
 }
 
-Task<> check_target(rpc::Channel& channel, DiskIndex disk, Duration timeout,
+Task<> check_target(PeerPath path, DiskIndex disk, Duration timeout,
                     std::vector<StorageTarget> unreachable_targets, TargetCheck& check) {
   FindIncompleteGroupsRequest request{.groups = std::exchange(check.groups, {}), .disk = disk};
   for (const StorageTarget peer : unreachable_targets) {
@@ -37,7 +38,7 @@ Task<> check_target(rpc::Channel& channel, DiskIndex disk, Duration timeout,
       request.unreachable_data_disks.push_back(peer);
     }
   }
-  const auto answer = co_await channel.call(request, timeout);
+  const auto answer = co_await path.call(request, timeout);
   const std::vector<ChunkGroupId>& groups = answer ? *answer : request.groups;
   check.incomplete_groups.insert(groups.begin(), groups.end());
 }
@@ -47,40 +48,43 @@ class GroupInspection {
  public:
   using Groups = std::vector<const ChunkGroupInfo*>;
 
-  GroupInspection(rpc::Endpoint& endpoint, const ClusterMap& map, Duration timeout)
-      : endpoint_(endpoint), map_(map), timeout_(timeout) {}
+  GroupInspection(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node,
+                  Duration timeout)
+      : peers_(endpoint, map_holder, own_node, LaneIndex()), timeout_(timeout) {}
 
   // The members compare themselves with a leaving member too, unless it is unreachable.
   Task<> probe_holders(const Groups& groups) {
     for (const ChunkGroupInfo* group : groups) {
-      for (const StorageTarget target : list_holder_targets(map_, group->id))
+      for (const StorageTarget target : list_holder_targets(peers_.get_map(), group->id))
         checks_.try_emplace(target);
     }
     std::vector<Task<>> probes;
     probes.reserve(checks_.size());
-    for (auto& [target, check] : checks_)
-      probes.push_back(probe_target(get_channel(target), target.disk, timeout_, check));
+    for (auto& [target, check] : checks_) {
+      if (get_target_state(peers_.get_map(), target) == NodeState::kRemoved) continue;
+      probes.push_back(
+          probe_target(peers_.get_maintenance_path(target.node), target.disk, timeout_, check));
+    }
     co_await wait_for_all_with_limit(std::move(probes), kNodeCallConcurrency);
   }
 
-  // Asks the reachable members; if `is_receiving` is set, only those for which it is true.
-  Task<> compare_members(const Groups& groups, std::optional<bool> is_receiving) {
-    for (const ChunkGroupInfo* group : groups) {
-      for (size_t index = 0; index < group->members.size(); ++index) {
-        if (is_receiving && *is_receiving != group->is_member_receiving(index)) continue;
-        checks_.at(group->get_member_target(index))
-            .groups.push_back(get_stored_group(*group, index));
-      }
-    }
+  // Includes member `index` of `group` in compare_members.
+  void add_member(const ChunkGroupInfo& group, size_t index) {
+    checks_.at(group.get_member_target(index)).groups.push_back(get_stored_group(group, index));
+  }
+
+  // The members do not compare themselves with `ignored_targets`.
+  Task<> compare_members(std::set<StorageTarget> ignored_targets = {}) {
     std::vector<StorageTarget> unreachable_targets;
     for (const auto& [target, check] : checks_) {
-      if (!check.is_reachable) unreachable_targets.push_back(target);
+      if (!check.is_reachable || ignored_targets.contains(target))
+        unreachable_targets.push_back(target);
     }
     std::vector<Task<>> comparisons;
     for (auto& [target, check] : checks_) {
       if (!check.is_reachable || check.groups.empty()) continue;
-      comparisons.push_back(
-          check_target(get_channel(target), target.disk, timeout_, unreachable_targets, check));
+      comparisons.push_back(check_target(peers_.get_maintenance_path(target.node), target.disk,
+                                         timeout_, unreachable_targets, check));
     }
     co_await wait_for_all_with_limit(std::move(comparisons), kNodeCallConcurrency);
   }
@@ -89,39 +93,25 @@ class GroupInspection {
     return checks_.at(target).is_reachable;
   }
 
+  // Requires that the member has been compared.
+  [[nodiscard]] bool is_member_complete(const ChunkGroupInfo& group, size_t index) const {
+    const TargetCheck& check = checks_.at(group.get_member_target(index));
+    return check.is_reachable && !check.incomplete_groups.contains(get_stored_group(group, index));
+  }
+
   [[nodiscard]] DegradedGroup describe_group(const ChunkGroupInfo& group) const {
     DegradedGroup entry{group.id};
     for (size_t index = 0; index < group.members.size(); ++index) {
+      if (is_member_complete(group, index)) continue;
       const StorageTarget target = group.get_member_target(index);
-      if (!is_reachable(target)) entry.unreachable_members.push_back(target);
-      if (checks_.at(target).incomplete_groups.contains(get_stored_group(group, index)))
-        entry.incomplete_members.push_back(target);
+      (is_reachable(target) ? entry.incomplete_members : entry.unreachable_members)
+          .push_back(target);
     }
     return entry;
   }
 
-  // True if, by the answers so far, `group` is as complete as it can become: only members that are
-  // given up are missing, and the successors could read every chunk.
-  [[nodiscard]] bool can_finish_handover(const ChunkGroupInfo& group) const {
-    const DegradedGroup entry = describe_group(group);
-    const auto is_given_up = [&](StorageTarget target) {
-      return get_target_state(map_, target) != NodeState::kActive &&
-             !is_receiving_member(map_, group.id, target);
-    };
-    return (entry.incomplete_members.empty() ||
-            is_bug_planted("controller.finish_incomplete_handover")) &&
-           std::ranges::all_of(entry.unreachable_members, is_given_up) &&
-           count_source_members(group, std::bind_front(&GroupInspection::is_reachable, this)) >=
-               group.get_required_member_count();
-  }
-
  private:
-  rpc::Channel& get_channel(StorageTarget target) {
-    return get_maintenance_channel(endpoint_, map_, target.node);
-  }
-
-  rpc::Endpoint& endpoint_;
-  const ClusterMap& map_;
+  Peers peers_;
   Duration timeout_;
   std::map<StorageTarget, TargetCheck> checks_;
 };
@@ -145,15 +135,33 @@ Task<> verify_copies_on_target(rpc::Channel& channel, DiskIndex disk, Duration t
   }
 }
 
+using CopyChecks = std::map<StorageTarget, std::vector<CopyCheck>>;
+
+Task<> verify_copies(rpc::Endpoint& endpoint, const ClusterMap& map, Duration timeout,
+                     Duration maximum_scrub_age, CopyChecks checks_by_target) {
+  std::vector<Task<>> calls;
+  calls.reserve(checks_by_target.size());
+  for (const auto& [target, checks] : checks_by_target) {
+    calls.push_back(verify_copies_on_target(get_maintenance_channel(endpoint, map, target.node),
+                                            target.disk, timeout, maximum_scrub_age, checks));
+  }
+  co_await wait_for_all(std::move(calls));
+}
+
 }  // namespace
 
 Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
                                                       Duration timeout) {
+  const ClusterMapHolder map_holder(std::make_shared<const ClusterMap>(std::move(map)));
   GroupInspection::Groups groups;
-  for (const ChunkGroupInfo& group : map.chunk_groups) groups.push_back(&group);
-  GroupInspection inspection(endpoint, map, timeout);
+  for (const ChunkGroupInfo& group : map_holder.get_map().chunk_groups) groups.push_back(&group);
+  GroupInspection inspection(endpoint, map_holder, kNoNode, timeout);
   co_await inspection.probe_holders(groups);
-  co_await inspection.compare_members(groups, std::nullopt);
+  for (const ChunkGroupInfo* group : groups) {
+    for (size_t index = 0; index < group->members.size(); ++index)
+      inspection.add_member(*group, index);
+  }
+  co_await inspection.compare_members();
   std::vector<DegradedGroup> degraded_groups;
   for (const ChunkGroupInfo* group : groups) {
     DegradedGroup entry = inspection.describe_group(*group);
@@ -163,24 +171,52 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
   co_return degraded_groups;
 }
 
-Task<std::vector<ChunkGroupInfo>> find_finished_handovers(rpc::Endpoint& endpoint,
-                                                          std::shared_ptr<const ClusterMap> map) {
+Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,
+                                            std::shared_ptr<const ClusterMap> map,
+                                            UnhealthyDisks unhealthy_disks) {
+  ClusterMapHolder map_holder(map);
+  map_holder.set_unhealthy_disks(std::move(unhealthy_disks));
   GroupInspection::Groups groups;
   for (const ChunkGroupInfo& group : map->chunk_groups) {
     if (!group.leaving_members.empty()) groups.push_back(&group);
   }
-  GroupInspection inspection(endpoint, *map, kDefaultInspectionTimeout);
+  GroupInspection inspection(router.get_endpoint(), map_holder, router.get_own_node(),
+                             kDefaultInspectionTimeout);
   co_await inspection.probe_holders(groups);
-  // A handover takes hours, so the other members are asked only when the successors are complete.
-  for (const bool is_receiving : std::array{true, false}) {
-    co_await inspection.compare_members(groups, is_receiving);
-    std::erase_if(groups, [&](const ChunkGroupInfo* group) {
-      return !inspection.can_finish_handover(*group);
-    });
+  // A faulty disk answers the probe, but may never list its chunks.
+  const auto is_working = [&](StorageTarget target) {
+    return inspection.is_reachable(target) &&
+           !is_disk_faulty(map_holder.get_disk_condition(target));
+  };
+  std::vector<Handover> handovers;
+  std::set<StorageTarget> ignored_targets;
+  for (const ChunkGroupInfo* group : groups) {
+    for (Handover& handover : group->list_handovers()) {
+      // Its timeout would delay all other handovers.
+      if (map_holder.get_disk_condition(handover.successor) == DiskCondition::kStalled) continue;
+      inspection.add_member(*group, handover.member_index);
+      std::ranges::remove_copy_if(
+          handover.predecessors, std::inserter(ignored_targets, ignored_targets.end()), is_working);
+      handovers.push_back(std::move(handover));
+    }
   }
-  std::vector<ChunkGroupInfo> finished_groups;
-  for (const ChunkGroupInfo* group : groups) finished_groups.push_back(*group);
-  co_return finished_groups;
+  co_await inspection.compare_members(std::move(ignored_targets));
+
+  const auto is_compared_or_removed = [&](StorageTarget target) {
+    return is_working(target) || get_target_state(*map, target) == NodeState::kRemoved;
+  };
+  CopiedHandovers copied;
+  for (Handover& handover : handovers) {
+    const ChunkGroupInfo& group = map->chunk_groups[handover.group.value];
+    if (!inspection.is_member_complete(group, handover.member_index) &&
+        !is_bug_planted("controller.finish_incomplete_handover")) {
+      continue;
+    }
+    const bool is_finished = std::ranges::all_of(handover.predecessors, is_compared_or_removed) ||
+                             !may_have_unlisted_chunks(*map, group, is_working);
+    (is_finished ? copied.finished : copied.unproven).insert(std::move(handover));
+  }
+  co_return copied;
 }
 
 Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& endpoint,
@@ -190,7 +226,7 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
                                                                Duration maximum_scrub_age) {
   if (map.feature_version < kFeatureVersion2) maximum_scrub_age = {};
   std::vector<std::vector<CopyReport>> reports(chunks.size());
-  std::map<StorageTarget, std::vector<CopyCheck>> checks_by_target;
+  CopyChecks checks_by_target;
   for (size_t index = 0; index < chunks.size(); ++index) {
     const std::vector<StoredChunk> parts = list_stored_chunks(map, chunks[index]);
     reports[index].reserve(parts.size());
@@ -198,13 +234,28 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
       checks_by_target[target].push_back({chunk, &reports[index].emplace_back(CopyReport{target})});
     }
   }
-  std::vector<Task<>> calls;
-  calls.reserve(checks_by_target.size());
+  co_await verify_copies(endpoint, map, timeout, maximum_scrub_age, checks_by_target);
+
+  // The first element of a pair is the report of the successor.
+  std::list<std::pair<CopyReport*, CopyReport>> predecessor_reports;
+  CopyChecks predecessor_checks;
   for (const auto& [target, checks] : checks_by_target) {
-    calls.push_back(verify_copies_on_target(get_maintenance_channel(endpoint, map, target.node),
-                                            target.disk, timeout, maximum_scrub_age, checks));
+    for (const auto& [chunk, report] : checks) {
+      if (report->state != CopyState::kMissing) continue;
+      const ChunkGroupInfo& group = *find_chunk_group(map, chunk.group);
+      for (const Handover& handover : group.list_handovers()) {
+        if (handover.successor != target) continue;
+        for (const StorageTarget predecessor : handover.predecessors) {
+          predecessor_checks[predecessor].push_back(
+              {chunk, &predecessor_reports.emplace_back(report, CopyReport{predecessor}).second});
+        }
+      }
+    }
   }
-  co_await wait_for_all(std::move(calls));
+  co_await verify_copies(endpoint, map, timeout, maximum_scrub_age, std::move(predecessor_checks));
+  for (const auto& [report, predecessor_report] : predecessor_reports) {
+    if (predecessor_report.state == CopyState::kIntact) *report = predecessor_report;
+  }
   co_return reports;
 }
 

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "chunk/messages.h"
 #include "rpc/endpoint.h"
 #include "topology/cluster_map.h"
+#include "topology/shard_router.h"
 
 namespace reelfs::chunk {
 
@@ -24,10 +26,17 @@ struct DegradedGroup {
 Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
                                                       Duration timeout = kDefaultInspectionTimeout);
 
-// Returns the groups with leaving members in which no reachable member lacks a chunk, and whose
-// other members are given up.
-Task<std::vector<ChunkGroupInfo>> find_finished_handovers(rpc::Endpoint& endpoint,
-                                                          std::shared_ptr<const ClusterMap> map);
+// The handovers whose successor lacks no chunk that a reachable disk lists.
+struct CopiedHandovers {
+  // The predecessors cannot have other chunks, or the administrator has accepted their loss.
+  std::set<Handover> finished;
+  // A predecessor that is unreachable or faulty may have other chunks. See audit_handovers.
+  std::set<Handover> unproven;
+};
+
+Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,
+                                            std::shared_ptr<const ClusterMap> map,
+                                            UnhealthyDisks unhealthy_disks);
 
 struct CopyReport {
   StorageTarget target;
@@ -35,7 +44,8 @@ struct CopyReport {
 };
 
 // Reads every copy or fragment of `chunks` at its node and verifies its checksums. Returns, for
-// each chunk in order, one report per member of its group; none if the group does not exist. See
+// each chunk in order, one report per member of its group; none if the group does not exist. An
+// intact part on a leaving member stands for the one that its successor has yet to receive. See
 // VerifyChunksRequest for `maximum_scrub_age`.
 Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(
     rpc::Endpoint& endpoint, ClusterMap map, std::vector<ChunkReference> chunks,

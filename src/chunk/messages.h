@@ -196,6 +196,15 @@ struct FindIncompleteGroupsRequest {
   std::vector<StorageTarget> unreachable_data_disks;
 };
 
+// Returns those of `chunks` that are not in the receiver's index. See audit_handovers.
+struct FindMissingChunksRequest {
+  static constexpr MethodId kMethod{228};
+  using Response = std::vector<ChunkReference>;
+
+  std::vector<ChunkReference> chunks;
+  DiskIndex disk;
+};
+
 // Returns those of `chunks` that the receiver stores, or would store again after a crash. Acts as a
 // GarbageHintMessage for the former.
 struct FindUndeletedChunksRequest {

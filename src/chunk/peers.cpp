@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "chunk/erasure/stripe.h"
+#include "topology/repair_priority.h"
+#include "topology/shard_router.h"
 
 namespace reelfs::chunk {
 namespace {
@@ -105,6 +107,25 @@ std::map<StorageTarget, std::vector<ChunkReference>> group_chunks_by_member(
   return chunks_by_member;
 }
 
+rpc::Channel& PeerPath::get_channel(NodeId node) const {
+  return endpoint_.get_channel(map_holder_.get_map().nodes.at(node.value).address, lane_,
+                               rpc::TrafficClass::kBulk);
+}
+
+rpc::Channel* PeerPath::choose_relay() const {
+  const std::vector<NodeInfo>& nodes = map_holder_.get_map().nodes;
+  if (own_node_ == kNoNode || nodes[node_.value].state >= NodeState::kDead) return nullptr;
+  const size_t first_index = get_loop().generate_random() % nodes.size();
+  for (size_t step = 0; step < nodes.size(); ++step) {
+    const NodeInfo& relay = nodes[(first_index + step) % nodes.size()];
+    if (relay.id != own_node_ && relay.id != node_ && relay.state < NodeState::kDead &&
+        get_channel(relay.id).is_healthy()) {
+      return &get_channel(relay.id);
+    }
+  }
+  return nullptr;
+}
+
 rpc::Channel& Peers::get_data_channel(NodeId node) const {
   const ClusterMap& map = get_map();
   const uint16_t first_lane = map.metadata_lane_count;
@@ -114,11 +135,20 @@ rpc::Channel& Peers::get_data_channel(NodeId node) const {
   return endpoint_.get_channel(map.nodes.at(node.value).address, lane, rpc::TrafficClass::kBulk);
 }
 
+LaneIndex Peers::get_repair_lane(StorageTarget target) const {
+  return LaneIndex(get_map().metadata_lane_count + target.disk.value % get_map().data_lane_count);
+}
+
 rpc::Channel& Peers::get_repair_channel(StorageTarget target) const {
-  const ClusterMap& map = get_map();
-  const LaneIndex lane(map.metadata_lane_count + target.disk.value % map.data_lane_count);
-  return endpoint_.get_channel(map.nodes.at(target.node.value).address, lane,
-                               rpc::TrafficClass::kBulk);
+  return endpoint_.get_channel(get_map().nodes.at(target.node.value).address,
+                               get_repair_lane(target), rpc::TrafficClass::kBulk);
+}
+
+bool Peers::is_target_absent(StorageTarget target) const {
+  // A dead node that reports has a faulty metadata disk, or becomes active.
+  return get_target_state(get_map(), target) == NodeState::kRemoved ||
+         (get_map().nodes[target.node.value].state == NodeState::kDead &&
+          !is_disk_faulty(get_disk_condition({target.node})));
 }
 
 rpc::Channel& Peers::get_maintenance_channel(NodeId node) const {

@@ -17,10 +17,53 @@ inline LaneIndex get_maintenance_lane(const ClusterMap& map) {
 
 rpc::Channel& get_maintenance_channel(rpc::Endpoint& endpoint, const ClusterMap& map, NodeId node);
 
+// Calls one lane of a node, through a third node while the direct connection fails. Only nodes may
+// relay, so there is no relay if `own_node` is kNoNode. `map_holder` must outlive the calls.
+class PeerPath {
+ public:
+  PeerPath(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node,
+           NodeId node, LaneIndex lane)
+      : endpoint_(endpoint),
+        map_holder_(map_holder),
+        own_node_(own_node),
+        node_(node),
+        lane_(lane) {}
+
+  // `request` must be safe to repeat.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(Request request, Duration timeout) const {
+    return call_or_relay(*this, std::move(request), timeout);
+  }
+
+ private:
+  template <typename Request>
+  static Task<Result<typename Request::Response>> call_or_relay(PeerPath path, Request request,
+                                                                Duration timeout) {
+    rpc::Channel& channel = path.get_channel(path.node_);
+    rpc::Channel* relay = channel.is_healthy() ? nullptr : path.choose_relay();
+    if (relay != nullptr) {
+      auto relayed_response = co_await relay->relay_call(channel, request, timeout);
+      if (!has_error(relayed_response, ErrorCode::kUnavailable)) co_return relayed_response;
+    }
+    co_return co_await channel.call(std::move(request), timeout);
+  }
+
+  [[nodiscard]] rpc::Channel& get_channel(NodeId node) const;
+  // Returns a working channel to a random other node, or nullptr.
+  [[nodiscard]] rpc::Channel* choose_relay() const;
+
+  rpc::Endpoint& endpoint_;
+  const ClusterMapHolder& map_holder_;
+  NodeId own_node_;
+  NodeId node_;
+  LaneIndex lane_;
+};
+
 // An idle connection to a node that has rebooted fails at its next use. The second call, after the
-// channel's reconnection delay, tells whether the node is reachable.
-template <typename Request>
-Task<Result<typename Request::Response>> call_with_one_retry(rpc::Channel& channel, Request request,
+// channel's reconnection delay, tells whether the node is reachable. `channel` is an rpc::Channel
+// or a PeerPath.
+template <typename Channel, typename Request>
+Task<Result<typename Request::Response>> call_with_one_retry(Channel& channel, Request request,
                                                              Duration timeout) {
   constexpr Duration kReconnectionDelay = 150ms;
   auto response = co_await channel.call(request, timeout);
@@ -78,8 +121,20 @@ class Peers {
   [[nodiscard]] rpc::Channel& get_maintenance_channel(NodeId node) const;
   // One data lane handles the repair traffic of a disk. That of twelve disks would saturate a core.
   [[nodiscard]] rpc::Channel& get_repair_channel(StorageTarget target) const;
+  // Like the channels, for the calls without which a repair cannot finish.
+  [[nodiscard]] PeerPath get_maintenance_path(NodeId node) const {
+    return {endpoint_, map_holder_, own_node_, node, get_maintenance_lane(get_map())};
+  }
+  [[nodiscard]] PeerPath get_repair_path(StorageTarget target) const {
+    return {endpoint_, map_holder_, own_node_, target.node, get_repair_lane(target)};
+  }
+  // True if `target` has been removed, or its node is dead and does not report. A dead disk may
+  // otherwise still be readable.
+  [[nodiscard]] bool is_target_absent(StorageTarget target) const;
 
  private:
+  [[nodiscard]] LaneIndex get_repair_lane(StorageTarget target) const;
+
   rpc::Endpoint& endpoint_;
   const ClusterMapHolder& map_holder_;
   const NodeId own_node_;

@@ -4,8 +4,8 @@
 #include <map>
 #include <numeric>
 
-#include "controller/erasure_policy.h"
 #include "controller/placement.h"
+#include "topology/erasure_policy.h"
 
 namespace reelfs::controller {
 namespace {

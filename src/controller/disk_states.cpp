@@ -18,7 +18,7 @@ bool has_disk_failed(const DataDiskStatus& disk) {
 }
 
 Status check_disk_removal(const ClusterMap& map, const Observation& observation,
-                          StorageTarget target, const DataDiskInfo& disk) {
+                          StorageTarget target, const DataDiskInfo& disk, bool accepts_data_loss) {
   if (disk.state == NodeState::kActive) {
     return make_error(ErrorCode::kInvalidArgument, "disk {} of node {} is active; drain it first",
                       target.disk, target.node);
@@ -32,24 +32,30 @@ Status check_disk_removal(const ClusterMap& map, const Observation& observation,
   const NodeStatus* node = observation.nodes[target.node.value].status;
   const DataDiskStatus* status = node == nullptr ? nullptr : node->find_data_disk(disk.id);
   // A disk that has failed may never finish handing over the copies that it no longer needs.
-  const uint64_t chunk_count =
-      status == nullptr || has_disk_failed(*status) ? 0 : status->usage.chunk_count;
-  if (group_count == 0 && chunk_count == 0) return {};
+  const bool has_failed = status == nullptr || has_disk_failed(*status);
+  const uint64_t chunk_count = has_failed ? 0 : status->usage.chunk_count;
+  if ((group_count == 0 && chunk_count == 0) || (has_failed && accepts_data_loss)) return {};
   return make_error(ErrorCode::kNotEmpty,
                     "disk {} of node {} still has {} chunk groups and {} chunks", target.disk,
                     target.node, group_count, chunk_count);
 }
 
 }  // namespace
+
 void record_disk_failures(const NodeStatus& status, TimePoint now,
                           std::map<DiskId, TimePoint>& failure_times) {
-  for (const DataDiskStatus& disk : status.data_disks) {
-    if (has_disk_failed(disk)) {
-      failure_times.try_emplace(disk.id, now);
-    } else {
-      failure_times.erase(disk.id);
+  // A disk whose operations take many seconds alternates between stalled and slow.
+  const auto record_disk = [&](DiskId disk, bool has_failed, DiskCondition condition) {
+    if (has_failed) {
+      failure_times.try_emplace(disk, now);
+    } else if (condition != DiskCondition::kSlow) {
+      failure_times.erase(disk);
     }
-  }
+  };
+  record_disk(status.disk, status.disk_report.condition == DiskCondition::kStalled,
+              status.disk_report.condition);
+  for (const DataDiskStatus& disk : status.data_disks)
+    record_disk(disk.id, has_disk_failed(disk), disk.report.condition);
 }
 
 void update_disk_states(ClusterMap& map, const Observation& observation,
@@ -65,9 +71,10 @@ void update_disk_states(ClusterMap& map, const Observation& observation,
       if (disk == node.data_disks.end()) {
         if (is_working && node.data_disks.size() < kMaximumDataDiskIndex)
           node.data_disks.push_back({status.id});
-      } else if (disk->state == NodeState::kDead && is_working) {
+      } else if (disk->state == NodeState::kDead && is_working &&
+                 !is_disk_faulty(status.report.condition)) {
         disk->state = NodeState::kActive;
-      } else if (disk->state == NodeState::kActive &&
+      } else if (disk->state == NodeState::kActive && has_disk_failed(status) &&
                  failure != observed.disk_failure_durations.end() &&
                  (status.is_replaced || failure->second >= dead_disk_timeout)) {
         record_coverage("controller.disk_dead");
@@ -87,7 +94,7 @@ Status check_data_disk_exists(const ClusterMap& map, StorageTarget target) {
 }
 
 Status set_disk_state(ClusterMap& map, const Observation& observation, StorageTarget target,
-                      NodeState state) {
+                      NodeState state, bool accepts_data_loss) {
   RETURN_IF_ERROR(check_data_disk_exists(map, target));
   DataDiskInfo& disk = map.nodes[target.node.value].data_disks[target.disk.value - 1];
   if (disk.state == state) return {};
@@ -100,7 +107,7 @@ Status set_disk_state(ClusterMap& map, const Observation& observation, StorageTa
     return make_error(ErrorCode::kNotSupported,
                       "no disk can be drained, because replica_count is 1");
   if (state == NodeState::kRemoved) {
-    RETURN_IF_ERROR(check_disk_removal(map, observation, target, disk));
+    RETURN_IF_ERROR(check_disk_removal(map, observation, target, disk, accepts_data_loss));
   } else if (state != NodeState::kActive && state != NodeState::kDraining) {
     return make_error(ErrorCode::kInvalidArgument, "disk state {} cannot be requested",
                       static_cast<int>(state));

@@ -8,7 +8,7 @@
 namespace reelfs::controller {
 
 // Updates `failure_times`, which has the time since which each data disk of a node has been
-// unavailable, stalled or failing without interruption.
+// unavailable, stalled or failing, and its metadata disk stalled. Only slow periods may intervene.
 void record_disk_failures(const NodeStatus& status, TimePoint now,
                           std::map<DiskId, TimePoint>& failure_times);
 
@@ -20,6 +20,6 @@ void update_disk_states(ClusterMap& map, const Observation& observation,
 Status check_data_disk_exists(const ClusterMap& map, StorageTarget target);
 // Applies an administrator's SetDiskStateRequest.
 Status set_disk_state(ClusterMap& map, const Observation& observation, StorageTarget target,
-                      NodeState state);
+                      NodeState state, bool accepts_data_loss = false);
 
 }  // namespace reelfs::controller

@@ -12,6 +12,21 @@ void append_target(std::vector<NodeId>& nodes, std::vector<DiskIndex>& disks,
   nodes.push_back(target.node);
 }
 
+// Forgets the leaving members of member `index`, or only `predecessor` if it is set.
+void erase_predecessors(ChunkGroupInfo& group, size_t index,
+                        std::optional<StorageTarget> predecessor) {
+  const ChunkGroupInfo previous = group;
+  group.leaving_members.clear();
+  group.leaving_member_disks.clear();
+  group.successor_indexes.clear();
+  for (size_t leaving_index = 0; leaving_index < previous.leaving_members.size(); ++leaving_index) {
+    const StorageTarget target = previous.get_leaving_target(leaving_index);
+    const size_t successor_index = previous.get_successor_index(leaving_index);
+    if (target != predecessor.value_or(target) || successor_index != index)
+      append_leaving_member(group, target, successor_index);
+  }
+}
+
 }  // namespace
 
 void append_leaving_member(ChunkGroupInfo& group, StorageTarget target, size_t successor_index) {
@@ -39,13 +54,7 @@ void append_member(ChunkGroupInfo& group, StorageTarget target) {
 void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
                     FeatureVersion feature_version) {
   const ChunkGroupInfo previous = group;
-  finish_handovers(group);
-  for (size_t leaving_index = 0; leaving_index < previous.leaving_members.size(); ++leaving_index) {
-    const StorageTarget target = previous.get_leaving_target(leaving_index);
-    const size_t successor_index = previous.get_successor_index(leaving_index);
-    if (target != successor || successor_index != index)
-      append_leaving_member(group, target, successor_index);
-  }
+  erase_predecessors(group, index, successor);
   append_leaving_member(group, previous.get_member_target(index), index);
   if (feature_version < kFeatureVersion2) {
     group.successor_indexes.clear();
@@ -61,10 +70,8 @@ void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor
   }
 }
 
-void finish_handovers(ChunkGroupInfo& group) {
-  group.leaving_members.clear();
-  group.leaving_member_disks.clear();
-  group.successor_indexes.clear();
+void finish_handover(ChunkGroupInfo& group, size_t index) {
+  erase_predecessors(group, index, std::nullopt);
 }
 
 }  // namespace reelfs::controller

@@ -14,6 +14,7 @@ void rename_target(ChunkGroupInfo& group, StorageTarget old_target, StorageTarge
 // becomes the last member, and `index` must be the last if a handover is in progress.
 void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
                     FeatureVersion feature_version);
-void finish_handovers(ChunkGroupInfo& group);
+// Forgets the leaving members of member `index`.
+void finish_handover(ChunkGroupInfo& group, size_t index);
 
 }  // namespace reelfs::controller

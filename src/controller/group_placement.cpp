@@ -88,8 +88,7 @@ bool GroupPlacement::add_group(std::optional<StorageTarget> first_member) {
     if (!target) return false;
     append_member(group, *target);
   }
-  if (group.is_encoded() && !policy_.is_spread_sufficient(group, map_.replica_count - 1U))
-    return false;
+  if (group.is_encoded() && !policy_.is_group_spread(group)) return false;
   account_group(group, 0, 1);
   map_.chunk_groups.push_back(std::move(group));
   ++group_count_;

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "controller/erasure_policy.h"
 #include "controller/target_table.h"
+#include "topology/erasure_policy.h"
 
 namespace reelfs::controller {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 #include <tuple>
 
+#include "chunk/peers.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::controller {
@@ -117,13 +117,51 @@ void GroupPlanner::cancel_repairs() {
   }
 }
 
+void GroupPlanner::readmit_former_members() {
+  for (const TargetStatus& former : targets_.list_targets()) {
+    for (const ChunkGroupSize& stored : former.chunk_groups) {
+      const ChunkGroupId id = chunk::get_map_group(stored.group);
+      if (id.value < map_.chunk_groups.size() && stored.byte_count > 0 &&
+          !chunk::is_group_member(map_, stored.group, former.target)) {
+        readmit_former_member(map_.chunk_groups[id.value], former, stored.group);
+      }
+    }
+  }
+}
+
+void GroupPlanner::readmit_former_member(ChunkGroupInfo& group, const TargetStatus& former,
+                                         ChunkGroupId stored_group) {
+  const auto stored_bytes = static_cast<int64_t>(former.get_group_size(group.id));
+  if (std::ranges::count(group.list_leaving_targets(), former.target) > 0 ||
+      !can_hold(former.target, group, 2 * get_nearly_full_limit(former.target) - stored_bytes)) {
+    return;
+  }
+  GroupPlacement& placement = get_placement(group);
+  const auto get_cost = [&](StorageTarget target) {
+    return target == former.target ? std::optional<uint32_t>(0) : std::nullopt;
+  };
+  for (const size_t index : list_member_indexes(group)) {
+    const StorageTarget member = group.get_member_target(index);
+    if (chunk::get_stored_group(group, index) != stored_group ||
+        !can_start_handover(group, index) ||
+        placement.count_conflicts(group, index, former.target) >=
+            placement.count_conflicts(group, index, member) ||
+        !placement.choose_target(group, index, get_cost)) {
+      continue;
+    }
+    record_coverage("controller.readmit_member");
+    // It would delete the chunks while it waited for the limit on moves.
+    start_move(group, index, former.target);
+    return;
+  }
+}
+
 void GroupPlanner::evacuate_disks() {
   // Members that are silent, but not yet dead, decide among equal priorities.
   std::vector<std::tuple<RepairPriority, size_t, ChunkGroupId>> queue;
   for (const ChunkGroupInfo& group : map_.chunk_groups) {
     const auto must_index_leave = [&](size_t index) { return must_leave(group, index); };
-    if (std::ranges::none_of(list_member_indexes(group), must_index_leave) || !is_movable(group))
-      continue;
+    if (std::ranges::none_of(list_member_indexes(group), must_index_leave)) continue;
     const size_t alive_count = count_members(group, &TargetStatus::is_alive);
     queue.emplace_back(compute_repair_priority(map_, group),
                        alive_count - std::min(alive_count, group.get_required_member_count()),
@@ -138,10 +176,26 @@ void GroupPlanner::evacuate_disks() {
             !can_start_handover(group, index)) {
           continue;
         }
-        try_move(group, index, [&](StorageTarget target) { return can_hold(target, group, 0); });
+        try_move(group, index, [&](StorageTarget target) {
+          return can_hold(target, group, 0) &&
+                 (is_lost || !endangers_stripes(group, index, target));
+        });
       }
     }
   }
+}
+
+bool GroupPlanner::endangers_stripes(const ChunkGroupInfo& group, size_t index,
+                                     StorageTarget target) {
+  const GroupPlacement& placement = get_placement(group);
+  if (!group.is_encoded() || member_sizes_[group.id.value] == 0 ||
+      placement.count_conflicts(group, index, target) <=
+          placement.count_conflicts(group, index, group.get_member_target(index))) {
+    return false;
+  }
+  ChunkGroupInfo moved = group;
+  moved.members[index] = target.node;
+  return !policy_.is_spread_sufficient(moved, kDrainMachineFailureCount);
 }
 
 void GroupPlanner::move_members_off_full_disks() {
@@ -183,13 +237,15 @@ void GroupPlanner::move_member_off_full_disk(ChunkGroupInfo& group) {
   }
 }
 
-void GroupPlanner::rebalance_groups(uint64_t round) {
+void GroupPlanner::rebalance_groups(uint64_t round, bool balances_load) {
   const size_t group_count = map_.chunk_groups.size();
-  for (size_t step = 0; step < std::min(group_count, kGroupsPerRebalancingRound); ++step)
-    rebalance_group(map_.chunk_groups[(round * kGroupsPerRebalancingRound + step) % group_count]);
+  for (size_t step = 0; step < std::min(group_count, kGroupsPerRebalancingRound); ++step) {
+    rebalance_group(map_.chunk_groups[(round * kGroupsPerRebalancingRound + step) % group_count],
+                    balances_load);
+  }
 }
 
-void GroupPlanner::rebalance_group(ChunkGroupInfo& group) {
+void GroupPlanner::rebalance_group(ChunkGroupInfo& group, bool balances_load) {
   if (!group.leaving_members.empty() || !is_movable(group) ||
       count_members(group, &TargetStatus::is_alive) < group.members.size()) {
     return;
@@ -206,11 +262,21 @@ void GroupPlanner::rebalance_group(ChunkGroupInfo& group) {
   const auto has_space = [&](StorageTarget target) {
     return can_hold(target, group, 2 * get_nearly_full_limit(target));
   };
-  const auto widens_spread = [&](StorageTarget target) {
-    return has_space(target) && placement.count_conflicts(group, index, target) < conflicts;
+  const auto widen_spread = [&](size_t member_index) {
+    const GroupPlacement::Conflicts member_conflicts =
+        placement.count_conflicts(group, member_index, group.get_member_target(member_index));
+    return member_conflicts != GroupPlacement::Conflicts() &&
+           try_move(group, member_index, [&](StorageTarget target) {
+             return has_space(target) &&
+                    placement.count_conflicts(group, member_index, target) < member_conflicts;
+           });
   };
-  if (conflicts != GroupPlacement::Conflicts() && try_move(group, index, widens_spread)) return;
-  if (get_budget(source).serves_repair) return;
+  if (widen_spread(index)) return;
+  // The conflict of the worst member may be unavoidable, and that of another not.
+  if (!policy_.is_group_spread(group) &&
+      std::ranges::any_of(list_member_indexes(group), widen_spread))
+    return;
+  if (!balances_load || get_budget(source).serves_repair) return;
   try_move(group, index, [&](StorageTarget target) {
     return placement.justifies_move(source, target, member_sizes_[group.id.value]) &&
            has_space(target) && !get_budget(target).serves_repair &&
@@ -221,8 +287,7 @@ void GroupPlanner::rebalance_group(ChunkGroupInfo& group) {
 void GroupPlanner::update_closed_groups() {
   for (ChunkGroupInfo& group : map_.chunk_groups) {
     if (group.is_encoded()) {
-      group.is_closed = group.get_code() != policy_.get_code() ||
-                        !policy_.is_spread_sufficient(group, map_.replica_count - 1U);
+      group.is_closed = group.get_code() != policy_.get_code() || !policy_.is_group_spread(group);
       continue;
     }
     const uint64_t percent = group.is_closed ? kFlashReopeningPercent : kFlashReservePercent;
@@ -269,7 +334,14 @@ bool GroupPlanner::can_start_handover(const ChunkGroupInfo& group, size_t index)
 bool GroupPlanner::must_leave(const ChunkGroupInfo& group, size_t index) const {
   const TargetStatus& status = get_member_status(group, index);
   if (status.state == NodeState::kActive && status.stores_class(group.storage_class)) return false;
-  return status.is_lost() || (status.is_alive && !group.is_member_receiving(index));
+  if (!status.is_lost())
+    return status.is_alive && !group.is_member_receiving(index) && is_movable(group);
+  // The map does not show which successors are complete, so one holder that answers is enough. The
+  // lost member stays a leaving one if its chunks cannot be rebuilt.
+  const auto is_alive = [&](StorageTarget target) { return targets_.get_status(target).is_alive; };
+  return status.state == NodeState::kRemoved ||
+         (group.members.size() > 1 &&
+          std::ranges::any_of(chunk::list_holder_targets(map_, group.id), is_alive));
 }
 
 RepairPriority GroupPlanner::get_move_priority(const ChunkGroupInfo& group,
@@ -300,32 +372,39 @@ bool GroupPlanner::try_move(ChunkGroupInfo& group, size_t index, const TargetFil
   if (!destination || count_move_units(*destination) >= maximum_moves_per_disk_ * kUnitsPerMove)
     return false;
   record_coverage("controller.start_handover");
-  placement.move_member(group, index, *destination, member_sizes_[group.id.value]);
-  count_move(group, group.get_successor_index(group.leaving_members.size() - 1), source);
+  start_move(group, index, *destination);
   return true;
 }
 
-void GroupPlanner::count_unfinished_moves(const ChunkGroupInfo& group) {
-  std::set<size_t> counted_indexes;
-  for (size_t leaving_index = 0; leaving_index < group.leaving_members.size(); ++leaving_index) {
-    const size_t index = group.get_successor_index(leaving_index);
-    if (counted_indexes.insert(index).second)
-      count_move(group, index, group.get_leaving_target(leaving_index));
-  }
+void GroupPlanner::start_move(ChunkGroupInfo& group, size_t index, StorageTarget destination) {
+  const StorageTarget source = group.get_member_target(index);
+  get_placement(group).move_member(group, index, destination, member_sizes_[group.id.value]);
+  count_move(group, group.get_successor_index(group.leaving_members.size() - 1), source,
+             /*is_new=*/true);
 }
 
-void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source) {
+void GroupPlanner::count_unfinished_moves(const ChunkGroupInfo& group) {
+  for (const Handover& handover : group.list_handovers())
+    count_move(group, handover.member_index, handover.predecessors.front(), /*is_new=*/false);
+}
+
+void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source,
+                              bool is_new) {
   const RepairPriority priority = get_move_priority(group, source);
   const TargetStatus& destination = get_member_status(group, index);
   MoveBudget& budget = get_budget(destination.target);
+  // The reported space already reflects the part that has been copied.
+  const uint64_t missing_bytes =
+      member_sizes_[group.id.value] - destination.get_group_size(group.id);
+  // A repair can wait for a disk to return without a time limit, and must not stop the others.
+  const bool is_waiting = priority <= RepairPriority::kLeastUrgentRepair &&
+                          (!is_movable(group) || (!is_new && missing_bytes == 0));
   for (uint32_t& count :
        std::span(budget.incoming_move_units).subspan(static_cast<size_t>(priority))) {
-    count +=
-        std::min<uint64_t>(1 + member_sizes_[group.id.value] / kBytesPerMoveUnit, kUnitsPerMove);
+    if (!is_waiting)
+      count += std::min<uint64_t>(1 + missing_bytes / kBytesPerMoveUnit, kUnitsPerMove);
   }
-  // The reported space already reflects the part that has been copied.
-  budget.remaining_bytes -=
-      static_cast<int64_t>(member_sizes_[group.id.value] - destination.get_group_size(group.id));
+  budget.remaining_bytes -= static_cast<int64_t>(missing_bytes);
   get_budget(source).remaining_bytes +=
       static_cast<int64_t>(targets_.get_status(source).get_group_size(group.id));
   if (priority > RepairPriority::kLeastUrgentRepair) return;

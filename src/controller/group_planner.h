@@ -12,6 +12,9 @@ namespace reelfs::controller {
 // One call of GroupPlanner::rebalance_groups examines this many groups.
 inline constexpr size_t kGroupsPerRebalancingRound = 256;
 
+// After a drain, stripes must survive as many failures as the metadata does.
+inline constexpr size_t kDrainMachineFailureCount = 2;
+
 // Adds chunk groups to a map and replaces their members, for one round of planning.
 class GroupPlanner {
  public:
@@ -26,13 +29,16 @@ class GroupPlanner {
   void add_groups();
   // Gives a member that has returned its index back, unless its successor has more of the data.
   void cancel_repairs();
+  // Lets the disks that still store chunks of groups that they have left rejoin those, if that
+  // widens the spread, as after the return of a rack.
+  void readmit_former_members();
   // Moves members off the disks that are not active or no longer store their class, in the order of
   // RepairPriority.
   void evacuate_disks();
   void move_members_off_full_disks();
   // Moves members to other failure domains or less loaded disks. Each `round` examines a bounded
-  // part of the groups.
-  void rebalance_groups(uint64_t round);
+  // part of the groups. Without `balances_load`, only the failure domains count.
+  void rebalance_groups(uint64_t round, bool balances_load);
   // Updates ChunkGroupInfo::is_closed.
   void update_closed_groups();
 
@@ -71,12 +77,19 @@ class GroupPlanner {
                                                  StorageTarget source) const;
   void add_writable_groups(GroupPlacement& placement);
   void move_member_off_full_disk(ChunkGroupInfo& group);
-  void rebalance_group(ChunkGroupInfo& group);
+  // `stored_group` is `group`, or the fragment group of which `former` has chunks.
+  void readmit_former_member(ChunkGroupInfo& group, const TargetStatus& former,
+                             ChunkGroupId stored_group);
+  // True if moving member `index` to `target` leaves the stripes of `group` less protected than
+  // they are and than a drain may leave them.
+  bool endangers_stripes(const ChunkGroupInfo& group, size_t index, StorageTarget target);
+  void rebalance_group(ChunkGroupInfo& group, bool balances_load);
   // Moves member `index` to the best target that `is_allowed` accepts. Returns false if there is
   // none, or if it has no capacity for another move.
   bool try_move(ChunkGroupInfo& group, size_t index, const TargetFilter& is_allowed);
+  void start_move(ChunkGroupInfo& group, size_t index, StorageTarget destination);
   void count_unfinished_moves(const ChunkGroupInfo& group);
-  void count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source);
+  void count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source, bool is_new);
 
   ClusterMap& map_;
   uint32_t maximum_moves_per_disk_;

@@ -17,7 +17,7 @@ class GroupSchedule {
   // What the plan depends on, with the space in coarse steps.
   struct DiskState {
     bool is_alive = false;
-    bool is_faulty = false;
+    DiskCondition condition = DiskCondition::kHealthy;
     bool is_full = false;
     uint64_t total_bytes = 0;
     uint64_t writable_percent = 0;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "chunk/inspection.h"
 #include "controller/capacity.h"
 #include "controller/disk_states.h"
 #include "controller/planner.h"
@@ -160,6 +159,7 @@ MapUpdate Leader::get_update(MapVersion base_version) {
 Task<> Leader::run_planning() {
   while (!(co_await load_rows()).has_value()) co_await sleep_for(options_.report_interval);
   tasks_.spawn_task(watch_chunk_moves());
+  tasks_.spawn_task(handovers_.run_audits_forever());
   tasks_.spawn_task(watch_silent_nodes());
   tasks_.spawn_task(store_balanced_rates());
   tasks_.spawn_task(watch_latencies());
@@ -291,9 +291,7 @@ Observation Leader::observe_cluster() const {
     for (const auto& [disk, failure_time] : node.disk_failure_times)
       observation.nodes.back().disk_failure_durations[disk] = get_loop().get_time() - failure_time;
   }
-  for (const ChunkGroupInfo& group : copied_groups_) {
-    if (get_map().chunk_groups[group.id.value] == group) observation.copied_groups.insert(group.id);
-  }
+  observation.finished_handovers = handovers_.list_finished_handovers(get_map());
   return observation;
 }
 
@@ -365,8 +363,9 @@ Task<> Leader::watch_silent_nodes() {
 Task<> Leader::watch_chunk_moves() {
   while (true) {
     co_await sleep_for(options_.report_interval);
-    copied_groups_ =
-        co_await chunk::find_finished_handovers(router_.get_endpoint(), recent_maps_.back());
+    co_await handovers_.poll_successors(
+        recent_maps_.back(),
+        disks_.summarize_disks(router_.get_own_node(), get_loop().get_time()).unhealthy_disks);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "controller/group_schedule.h"
+#include "controller/handover_monitor.h"
 #include "controller/observation.h"
 #include "controller/options.h"
 #include "controller/requests.h"
@@ -125,8 +126,7 @@ class Leader {
   std::optional<FileSystemUsage> usage_;
   // The nodes that usage_ counts with 0 available bytes.
   std::vector<NodeId> full_nodes_;
-  // The moving chunk groups that were found complete, with their members at that time.
-  std::vector<ChunkGroupInfo> copied_groups_;
+  HandoverMonitor handovers_{router_};
   RequestRates peak_rates_;
   BalancedRates balanced_rates_;
   SlowNodeDetector slow_nodes_;

@@ -49,16 +49,17 @@ Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
 }
 
 Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
-  return change_membership(request.command,
-                           [request](ClusterMap& map, const Observation& observation) {
-                             return set_node_state(map, observation, request.node, request.state);
-                           });
+  return change_membership(request.command, [request](ClusterMap& map,
+                                                      const Observation& observation) {
+    return set_node_state(map, observation, request.node, request.state, request.accepts_data_loss);
+  });
 }
 
 Task<Result<rpc::Empty>> Leader::handle_request(SetDiskStateRequest request) {
   return change_membership(request.command,
                            [request](ClusterMap& map, const Observation& observation) {
-                             return set_disk_state(map, observation, request.target, request.state);
+                             return set_disk_state(map, observation, request.target, request.state,
+                                                   request.accepts_data_loss);
                            });
 }
 

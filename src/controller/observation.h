@@ -14,7 +14,7 @@ struct NodeObservation {
   const NodeStatus* status = nullptr;
   // The time since its last report to the present leader of the controller shard.
   Duration silence{};
-  // For how long each failed data disk has been reported as such.
+  // For how long each failed disk has been reported as such. See record_disk_failures.
   std::map<DiskId, Duration> disk_failure_durations;
 };
 
@@ -48,8 +48,8 @@ struct Observation {
   // Indexed by NodeId.
   std::vector<NodeObservation> nodes;
   std::map<ShardId, const ReplicaStatus*> leaders;
-  // The moving chunk groups whose new members have every chunk.
-  std::set<ChunkGroupId> copied_groups;
+  // See HandoverMonitor.
+  std::vector<Handover> finished_handovers;
   // See GroupSchedule.
   bool is_group_planning_due = true;
   RequestRates balanced_rates;

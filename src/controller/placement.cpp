@@ -1,7 +1,6 @@
 #include "controller/placement.h"
 
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 namespace reelfs::controller {
@@ -23,19 +22,6 @@ uint64_t mix_bits(uint64_t value) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
   value *= kMultiplier;
   return (value ^ (value >> 32)) * kMultiplier;
-}
-
-std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
-                                             DomainLevel level) {
-  std::map<std::string_view, uint32_t> first_nodes;
-  std::vector<uint32_t> domains;
-  domains.reserve(nodes.size());
-  for (const NodeInfo& node : nodes) {
-    const std::string_view name = get_domain_name(node.failure_domain, level);
-    domains.push_back(name.empty() ? node.id.value
-                                   : first_nodes.emplace(name, node.id.value).first->second);
-  }
-  return domains;
 }
 
 Placement::Placement(const std::vector<NodeInfo>& nodes) {

@@ -80,8 +80,4 @@ inline constexpr uint64_t kLoadToleranceDivisor = 10;
   return rack_count < 3 ? member_count : member_count / 2;
 }
 
-// Returns a number for each node, equal for the nodes of one failure domain.
-[[nodiscard]] std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
-                                                           DomainLevel level);
-
 }  // namespace reelfs::controller

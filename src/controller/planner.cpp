@@ -26,14 +26,26 @@ std::vector<ShardInfo*> list_all_shards(ClusterMap& map) {
   return shards;
 }
 
+// Returns for how long `node` has been silent or had a hung metadata disk, or nothing if it works.
+std::optional<Duration> find_failure_duration(const ClusterMap& map, const NodeObservation& node) {
+  if (node.status == nullptr) return node.silence;
+  const auto failure = node.disk_failure_durations.find(node.status->disk);
+  // An older release does not read the chunks of a dead node.
+  if (failure == node.disk_failure_durations.end() || map.feature_version < kFeatureVersion3)
+    return std::nullopt;
+  return node.status->disk_report.condition == DiskCondition::kStalled ? failure->second
+                                                                       : Duration();
+}
+
 void update_node_states(ClusterMap& map, const Observation& observation,
                         const ControllerOptions& options) {
   for (NodeInfo& node : map.nodes) {
-    if (node.state == NodeState::kActive && !observation.is_alive(node.id) &&
-        observation.nodes[node.id.value].silence >= options.dead_node_timeout) {
+    const std::optional<Duration> failure_duration =
+        find_failure_duration(map, observation.nodes[node.id.value]);
+    if (node.state == NodeState::kActive && failure_duration >= options.dead_node_timeout) {
       record_coverage("controller.node_dead");
       node.state = NodeState::kDead;
-    } else if (node.state == NodeState::kDead && observation.is_alive(node.id)) {
+    } else if (node.state == NodeState::kDead && !failure_duration) {
       node.state = NodeState::kActive;
     }
   }
@@ -162,38 +174,41 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
 // New groups go to the least loaded disks without any copying, so rebalancing waits for them.
 void plan_chunk_groups(ClusterMap& map, const Observation& observation,
                        const ControllerOptions& options, uint64_t round) {
-  for (const ChunkGroupId group : observation.copied_groups)
-    finish_handovers(map.chunk_groups[group.value]);
+  for (const Handover& handover : observation.finished_handovers)
+    finish_handover(map.chunk_groups[handover.group.value], handover.member_index);
   const size_t group_count = map.chunk_groups.size();
   GroupPlanner planner(map, observation.list_statuses(), options.maximum_moves_per_node);
   planner.cancel_repairs();
+  planner.readmit_former_members();
   planner.add_groups();
   planner.evacuate_disks();
   planner.move_members_off_full_disks();
-  if (map.chunk_groups.size() == group_count && !is_merge_unfinished(map))
-    planner.rebalance_groups(round);
+  if (map.chunk_groups.size() == group_count)
+    planner.rebalance_groups(round, /*balances_load=*/!is_merge_unfinished(map));
   planner.update_closed_groups();
 }
 
-// Stripes must survive as many failures as the metadata does.
 Status check_stripes_after_drain(ClusterMap map, const Observation& observation, NodeId node) {
-  constexpr size_t kMachineFailureCount = 2;
   // A node that is gone holds nothing that the drain could endanger.
   if (map.nodes[node.value].state == NodeState::kDead) return {};
   const std::vector<uint64_t> member_sizes =
       list_member_sizes(TargetTable(map, observation.list_statuses()), map.chunk_groups.size());
-  map.nodes[node.value].state = NodeState::kDraining;
+  // Only the nodes that can receive fragments count.
+  for (NodeInfo& other : map.nodes) {
+    if (other.id == node || other.state != NodeState::kActive || !observation.is_alive(other.id))
+      other.state = NodeState::kDraining;
+  }
   const ErasurePolicy policy(map);
   for (const ChunkGroupInfo& group : map.chunk_groups) {
     if (!group.is_encoded() || member_sizes[group.id.value] == 0 ||
-        policy.is_spread_possible(group, kMachineFailureCount)) {
+        policy.is_spread_possible(group, kDrainMachineFailureCount)) {
       continue;
     }
     return make_error(ErrorCode::kInvalidArgument,
                       "without node {} the data that is encoded as {}+{} would not survive the "
-                      "failure of {} machines or of a rack; add a node first",
+                      "failure of {} machines or of a rack; start or add a node first",
                       node, group.get_code().data_count, group.get_code().parity_count,
-                      kMachineFailureCount);
+                      kDrainMachineFailureCount);
   }
   return {};
 }
@@ -213,7 +228,8 @@ Status check_drain(const ClusterMap& map, const Observation& observation, NodeId
       other_count, map.replica_count);
 }
 
-Status check_removal(ClusterMap& map, const Observation& observation, NodeId node) {
+Status check_removal(ClusterMap& map, const Observation& observation, NodeId node,
+                     bool accepts_data_loss) {
   if (map.nodes[node.value].state == NodeState::kActive) {
     return make_error(ErrorCode::kInvalidArgument, "node {} is active; drain it first", node);
   }
@@ -229,10 +245,13 @@ Status check_removal(ClusterMap& map, const Observation& observation, NodeId nod
       });
   const NodeStatus* status = observation.nodes[node.value].status;
   const uint64_t chunk_count = status == nullptr ? 0 : status->sum_disk_usage().chunk_count;
-  if (shard_count == 0 && group_count == 0 && chunk_count == 0) return {};
-  return make_error(ErrorCode::kNotEmpty,
-                    "node {} still has {} shard replicas, {} chunk groups and {} chunks", node,
-                    shard_count, group_count, chunk_count);
+  const bool are_groups_released = group_count == 0 || (status == nullptr && accepts_data_loss);
+  if (shard_count == 0 && are_groups_released && chunk_count == 0) return {};
+  // Another node may have failed since the drain was accepted.
+  const Status drain = status == nullptr ? Status() : check_drain(map, observation, node);
+  return make_error(
+      ErrorCode::kNotEmpty, "node {} still has {} shard replicas, {} chunk groups and {} chunks{}",
+      node, shard_count, group_count, chunk_count, drain ? "" : "; " + drain.error().message);
 }
 
 }  // namespace
@@ -265,8 +284,8 @@ Result<NodeId> add_node(ClusterMap& map, const std::string& address,
   return map.nodes.back().id;
 }
 
-Status set_node_state(ClusterMap& map, const Observation& observation, NodeId node,
-                      NodeState state) {
+Status set_node_state(ClusterMap& map, const Observation& observation, NodeId node, NodeState state,
+                      bool accepts_data_loss) {
   if (map.find_node(node) == nullptr) {
     return make_error(ErrorCode::kNotFound, "node {} does not exist; the ids are 0 to {}", node,
                       map.nodes.size() - 1);
@@ -280,7 +299,7 @@ Status set_node_state(ClusterMap& map, const Observation& observation, NodeId no
   if (state == NodeState::kDraining) {
     RETURN_IF_ERROR(check_drain(map, observation, node));
   } else if (state == NodeState::kRemoved) {
-    RETURN_IF_ERROR(check_removal(map, observation, node));
+    RETURN_IF_ERROR(check_removal(map, observation, node, accepts_data_loss));
   } else if (state != NodeState::kActive) {
     return make_error(ErrorCode::kInvalidArgument, "node state {} cannot be requested",
                       static_cast<int>(state));

@@ -18,7 +18,7 @@ void plan_map_changes(ClusterMap& map, const Observation& observation,
 Result<NodeId> add_node(ClusterMap& map, const std::string& address,
                         const std::string& failure_domain);
 // Applies an administrator's SetNodeStateRequest.
-Status set_node_state(ClusterMap& map, const Observation& observation, NodeId node,
-                      NodeState state);
+Status set_node_state(ClusterMap& map, const Observation& observation, NodeId node, NodeState state,
+                      bool accepts_data_loss = false);
 
 }  // namespace reelfs::controller

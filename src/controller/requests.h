@@ -104,6 +104,8 @@ struct SetNodeStateRequest {
   NodeId node;
   NodeState state = NodeState::kActive;
   CommandId command;
+  // Removes a failed node although chunk groups depend on it. An older release refuses the field.
+  bool accepts_data_loss = false;
 };
 
 // Like SetNodeStateRequest, for one data disk.
@@ -114,6 +116,7 @@ struct SetDiskStateRequest {
   StorageTarget target;
   NodeState state = NodeState::kActive;
   CommandId command;
+  bool accepts_data_loss = false;
 };
 
 // From an administrator to the controller shard. Starts to move the shard replicas off `node`. With

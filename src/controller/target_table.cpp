@@ -16,7 +16,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
                           std::span<TargetStatus> targets) {
   TargetStatus& metadata_disk = targets.front();
   metadata_disk.is_alive = true;
-  metadata_disk.is_faulty = status.is_disk_stalled;
+  metadata_disk.condition = status.get_disk_condition();
   metadata_disk.total_bytes = status.disk_usage.total_bytes;
   metadata_disk.writable_bytes = get_writable_bytes(status);
   metadata_disk.chunk_groups = status.chunk_groups;
@@ -26,7 +26,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
         status.find_data_disk(node.data_disks[target.target.disk.value - 1].id);
     if (disk == nullptr || disk->phase != DataDiskPhase::kServing) continue;
     target.is_alive = true;
-    target.is_faulty = is_disk_faulty(disk->report.condition);
+    target.condition = std::max(disk->report.condition, metadata_disk.condition);
     target.total_bytes = disk->usage.total_bytes;
     target.writable_bytes = get_writable_bytes(disk->usage);
     target.chunk_groups = disk->chunk_groups;

@@ -20,7 +20,8 @@ struct TargetStatus {
   bool stores_bulk_data = false;
   // True if it answers. The following fields are otherwise zero.
   bool is_alive = false;
-  bool is_faulty = false;
+  // For a data disk, the worse of its own and that of the metadata disk, which has its index.
+  DiskCondition condition = DiskCondition::kHealthy;
   uint64_t total_bytes = 0;
   // See get_writable_bytes.
   uint64_t writable_bytes = 0;
@@ -30,9 +31,13 @@ struct TargetStatus {
   // Returns the bytes that it stores for one member of `group`.
   [[nodiscard]] uint64_t get_group_size(ChunkGroupId group) const;
   [[nodiscard]] bool is_full() const { return is_alive && writable_bytes == 0; }
+  // True if it is silent, or answers without making progress.
+  [[nodiscard]] bool has_failed() const {
+    return !is_alive || condition >= DiskCondition::kStalled;
+  }
   // True if its chunks must be rebuilt from other members.
   [[nodiscard]] bool is_lost() const {
-    return state >= NodeState::kDead || (state == NodeState::kDraining && !is_alive);
+    return state >= NodeState::kDead || (state == NodeState::kDraining && has_failed());
   }
   [[nodiscard]] bool stores_class(StorageClass storage_class) const {
     return storage_class == StorageClass::kFlashReplicated ? target.disk == kMetadataDisk
@@ -40,7 +45,7 @@ struct TargetStatus {
   }
   // True if it can become a member of a group of `storage_class`.
   [[nodiscard]] bool is_candidate(StorageClass storage_class) const {
-    return state == NodeState::kActive && writable_bytes > 0 && !is_faulty &&
+    return state == NodeState::kActive && writable_bytes > 0 && !is_disk_faulty(condition) &&
            stores_class(storage_class);
   }
 };

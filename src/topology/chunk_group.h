@@ -34,6 +34,17 @@ struct ErasureCode {
   friend bool operator==(const ErasureCode&, const ErasureCode&) = default;
 };
 
+// The replacement of one member of a group.
+struct Handover {
+  ChunkGroupId group;
+  size_t member_index = 0;
+  StorageTarget successor;
+  // The leaving members of that index, the oldest first.
+  std::vector<StorageTarget> predecessors;
+
+  friend auto operator<=>(const Handover&, const Handover&) = default;
+};
+
 struct ChunkGroupInfo {
   static constexpr size_t kMinimumEncodedFieldCount = 3;
 
@@ -94,6 +105,23 @@ struct ChunkGroupInfo {
     for (size_t index = 0; index < targets.size(); ++index)
       targets[index] = get_leaving_target(index);
     return targets;
+  }
+  // Returns the leaving members whose successor is member `index`.
+  [[nodiscard]] std::vector<StorageTarget> list_predecessors(size_t index) const {
+    std::vector<StorageTarget> targets;
+    for (size_t leaving_index = 0; leaving_index < leaving_members.size(); ++leaving_index) {
+      if (get_successor_index(leaving_index) == index)
+        targets.push_back(get_leaving_target(leaving_index));
+    }
+    return targets;
+  }
+  [[nodiscard]] std::vector<Handover> list_handovers() const {
+    std::vector<Handover> handovers;
+    for (size_t index = 0; index < members.size(); ++index) {
+      if (is_member_receiving(index))
+        handovers.push_back({id, index, get_member_target(index), list_predecessors(index)});
+    }
+    return handovers;
   }
 
   friend bool operator==(const ChunkGroupInfo&, const ChunkGroupInfo&) = default;

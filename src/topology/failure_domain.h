@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "topology/cluster_map.h"
+
 namespace reelfs {
 
 // A failure domain is "outer" or "outer/inner", such as a rack and one of its hosts.
@@ -15,5 +17,9 @@ constexpr std::string_view get_domain_name(std::string_view failure_domain, Doma
              ? failure_domain.substr(0, failure_domain.find(kDomainSeparator))
              : failure_domain;
 }
+
+// Returns a number for each node, equal for the nodes of one failure domain.
+[[nodiscard]] std::vector<uint32_t> number_failure_domains(const std::vector<NodeInfo>& nodes,
+                                                           DomainLevel level);
 
 }  // namespace reelfs

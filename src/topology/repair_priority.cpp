@@ -30,6 +30,24 @@ size_t count_source_members(const ChunkGroupInfo& group,
   return count;
 }
 
+bool may_have_unlisted_chunks(const ClusterMap& map, const ChunkGroupInfo& group,
+                              const std::function<bool(StorageTarget)>& is_available) {
+  // A disk that was emptied or restored is available, but has lost chunks. An older release cannot
+  // take part in an audit, which a single failure during an upgrade must therefore not need.
+  size_t unlisted_count =
+      map.feature_version < kFeatureVersion3 ? 0 : map.get_restored_disk_limit();
+  for (size_t index = 0; index < group.members.size(); ++index) {
+    if (!is_available(group.get_member_target(index)) ||
+        !std::ranges::all_of(group.list_predecessors(index), is_available)) {
+      ++unlisted_count;
+    }
+  }
+  const size_t write_quorum_size = group.is_encoded()
+                                       ? size_t{group.data_fragment_count} + map.replica_count - 1
+                                       : group.members.size() / 2 + 1;
+  return unlisted_count >= write_quorum_size;
+}
+
 RepairPriority compute_repair_priority(const ClusterMap& map, const ChunkGroupInfo& group) {
   const auto count_sources_up_to = [&](NodeState state) {
     return count_source_members(

@@ -25,6 +25,11 @@ enum class RepairPriority : uint8_t {
 [[nodiscard]] size_t count_source_members(const ChunkGroupInfo& group,
                                           const std::function<bool(StorageTarget)>& is_available);
 
+// True if an acknowledged chunk of `group` may be on none of the members and leaving members that
+// `is_available` accepts, so that a comparison with those does not prove a member complete.
+[[nodiscard]] bool may_have_unlisted_chunks(const ClusterMap& map, const ChunkGroupInfo& group,
+                                            const std::function<bool(StorageTarget)>& is_available);
+
 [[nodiscard]] RepairPriority compute_repair_priority(const ClusterMap& map,
                                                      const ChunkGroupInfo& group);
 

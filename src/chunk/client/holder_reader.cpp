@@ -86,6 +86,10 @@ void HolderReader::order_sources(std::vector<StoredChunk>& sources) {
 
 Task<> HolderReader::read_parts(std::vector<StoredChunk> sources, uint32_t offset, uint32_t length,
                                 size_t part_count, ReadAnswers& answers) {
+  // The administrator has accepted the loss of their chunks, so no read waits for them.
+  std::erase_if(sources, [&](const StoredChunk& source) {
+    return get_target_state(peers_.get_map(), source.target) == NodeState::kRemoved;
+  });
   order_sources(sources);
   Read read{offset, length, part_count, answers};
   TaskScope calls;
@@ -108,11 +112,12 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
   const auto end_call = absl::MakeCleanup(std::function<void()>(
       [counts = outstanding_counts_, target = source.target] { --(*counts)[target]; }));
   const TimePoint start_time = get_loop().get_time();
-  Result<Bytes> data =
-      co_await get_channel(source.target)
-          .call(ReadChunkRequest{source.chunk, read.offset, read.length, source.target.disk,
-                                 options_.is_repair && source.target.disk != kMetadataDisk},
-                options_.call_timeout);
+  const ReadChunkRequest request{source.chunk, read.offset, read.length, source.target.disk,
+                                 options_.is_repair && source.target.disk != kMetadataDisk};
+  auto call = options_.is_repair
+                  ? peers_.get_repair_path(source.target).call(request, options_.call_timeout)
+                  : get_channel(source.target).call(request, options_.call_timeout);
+  Result<Bytes> data = co_await call;
   --read.outstanding_count;
   ReadAnswers& answers = read.answers;
   if (data && data->size() == read.length) {

@@ -27,30 +27,30 @@ Task<Status> reject_missing_chunks(ChunkList /*chunks*/) {
 }
 
 Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId> groups,
-                          std::vector<StorageTarget> ignored_targets, Future<bool> completion) {
-  co_await comparison.compare_groups(std::move(groups), std::move(ignored_targets));
+                          std::vector<StorageTarget> ignored_targets,
+                          std::set<ChunkGroupId>& failed_groups, Future<bool> completion) {
+  failed_groups = co_await comparison.compare_groups(std::move(groups), std::move(ignored_targets));
   completion.set_value(true);
 }
 
-// Returns the groups in which a missing chunk was found. If a peer's disk cannot list its chunks in
-// time, it adds only `dependent_groups`; otherwise that node could be neither stopped nor drained.
+// Adds the groups in which a missing chunk was found to `incomplete_groups`. Returns those whose
+// comparison has failed or was not finished in time.
 Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext& context,
                                                        std::vector<ChunkGroupId> groups,
                                                        std::vector<StorageTarget> ignored_targets,
-                                                       std::set<ChunkGroupId> dependent_groups) {
-  std::set<ChunkGroupId> incomplete_groups;
+                                                       std::set<ChunkGroupId>& incomplete_groups) {
   GroupComparison comparison(context, [&](ChunkList chunks) {
     incomplete_groups.insert(chunks.front().group);
     return reject_missing_chunks(std::move(chunks));
   });
+  std::set<ChunkGroupId> failed_groups(groups.begin(), groups.end());
   const Future<bool> completion;
   TaskScope scope;
-  scope.spawn_task(
-      compare_and_notify(comparison, std::move(groups), std::move(ignored_targets), completion));
+  scope.spawn_task(compare_and_notify(comparison, std::move(groups), std::move(ignored_targets),
+                                      failed_groups, completion));
   co_await completion.wait_for(kFaultyPeerComparisonTimeout);
-  if (!completion.is_ready() && !is_bug_planted("chunk.ignore_slow_peer"))
-    incomplete_groups.merge(dependent_groups);
-  co_return incomplete_groups;
+  if (is_bug_planted("chunk.ignore_slow_peer")) failed_groups.clear();
+  co_return failed_groups;
 }
 
 }  // namespace
@@ -60,7 +60,11 @@ Task<> AntiEntropy::run_rounds_forever() {
   tasks.spawn_task(handover_.hand_over_forever());
   while (true) {
     update_queue();
-    while (!queued_groups_.empty()) co_await repair_next_groups();
+    while (!queued_groups_.empty()) {
+      co_await repair_next_groups();
+      // Other tasks can refill the queue faster than it is emptied.
+      update_queue();
+    }
     if (failed_groups_.empty()) retry_backoff_.reset_delay();
     co_await sleep_for(context_.options.poll_period);
   }
@@ -70,8 +74,12 @@ void AntiEntropy::update_queue() {
   const ClusterMap& map = context_.peers.get_map();
   const TimePoint now = get_loop().get_time();
   const bool has_map_changed = std::exchange(map_version_, map.version) != map.version;
-  if (has_map_changed || now >= retry_time_)
-    queued_groups_.merge(std::exchange(failed_groups_, {}));
+  // The map changes every second during a rebuild, but the state of the nodes and disks does not.
+  if (has_map_changed && std::exchange(nodes_, map.nodes) != map.nodes) {
+    retry_time_ = now;
+    restore_failures_.clear();
+  }
+  if (now >= retry_time_) queued_groups_.merge(std::exchange(failed_groups_, {}));
   if (has_map_changed) {
     const auto previous_groups = std::exchange(own_groups_, {});
     for (const ChunkGroupId group : list_groups_of_target(map, context_.own_target)) {
@@ -80,7 +88,9 @@ void AntiEntropy::update_queue() {
       if (previous != previous_groups.end() && previous->second == info) continue;
       queued_groups_.insert(group);
       unfinished_groups_.insert(group);
+      restore_failures_.erase(group);
     }
+    erase_foreign_groups(failed_groups_);
     erase_foreign_groups(queued_groups_);
     erase_foreign_groups(unfinished_groups_);
     erase_foreign_groups(verified_groups_);
@@ -98,6 +108,10 @@ void AntiEntropy::erase_foreign_groups(std::set<ChunkGroupId>& groups) const {
 
 RepairPriority AntiEntropy::get_priority(ChunkGroupId group) const {
   if (is_bug_planted("chunk.repair_ignores_priority")) return RepairPriority::kRebalance;
+  if (const auto failure = restore_failures_.find(group);
+      failure != restore_failures_.end() && failure->second == RestoreFailure::kUnrecoverable) {
+    return RepairPriority::kRebalance;
+  }
   const ClusterMap& map = context_.peers.get_map();
   const RepairPriority priority = compute_repair_priority(map, own_groups_.at(group));
   // Any other member lacks a chunk only if it has missed the write or lost its copy.
@@ -106,15 +120,20 @@ RepairPriority AntiEntropy::get_priority(ChunkGroupId group) const {
              : std::min(priority, RepairPriority::kLeastUrgentRepair);
 }
 
-bool AntiEntropy::depends_on_slow_peer(ChunkGroupId group) const {
+bool AntiEntropy::depends_on_faulty_peer(ChunkGroupId group) const {
   const ClusterMap& map = context_.peers.get_map();
   const ChunkGroupInfo* info = find_chunk_group(map, group);
-  if (info == nullptr || verified_groups_.contains(group)) return false;
-  // A new member has lost nothing, unless its predecessor is lost.
-  if (is_receiving_member(map, group, context_.own_target) &&
-      compute_repair_priority(map, *info) > RepairPriority::kLeastUrgentRepair) {
-    return false;
+  if (info == nullptr) return false;
+  if (is_receiving_member(map, group, context_.own_target)) {
+    const auto is_faulty = [&](StorageTarget peer) {
+      return is_disk_faulty(context_.peers.get_disk_condition(peer));
+    };
+    // The end of the handover makes the map forget the predecessor.
+    if (std::ranges::any_of(info->list_leaving_targets(), is_faulty)) return true;
+    // A new member has lost nothing, unless its predecessor is lost.
+    if (compute_repair_priority(map, *info) > RepairPriority::kLeastUrgentRepair) return false;
   }
+  if (verified_groups_.contains(group)) return false;
   return std::ranges::any_of(list_member_targets(map, group), [&](StorageTarget peer) {
     const DiskCondition condition = context_.peers.get_disk_condition(peer);
     return peer != context_.own_target && get_target_state(map, peer) < NodeState::kDead &&
@@ -134,16 +153,17 @@ Task<> AntiEntropy::repair_next_groups() {
   std::vector<ChunkGroupId> groups;
   std::ranges::copy_if(queued_groups_, std::back_inserter(groups),
                        [&](ChunkGroupId group) { return get_priority(group) == active_.priority; });
-  for (const ChunkGroupId group : groups) queued_groups_.erase(group);
-  // A dead disk of a working node may still be readable.
-  const ClusterMap& map = context_.peers.get_map();
-  std::vector<StorageTarget> dead_targets = list_targets_if(map, [&](StorageTarget target) {
-    return map.nodes[target.node.value].state == NodeState::kDead;
-  });
+  for (const ChunkGroupId group : groups) {
+    queued_groups_.erase(group);
+    failed_groups_.erase(group);
+  }
+  std::vector<StorageTarget> absent_targets = list_targets_if(
+      context_.peers.get_map(), std::bind_front(&Peers::is_target_absent, &context_.peers));
   GroupComparison comparison(context_, std::bind_front(&AntiEntropy::restore_chunks, this),
                              [this] { return active_.is_preempted; });
   std::set<ChunkGroupId> failed_groups =
-      co_await comparison.compare_groups(groups, std::move(dead_targets));
+      co_await comparison.compare_groups(groups, std::move(absent_targets));
+  failed_groups.merge(active_.unrestored_groups);
   erase_foreign_groups(failed_groups);
   if (std::exchange(active_, {}).is_preempted) {
     record_coverage("chunk.repair_preempted");
@@ -152,8 +172,9 @@ Task<> AntiEntropy::repair_next_groups() {
   }
   for (const ChunkGroupId group : groups) {
     unfinished_groups_.erase(group);
-    if (own_groups_.contains(group) && !failed_groups.contains(group))
-      verified_groups_.insert(group);
+    if (failed_groups.contains(group)) continue;
+    restore_failures_.erase(group);
+    if (own_groups_.contains(group)) verified_groups_.insert(group);
   }
   if (failed_groups_.empty() && !failed_groups.empty())
     retry_time_ = get_loop().get_time() + retry_backoff_.take_delay();
@@ -177,7 +198,21 @@ Task<Status> AntiEntropy::restore_chunks(ChunkList chunks) {
     active_.preemption_check_time = get_loop().get_time() + context_.options.poll_period;
   }
   unfinished_groups_.insert(active_.copying_group.emplace(chunks.front().group));
-  co_return co_await repairer_.restore_chunks(chunks, [this] { return check_preemption(); });
+  const Status status =
+      co_await repairer_.restore_chunks(chunks, [this] { return check_preemption(); });
+  const ChunkGroupId group = chunks.front().group;
+  if (!status) {
+    if (!active_.is_preempted) restore_failures_.try_emplace(group, RestoreFailure::kTransient);
+    co_return status;
+  }
+  // The repairer skips the chunks that it cannot read, which includes those deleted meanwhile.
+  CO_ASSIGN_OR_RETURN(chunks, co_await context_.store.find_missing_chunks(std::move(chunks)));
+  const auto verdicts = co_await context_.query_verdicts(chunks, false);
+  if (std::ranges::count(verdicts, ChunkVerdict::kReferenced) > 0) {
+    restore_failures_[group] = RestoreFailure::kUnrecoverable;
+    active_.unrestored_groups.insert(group);
+  }
+  co_return Status();
 }
 
 Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
@@ -196,7 +231,7 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
       groups.insert(group);
     } else {
       compared_groups.push_back(group);
-      if (depends_on_slow_peer(group)) dependent_groups.insert(group);
+      if (depends_on_faulty_peer(group)) dependent_groups.insert(group);
     }
   }
   const auto list_ignored_targets = [&](bool is_faulty) {
@@ -211,10 +246,14 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
   GroupComparison comparison(context_, reject_missing_chunks);
   std::set<ChunkGroupId> differing_groups =
       co_await comparison.compare_groups(compared_groups, list_ignored_targets(/*is_faulty=*/true));
-  differing_groups.merge(co_await compare_with_faulty_peers(
-      context_, compared_groups, std::move(working_targets), std::move(dependent_groups)));
+  const std::set<ChunkGroupId> uncompared_groups = co_await compare_with_faulty_peers(
+      context_, compared_groups, std::move(working_targets), differing_groups);
+  // If the others counted too, a node with a faulty disk could be neither stopped nor drained.
+  std::ranges::set_intersection(uncompared_groups, dependent_groups,
+                                std::inserter(groups, groups.end()));
   for (const ChunkGroupId group : differing_groups) {
-    if (own_groups_.contains(group)) queued_groups_.insert(group);
+    if (own_groups_.contains(group) && !restore_failures_.contains(group))
+      queued_groups_.insert(group);
     groups.insert(group);
   }
   for (const ChunkGroupId group : request.groups) {

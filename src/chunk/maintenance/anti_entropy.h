@@ -29,12 +29,14 @@ class AntiEntropy {
       FindIncompleteGroupsRequest request);
 
  private:
+  enum class RestoreFailure : uint8_t { kTransient, kUnrecoverable };
+
   // Queues the groups that have changed, and those whose period or retry delay has passed.
   void update_queue();
   void erase_foreign_groups(std::set<ChunkGroupId>& groups) const;
   [[nodiscard]] RepairPriority get_priority(ChunkGroupId group) const;
-  // True if a slow or stalled peer may have the last copy of a chunk of `group`.
-  [[nodiscard]] bool depends_on_slow_peer(ChunkGroupId group) const;
+  // True if a faulty peer may have the last copy of a chunk of `group`.
+  [[nodiscard]] bool depends_on_faulty_peer(ChunkGroupId group) const;
   // Returns the most urgent priority in the queue.
   [[nodiscard]] RepairPriority find_queue_priority() const;
   // Takes the most urgent groups from the queue, and restores the chunks that they lack.
@@ -49,6 +51,7 @@ class AntiEntropy {
   // The groups and fragment groups of this disk, with their entries in map_version_.
   std::map<ChunkGroupId, ChunkGroupInfo> own_groups_;
   std::optional<MapVersion> map_version_;
+  std::vector<NodeInfo> nodes_;
   // Each is a subset of own_groups_.
   std::set<ChunkGroupId> queued_groups_;
   std::set<ChunkGroupId> failed_groups_;
@@ -57,6 +60,9 @@ class AntiEntropy {
   // Those that have been compared with every holder since the store was opened. Of their
   // acknowledged chunks, this disk lacks only some that a majority of the others has.
   std::set<ChunkGroupId> verified_groups_;
+  // These groups wait for their retry delay, and those with unrecoverable chunks also for all other
+  // groups. They are the most urgent ones, and would otherwise stop every repair that can finish.
+  std::map<ChunkGroupId, RestoreFailure> restore_failures_;
   TimePoint full_round_time_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();
   Backoff retry_backoff_{context_.options.repair_retry_delay, context_.options.repair_period};
@@ -68,6 +74,7 @@ class AntiEntropy {
     std::optional<ChunkGroupId> copying_group;
     TimePoint preemption_check_time;
     bool is_preempted = false;
+    std::set<ChunkGroupId> unrestored_groups;
   } active_;
 };
 

@@ -45,7 +45,7 @@ Task<Status> MaintenanceContext::visit_chunks(
     std::function<Task<Status>(ChunkList)> visit_page) const {
   const auto limit = static_cast<uint32_t>(options.page_chunk_count);
   while (true) {
-    CO_ASSIGN_OR_RETURN(ChunkList page, co_await peers.get_maintenance_channel(target.node)
+    CO_ASSIGN_OR_RETURN(ChunkList page, co_await peers.get_maintenance_path(target.node)
                                             .call(ListChunksRequest{range, limit, target.disk},
                                                   options.call_timeout));
     if (page.empty()) co_return Status();

@@ -12,10 +12,9 @@ struct NodePoll {
   std::vector<DiskGroup> own_groups;
 };
 
-Task<> poll_node_digests(rpc::Channel& channel, const NodePoll& poll,
-                         const ChunkStoreSet::Stores& stores, Duration timeout,
-                         GroupsByDisk& differing_groups) {
-  const auto digests = co_await call_with_one_retry(channel, poll.request, timeout);
+Task<> poll_node_digests(PeerPath path, const NodePoll& poll, const ChunkStoreSet::Stores& stores,
+                         Duration timeout, GroupsByDisk& differing_groups) {
+  const auto digests = co_await call_with_one_retry(path, poll.request, timeout);
   const bool has_answer = digests && digests->size() == poll.own_groups.size();
   for (size_t index = 0; index < poll.own_groups.size(); ++index) {
     const auto [disk, group] = poll.own_groups[index];
@@ -35,7 +34,7 @@ Task<GroupsByDisk> find_differing_groups(const Peers& peers, const ChunkStoreSet
     const StorageTarget own_target{peers.get_own_node(), disk};
     for (const GroupPair& pair :
          list_group_pairs(map, own_target, list_groups_of_target(map, own_target))) {
-      if (map.nodes[pair.peer.node.value].state == NodeState::kDead) continue;
+      if (peers.is_target_absent(pair.peer)) continue;
       NodePoll& poll = polls[pair.peer.node];
       poll.request.groups.push_back({pair.peer.disk, pair.peer_group});
       poll.own_groups.push_back({disk, pair.own_group});
@@ -45,7 +44,7 @@ Task<GroupsByDisk> find_differing_groups(const Peers& peers, const ChunkStoreSet
   std::vector<Task<>> calls;
   calls.reserve(polls.size());
   for (const auto& [node, poll] : polls) {
-    calls.push_back(poll_node_digests(peers.get_maintenance_channel(node), poll, serving_stores,
+    calls.push_back(poll_node_digests(peers.get_maintenance_path(node), poll, serving_stores,
                                       call_timeout, differing_groups));
   }
   co_await wait_for_all_with_limit(std::move(calls), kNodeCallConcurrency);

@@ -41,32 +41,53 @@ Task<std::set<ChunkGroupId>> GroupComparison::compare_groups(
   }
   // One pair at a time, so that a chunk that several peers hold is handled once.
   std::set<ChunkGroupId> failed_groups;
-  for (const auto& [key, pairs] : batches) {
-    Digests digests(pairs.size());
-    if (!should_stop_()) digests = co_await fetch_digests(pairs);
-    for (size_t index = 0; index < pairs.size(); ++index) {
-      const ChunkGroupId group = pairs[index].own_group;
-      if (digests[index] == context_.store.get_group_digest(group)) continue;
-      if (!digests[index] || should_stop_() || !co_await compare_buckets(pairs[index]))
-        failed_groups.insert(group);
+  for (auto& [key, pairs] : batches)
+    failed_groups.merge(co_await compare_batch(std::move(pairs), std::get<0>(key)));
+  co_return failed_groups;
+}
+
+Task<std::set<ChunkGroupId>> GroupComparison::compare_batch(std::vector<GroupPair> pairs,
+                                                            bool is_faulty) {
+  // The time limit must not cut off the same pairs in every attempt.
+  if (is_faulty) {
+    const auto first_index = static_cast<ptrdiff_t>(get_loop().generate_random() % pairs.size());
+    std::ranges::rotate(pairs, pairs.begin() + first_index);
+  }
+  Digests digests(pairs.size());
+  if (!should_stop_()) digests = co_await fetch_digests(pairs);
+  std::set<ChunkGroupId> failed_groups;
+  // Of the comparisons that found no missing chunk, and failed or had a faulty peer.
+  Duration unproductive_time{};
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    const ChunkGroupId group = pairs[index].own_group;
+    if (digests[index] == context_.store.get_group_digest(group)) continue;
+    if (!digests[index] || unproductive_time >= context_.options.call_timeout || should_stop_()) {
+      failed_groups.insert(group);
+      continue;
     }
+    const TimePoint start_time = get_loop().get_time();
+    has_found_missing_chunks_ = false;
+    const Status status = co_await compare_buckets(pairs[index]);
+    if (!status) failed_groups.insert(group);
+    if ((is_faulty || !status) && !has_found_missing_chunks_)
+      unproductive_time += get_loop().get_time() - start_time;
   }
   co_return failed_groups;
 }
 
 Task<GroupComparison::Digests> GroupComparison::fetch_digests(const std::vector<GroupPair>& pairs) {
-  rpc::Channel& channel = context_.peers.get_maintenance_channel(pairs.front().peer.node);
+  const PeerPath path = context_.peers.get_maintenance_path(pairs.front().peer.node);
   const Duration timeout = context_.options.call_timeout;
   Digests digests;
   if (pairs.front().peer.disk == kMetadataDisk) {
     GetGroupDigestsRequest request;
     for (const GroupPair& pair : pairs) request.groups.push_back(pair.peer_group);
-    const auto answer = co_await call_with_one_retry(channel, std::move(request), timeout);
+    const auto answer = co_await call_with_one_retry(path, std::move(request), timeout);
     if (answer) digests.assign(answer->begin(), answer->end());
   } else {
     GetDataDiskDigestsRequest request;
     for (const GroupPair& pair : pairs) request.groups.push_back({pair.peer.disk, pair.peer_group});
-    auto answer = co_await call_with_one_retry(channel, std::move(request), timeout);
+    auto answer = co_await call_with_one_retry(path, std::move(request), timeout);
     if (answer) digests = std::move(*answer);
   }
   if (digests.size() != pairs.size()) digests.assign(pairs.size(), std::nullopt);
@@ -75,7 +96,7 @@ Task<GroupComparison::Digests> GroupComparison::fetch_digests(const std::vector<
 
 Task<Status> GroupComparison::compare_buckets(GroupPair pair) {
   CO_ASSIGN_OR_RETURN(const BucketDigests peer_digests,
-                      co_await context_.peers.get_maintenance_channel(pair.peer.node)
+                      co_await context_.peers.get_maintenance_path(pair.peer.node)
                           .call(GetBucketDigestsRequest{pair.peer_group, pair.peer.disk},
                                 context_.options.call_timeout));
   const BucketDigests own_digests = context_.store.get_bucket_digests(pair.own_group);
@@ -135,7 +156,7 @@ Task<Result<ChunkList>> GroupComparison::find_bucket_difference(GroupPair pair, 
   const CompareBucketRequest request{pair.peer_group, bucket, compute_slice_digests(own_chunks),
                                      pair.peer.disk};
   CO_ASSIGN_OR_RETURN(BucketComparison peer,
-                      co_await context_.peers.get_maintenance_channel(pair.peer.node)
+                      co_await context_.peers.get_maintenance_path(pair.peer.node)
                           .call(request, context_.options.call_timeout));
   erase_chunks_of_equal_slices(own_chunks, request.digests, peer.digests);
   std::ranges::sort(own_chunks);
@@ -174,6 +195,7 @@ Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks
   CO_ASSIGN_OR_RETURN(required_chunks,
                       co_await context_.store.find_missing_chunks(std::move(required_chunks)));
   if (required_chunks.empty()) co_return Status();
+  has_found_missing_chunks_ = true;
   co_return co_await handle_missing_chunks_(std::move(required_chunks));
 }
 

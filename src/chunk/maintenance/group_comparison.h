@@ -43,7 +43,10 @@ class GroupComparison {
  private:
   using Digests = std::vector<std::optional<Digest>>;
 
-  // The peers are the metadata disk of one node, or its data disks. Returns one element per pair.
+  // The peers are the metadata disk of one node, or its data disks. Hung ones cost one call
+  // timeout in total. Returns the failed groups.
+  Task<std::set<ChunkGroupId>> compare_batch(std::vector<GroupPair> pairs, bool is_faulty);
+  // Returns one element for each of the `pairs` of compare_batch.
   Task<Digests> fetch_digests(const std::vector<GroupPair>& pairs);
   Task<Status> compare_buckets(GroupPair pair);
   // `differences` has the XOR of both digests of each bucket. Fails with kOutOfRange, before it has
@@ -57,6 +60,8 @@ class GroupComparison {
   const MaintenanceContext& context_;
   MissingChunkHandler handle_missing_chunks_;
   std::function<bool()> should_stop_;
+  // In the pair that is being compared.
+  bool has_found_missing_chunks_ = false;
 };
 
 }  // namespace reelfs::chunk

@@ -3,6 +3,7 @@
 #include "chunk/erasure/stripe.h"
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
+#include "topology/repair_priority.h"
 
 namespace reelfs::chunk {
 
@@ -24,6 +25,9 @@ Task<> GroupHandover::hand_over_forever() {
 
 Task<bool> GroupHandover::hand_over_groups() {
   const Peers& peers = context_.peers;
+  // The controller has yet to see the node return, and to give its disks their indexes back.
+  if (get_target_state(peers.get_map(), {peers.get_own_node()}) == NodeState::kDead)
+    co_return false;
   bool is_complete = true;
   for (const ChunkGroupId group : context_.store.list_groups()) {
     // A group that the map lacks is newer than the map.
@@ -75,15 +79,15 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
 
 Task<Status> GroupHandover::ensure_copy(StorageTarget member, ChunkReference chunk,
                                         const ChunkGroupInfo& group) {
-  rpc::Channel& channel = context_.peers.get_repair_channel(member);
+  const PeerPath path = context_.peers.get_repair_path(member);
   const Duration timeout = context_.options.call_timeout;
   CO_ASSIGN_OR_RETURN(
       const bool has_copy,
-      co_await channel.call(
-          ConfirmCopyRequest{chunk, group.members, member.disk, group.member_disks}, timeout));
+      co_await path.call(ConfirmCopyRequest{chunk, group.members, member.disk, group.member_disks},
+                         timeout));
   if (has_copy) co_return Status();
   CO_ASSIGN_OR_RETURN(Bytes data, co_await context_.store.read_chunk(chunk, 0, chunk.size));
-  CO_RETURN_IF_ERROR(co_await channel.call(
+  CO_RETURN_IF_ERROR(co_await path.call(
       WriteChunkRequest{chunk, group.members, std::move(data), member.disk, group.member_disks},
       timeout));
   co_return Status();

@@ -13,6 +13,7 @@ struct DiskArguments {
   StorageTarget target;
   std::vector<std::string> paths;
   bool allows_sharing = false;
+  bool accepts_data_loss = false;
 };
 
 Status format_disks(const DiskArguments& arguments) {
@@ -43,8 +44,8 @@ Status list_disks(const DiskArguments& arguments) {
 Status change_disk_state(const DiskArguments& arguments, NodeState state) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   RETURN_IF_ERROR(retry_while_not_empty([&] {
-    return client->run_task(
-        admin::set_disk_state(client->get_connection(), arguments.target, state));
+    return client->run_task(admin::set_disk_state(client->get_connection(), arguments.target, state,
+                                                  arguments.accepts_data_loss));
   }));
   fmt::print("Disk {} of node {} is {}.\n", arguments.target.disk, arguments.target.node,
              admin::get_node_state_name(state));
@@ -82,11 +83,12 @@ void add_disk_command(CLI::App& app) {
     return command;
   };
   const auto add_disk_action = [&](const char* name, const char* description,
-                                   const Action& action) {
+                                   const Action& action) -> CLI::App& {
     CLI::App& command = add_action(name, description, action);
     command.add_option("--node", arguments->target.node.value, "The node's id")->required();
     command.add_option("--disk", arguments->target.disk.value, "As 'reelfs disk list' shows it")
         ->required();
+    return command;
   };
   const auto bind_state = [](NodeState state) -> Action {
     return [state](const DiskArguments& parsed) { return change_disk_state(parsed, state); };
@@ -96,7 +98,9 @@ void add_disk_command(CLI::App& app) {
                   bind_state(NodeState::kDraining));
   add_disk_action("resume", "Stop draining a disk.", bind_state(NodeState::kActive));
   add_disk_action("remove", "Wait until a drained or dead disk is empty, and remove it for ever.",
-                  bind_state(NodeState::kRemoved));
+                  bind_state(NodeState::kRemoved))
+      .add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                "If the disk has failed, give up the file data that cannot be rebuilt without it");
   add_disk_action("safe-to-stop",
                   "Exit with 0 only if all file data stays redundant without a disk.",
                   report_disk_safety);

@@ -84,8 +84,10 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
   return {};
 }
 
-Status request_node_state(AdminClient& client, NodeId node, NodeState state) {
-  return client.run_task(admin::set_node_state(client.get_connection(), node, state));
+Status request_node_state(AdminClient& client, NodeId node, NodeState state,
+                          bool accepts_data_loss = false) {
+  return client.run_task(
+      admin::set_node_state(client.get_connection(), node, state, accepts_data_loss));
 }
 
 Status drain_node(AdminClient& client, NodeId node) {
@@ -100,9 +102,9 @@ Status resume_node(AdminClient& client, NodeId node) {
   return {};
 }
 
-Status remove_node(AdminClient& client, NodeId node) {
-  RETURN_IF_ERROR(
-      retry_while_not_empty([&] { return request_node_state(client, node, NodeState::kRemoved); }));
+Status remove_node(AdminClient& client, NodeId node, bool accepts_data_loss) {
+  RETURN_IF_ERROR(retry_while_not_empty(
+      [&] { return request_node_state(client, node, NodeState::kRemoved, accepts_data_loss); }));
   fmt::print("Node {} is removed. Its server ends in two minutes, when clients know the others.\n",
              node);
   return {};
@@ -122,8 +124,8 @@ Status report_safety(AdminClient& client, NodeId node) {
   return {};
 }
 
-void add_node_action(CLI::App& parent, const std::string& name, const std::string& description,
-                     Status (*action)(AdminClient&, NodeId)) {
+CLI::App& add_node_action(CLI::App& parent, const std::string& name, const std::string& description,
+                          const std::function<Status(AdminClient&, NodeId)>& action) {
   auto arguments = std::make_shared<NodeArguments>();
   CLI::App& command = *parent.add_subcommand(name, description);
   add_config_option(command, arguments->config_path, "An administrator's client.toml");
@@ -133,6 +135,7 @@ void add_node_action(CLI::App& parent, const std::string& name, const std::strin
     ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
     return action(*client, NodeId(arguments->node));
   });
+  return command;
 }
 
 void add_node_addition(CLI::App& parent) {
@@ -167,9 +170,14 @@ void add_node_command(CLI::App& app) {
   add_node_action(command, "merge",
                   "Let a node take over the nodes whose data directories are in its data_disks.",
                   merge_nodes);
+  auto accepts_data_loss = std::make_shared<bool>(false);
   add_node_action(command, "remove",
                   "Wait until a drained or dead node is empty, and remove it for ever.",
-                  remove_node);
+                  [accepts_data_loss](AdminClient& client, NodeId node) {
+                    return remove_node(client, node, *accepts_data_loss);
+                  })
+      .add_flag("--accept-data-loss", *accepts_data_loss,
+                "If the node is down, give up the file data that cannot be rebuilt without it");
   add_node_action(command, "safe-to-stop",
                   "Exit with 0 only if stopping a node leaves every majority intact.",
                   report_safety);

@@ -14,8 +14,8 @@ constexpr size_t kRoundWindowCount = 8192;
 constexpr size_t kConcurrentWindowCount = 4;
 // A round then ends, because probably no group has all of its members.
 constexpr size_t kRoundFailureLimit = 16;
-// Files that a snapshot includes are rewritten only while this part of the cluster is available.
-constexpr uint64_t kSnapshotReserveDivisor = 5;
+// A rewrite that adds space runs only while this part of the cluster is available.
+constexpr uint64_t kRewriteReserveDivisor = 5;
 constexpr Duration kEncoderPagePause = 20ms;
 
 }  // namespace
@@ -126,12 +126,12 @@ Task<> BackgroundEncoder::convert_windows() {
   }
 }
 
-bool BackgroundEncoder::could_fill_cluster(InodeId inode) const {
+bool BackgroundEncoder::could_fill_cluster(InodeId inode, const RewritePlan& plan) const {
   const auto& snapshots = leader_.get_snapshot_state().snapshots;
   const ShardRouter& router = leader_.get_router();
-  return !snapshots.empty() && !snapshots.back().precedes_inode(inode) &&
+  return (plan.adds_space || (!snapshots.empty() && !snapshots.back().precedes_inode(inode))) &&
          router.get_available_bytes().value_or(0) <=
-             router.get_total_bytes() / kSnapshotReserveDivisor;
+             router.get_total_bytes() / kRewriteReserveDivisor;
 }
 
 RewritePlan BackgroundEncoder::plan_or_dequeue(storage::View& view, WindowId window) const {
@@ -162,7 +162,7 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
   };
   CO_ASSIGN_OR_RETURN(const RewritePlan plan,
                       co_await leader_.get_leadership().evaluate_step(plan_conversion));
-  if (plan.source.empty() || could_fill_cluster(inode)) co_return Status();
+  if (plan.source.empty() || could_fill_cluster(inode, plan)) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::vector<chunk::ChunkReference> chunks,
                       co_await rewrite_data(inode, epoch, plan));
 

@@ -32,8 +32,8 @@ class BackgroundEncoder {
   Task<Status> queue_old_blocks(TimePoint deadline);
   Task<> convert_windows();
   Task<Status> convert_window(QueuedWindow window);
-  // A snapshot keeps the old chunks, so a rewrite adds space instead of freeing it.
-  [[nodiscard]] bool could_fill_cluster(InodeId inode) const;
+  // A snapshot keeps the old chunks, so every rewrite of its files adds space.
+  [[nodiscard]] bool could_fill_cluster(InodeId inode, const RewritePlan& plan) const;
   // Removes the window from the queue if the plan is empty.
   RewritePlan plan_or_dequeue(storage::View& view, WindowId window) const;
   Task<Result<std::vector<chunk::ChunkReference>>> rewrite_data(InodeId inode, WriteEpoch epoch,

@@ -1,5 +1,6 @@
 #include "metadata/file/handlers.h"
 
+#include "metadata/file/chunk_references.h"
 #include "metadata/file/data_operations.h"
 #include "metadata/file/extended_attributes.h"
 #include "metadata/file/leader_state.h"
@@ -24,6 +25,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&seek_offset);
   service.register_handler(&read_symlink);
   service.register_handler(&find_unreferenced_chunks);
+  service.register_handler(&list_chunk_references);
   service.register_handler(&set_lock);
   service.register_handler(&test_lock);
   service.register_handler(&get_extended_attribute);

@@ -2,6 +2,7 @@
 
 #include "chunk/erasure/stripe_durability.h"
 #include "chunk/peers.h"
+#include "topology/erasure_policy.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -14,10 +15,26 @@ double get_overhead(ErasureCode code) {
   return static_cast<double>(code.get_fragment_count()) / code.data_count;
 }
 
-bool is_unsafe(const ClusterMap& map, const ChunkGroupInfo* group) {
-  return group != nullptr && group->is_encoded() && group->is_closed &&
-         !chunk::is_stripe_durable(map, group->members, group->data_fragment_count);
-}
+// Finds the groups whose stripes only another code or copies can protect. While the cluster has
+// enough machines, dead ones included, their fragments move apart when the outage ends.
+class UnsafeGroupFilter {
+ public:
+  explicit UnsafeGroupFilter(const ClusterMap& map) : map_(map) {}
+
+  bool is_unsafe(const ChunkGroupInfo* group) {
+    if (group == nullptr || !group->is_encoded() || !group->is_closed ||
+        chunk::is_stripe_durable(map_, group->members, group->data_fragment_count)) {
+      return false;
+    }
+    if (!policy_) policy_.emplace(map_);
+    return !policy_->is_spread_possible(*group, map_.replica_count - 1U);
+  }
+
+ private:
+  const ClusterMap& map_;
+  // Most windows do not need it.
+  std::optional<ErasurePolicy> policy_;
+};
 
 // Includes the parts of the chunks that have been overwritten or truncated.
 double count_raw_bytes(const ExtentList& extents, const ClusterMap& map) {
@@ -36,13 +53,14 @@ double count_raw_bytes(const ExtentList& extents, const ClusterMap& map) {
 
 BulkStorage describe_bulk_storage(const ClusterMap& map) {
   const auto has_data_disks = [](const NodeInfo& node) { return !node.data_disks.empty(); };
-  return {
-      chunk::find_current_code(map),
-      std::ranges::any_of(map.nodes, has_data_disks) &&
-          std::ranges::count(map.chunk_groups, StorageClass::kBulkReplicated,
-                             &ChunkGroupInfo::storage_class) > 0,
-      static_cast<uint32_t>(std::ranges::count_if(
-          map.chunk_groups, [&](const ChunkGroupInfo& group) { return is_unsafe(map, &group); }))};
+  UnsafeGroupFilter filter(map);
+  return {chunk::find_current_code(map),
+          std::ranges::any_of(map.nodes, has_data_disks) &&
+              std::ranges::count(map.chunk_groups, StorageClass::kBulkReplicated,
+                                 &ChunkGroupInfo::storage_class) > 0,
+          static_cast<uint32_t>(std::ranges::count_if(
+              map.chunk_groups,
+              [&](const ChunkGroupInfo& group) { return filter.is_unsafe(&group); }))};
 }
 
 bool requires_scan(const BulkStorage& previous, const BulkStorage& current) {
@@ -57,8 +75,9 @@ RewritePlan plan_rewrite(const ExtentList& extents, const ClusterMap& map,
                          const BulkStorage& storage, const chunk::ClientOptions& options) {
   if (extents.empty()) return {};
   const uint64_t size = count_mapped_bytes(extents);
+  UnsafeGroupFilter filter(map);
   const bool has_unsafe_stripe = std::ranges::any_of(extents, [&](const Extent& extent) {
-    return is_unsafe(map, chunk::find_chunk_group(map, extent.chunk.group));
+    return filter.is_unsafe(chunk::find_chunk_group(map, extent.chunk.group));
   });
   const auto justifies_rewrite = [&](double overhead) {
     return has_unsafe_stripe ||
@@ -66,16 +85,21 @@ RewritePlan plan_rewrite(const ExtentList& extents, const ClusterMap& map,
                kMinimumSavingFraction *
                    static_cast<double>(std::max(size, options.minimum_stripe_bytes));
   };
+  const auto adds_space = [&](double overhead) {
+    return overhead * static_cast<double>(size) > count_raw_bytes(extents, map);
+  };
   if (storage.erasure_code && extents.back().get_end() >= options.minimum_stripe_bytes) {
     if (!justifies_rewrite(get_overhead(*storage.erasure_code))) return {};
-    return {extents, StorageClass::kBulkEncoded};
+    return {extents, StorageClass::kBulkEncoded, adds_space(get_overhead(*storage.erasure_code))};
   }
   // What a truncation has left of a stripe.
   if (std::ranges::any_of(extents, chunk::is_stripe, &Extent::chunk) &&
       justifies_rewrite(map.replica_count)) {
-    return {extents, storage.has_data_disks && size >= options.minimum_bulk_bytes
-                         ? StorageClass::kBulkReplicated
-                         : StorageClass::kFlashReplicated};
+    return {extents,
+            storage.has_data_disks && size >= options.minimum_bulk_bytes
+                ? StorageClass::kBulkReplicated
+                : StorageClass::kFlashReplicated,
+            adds_space(map.replica_count)};
   }
   if (!storage.has_data_disks) return {};
   RewritePlan plan{.storage_class = StorageClass::kBulkReplicated};

@@ -15,6 +15,8 @@ struct RewritePlan {
   // Empty if there is nothing to improve.
   ExtentList source;
   StorageClass storage_class = StorageClass::kBulkEncoded;
+  // True if the new form is larger than the old one.
+  bool adds_space = false;
 };
 
 // `extents` are all those of one window.

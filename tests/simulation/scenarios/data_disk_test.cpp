@@ -151,6 +151,10 @@ TEST_F(DataDiskTest, NothingIsWrittenToAnUnmountedMountPoint) {
 TEST_F(DataDiskTest, ForeignAndDuplicateDisksAreRefusedAndUnchanged) {
   const ClusterId cluster = cluster_->get_node_options().cluster_id;
   const DiskId open_disk = get_disk_status(1).id;
+  // An open store keeps writing to its own file system, which a simulated disk cannot show.
+  get_disk(0).set_offline(true);
+  simulator_.run_for(2s);
+  get_disk(0).set_offline(false);
   for (const auto& [label, expected] :
        {std::pair(server::DiskLabel{cluster, NodeId(2), DiskId(1)}, "belongs to node 2"),
         std::pair(server::DiskLabel{cluster.get_next(), kNode, DiskId(1)}, "belongs to cluster"),

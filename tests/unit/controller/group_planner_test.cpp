@@ -64,8 +64,10 @@ class GroupPlannerTest : public testing::Test {
       }
       for (size_t index = 0; index < group.leaving_members.size(); ++index) {
         report_member(group.get_leaving_target(index), group, group.get_successor_index(index));
-        if (finishes_moves_) observation.copied_groups.insert(group.id);
       }
+      if (finishes_moves_)
+        std::ranges::copy(group.list_handovers(),
+                          std::back_inserter(observation.finished_handovers));
     }
     for (const NodeStatus& status : statuses_) {
       const bool is_up = !dead_nodes_.contains(status.node);

@@ -59,9 +59,14 @@ class PlannerTest : public testing::Test {
     for (const ShardInfo& shard : map_.shards) report_leader(shard);
     Observation observation{.balanced_rates = peak_rates_};
     for (const ChunkGroupInfo& group : map_.chunk_groups) {
-      if (finishes_chunk_moves_) observation.copied_groups.insert(group.id);
-      for (const NodeId node : group.members)
-        statuses_[node.value].chunk_groups.push_back({group.id, group_sizes_[group.id]});
+      if (finishes_chunk_moves_)
+        std::ranges::copy(group.list_handovers(),
+                          std::back_inserter(observation.finished_handovers));
+      for (size_t index = 0; index < group.members.size(); ++index) {
+        if (!finishes_chunk_moves_ && group.is_member_receiving(index)) continue;
+        statuses_[group.members[index].value].chunk_groups.push_back(
+            {group.id, group_sizes_[group.id]});
+      }
     }
     for (const NodeInfo& node : map_.nodes) {
       report_disk_usage(node.id);

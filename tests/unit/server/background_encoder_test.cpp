@@ -1,4 +1,5 @@
 // Large files end up as stripes, however they were written.
+#include "admin/maintenance.h"
 #include "admin/snapshots.h"
 #include "chunk/peers.h"
 #include "support/cluster_test.h"
@@ -25,6 +26,24 @@ class BackgroundEncoderTest : public ClusterTest {
     return options;
   }
 
+  void fill_most_of_the_disks() {
+    for (uint32_t node = 0; node < 5; ++node) {
+      SimulatedDisk& disk = cluster_->get_host(NodeId(node)).get_data_disk();
+      ASSERT_TRUE(is_ok(disk.open_file("filler", OpenMode::kCreateIfMissing)
+                            .value()
+                            ->set_size(uint64_t{8} << 30)));
+      disk.set_capacity(uint64_t{10} << 30);
+    }
+    simulator_.run_for(5s);
+  }
+  // Requires a dead node timeout of 5 s.
+  void remove_last_node() {
+    cluster_->get_host(NodeId(4)).cut_power();
+    simulator_.run_for(40s);
+    ASSERT_EQ(get_coverage_count("file.window_moved"), 0);
+    ASSERT_TRUE(is_ok(simulator_.run_task(
+        admin::set_node_state(cluster_->get_admin_connection(), NodeId(4), NodeState::kRemoved))));
+  }
   void create_file(const std::string& name) {
     path_ = "/" + name;
     const client::OpenOptions options{.access_mask = kAccessRead | kAccessWrite, .is_direct = true};
@@ -177,13 +196,7 @@ TEST_F(BackgroundEncoderTest, OldFilesAreScannedOnceWhenTheClusterHasGrown) {
 
 TEST_F(BackgroundEncoderTest, FileInASnapshotWaitsWhileTheClusterIsNearlyFull) {
   start_cluster(make_encoding_options());
-  for (uint32_t node = 0; node < 5; ++node) {
-    SimulatedDisk& disk = cluster_->get_host(NodeId(node)).get_data_disk();
-    ASSERT_TRUE(is_ok(
-        disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(uint64_t{8} << 30)));
-    disk.set_capacity(uint64_t{10} << 30);
-  }
-  simulator_.run_for(5s);
+  fill_most_of_the_disks();
   create_file("frame");
   write_range(0, kFileSize);
   admin::ClusterConnection& connection = cluster_->get_admin_connection();
@@ -202,11 +215,25 @@ TEST_F(BackgroundEncoderTest, StripesBecomeCopiesWhenTheClusterHasShrunk) {
   create_file("frame");
   write_range(0, kFileSize);
   run_until_next("file.window_encoded");
-  cluster_->get_host(NodeId(4)).cut_power();
+  remove_last_node();
   run_until_next("file.window_moved");
   simulator_.run_for(20s);
   EXPECT_EQ(get_coverage_count("file.window_moved"), 1);
   expect_intact_files();
+}
+
+TEST_F(BackgroundEncoderTest, StripesDoNotBecomeCopiesWhileTheClusterIsNearlyFull) {
+  simulation::ClusterOptions options = make_encoding_options();
+  options.node.controller.dead_node_timeout = 5s;
+  start_cluster(options);
+  fill_most_of_the_disks();
+  create_file("frame");
+  write_range(0, kFileSize);
+  run_until_next("file.window_encoded");
+  remove_last_node();
+  simulator_.run_for(30s);
+  EXPECT_EQ(get_coverage_count("file.window_moved"), 0);
+  EXPECT_EQ(collect_status().health, admin::Health::kDegraded);
 }
 
 TEST_F(BackgroundEncoderTest, BulkDataLeavesFlashInAClusterTooSmallToEncode) {

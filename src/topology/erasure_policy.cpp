@@ -1,13 +1,13 @@
-#include "controller/erasure_policy.h"
+#include "topology/erasure_policy.h"
 
 #include <algorithm>
 #include <array>
 #include <set>
 
-#include "controller/placement.h"
 #include "topology/domain_loss.h"
+#include "topology/failure_domain.h"
 
-namespace reelfs::controller {
+namespace reelfs {
 namespace {
 
 struct CodeOption {
@@ -20,10 +20,17 @@ struct CodeOption {
 constexpr std::array<CodeOption, 4> kCodeOptions{
     {{{8, 4}, 12}, {{4, 2}, 7}, {{6, 4}, 10}, {{4, 4}, 8}}};
 
+// `domains` is a result of number_failure_domains.
+size_t count_lost_members(std::span<const NodeId> members, const std::vector<uint32_t>& domains,
+                          size_t failure_count) {
+  return count_worst_loss(members, failure_count, [&](NodeId node) { return domains[node.value]; });
+}
+
 }  // namespace
 
 ErasurePolicy::ErasurePolicy(const ClusterMap& map)
-    : racks_(number_failure_domains(map.nodes, DomainLevel::kOuter)),
+    : replica_count_(map.replica_count),
+      racks_(number_failure_domains(map.nodes, DomainLevel::kOuter)),
       machines_(number_failure_domains(map.nodes, DomainLevel::kInner)),
       rack_sizes_(map.nodes.size()) {
   std::set<uint32_t> machines;
@@ -59,13 +66,20 @@ size_t ErasurePolicy::count_placeable_fragments(size_t parity_count, size_t mach
 
 bool ErasurePolicy::is_spread_sufficient(const ChunkGroupInfo& group,
                                          size_t machine_failure_count) const {
-  const auto survives_failures = [&](const std::vector<uint32_t>& domains, size_t failure_count) {
-    const auto get_domain = [&](NodeId node) { return domains[node.value]; };
-    return count_worst_loss(group.members, failure_count, get_domain) <=
-           group.get_code().parity_count;
+  const size_t parity_count = group.get_code().parity_count;
+  return count_lost_members(group.members, machines_, machine_failure_count) <= parity_count &&
+         (rack_count_ < 2 || count_lost_members(group.members, racks_, 1) <= parity_count);
+}
+
+bool ErasurePolicy::are_replicas_spread(std::span<const NodeId> nodes) const {
+  const auto exceeds_attainable_limit = [&](size_t limit) {
+    return (count_lost_members(nodes, machines_, 1) > limit && limit > 0 &&
+            machine_count_ >= nodes.size()) ||
+           (rack_count_ >= 2 && count_lost_members(nodes, racks_, 1) > limit &&
+            count_placeable_fragments(limit, 1) >= nodes.size());
   };
-  return survives_failures(machines_, machine_failure_count) &&
-         (rack_count_ < 2 || survives_failures(racks_, 1));
+  return !exceeds_attainable_limit((nodes.size() - 1) / 2) &&
+         !exceeds_attainable_limit(nodes.size() - 1);
 }
 
 bool ErasurePolicy::is_spread_possible(const ChunkGroupInfo& group,
@@ -80,4 +94,4 @@ bool ErasurePolicy::is_spread_possible(const ChunkGroupInfo& group,
              member_count;
 }
 
-}  // namespace reelfs::controller
+}  // namespace reelfs

@@ -2,11 +2,12 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "topology/cluster_map.h"
 
-namespace reelfs::controller {
+namespace reelfs {
 
 // Considers the active and the dead nodes, so that a failure does not change the code.
 class ErasurePolicy {
@@ -22,6 +23,14 @@ class ErasurePolicy {
   // True if the members of `group` could be placed so that is_spread_sufficient holds.
   [[nodiscard]] bool is_spread_possible(const ChunkGroupInfo& group,
                                         size_t machine_failure_count) const;
+  // `nodes` have the replicas of a shard or the copies of a chunk. False if one machine or rack has
+  // half of them or all, although the cluster has the machines to avoid that.
+  [[nodiscard]] bool are_replicas_spread(std::span<const NodeId> nodes) const;
+  // True if the members of `group` are in as many failure domains as its chunks need.
+  [[nodiscard]] bool is_group_spread(const ChunkGroupInfo& group) const {
+    return group.is_encoded() ? is_spread_sufficient(group, replica_count_ - 1)
+                              : are_replicas_spread(group.members);
+  }
   // Returns how many of `member_count` members the rack of `node` should have at most. That is one
   // more than its share, because a lost member could otherwise be rebuilt only in its own rack.
   [[nodiscard]] size_t get_preferred_rack_limit(NodeId node, size_t member_count) const {
@@ -36,6 +45,7 @@ class ErasurePolicy {
   [[nodiscard]] size_t count_placeable_fragments(size_t parity_count, size_t machine_limit) const;
   [[nodiscard]] std::optional<ErasureCode> choose_code(const ClusterMap& map) const;
 
+  size_t replica_count_;
   // Indexed by NodeId.
   std::vector<uint32_t> racks_;
   std::vector<uint32_t> machines_;
@@ -46,4 +56,4 @@ class ErasurePolicy {
   std::optional<ErasureCode> code_;
 };
 
-}  // namespace reelfs::controller
+}  // namespace reelfs

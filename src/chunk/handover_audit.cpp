@@ -1,0 +1,106 @@
+#include "chunk/handover_audit.h"
+
+#include <algorithm>
+
+#include "chunk/garbage_query.h"
+#include "chunk/messages.h"
+#include "chunk/peers.h"
+#include "chunk/reference_query.h"
+#include "runtime/concurrency_limit.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::chunk {
+namespace {
+
+// Covers a change of a shard's leader.
+constexpr Duration kAuditCallTimeout = 10s;
+constexpr Duration kAuditPagePause = 20ms;
+
+class HandoverAudit {
+ public:
+  HandoverAudit(ShardRouter& router, std::shared_ptr<const ClusterMap> map,
+                std::set<Handover> handovers)
+      : router_(router), map_holder_(std::move(map)), handovers_(std::move(handovers)) {}
+
+  Task<std::set<Handover>> audit_shards() {
+    std::vector<Task<>> scans;
+    for (const ShardInfo& shard : peers_.get_map().shards) {
+      const bool is_unopened = !shard.accepts_directories && !shard.initial_disks.empty();
+      if (!shard.is_abandoned && !is_unopened) scans.push_back(audit_shard(shard.id));
+    }
+    co_await wait_for_all_with_limit(std::move(scans), kNodeCallConcurrency);
+    co_return handovers_;
+  }
+
+ private:
+  Task<> audit_shard(ShardId shard) {
+    std::optional<std::string> cursor = "";
+    while (cursor && !handovers_.empty()) {
+      ListChunkReferencesRequest request{.cursor = std::move(*cursor)};
+      for (const Handover& handover : handovers_) request.groups.push_back(handover.group);
+      auto page = co_await router_.call_leader(shard, std::move(request), kAuditCallTimeout);
+      if (!page) {
+        handovers_.clear();
+        co_return;
+      }
+      co_await check_page(shard, page->chunks);
+      cursor = std::move(page->next_cursor);
+      if (cursor) co_await sleep_for(kAuditPagePause);
+    }
+  }
+
+  Task<> check_page(ShardId shard, const std::vector<ChunkReference>& chunks) {
+    std::vector<Task<>> checks;
+    for (const Handover& handover : handovers_) {
+      std::vector<ChunkReference> parts;
+      for (const ChunkReference& chunk : chunks) {
+        if (chunk.group != handover.group) continue;
+        if (parts.size() == kMaximumListLength)
+          checks.push_back(check_successor(shard, handover, std::exchange(parts, {})));
+        parts.push_back(list_stored_chunks(peers_.get_map(), chunk)[handover.member_index].chunk);
+      }
+      if (!parts.empty()) checks.push_back(check_successor(shard, handover, std::move(parts)));
+    }
+    co_await wait_for_all(std::move(checks));
+  }
+
+  Task<> check_successor(ShardId shard, Handover handover, std::vector<ChunkReference> parts) {
+    const bool is_complete =
+        co_await has_referenced_parts(shard, handover.successor, std::move(parts));
+    if (is_complete) co_return;
+    record_coverage("chunk.audit_failed");
+    handovers_.erase(handover);
+  }
+
+  // True if each of `parts` is on `target`, or is garbage.
+  Task<bool> has_referenced_parts(ShardId shard, StorageTarget target,
+                                  std::vector<ChunkReference> parts) {
+    const PeerPath path = peers_.get_maintenance_path(target.node);
+    const auto missing_parts = co_await call_with_one_retry(
+        path, FindMissingChunksRequest{std::move(parts), target.disk}, kAuditCallTimeout);
+    if (!missing_parts || missing_parts->empty()) co_return missing_parts.has_value();
+    FindUnreferencedChunksRequest query;
+    for (const ChunkReference& part : *missing_parts) query.chunks.push_back(part.id);
+    const auto verdicts = co_await router_.call_leader(shard, std::move(query), kAuditCallTimeout);
+    if (!verdicts) co_return false;
+    co_return std::ranges::count(*verdicts, ChunkVerdict::kUnreferenced) ==
+        std::ssize(*missing_parts);
+  }
+
+  ShardRouter& router_;
+  ClusterMapHolder map_holder_;
+  Peers peers_{router_.get_endpoint(), map_holder_, router_.get_own_node(), LaneIndex()};
+  // Those that have passed so far.
+  std::set<Handover> handovers_;
+};
+
+}  // namespace
+
+Task<std::set<Handover>> audit_handovers(ShardRouter& router, std::shared_ptr<const ClusterMap> map,
+                                         std::set<Handover> handovers) {
+  record_coverage("chunk.handover_audit");
+  HandoverAudit audit(router, std::move(map), std::move(handovers));
+  co_return co_await audit.audit_shards();
+}
+
+}  // namespace reelfs::chunk

@@ -1,0 +1,17 @@
+// Proves successors complete by the metadata, where a comparison of the disks cannot.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "topology/shard_router.h"
+
+namespace reelfs::chunk {
+
+// Scans the blocks of every shard, and returns those of `handovers` whose successor has every chunk
+// that a file or a snapshot refers to. Returns none if a shard does not answer, as one whose leader
+// lacks feature version 3.
+Task<std::set<Handover>> audit_handovers(ShardRouter& router, std::shared_ptr<const ClusterMap> map,
+                                         std::set<Handover> handovers);
+
+}  // namespace reelfs::chunk

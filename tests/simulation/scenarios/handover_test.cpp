@@ -1,0 +1,236 @@
+// Handovers, drains and the reported health under failures that overlap.
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "admin/map_change.h"
+#include "chunk/peers.h"
+#include "controller/snapshot_requests.h"
+#include "simulation/scenarios/handover_fixture.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class HandoverTest : public HandoverFixture {
+ protected:
+  // Node 2 misses the writes. It is down when this returns.
+  void write_two_copies() {
+    get_host(2).cut_power();
+    publish_files(kFileCount);
+  }
+  // Requires that the disk of node 0 has the only copies.
+  void detach_draining_disk() {
+    get_disk(0).set_offline(true);
+    simulator_.run_for(5s);
+    cluster_->start_node(NodeId(2));
+    simulator_.run_for(10s);
+    ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
+    simulator_.run_for(40s);
+    ASSERT_TRUE(
+        has_error(set_disk_state(get_first_disk(0), NodeState::kRemoved), ErrorCode::kNotEmpty));
+    const admin::ClusterStatus status = collect_status();
+    EXPECT_NE(status.health, admin::Health::kHealthy);
+    EXPECT_FALSE(admin::check_safe_to_stop(status, get_first_disk(0)));
+  }
+  void expect_removal_after_return() {
+    get_disk(0).set_offline(false);
+    expect_recovery();
+    simulator_.run_for(35s);
+    EXPECT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kRemoved)));
+  }
+};
+
+TEST_F(HandoverTest, AbsentDiskWithTheLastCopiesIsKeptAfterAnotherWasReplaced) {
+  start_with_files(make_disk_options(3, 1, 5min), 0);
+  write_two_copies();
+  replace_disk(1);
+  ASSERT_NO_FATAL_FAILURE(detach_draining_disk());
+  expect_removal_after_return();
+}
+
+TEST_F(HandoverTest, AbsentDiskWithTheLastCopiesIsKeptAfterAnotherWasRestored) {
+  start_with_files(make_disk_options(3, 1, 5min), 0);
+  const DiskImage image = get_disk(1).copy_image();
+  write_two_copies();
+  get_host(1).kill_process();
+  get_disk(1).restore_image(image);
+  cluster_->start_node(NodeId(1));
+  ASSERT_NO_FATAL_FAILURE(detach_draining_disk());
+  expect_removal_after_return();
+}
+
+TEST_F(HandoverTest, AbsentDiskWithTheLastCopiesOfASnapshotIsKept) {
+  start_with_files(make_disk_options(3, 1, 5min), 0);
+  write_two_copies();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::change_cluster_map(
+      cluster_->get_admin_connection(), controller::CreateSnapshotRequest{"daily"}))));
+  remove_files(kFileCount);
+  replace_disk(1);
+  ASSERT_NO_FATAL_FAILURE(detach_draining_disk());
+  expect_removal_after_return();
+}
+
+TEST_F(HandoverTest, AbsentDiskIsRemovedOnceItsFilesAreDeleted) {
+  start_with_files(make_disk_options(3, 1, 5min), 0);
+  write_two_copies();
+  replace_disk(1);
+  ASSERT_NO_FATAL_FAILURE(detach_draining_disk());
+  remove_files(kFileCount);
+  expect_recovery();
+  EXPECT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kRemoved)));
+}
+
+TEST_F(HandoverTest, StaggeredDiskFailuresWithinTheRedundancyAreRebuilt) {
+  start_with_stripes(make_disk_options(7, 1, 60min));
+  get_disk(1).set_offline(true);
+  replace_disk(0);
+  simulator_.run_for(20s);
+  get_disk(2).set_offline(true);
+  simulator_.run_for(3s);
+  replace_disk(1);
+  replace_disk(2);
+  simulator_.run_for(3s);
+  expect_recovery();
+}
+
+TEST_F(HandoverTest, AcceptedLossFailsReadsAndEndsWhenTheFilesAreDeleted) {
+  start_with_stripes(make_disk_options(7, 1, 60min));
+  for (const uint32_t node : {0, 1, 2}) replace_disk(node);
+  simulator_.run_for(20s);
+  EXPECT_EQ(collect_status().health, admin::Health::kUnavailable);
+  for (const uint32_t node : {0, 1, 2}) {
+    ASSERT_TRUE(
+        has_error(set_disk_state(get_first_disk(node), NodeState::kRemoved), ErrorCode::kNotEmpty));
+    ASSERT_TRUE(is_ok(simulator_.run_task(
+        admin::set_disk_state(cluster_->get_admin_connection(), get_first_disk(node),
+                              NodeState::kRemoved, /*accepts_data_loss=*/true))));
+  }
+  const Status read_status = run_client(read_published_files());
+  ASSERT_FALSE(read_status);
+  EXPECT_EQ(convert_to_errno(read_status.error().code), EIO) << describe_error(read_status.error());
+  EXPECT_THAT(read_status.error().message, testing::Not(testing::HasSubstr("wrong content")));
+  EXPECT_EQ(collect_status().health, admin::Health::kUnavailable);
+  remove_files(kFileCount);
+  expect_recovery();
+  EXPECT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), NodeId(3))));
+}
+
+TEST_F(HandoverTest, HungDiskThatDiffersInManyGroupsIsRebuilt) {
+  ClusterOptions options = make_disk_options(7, 1, 90s);
+  options.specification.chunk_groups_per_node = 4;
+  start_with_stripes(options, 120);
+  get_host(3).set_disk_stalled(get_disk(3), true);
+  // The blocked reads also block the listings.
+  ASSERT_TRUE(is_ok(run_client(read_published_files())));
+  remove_files(60);
+  simulator_.run_for(150s);
+  ASSERT_EQ(count_held_groups(get_first_disk(3)), 0);
+  expect_intact_files();
+}
+
+TEST_F(HandoverTest, NodeWithAHungMetadataDiskIsRebuiltAndReturns) {
+  start_with_files(make_disk_options(4, 0, 10s));
+  get_host(3).set_disk_stalled(true);
+  simulator_.run_for(1min);
+  ASSERT_EQ(count_held_groups({NodeId(3)}), 0);
+  get_host(3).set_disk_stalled(false);
+  EXPECT_TRUE(wait_for_status([](const admin::ClusterStatus& status) {
+    return status.map->nodes[3].state == NodeState::kActive;
+  }));
+  expect_recovery();
+}
+
+TEST_F(HandoverTest, RebuildLeavesAHungSuccessorThatIsDrained) {
+  ClusterOptions options = make_disk_options(3, 1, 5min);
+  options.node.chunks.maintenance.repair_bytes_per_second = 2 * kChunkedFileSize;
+  start_with_files(options);
+  const StorageTarget successor{NodeId(0), DiskIndex(2)};
+  replace_disk(0);
+  for (int step = 0; step < 100 && count_held_groups(successor) == 0; ++step)
+    simulator_.run_for(100ms);
+  get_host(0).set_disk_stalled(get_disk(0), true);
+  cluster_->add_data_disk(NodeId(0));
+  simulator_.run_for(5s);
+  ASSERT_GT(count_held_groups(get_first_disk(0)), 0);
+  ASSERT_TRUE(is_ok(set_disk_state(successor, NodeState::kDraining)));
+  simulator_.run_for(2min);
+  ASSERT_EQ(count_held_groups(get_first_disk(0)), 0);
+  EXPECT_TRUE(is_ok(set_disk_state(successor, NodeState::kRemoved)));
+  expect_intact_files();
+}
+
+TEST_F(HandoverTest, DrainingDiskIsNotSafeToStopBeforeItsChunksAreCopied) {
+  ClusterOptions options = make_disk_options(3, 2, 5min);
+  options.node.chunks.maintenance.repair_bytes_per_second = 10;
+  start_with_files(options);
+  ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
+  simulator_.run_for(5s);
+  get_host(2).cut_power();
+  simulator_.run_for(5s);
+  const admin::ClusterStatus status = collect_status();
+  ASSERT_TRUE(chunk::list_groups_of_target(*status.map, get_first_disk(0)).empty());
+  EXPECT_FALSE(admin::check_safe_to_stop(status, get_first_disk(0)));
+}
+
+TEST_F(HandoverTest, FsckAcceptsTheCopiesOfADrainingDisk) {
+  ClusterOptions options = make_disk_options(3, 2, 5min);
+  options.node.chunks.maintenance.repair_bytes_per_second = 10;
+  start_with_files(options);
+  ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
+  simulator_.run_for(5s);
+  const admin::FsckReport report = cluster_->run_fsck();
+  EXPECT_TRUE(report.is_clean()) << admin::format_fsck_text(report);
+  EXPECT_GT(count_held_groups(get_first_disk(0)), 0);
+}
+
+TEST_F(HandoverTest, DeadNodeIsRebuiltAcrossBrokenLinks) {
+  start_with_stripes(make_disk_options(7, 1, 10s));
+  const uint32_t leader = collect_status().shards.back().leader.value().value;
+  const auto get_node = [&](uint32_t offset) { return (leader + offset) % 7; };
+  // The controller's leader then reaches only three other fragments of a stripe directly.
+  simulator_.get_network().partition_hosts({&get_host(leader)},
+                                           {&get_host(get_node(1)), &get_host(get_node(2))});
+  get_host(get_node(3)).cut_power();
+  simulator_.run_for(90s);
+  ASSERT_EQ(count_held_groups(get_first_disk(get_node(3))), 0);
+  simulator_.get_network().heal_partitions();
+  expect_recovery();
+}
+
+TEST_F(HandoverTest, HealthyClusterSurvivesARackAfterAnotherHasReturned) {
+  start_with_stripes(make_rack_options(9));
+  for (const uint32_t node : {2, 5, 8}) get_host(node).kill_process();
+  simulator_.run_for(28s);
+  ASSERT_EQ(count_held_groups(get_first_disk(2)), 0);
+  EXPECT_EQ(collect_status().health, admin::Health::kDegraded);
+  const uint64_t restored_count = get_coverage("chunk.copy_restored");
+  for (const uint32_t node : {2, 5, 8}) cluster_->start_node(NodeId(node));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  // The returned disks rejoin their groups with the fragments that they have.
+  EXPECT_EQ(get_coverage("chunk.copy_restored"), restored_count);
+  for (const uint32_t node : {1, 4, 7}) get_host(node).kill_process();
+  simulator_.run_for(5s);
+  ASSERT_EQ(collect_status().health, admin::Health::kDegraded);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
+TEST_F(HandoverTest, StripesAreNotRewrittenAsCopiesDuringAnOutage) {
+  start_with_stripes(make_rack_options(7));
+  get_host(5).cut_power();
+  simulator_.run_for(90s);
+  ASSERT_EQ(count_held_groups(get_first_disk(5)), 0);
+  cluster_->start_node(NodeId(5));
+  expect_recovery();
+  EXPECT_EQ(get_coverage("file.window_moved"), 0);
+}
+
+TEST_F(HandoverTest, DrainDoesNotCountADeadMachine) {
+  start_with_stripes(make_disk_options(7, 0, 10s));
+  get_host(6).cut_power();
+  simulator_.run_for(30s);
+  EXPECT_TRUE(has_error(simulator_.run_task(admin::set_node_state(cluster_->get_admin_connection(),
+                                                                  NodeId(5), NodeState::kDraining)),
+                        ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace reelfs::simulation
