@@ -74,13 +74,14 @@ ChunkClient::ChunkClient(rpc::Endpoint& endpoint, const ClusterMapHolder& map_ho
 
 ChunkClient::~ChunkClient() = default;
 
-Task<Result<ChunkReference>> ChunkClient::write_chunk(InodeId inode, WriteEpoch epoch, Bytes data) {
-  return components_->writer.write_chunk(inode, epoch, std::move(data));
+Task<Result<ChunkReference>> ChunkClient::write_chunk(InodeId inode, EpochSource epoch,
+                                                      Bytes data) {
+  return components_->writer.write_chunk(inode, std::move(epoch), std::move(data));
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkClient::write_data(
-    InodeId inode, WriteEpoch epoch, std::optional<uint64_t> file_offset, Bytes data) {
-  return components_->writer.write_data(inode, epoch, file_offset, std::move(data));
+    InodeId inode, EpochSource epoch, std::optional<uint64_t> file_offset, Bytes data) {
+  return components_->writer.write_data(inode, std::move(epoch), file_offset, std::move(data));
 }
 
 Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offset,

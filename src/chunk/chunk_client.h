@@ -8,6 +8,7 @@
 #include "chunk/chunk_cache.h"
 #include "chunk/chunk_reference.h"
 #include "chunk/client_counters.h"
+#include "chunk/epoch_source.h"
 #include "chunk/options.h"
 #include "rpc/endpoint.h"
 #include "runtime/task.h"
@@ -27,10 +28,10 @@ class ChunkClient {
   // Stores 1 to kMaximumChunkSize bytes durably on every member of some chunk group, or on a
   // majority if no group is complete. Fails with kNoSpace if every group has a full member, and
   // otherwise with kUnavailable. A failed or cancelled write leaves only garbage.
-  Task<Result<ChunkReference>> write_chunk(InodeId inode, WriteEpoch epoch, Bytes data);
+  Task<Result<ChunkReference>> write_chunk(InodeId inode, EpochSource epoch, Bytes data);
   // Stores 1 to kMaximumStripeSize bytes as stripes or replicated chunks, and returns them in
   // order. `file_offset` is absent if it is not known yet. The errors are those of write_chunk.
-  Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, WriteEpoch epoch,
+  Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, EpochSource epoch,
                                                        std::optional<uint64_t> file_offset,
                                                        Bytes data);
 

@@ -33,6 +33,7 @@ ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_
                      ChunkReader::RepairHints::kOmit) {
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::restore_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::write_chunk);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_write_progress);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::read_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_data_disk_digests);
@@ -78,6 +79,11 @@ Task<Result<uint64_t>> ChunkService::write_chunk(WriteChunkRequest request) {
   CO_RETURN_IF_ERROR(co_await store->write_chunk(request.chunk, std::move(request.data)));
   reach_crash_point("chunk.stored_before_reply");
   co_return store->get_available_bytes();
+}
+
+Task<Result<WriteProgress>> ChunkService::get_write_progress(GetWriteProgressRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  co_return store->get_write_progress(request.chunk);
 }
 
 Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {

@@ -19,6 +19,7 @@ class ChunkService {
 
  private:
   Task<Result<uint64_t>> write_chunk(WriteChunkRequest request);
+  Task<Result<WriteProgress>> get_write_progress(GetWriteProgressRequest request);
   Task<Result<Bytes>> read_chunk(ReadChunkRequest request);
   Task<Result<std::vector<Digest>>> get_group_digests(GetGroupDigestsRequest request);
   Task<Result<std::vector<std::optional<Digest>>>> get_data_disk_digests(

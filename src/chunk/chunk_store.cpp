@@ -224,6 +224,10 @@ Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data,
   co_return co_await components_->writer->append_chunk(chunk, std::move(data), purpose);
 }
 
+WriteProgress ChunkStore::get_write_progress(const ChunkReference& chunk) {
+  return components_->writer->get_write_progress(chunk);
+}
+
 Task<Result<Bytes>> ChunkStore::read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length) {
   return components_->read_range(chunk, offset, length, /*is_uncached=*/false);
 }

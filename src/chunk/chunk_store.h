@@ -41,6 +41,7 @@ class ChunkStore {
   Task<Status> write_chunk(ChunkReference chunk, Bytes data);
   // The same, but get_write_count omits it, and `purpose` may allow a part of the reserve.
   Task<Status> write_restored_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose);
+  [[nodiscard]] WriteProgress get_write_progress(const ChunkReference& chunk);
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
   // Reads from the device, and not from the page cache.

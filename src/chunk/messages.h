@@ -27,6 +27,8 @@ struct WriteChunkRequest {
   static constexpr MethodId kMethod{200};
   // The disk's available bytes.
   using Response = uint64_t;
+  // The Error::detail of kUnavailable if the disk's queue is full.
+  static constexpr uint64_t kQueueFullDetail = 1;
 
   ChunkReference chunk;
   // The group according to the writer. A server that knows other members returns kConflict.
@@ -34,6 +36,22 @@ struct WriteChunkRequest {
   Bytes data;
   DiskIndex disk;
   std::vector<DiskIndex> member_disks;
+};
+
+struct WriteProgress {
+  // True if the chunk is queued or being written.
+  bool is_pending = false;
+  // The number of chunks that have left the disk's queue so far.
+  uint64_t finished_count = 0;
+};
+
+// Sent while a WriteChunkRequest is late. From feature version 3.
+struct GetWriteProgressRequest {
+  static constexpr MethodId kMethod{216};
+  using Response = WriteProgress;
+
+  ChunkReference chunk;
+  DiskIndex disk;
 };
 
 // Fails with kNotFound for a missing copy and kCorruptData for a damaged one.

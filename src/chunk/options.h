@@ -39,7 +39,10 @@ struct StoreOptions {
 struct ClientOptions {
   // No further chunk group is tried after this time.
   Duration write_timeout = 3s;
+  // For a write, the time without progress. It grows for a disk whose calls time out.
   Duration call_timeout = 4s;
+  // The shortest time between two write epochs: metadata::file::Options::epoch_grace_period.
+  Duration epoch_duration = 8s;
   // The shortest wait for the other members after a majority has stored a chunk.
   Duration straggler_timeout = 200ms;
   // How long a node that was slow or full is avoided.

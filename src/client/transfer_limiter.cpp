@@ -7,8 +7,28 @@ namespace {
 
 // A channel that was slow is tried again after this time.
 constexpr Duration kSampleLifetime = 10s;
+constexpr Duration kPendingWriteTimeout = 5s;
 
 }  // namespace
+
+Task<> TransferLimiter::wait_for_stall(Transfer& transfer, Duration minimum_timeout) {
+  const Duration timeout = transfer.window.timeout.get_value(minimum_timeout);
+  for (bool has_progress = true; has_progress;) {
+    const TimePoint start_time = get_loop().get_time();
+    co_await sleep_for(timeout);
+    if (!transfer.write_key) break;
+    if (transfer.channel.get_send_progress_time() > start_time) continue;
+    const UpdatePendingWriteRequest request{*transfer.write_key};
+    has_progress = (co_await transfer.channel.call(request, kPendingWriteTimeout)).value_or(false);
+  }
+  transfer.window.timeout.record_expiry(timeout);
+}
+
+Task<> TransferLimiter::report_abandonment(Transfer& transfer, Duration timeout) {
+  while (!transfer.is_abandoned) co_await transfer.change.wait();
+  const UpdatePendingWriteRequest request{transfer.write_key.value(), /*is_abandoned=*/true};
+  static_cast<void>(co_await transfer.channel.call(request, timeout));
+}
 
 size_t TransferLimiter::select_upload_channel(std::span<const rpc::Channel* const> channels,
                                               size_t transfer_size) {

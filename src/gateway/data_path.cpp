@@ -15,6 +15,8 @@ using metadata::file::ReadLayoutRequest;
 // After this many refetches or rewrites, the client gets a transient error and resends.
 constexpr int kMaximumDataAttemptCount = 4;
 
+static_assert(kMaximumTransferSize <= chunk::kMaximumChunkSize);
+
 Status check_transfer_size(size_t size) {
   if (size <= kMaximumTransferSize) return {};
   return make_error(ErrorCode::kInvalidArgument, "a transfer of {} bytes exceeds the limit of {}",
@@ -119,10 +121,8 @@ Task<Result<UploadResponse>> DataPath::upload_data(UploadRequest request) {
       const SessionId session,
       check_required_token(router_.get_map(), request.inode, request.token, kAccessWrite));
   CO_RETURN_IF_ERROR(check_upload(router_.get_map(), request));
-  CO_ASSIGN_OR_RETURN(const WriteEpoch epoch,
-                      co_await epochs_.get_epoch(get_home_shard(request.inode)));
   CO_ASSIGN_OR_RETURN(const metadata::file::ExtentList extents,
-                      co_await store_upload(chunk_client_, epoch, request));
+                      co_await store_upload(pending_writes_, request));
   reach_crash_point("gateway.upload_stored");
   co_return UploadResponse{issue_upload_receipt(router_.get_map(), session, request.inode, extents),
                            select_upload_size(router_.get_map())};
@@ -135,10 +135,10 @@ bool DataPath::may_fit_inline(const WriteRequest& request) const {
 }
 
 Task<Status> DataPath::write_chunk(CommitWriteRequest& commit, Bytes data) {
-  const InodeId inode = commit.write.inode;
-  CO_ASSIGN_OR_RETURN(const WriteEpoch epoch, co_await epochs_.get_epoch(get_home_shard(inode)));
   Result<chunk::ChunkReference> chunk =
-      co_await chunk_client_.write_chunk(inode, epoch, std::move(data));
+      (co_await pending_writes_.write_data(make_pending_write_key(commit.write), commit.write.inode,
+                                           std::nullopt, std::move(data)))
+          .map([](const std::vector<chunk::ChunkReference>& chunks) { return chunks.front(); });
   if (has_error(chunk, ErrorCode::kNoSpace) && router_.can_bypass_full_disks()) {
     chunk.error().code = ErrorCode::kUnavailable;
   }

@@ -3,6 +3,7 @@
 #include "chunk/chunk_client.h"
 #include "gateway/data_locations.h"
 #include "gateway/epoch_cache.h"
+#include "gateway/pending_writes.h"
 #include "gateway/uploads.h"
 #include "metadata/file/messages.h"
 #include "metadata/file/options.h"
@@ -33,6 +34,7 @@ class DataPath {
   uint32_t tail_limit_;
   RecentReaders recent_readers_;
   EpochCache epochs_;
+  PendingWrites pending_writes_{router_.get_endpoint(), chunk_client_, epochs_};
   ReadCoalescer<metadata::file::ReadLayoutRequest, Result<metadata::file::FileLayout>> layouts_;
 };
 

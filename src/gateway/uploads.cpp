@@ -74,14 +74,13 @@ Status check_upload(const ClusterMap& map, const UploadRequest& request) {
                     byte_count, request.data.size());
 }
 
-Task<Result<ExtentList>> store_upload(chunk::ChunkClient& chunk_client, WriteEpoch epoch,
-                                      const UploadRequest& request) {
+Task<Result<ExtentList>> store_upload(PendingWrites& writes, const UploadRequest& request) {
   // Scattered ranges are stored as copies, because compaction soon rewrites them.
   const std::optional<uint64_t> file_offset =
       request.ranges.size() == 1 ? std::optional(request.ranges.front().offset) : std::nullopt;
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<ChunkReference> chunks,
-      co_await chunk_client.write_data(request.inode, epoch, file_offset, request.data));
+  CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks,
+                      co_await writes.write_data(make_pending_write_key(request), request.inode,
+                                                 file_offset, request.data));
   co_return map_ranges_to_chunks(request.ranges, chunks);
 }
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "chunk/chunk_client.h"
+#include "gateway/pending_writes.h"
 #include "metadata/file/extents.h"
 #include "protocol/data_operations.h"
 
@@ -13,8 +13,7 @@ namespace reelfs::gateway {
 [[nodiscard]] uint32_t select_upload_size(const ClusterMap& map);
 Status check_upload(const ClusterMap& map, const UploadRequest& request);
 // Writes the chunks of a checked request, which must outlive the task.
-Task<Result<metadata::file::ExtentList>> store_upload(chunk::ChunkClient& chunk_client,
-                                                      WriteEpoch epoch,
+Task<Result<metadata::file::ExtentList>> store_upload(PendingWrites& writes,
                                                       const UploadRequest& request);
 [[nodiscard]] std::string issue_upload_receipt(const ClusterMap& map, SessionId session,
                                                InodeId inode,

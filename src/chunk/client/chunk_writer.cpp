@@ -13,32 +13,66 @@ namespace {
 constexpr Duration kWriteRetryDelay = 20ms;
 // A stripe sends about half as many bytes as copies, so twice as many may be outstanding.
 constexpr size_t kStripeChargeDivisor = 2;
+// An overwritten chunk is collected only after its epoch, so the lead is bounded.
+constexpr int64_t kMaximumEpochLead = 32;
 
 constexpr std::array kFlashFirst = {StorageClass::kFlashReplicated, StorageClass::kBulkReplicated};
 constexpr std::array kBulkFirst = {StorageClass::kBulkReplicated, StorageClass::kFlashReplicated};
 
 }  // namespace
 
-ChunkWriter::Write ChunkWriter::begin_write(InodeId inode, WriteEpoch epoch,
-                                            WriteQuorum quorum) const {
-  return {inode, epoch, quorum, get_loop().get_time() + options_.write_timeout};
-}
-
-Task<Result<ChunkReference>> ChunkWriter::write_chunk(InodeId inode, WriteEpoch epoch, Bytes data) {
-  return write_copies(begin_write(inode, epoch, WriteQuorum::kDurable), std::move(data));
+Task<Result<ChunkReference>> ChunkWriter::write_chunk(InodeId inode, EpochSource epoch,
+                                                      Bytes data) {
+  CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
+  CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks,
+                      co_await write_data(inode, std::move(epoch), std::nullopt, std::move(data)));
+  co_return chunks.front();
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_data(
-    InodeId inode, WriteEpoch epoch, std::optional<uint64_t> file_offset, Bytes data) {
+    InodeId inode, EpochSource epoch, std::optional<uint64_t> file_offset, Bytes data) {
   CO_RETURN_IF_ERROR(check_chunk_size(data.size(), kMaximumStripeSize));
-  const Write write = begin_write(inode, epoch, WriteQuorum::kDurable);
-  if (file_offset && *file_offset % kMaximumStripeSize + data.size() <= kMaximumStripeSize &&
-      data.size() >= options_.minimum_stripe_bytes && selector_.get_erasure_code()) {
-    Result<std::vector<ChunkReference>> stripes = co_await write_stripes(write, data);
-    if (stripes) co_return stripes;
-    record_coverage("chunk.copies_instead_of_stripe");
+  const bool prefers_stripes =
+      file_offset && *file_offset % kMaximumStripeSize + data.size() <= kMaximumStripeSize &&
+      data.size() >= options_.minimum_stripe_bytes && selector_.get_erasure_code();
+  co_return co_await admit_and_write({.inode = inode}, std::move(epoch), prefers_stripes,
+                                     std::move(data));
+}
+
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::admit_and_write(Write write,
+                                                                       EpochSource epoch,
+                                                                       bool prefers_stripes,
+                                                                       Bytes data) {
+  const TimePoint arrival_time = get_loop().get_time();
+  const Semaphore::Permit permit = co_await outstanding_bytes_.acquire(
+      data.size() / (prefers_stripes ? kStripeChargeDivisor : 1));
+  const TimePoint start_time = get_loop().get_time();
+  CO_ASSIGN_OR_RETURN(write.epoch, select_epoch(epoch, start_time - arrival_time));
+  write.deadline = std::max(arrival_time, last_end_time_) + options_.write_timeout;
+
+  Result<std::vector<ChunkReference>> chunks;
+  if (prefers_stripes) chunks = co_await write_stripes(write, data);
+  if (!prefers_stripes || (!chunks && !write.required_class)) {
+    if (prefers_stripes) record_coverage("chunk.copies_instead_of_stripe");
+    chunks = co_await write_replicated_chunks(write, std::move(data));
   }
-  co_return co_await write_replicated_chunks(write, std::move(data));
+  if (chunks) {
+    last_end_time_ = get_loop().get_time();
+    last_duration_ = last_end_time_ - start_time;
+  }
+  co_return chunks;
+}
+
+// A shard accepts every epoch from its minimum on, and collects only chunks below that. So a write
+// that would outlast the current epoch can safely take a later one.
+Result<WriteEpoch> ChunkWriter::select_epoch(const EpochSource& source, Duration wait_time) const {
+  const auto* const initial_epoch = std::get_if<WriteEpoch>(&source);
+  ASSIGN_OR_RETURN(const WriteEpoch epoch,
+                   initial_epoch != nullptr ? *initial_epoch : std::get<1>(source)());
+  Duration lead_time = initial_epoch != nullptr ? wait_time : Duration();
+  if (last_end_time_ > get_loop().get_time() - last_duration_) lead_time += 2 * last_duration_;
+  return WriteEpoch(epoch.value +
+                    std::min<int64_t>(lead_time / options_.epoch_duration, kMaximumEpochLead));
 }
 
 bool ChunkWriter::has_complete_group(StorageClass storage_class) {
@@ -53,11 +87,9 @@ Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_to_class(InodeId in
                                                                       WriteEpoch epoch,
                                                                       StorageClass storage_class,
                                                                       Bytes data) {
-  Write write = begin_write(inode, epoch, WriteQuorum::kAllMembers);
-  write.required_class = storage_class;
-  return storage_class == StorageClass::kBulkEncoded
-             ? write_stripes(write, std::move(data))
-             : write_replicated_chunks(write, std::move(data));
+  return admit_and_write(
+      {.inode = inode, .quorum = WriteQuorum::kAllMembers, .required_class = storage_class}, epoch,
+      storage_class == StorageClass::kBulkEncoded, std::move(data));
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_parts(Bytes data, size_t part_size,
@@ -82,8 +114,6 @@ Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_replicated_chunks(W
 }
 
 Task<Result<ChunkReference>> ChunkWriter::write_copies(Write write, Bytes data) {
-  CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
-  const Semaphore::Permit permit = co_await outstanding_bytes_.acquire(data.size());
   std::span<const StorageClass> classes =
       data.size() >= options_.minimum_bulk_bytes ? kBulkFirst : kFlashFirst;
   if (write.required_class) classes = {&*write.required_class, 1};
@@ -136,8 +166,6 @@ Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_stripes(Write write
 }
 
 Task<Result<ChunkReference>> ChunkWriter::write_stripe(Write write, ErasureCode code, Bytes data) {
-  const Semaphore::Permit permit =
-      co_await outstanding_bytes_.acquire(data.size() / kStripeChargeDivisor);
   std::vector<Bytes> fragments;
   WriteExclusions exclusions;
   Error last_error{ErrorCode::kUnavailable};

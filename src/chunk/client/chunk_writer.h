@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chunk/client/group_writer.h"
+#include "chunk/epoch_source.h"
 #include "runtime/semaphore.h"
 
 namespace reelfs::chunk {
@@ -15,8 +16,8 @@ class ChunkWriter {
         outstanding_bytes_(options.outstanding_write_bytes) {}
 
   // See ChunkClient.
-  Task<Result<ChunkReference>> write_chunk(InodeId inode, WriteEpoch epoch, Bytes data);
-  Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, WriteEpoch epoch,
+  Task<Result<ChunkReference>> write_chunk(InodeId inode, EpochSource epoch, Bytes data);
+  Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, EpochSource epoch,
                                                        std::optional<uint64_t> file_offset,
                                                        Bytes data);
 
@@ -31,15 +32,19 @@ class ChunkWriter {
     InodeId inode;
     WriteEpoch epoch;
     WriteQuorum quorum = WriteQuorum::kDurable;
-    // No further group is tried after it. It includes the wait for outstanding_bytes_, so that a
-    // backlog is refused in time too.
+    // No further group is tried after it. It includes the wait for outstanding_bytes_ since the
+    // lane last stored anything, so that a backlog without progress is refused in time too.
     TimePoint deadline;
     // If absent, the size of a chunk chooses the class, and the other is used if that fails.
     std::optional<StorageClass> required_class;
   };
   using PartWriter = std::function<Task<Result<ChunkReference>>(Bytes)>;
 
-  [[nodiscard]] Write begin_write(InodeId inode, WriteEpoch epoch, WriteQuorum quorum) const;
+  // Waits for outstanding_bytes_ once, and then sets write.epoch and write.deadline.
+  Task<Result<std::vector<ChunkReference>>> admit_and_write(Write write, EpochSource epoch,
+                                                            bool prefers_stripes, Bytes data);
+  [[nodiscard]] Result<WriteEpoch> select_epoch(const EpochSource& source,
+                                                Duration wait_time) const;
   static Task<Result<std::vector<ChunkReference>>> write_parts(Bytes data, size_t part_size,
                                                                PartWriter write_part);
   Task<Result<std::vector<ChunkReference>>> write_replicated_chunks(Write write, Bytes data);
@@ -51,6 +56,9 @@ class ChunkWriter {
   GroupSelector selector_;
   GroupWriter group_writer_;
   Semaphore outstanding_bytes_;
+  // Of the last successful write. The duration excludes the wait for outstanding_bytes_.
+  TimePoint last_end_time_ = TimePoint::min();
+  Duration last_duration_{};
 };
 
 }  // namespace reelfs::chunk

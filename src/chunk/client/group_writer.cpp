@@ -37,13 +37,12 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(ChunkReference c
       member.outcome = Outcome::kFailed;
       continue;
     }
-    background_calls_.spawn_task(
-        call_member(attempt, index,
-                    {.chunk = is_stripe(chunk) ? get_fragment(chunk, index) : chunk,
-                     .members = group.members,
-                     .data = contents[is_stripe(chunk) ? index : 0],
-                     .disk = member.target.disk,
-                     .member_disks = group.member_disks}));
+    member.request = {.chunk = is_stripe(chunk) ? get_fragment(chunk, index) : chunk,
+                      .members = group.members,
+                      .data = contents[is_stripe(chunk) ? index : 0],
+                      .disk = member.target.disk,
+                      .member_disks = group.member_disks};
+    background_calls_.spawn_task(call_member(attempt, index));
   }
   co_await wait_for_members(*attempt, quorum);
   finish_attempt(*attempt, exclusions);
@@ -89,16 +88,14 @@ Task<> GroupWriter::wait_for_members(WriteAttempt& attempt, WriteQuorum quorum) 
   }
 }
 
-Task<> GroupWriter::call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index,
-                                WriteChunkRequest request) {
+Task<> GroupWriter::call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index) {
   WriteAttempt::Member& member = attempt->members[member_index];
   WriteTargetState& state = selector_.get_state(member.target);
-  const size_t size = request.data.size();
+  const ChunkReference chunk = member.request.value().chunk;
+  const size_t size = chunk.size;
   state.outstanding_bytes += size;
-  // A separate statement, so that the request is released as soon as it is encoded.
-  auto call =
-      peers_.get_data_channel(member.target.node).call(std::move(request), options_.call_timeout);
-  Result<uint64_t> available_bytes = co_await call;
+  Result<uint64_t> available_bytes = co_await member_writer_.write_chunk(
+      {chunk, member.target}, [&member] { return member.request; });
   state.outstanding_bytes -= size;
   if (attempt->is_finished) --state.overdue_call_count;
 
@@ -122,7 +119,8 @@ Task<> GroupWriter::call_member(std::shared_ptr<WriteAttempt> attempt, size_t me
 
 void GroupWriter::finish_attempt(WriteAttempt& attempt, WriteExclusions& exclusions) {
   attempt.is_finished = true;
-  for (const WriteAttempt::Member& member : attempt.members) {
+  for (WriteAttempt::Member& member : attempt.members) {
+    member.request.reset();
     if (member.outcome == Outcome::kStored) continue;
     if (member.outcome == Outcome::kPending) {
       record_coverage("chunk.slow_member");

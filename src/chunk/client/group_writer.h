@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "chunk/client/group_selector.h"
+#include "chunk/client/member_writer.h"
 #include "chunk/messages.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
@@ -19,6 +20,8 @@ struct WriteAttempt {
     Outcome outcome = Outcome::kPending;
     // Members that were already slow are awaited only while the chunk is not durable.
     bool is_responsive = true;
+    // Released when the writer stops waiting.
+    std::optional<WriteChunkRequest> request;
   };
 
   [[nodiscard]] size_t count_members(Outcome outcome) const {
@@ -56,8 +59,7 @@ class GroupWriter {
  private:
   [[nodiscard]] bool is_durable(const WriteAttempt& attempt) const;
   Task<> wait_for_members(WriteAttempt& attempt, WriteQuorum quorum);
-  Task<> call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index,
-                     WriteChunkRequest request);
+  Task<> call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index);
   void finish_attempt(WriteAttempt& attempt, WriteExclusions& exclusions);
   // Tells `target`, as soon as it is reachable, that it has missed writes.
   void request_repair(StorageTarget target);
@@ -66,6 +68,7 @@ class GroupWriter {
   const Peers& peers_;
   const ClientOptions options_;
   GroupSelector& selector_;
+  MemberWriter member_writer_{peers_, options_.call_timeout};
   // Has an entry while deliver_repair_requests runs for the target. True if it must send again.
   std::map<StorageTarget, bool> has_undelivered_repair_request_;
   TaskScope background_calls_;

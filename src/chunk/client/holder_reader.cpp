@@ -112,12 +112,16 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
   const auto end_call = absl::MakeCleanup(std::function<void()>(
       [counts = outstanding_counts_, target = source.target] { --(*counts)[target]; }));
   const TimePoint start_time = get_loop().get_time();
+  const Duration timeout = peers_.get_disk_condition(source.target) >= DiskCondition::kStalled
+                               ? options_.call_timeout
+                               : timeouts_[source.target].get_value(options_.call_timeout);
   const ReadChunkRequest request{source.chunk, read.offset, read.length, source.target.disk,
                                  options_.is_repair && source.target.disk != kMetadataDisk};
-  auto call = options_.is_repair
-                  ? peers_.get_repair_path(source.target).call(request, options_.call_timeout)
-                  : get_channel(source.target).call(request, options_.call_timeout);
+  auto call = options_.is_repair ? peers_.get_repair_path(source.target).call(request, timeout)
+                                 : get_channel(source.target).call(request, timeout);
   Result<Bytes> data = co_await call;
+  if (data) timeouts_[source.target].record_success(get_loop().get_time() - start_time);
+  if (has_error(data, ErrorCode::kTimeout)) timeouts_[source.target].record_expiry(timeout);
   --read.outstanding_count;
   ReadAnswers& answers = read.answers;
   if (data && data->size() == read.length) {

@@ -3,6 +3,7 @@
 #include "chunk/erasure/fragment_format.h"
 #include "chunk/options.h"
 #include "chunk/peers.h"
+#include "runtime/adaptive_timeout.h"
 
 namespace reelfs::chunk {
 
@@ -50,6 +51,7 @@ class HolderReader {
       std::make_shared<std::map<StorageTarget, size_t>>();
   // The smoothed time of a repair read. Only that shows how many other nodes read from a source.
   std::map<StorageTarget, Duration> repair_latencies_;
+  std::map<StorageTarget, AdaptiveTimeout> timeouts_;
 };
 
 }  // namespace reelfs::chunk

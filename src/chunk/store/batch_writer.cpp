@@ -33,10 +33,12 @@ Status BatchWriter::enqueue_request(Request request) {
     const std::lock_guard lock(mutex_);
     if (queued_bytes_ >= options_.queue_bytes) {
       record_coverage("chunk.write_queue_full");
-      return make_error(ErrorCode::kUnavailable, "{} bytes of chunks are waiting for the disk",
-                        queued_bytes_);
+      return make_error({ErrorCode::kUnavailable,
+                         fmt::format("{} bytes of chunks are waiting for the disk", queued_bytes_),
+                         WriteChunkRequest::kQueueFullDetail});
     }
     queued_bytes_ += request.data.size() + sizeof(Request);
+    pending_chunks_.insert(request.chunk);
     queue_.push_back(std::move(request));
     if (active_writer_count_ == options_.writer_count) return {};
     ++active_writer_count_;
@@ -45,7 +47,17 @@ Status BatchWriter::enqueue_request(Request request) {
   return {};
 }
 
+WriteProgress BatchWriter::get_write_progress(const ChunkReference& chunk) {
+  const std::lock_guard lock(mutex_);
+  return {pending_chunks_.contains(chunk), finished_count_};
+}
+
 void BatchWriter::complete_request(Request request, Status status) {
+  {
+    const std::lock_guard lock(mutex_);
+    pending_chunks_.erase(pending_chunks_.find(request.chunk));
+    ++finished_count_;
+  }
   request.loop->post_from_any_thread(
       [completion = std::move(request.completion), status = std::move(status)] {
         completion.set_value(status);

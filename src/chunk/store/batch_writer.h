@@ -4,6 +4,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "chunk/options.h"
@@ -37,6 +38,7 @@ class BatchWriter {
   void seal_idle_segments(const std::function<bool(const SegmentSummary&)>& should_seal);
   // See ChunkStore.
   ChunksBySegment take_new_chunks();
+  WriteProgress get_write_progress(const ChunkReference& chunk);
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
@@ -61,7 +63,7 @@ class BatchWriter {
   };
 
   Status enqueue_request(Request request);
-  static void complete_request(Request request, Status status);
+  void complete_request(Request request, Status status);
 
   void drain_queue();
   // Returns either copies or fragments. Returns no requests, and retires the calling writer, if the
@@ -88,6 +90,9 @@ class BatchWriter {
   std::mutex mutex_;
   std::deque<Request> queue_;
   size_t queued_bytes_ = 0;
+  // Also has the chunks that are being written.
+  std::multiset<ChunkReference> pending_chunks_;
+  uint64_t finished_count_ = 0;
   size_t active_writer_count_ = 0;
   std::vector<OpenSegment> idle_segments_;
   ChunksBySegment new_chunks_;
