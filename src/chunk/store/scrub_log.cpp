@@ -1,6 +1,7 @@
 #include "chunk/store/scrub_log.h"
 
 #include "base/codec.h"
+#include "chunk/store/segment_files.h"
 #include "runtime/checked_file.h"
 #include "runtime/replace_file.h"
 
@@ -104,9 +105,13 @@ Status ScrubLog::store_changes() {
   for (const auto& [segment, count] : finding_counts_) file.suspect_segments.push_back(segment);
   lock.unlock();
   const std::string content = encode_value(file);
-  Status status = replace_file(disk_, kScrubFilePath, kNewScrubFilePath,
-                               format_file_checksum(content) + content)
-                      .and_then([this] { return disk_.sync_directory(""); });
+  // A disk that the operator has just emptied must stay empty, or it cannot be formatted.
+  Status status = disk_.sync_directory(kSegmentDirectory);
+  if (status) {
+    status = replace_file(disk_, kScrubFilePath, kNewScrubFilePath,
+                          format_file_checksum(content) + content);
+  }
+  if (status) status = disk_.sync_directory("");
   has_last_store_failed_ = !status;
   return status;
 }
