@@ -1,4 +1,4 @@
-# The NFS lock limits and their errors differ from the documents (open)
+# Limits and their errors differ from the documents (open for NFS locks)
 
 **Found by** the independent stress test, find 15, and the test of suspected bugs, find 34.
 
@@ -6,3 +6,6 @@
 
 **1,024 lock owners and open owners per machine and file.** One row has them all and is rewritten by each change, and CLOSE has 10 bits of request id for its unlocks. Raising the limit needs another layout of both, which was not tried.
 `NfsLockState.KnownIssueOneClientHasMoreThan1024LockOwners` expects the failure. docs/nfs.md states both limits.
+
+**A move across exactly 4,096 levels** got `ENAMETOOLONG`, because the walk counted its starting directory. It now counts parent pointers.
+`ContentionTest.DirectoryMovesAcrossAtMost4096Levels` failed before the fix.

@@ -133,6 +133,7 @@ Task<Result<Attributes>> DirectoryReader::merge_partitions(InodeId directory) {
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
   CO_RETURN_IF_ERROR(state);
   std::vector<Task<Result<PartitionCounters>>> calls;
+  bool has_overridden_time = false;
   for (const ShardId shard : std::exchange(state->active_shards, {})) {
     calls.push_back(leader_.get_router().call_leader(shard, ReadCountersRequest{directory}));
   }
@@ -140,7 +141,16 @@ Task<Result<Attributes>> DirectoryReader::merge_partitions(InodeId directory) {
     // A missing partition means that the directory was removed meanwhile, so a resend succeeds.
     if (has_error(counters, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
     CO_RETURN_IF_ERROR(counters);
+    has_overridden_time |= counters->is_time_overridden;
     state->merge_partition(*counters);
+  }
+  if (has_overridden_time) {
+    // The time that overrides those of the partitions may be newer than `state`.
+    const Result<HomeState> later_state = co_await evaluate_home_state(leader_, directory, receipt);
+    if (has_transient_error(later_state)) co_return make_error(later_state.error());
+    if (!later_state || later_state->row.change_counter != state->row.change_counter)
+      co_return make_error(ErrorCode::kConflict);
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
   }
   co_return combine_attributes(directory, *state);
 }

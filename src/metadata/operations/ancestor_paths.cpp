@@ -65,7 +65,7 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
         co_return abandon_walk(planner, checks, make_error(ErrorCode::kConflict));
       }
       path.push_back(pointer->parent);
-      if (path.size() > kMaximumAncestorCount) {
+      if (checks[side].size() > kMaximumAncestorCount) {
         co_return abandon_walk(
             planner, checks,
             make_error(ErrorCode::kNameTooLong, "a directory may move across at most {} levels",

@@ -87,6 +87,20 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
   co_return make_error(std::move(commit.error()));
 }
 
+// Returns a queue for each inode that `plan` changes.
+LockClaims list_retry_queues(const Plan& plan) {
+  // No name has this hash.
+  constexpr uint64_t kRetryQueueQualifier = UINT64_MAX;
+  LockClaims queues;
+  for (const ShardSteps* steps : plan.list_locked_steps()) {
+    for (const auto& [key, mode] : list_claims(*steps)) {
+      if (key.scope == LockScope::kInode && mode == LockMode::kExclusive)
+        queues.push_back({{LockScope::kPlanning, key.inode, kRetryQueueQualifier}, mode});
+    }
+  }
+  return queues;
+}
+
 }  // namespace
 
 Task<Result<ObservedEntry>> Planner::read_own_entry(HashedName name) {
@@ -186,6 +200,9 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   CO_RETURN_IF_ERROR(co_await queue_position.acquire_locks({{queue_key, LockMode::kExclusive}},
                                                            WaitPolicy::kWaitForAny, kLockTimeout));
   std::optional<Plan> failed_plan;
+  // The repeated attempts for one inode take turns. Otherwise thousands of links to one file would
+  // exceed the timeouts of each other's reservations.
+  LockHolder retry_position(leader.get_locks(), age);
   ReservationSet reservations(leader, age);
   Result<ProposedReply> proposal =
       co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
@@ -194,10 +211,18 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
     record_coverage("metadata.plan_retried");
     leader.get_lane().parent_cache.erase(InodeId(proposal.error().detail));
     co_await sleep_for(Duration(get_loop().generate_random() % backoff.take_delay().count()));
-    if (failed_plan) co_await reservations.reserve_plan(*failed_plan);
+    if (failed_plan) {
+      if (LockClaims queues = list_retry_queues(*failed_plan);
+          !retry_position.holds_claims(queues)) {
+        CO_RETURN_IF_ERROR(co_await retry_position.acquire_locks(
+            std::move(queues), WaitPolicy::kWaitForAny, deadline - get_loop().get_time()));
+      }
+      co_await reservations.reserve_plan(*failed_plan);
+    }
     proposal = co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
   }
   reservations.release_reservations();
+  retry_position.release_locks();
   queue_position.release_locks();
   if (!proposal.has_value()) co_return make_error(std::move(proposal.error()));
   if (proposal->receipt) {

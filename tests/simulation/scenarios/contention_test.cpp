@@ -1,0 +1,73 @@
+// Operations that overlap on one inode, or that reach a documented limit.
+#include "runtime/wait_for_all.h"
+#include "simulation/scenarios/file_system_test.h"
+
+namespace reelfs::simulation {
+namespace {
+
+using ContentionTest = FileSystemTest;
+
+TEST_F(ContentionTest, LinksAndUnlinksOfOneFileNeedFewAttemptsEach) {
+  constexpr size_t kClientCount = 16;
+  constexpr size_t kLinkCount = 800;
+  const InodeId texture = client_.create_file(kRootInode, "texture");
+  std::vector<InodeId> directories;
+  for (size_t index = 0; index < kLinkCount; ++index)
+    directories.push_back(client_.create_directory(kRootInode, std::to_string(index)));
+  std::vector<std::unique_ptr<TestClient>> clients;
+  while (clients.size() < kClientCount) clients.push_back(std::make_unique<TestClient>(cluster_));
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next())
+    cluster_.get_host(node).set_disk_latency(5ms);
+
+  for (const bool removes_links : {false, true}) {
+    const uint64_t initial_count = get_coverage("metadata.plan_retried");
+    std::vector<Future<Result<Attributes>>> links;
+    std::vector<Future<Status>> removals;
+    for (size_t index = 0; index < kLinkCount; ++index) {
+      TestClient& client = *clients[index % kClientCount];
+      const EntryName entry{directories[index], "link"};
+      if (removes_links) {
+        removals.push_back(client.start_task(client.get_session().remove_entry({}, entry)));
+      } else {
+        links.push_back(client.start_task(client.get_session().link_inode({}, texture, entry)));
+      }
+    }
+    for (const auto& link : links) ASSERT_TRUE(is_ok(wait_for_value(link)));
+    for (const auto& removal : removals) ASSERT_TRUE(is_ok(wait_for_value(removal)));
+    EXPECT_LT(get_coverage("metadata.plan_retried") - initial_count, 3 * kLinkCount);
+    EXPECT_EQ(client_.get_attributes(texture).link_count, removes_links ? 1 : 1 + kLinkCount);
+  }
+}
+
+TEST_F(ContentionTest, SplitDirectoryHasTheOldOrTheNewTimeDuringUtimens) {
+  const InodeId directory = client_.create_directory(kRootInode, "shot");
+  split_directory(directory);
+  TestClient writer(cluster_);
+  for (int round = 0; round < 50; ++round) {
+    client_.create_file(directory, std::to_string(round));
+    const FileTime old_time = client_.get_attributes(directory).modification_time;
+    const FileTime new_time = WallTime(round * 1s);
+    const auto change = writer.start_task(writer.get_session().set_attributes(
+        {.inode = directory, .modification_time = {{new_time}}}));
+    while (!change.is_ready()) {
+      const FileTime time = client_.get_attributes(directory).modification_time;
+      ASSERT_TRUE(time == old_time || time == new_time) << round;
+    }
+    ASSERT_TRUE(is_ok(wait_for_value(change)));
+  }
+}
+
+TEST_F(ContentionTest, DirectoryMovesAcrossAtMost4096Levels) {
+  InodeId parent = kRootInode;
+  for (int level = 0; level < 4096; ++level) parent = client_.create_directory(parent, "level");
+  const auto move_directory = [&](InodeId destination) {
+    return client_.run_task(session_.rename_entry({}, {kRootInode, "shot"}, {destination, "shot"}));
+  };
+  client_.create_directory(kRootInode, "shot");
+  EXPECT_TRUE(has_error(move_directory(client_.create_directory(parent, "level")),
+                        ErrorCode::kNameTooLong));
+  EXPECT_TRUE(is_ok(move_directory(parent)));
+}
+
+}  // namespace
+}  // namespace reelfs::simulation
