@@ -21,6 +21,39 @@ bool has_common_byte(const FileLock& left, const FileLock& right) {
 
 }  // namespace
 
+InodeLocks::QueuedRequest::QueuedRequest(InodeLocks& locks, FileLock lock,
+                                         Interruption& interruption)
+    : locks_(locks), lock_(lock), interruption_(interruption) {
+  locks_.queue_.push_back(*this);
+}
+
+InodeLocks::QueuedRequest::~QueuedRequest() {
+  locks_.queue_.erase(locks_.queue_.iterator_to(*this));
+  if (QueuedRequest* next = locks_.find_oldest_request(lock_))
+    next->interruption_.waiters_.notify_all();
+}
+
+Task<Status> InodeLocks::QueuedRequest::wait_until_oldest() {
+  // An older request may be waiting for a lock of this owner.
+  const auto is_own_range = [this](const HeldRange& range) {
+    return has_same_owner(range.lock, lock_);
+  };
+  while (locks_.find_oldest_request(lock_) != this &&
+         std::ranges::none_of(locks_.ranges_, is_own_range)) {
+    if (interruption_.is_requested()) co_return make_error(ErrorCode::kInterrupted);
+    co_await interruption_.waiters_.wait();
+  }
+  co_return Status();
+}
+
+InodeLocks::QueuedRequest* InodeLocks::find_oldest_request(const FileLock& lock) {
+  const auto request = std::ranges::find_if(queue_, [&](const QueuedRequest& other) {
+    return other.lock_.family == lock.family && other.lock_.type == lock.type &&
+           other.lock_.first_byte == lock.first_byte && other.lock_.last_byte == lock.last_byte;
+  });
+  return request == queue_.end() ? nullptr : &*request;
+}
+
 Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file, FileLock lock,
                                                            LockGrantHandler on_grant) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
@@ -59,9 +92,11 @@ Task<Status> InodeLocks::wait_for_release(FileLock lock, Interruption& interrupt
   co_return make_error(ErrorCode::kInterrupted);
 }
 
-Task<Status> InodeLocks::release_owner(LockFamily family, LockOwnerId owner) {
-  return release_ranges([family, owner](const HeldRange& range) {
-    return has_same_owner(range.lock, {.owner = owner, .family = family});
+Task<Status> InodeLocks::release_owner(LockFamily family, LockOwnerId owner,
+                                       std::optional<LockType> kept_type) {
+  return release_ranges([family, owner, kept_type](const HeldRange& range) {
+    return range.lock.type != kept_type &&
+           has_same_owner(range.lock, {.owner = owner, .family = family});
   });
 }
 
@@ -186,6 +221,9 @@ void InodeLocks::apply_change(HeldRange change) {
   }
   if (requested.type != LockType::kUnlock) result.push_back(change);
   ranges_ = std::move(result);
+  for (QueuedRequest& request : queue_) {
+    if (has_same_owner(request.lock_, requested)) request.interruption_.waiters_.notify_all();
+  }
 }
 
 Task<> InodeLocks::poll_until_released(FileLock lock, std::optional<Status>& outcome,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -24,6 +25,26 @@ using LockGrantHandler = std::function<Task<Status>()>;
 // which file each was last locked.
 class InodeLocks {
  public:
+  // A blocking request. Of equal requests only the oldest is sent, because the others would be
+  // refused with it.
+  class QueuedRequest : public boost::intrusive::list_base_hook<> {
+   public:
+    QueuedRequest(InodeLocks& locks, FileLock lock, Interruption& interruption);
+    QueuedRequest(const QueuedRequest&) = delete;
+    QueuedRequest& operator=(const QueuedRequest&) = delete;
+    ~QueuedRequest();
+
+    // Returns when the request may be sent, or kInterrupted.
+    Task<Status> wait_until_oldest();
+
+   private:
+    friend class InodeLocks;
+
+    InodeLocks& locks_;
+    FileLock lock_;
+    Interruption& interruption_;
+  };
+
   explicit InodeLocks(OpenInode& inode) : inode_(inode) {}
 
   // `file` is the open file through which the request is made.
@@ -33,7 +54,8 @@ class InodeLocks {
   // Returns when `lock` has no conflict, or kInterrupted.
   Task<Status> wait_for_release(FileLock lock, Interruption& interruption);
   // A release that is refused returns the error, and is repeated until the session ends.
-  Task<Status> release_owner(LockFamily family, LockOwnerId owner);
+  Task<Status> release_owner(LockFamily family, LockOwnerId owner,
+                             std::optional<LockType> kept_type = std::nullopt);
   // Like release_owner, for the ranges that were last locked through `file`. Their owner keeps its
   // other ranges, because the kernel reuses the owner id of a closed file before it releases that.
   Task<Status> release_file(const OpenFile* file);
@@ -54,6 +76,7 @@ class InodeLocks {
   };
   using RangePredicate = std::function<bool(const HeldRange&)>;
 
+  [[nodiscard]] QueuedRequest* find_oldest_request(const FileLock& lock);
   Task<Status> release_ranges(RangePredicate is_released);
   static Task<> repeat_release(std::shared_ptr<OpenInode> inode);
   // These require the mutex.
@@ -67,6 +90,7 @@ class InodeLocks {
   OpenInode& inode_;
   // Those of one owner and family are disjoint, apart from a request without a reply.
   std::vector<HeldRange> ranges_;
+  boost::intrusive::list<QueuedRequest> queue_;
   bool is_repeating_release_ = false;
   Semaphore mutex_{1};
 };

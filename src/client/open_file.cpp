@@ -158,16 +158,20 @@ Task<Result<std::optional<FileLock>>> OpenFile::set_lock(FileLock lock, LockGran
 Task<Status> OpenFile::wait_for_lock(FileLock lock, Interruption* interruption,
                                      LockGrantHandler on_grant) {
   Interruption own_interruption;
+  if (interruption == nullptr) interruption = &own_interruption;
   InodeLocks& locks = inode_->get_locks();
+  InodeLocks::QueuedRequest request(locks, lock, *interruption);
+  CO_RETURN_IF_ERROR(co_await request.wait_until_oldest());
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await set_lock(lock, on_grant));
     if (!conflict) co_return Status();
-    // flock gives up its old lock during a conversion, so two upgrades do not deadlock.
+    // flock gives up its old lock during a conversion, so two upgrades do not deadlock. Another
+    // thread may have completed the conversion meanwhile.
     if (lock.family == LockFamily::kFlock) {
-      CO_RETURN_IF_ERROR(co_await locks.release_owner(lock.family, lock.owner));
+      CO_RETURN_IF_ERROR(
+          co_await locks.release_owner(lock.family, lock.owner, /*kept_type=*/lock.type));
     }
-    CO_RETURN_IF_ERROR(co_await locks.wait_for_release(
-        lock, interruption != nullptr ? *interruption : own_interruption));
+    CO_RETURN_IF_ERROR(co_await locks.wait_for_release(lock, *interruption));
   }
 }
 

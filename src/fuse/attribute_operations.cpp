@@ -78,7 +78,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await request.get_session()->get_attributes(request.get_inode(node)));
     co_await announce_file_size(request, attributes);
-    request.get_state().nodes.get_node(node).file_size.add_reader(thread_id);
+    request.get_state().nodes.get_node(node).file_size.get_readers().add_thread(thread_id);
     request.reply_with_attributes(node, attributes);
     co_return Status();
   }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "fuse/kernel_request.h"
+
 namespace reelfs::fuse {
 
 BackgroundRequests::Registration::Registration(BackgroundRequests& requests) : requests_(requests) {
@@ -15,7 +17,10 @@ BackgroundRequests::Registration::Registration(BackgroundRequests& requests) : r
     return;
   }
   sequence_ = ++requests.dispatched_count_;
-  if (header.opcode == FUSE_WRITE) written_node_ = KernelNodeId(header.nodeid);
+  if (header.opcode == FUSE_WRITE &&
+      (parse_request_body<fuse_write_in>(requests.kernel_.get_request()).write_flags &
+       FUSE_WRITE_CACHE) != 0)
+    written_node_ = KernelNodeId(header.nodeid);
   requests.unanswered_requests_.push_back(*this);
 }
 

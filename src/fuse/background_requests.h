@@ -27,7 +27,7 @@ class BackgroundRequests {
 
     BackgroundRequests& requests_;
     uint64_t sequence_ = 0;
-    // KernelNodeId() unless the request is a write.
+    // KernelNodeId() unless the request is a write-back.
     KernelNodeId written_node_;
   };
 
@@ -36,7 +36,7 @@ class BackgroundRequests {
   // Waits until every request that is in one of the kernel's queues now has been dispatched.
   // `file` is that of KernelConnection::wait_for_device_queue.
   Task<Status> wait_for_queued_requests(KernelNodeId file);
-  // Waits until the writes to `node` that have been dispatched are answered.
+  // Waits until the write-backs to `node` that have been dispatched are answered.
   Task<> wait_for_writes(KernelNodeId node);
 
  private:

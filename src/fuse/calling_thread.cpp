@@ -5,7 +5,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/sysmacros.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -16,6 +15,7 @@
 #include <optional>
 #include <thread>
 
+#include "fuse/kernel_version.h"
 #include "fuse/thread_file_reader.h"
 #include "runtime/wait_list.h"
 
@@ -94,10 +94,7 @@ bool is_proc_of_own_namespace() {
 }
 
 // Before Linux 5.7, the file `syscall` needs a mutex that execve holds during its path walk.
-bool does_execve_block_inspection() {
-  utsname system = {};
-  return uname(&system) != 0 || strverscmp(system.release, "5.7") < 0;
-}
+bool does_execve_block_inspection() { return is_kernel_older_than("5.7"); }
 
 }  // namespace
 

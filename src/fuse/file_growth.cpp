@@ -1,5 +1,6 @@
 #include "fuse/file_growth.h"
 
+#include "fuse/kernel_version.h"
 #include "fuse/stale_pages.h"
 
 namespace reelfs::fuse {
@@ -28,7 +29,7 @@ std::optional<KernelNodeId> observe_file_size(Request& request, const Attributes
 
 Task<> store_file_size(MountState& state, KernelNodeId id, uint64_t size) {
   const SizeVersion version = find_file_size(state, id)->get_version();
-  co_await retire_pages(state, id, 0);
+  co_await retire_pages(state, id, kWholeFile);
   KernelFileSize* file_size = find_file_size(state, id);
   if (file_size == nullptr || file_size->has_shrunk_since(version) ||
       file_size->get_unapplied_reply()) {
@@ -56,9 +57,13 @@ Task<> run_size_raise(MountState& state, KernelNodeId id, uint64_t size, Future<
   completion.set_value(true);
 }
 
-Task<> confirm_applied_reply(MountState& state, KernelNodeId id, Future<bool> application) {
+Task<> confirm_applied_reply(MountState& state, KernelNodeId id, UnappliedReply reply) {
+  // Some of these releases do not take the lock. The caller does not block before it has set the
+  // size.
+  static const bool kMayOmitLock = !is_kernel_older_than("6.19") && is_kernel_older_than("7.3");
   co_await state.file_notifier.wait_for_inode_lock(id);
-  application.set_value(true);
+  if (kMayOmitLock) co_await wait_for_thread_progress(state.inspection_pool, {reply.thread_id});
+  reply.application.set_value(true);
 }
 
 void record_size_reply(Request& request, KernelNodeId id, bool holds_inode_lock) {
@@ -119,28 +124,32 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
                                 bool holds_inode_lock) {
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
-  if (holds_inode_lock) record_size_reply(request, id, /*holds_inode_lock=*/true);
-  // This discards a raise that has not reached its store.
+  // These discard a raise that has not reached its store.
+  if (holds_inode_lock)
+    node.file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock);
   node.file_size.observe_size(size);
   // The kernel blocks write-back during a truncation, so a page can stay locked until the reply.
   if (const std::shared_ptr<Notification> store = node.file_size.get_store()) {
     co_await wait_unless_blocked(node.page_cache, store, {});
   }
-  const ByteSpan padding = node.page_cache.find_padding({node.file_size.get_size(), size});
+  const ByteSpan padding = node.page_cache.find_cached_part({node.file_size.get_size(), size});
   if (!padding.is_empty()) {
     co_await retire_unlocked_pages(state, id, padding);
     if (!node.file_size.has_unconfirmed_shrink()) {
       node.page_cache.get_baselines().record_extension(padding.begin);
     }
   }
-  if (size == 0) node.page_cache.forget_reads();
+  // A setattr drops no page unless it changes the size.
+  if (size == 0 && (!holds_inode_lock || node.file_size.get_size() > 0))
+    node.page_cache.forget_pages();
   node.file_size.record_truncation(size);
+  if (holds_inode_lock) record_size_reply(request, id, holds_inode_lock);
 }
 
 void watch_unapplied_reply(MountState& state, KernelNodeId id) {
   UnappliedReply* reply = find_file_size(state, id)->get_unapplied_reply();
   if (reply != nullptr && reply->holds_inode_lock && !std::exchange(reply->is_watched, true)) {
-    state.requests.spawn_task(confirm_applied_reply(state, id, reply->application));
+    state.requests.spawn_task(confirm_applied_reply(state, id, *reply));
   }
 }
 

@@ -35,20 +35,21 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   PageCacheState& page_cache = get_page_cache(request, node);
   const bool is_size_wrong = file_info.direct_io != 0;
   // The page cache would split an append at page boundaries, and store it at the wrong offset.
-  handle.bypasses_cache = is_size_wrong || ((file_info.flags & O_APPEND) != 0 &&
-                                            (handle.options.access_mask & kAccessWrite) != 0);
+  // fcntl can set O_APPEND later, but a readable handle needs the cache for mappings.
+  const int access_mode = file_info.flags & O_ACCMODE;
+  const bool bypasses_cache = is_size_wrong || access_mode == O_WRONLY ||
+                              (access_mode != O_RDONLY && (file_info.flags & O_APPEND) != 0);
   handle.unconfirmed_refresh = page_cache.begin_open(file->get_opened_attributes().change_counter);
   file_info.keep_cache = handle.unconfirmed_refresh ? 0 : 1;
-  file_info.direct_io = handle.bypasses_cache ? 1 : 0;
+  file_info.direct_io = bypasses_cache ? 1 : 0;
   // Some kernels do not drop the pages for an open that bypasses them.
-  if (handle.bypasses_cache) handle.unconfirmed_refresh.reset();
+  if (bypasses_cache) handle.unconfirmed_refresh.reset();
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
   MountState& state = request.get_state();
-  if ((file_info.flags & O_ACCMODE) != O_RDONLY)
-    state.writable_handles[{node, id}] = &state.files.get_handle(id);
-  if ((file_info.flags & O_ACCMODE) != O_WRONLY && !is_size_wrong) {
+  if (access_mode != O_RDONLY) state.writable_handles[{node, id}] = &state.files.get_handle(id);
+  if (access_mode != O_WRONLY && !is_size_wrong) {
     get_file_size(request, node).add_readable_handle(id);
     watch_unapplied_reply(state, node);
   }
@@ -73,13 +74,14 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
     options.round_count_before_lookup = observation->round_count;
   }
   Credentials credentials = request.read_credentials();
+  std::optional<PageCacheState::TruncatingOpen> truncation;
+  if (options.truncates) truncation.emplace(get_page_cache(request, node));
   CO_ASSIGN_OR_RETURN(auto file,
                       co_await session.open_file(credentials, request.get_inode(node), options));
-  const bool is_readable = (file_info.flags & O_ACCMODE) != O_WRONLY;
+  truncation.reset();
   if (options.truncates) {
     co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
-  } else if ((is_readable || (file_info.flags & O_APPEND) != 0) &&
-             !co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
+  } else if (!co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
     file_info.direct_io = 1;
   }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);

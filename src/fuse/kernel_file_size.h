@@ -1,16 +1,16 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <unistd.h>
+#include <sys/types.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "base/ids.h"
+#include "fuse/end_readers.h"
 #include "fuse/notification.h"
 
 namespace reelfs::fuse {
@@ -103,18 +103,12 @@ class KernelFileSize {
   }
   [[nodiscard]] bool has_unconfirmed_shrink() const { return !is_confirmed(last_shrink_version_); }
 
-  // The kernel asks for the attributes before each read that reaches beyond its size.
-  void add_reader(pid_t thread_id) { readers_.insert(thread_id); }
-  // Also forgets the threads that have exited.
-  std::vector<pid_t> list_live_readers() {
-    absl::erase_if(readers_, [](pid_t thread_id) { return getpgid(thread_id) < 0; });
-    return {readers_.begin(), readers_.end()};
-  }
+  [[nodiscard]] EndReaders& get_readers() { return readers_; }
 
   void add_readable_handle(HandleId id) { readable_handles_.insert(id); }
   void remove_handle(HandleId id) {
     readable_handles_.erase(id);
-    if (readable_handles_.empty()) readers_.clear();
+    if (readable_handles_.empty()) readers_ = {};
     // A killed creator sends no further request.
     if (reply_ && !reply_->holds_inode_lock) mark_reply_applied();
   }
@@ -133,7 +127,7 @@ class KernelFileSize {
   std::optional<Future<bool>> raise_;
   std::shared_ptr<Notification> store_;
   std::unique_ptr<UnappliedReply> reply_;
-  absl::flat_hash_set<pid_t> readers_;
+  EndReaders readers_;
   absl::flat_hash_set<HandleId> readable_handles_;
 };
 

@@ -36,8 +36,6 @@ struct FileHandle {
   Credentials credentials;
   client::OpenOptions options;
   std::shared_ptr<SessionFile> current;
-  // Reads and writes do not go through the page cache.
-  bool bypasses_cache = false;
   std::optional<PageCacheState::Refresh> unconfirmed_refresh;
 };
 
@@ -87,6 +85,7 @@ struct MountState {
         sessions(client),
         kernel(*this, process),
         file_notifier(kernel, process),
+        end_reader_pool(process, "end-readers", 1),
         name_service(process.create_worker_pool("groups", 1), nfs::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
     client.get_proofs().enable_eviction([this] { return nodes.list_inodes(); });
@@ -97,6 +96,8 @@ struct MountState {
   SessionProvider sessions;
   KernelConnection kernel;
   FileNotifier file_notifier;
+  // For EndReaders::select_finished_threads.
+  OverflowPool end_reader_pool;
   BackgroundRequests background_requests{kernel};
   NodeTable nodes;
   // Part of each handle of name_to_handle_at. Node ids start again in the next mount.

@@ -4,6 +4,14 @@
 #include <utility>
 
 namespace reelfs::fuse {
+namespace {
+
+ByteSpan get_part_in_page(ByteSpan span, uint64_t offset_in_page) {
+  const uint64_t page_offset = round_down_to_page(offset_in_page);
+  return span.compute_intersection({page_offset, page_offset + get_page_size()});
+}
+
+}  // namespace
 
 void PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
   for (const uint64_t offset : lock_boundaries) {
@@ -18,16 +26,16 @@ void PageBaselines::retain_pages(const std::vector<uint64_t>& lock_boundaries) {
 }
 
 void PageBaselines::record_content(ByteSpan span, std::string_view data) {
-  const auto get_part_of_page = [span](uint64_t page_offset) {
-    return span.compute_intersection({page_offset, page_offset + get_page_size()});
-  };
-  if (padding_offset_ && !get_part_of_page(round_down_to_page(*padding_offset_)).is_empty()) {
+  if (padding_offset_ && !get_part_in_page(span, *padding_offset_).is_empty())
     padding_offset_.reset();
-  }
+  update_pages(span, data);
+}
+
+void PageBaselines::update_pages(ByteSpan span, std::string_view data) {
   for (auto page = pages_.lower_bound(round_down_to_page(span.begin));
        page != pages_.end() && page->first < span.end; ++page) {
     auto& [page_offset, content] = *page;
-    const ByteSpan part = get_part_of_page(page_offset);
+    const ByteSpan part = get_part_in_page(span, page_offset);
     if (content.empty() && part.get_length() < get_page_size()) continue;
     std::string bytes(
         data.substr(std::min(part.begin - span.begin, data.size()), part.get_length()));

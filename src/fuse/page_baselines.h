@@ -25,6 +25,9 @@ class PageBaselines {
   // Records that the kernel's pages have `data` at the start of `span`, and zeros in the rest of
   // it.
   void record_content(ByteSpan span, std::string_view data);
+  void record_write_back(uint64_t offset, std::string_view data) {
+    update_pages({offset, offset + data.size()}, data);
+  }
   // Records that a truncation extends the file beyond `size`. The kernel writes the page at that
   // offset back with its padding, and then drops it.
   void record_extension(uint64_t size) { padding_offset_ = size; }
@@ -34,6 +37,8 @@ class PageBaselines {
                                                          std::string_view data) const;
 
  private:
+  void update_pages(ByteSpan span, std::string_view data);
+
   // By offset. The content is empty while it is unknown.
   std::map<uint64_t, std::string> pages_;
   std::optional<uint64_t> padding_offset_;

@@ -10,6 +10,8 @@
 
 #include "fuse/byte_span.h"
 #include "fuse/page_baselines.h"
+#include "runtime/task.h"
+#include "runtime/wait_list.h"
 
 namespace reelfs::fuse {
 
@@ -35,6 +37,27 @@ class PageCacheState {
     ByteSpan span_;
   };
 
+  // Exists while an open truncates the file. The kernel suspends write-back only for a setattr.
+  class TruncatingOpen {
+   public:
+    explicit TruncatingOpen(PageCacheState& page_cache) : page_cache_(page_cache) {
+      ++page_cache_.truncating_open_count_;
+    }
+    TruncatingOpen(const TruncatingOpen&) = delete;
+    TruncatingOpen& operator=(const TruncatingOpen&) = delete;
+    ~TruncatingOpen() {
+      --page_cache_.truncating_open_count_;
+      page_cache_.truncation_waiters_.notify_all();
+    }
+
+   private:
+    PageCacheState& page_cache_;
+  };
+
+  Task<> wait_for_truncating_opens() {
+    while (truncating_open_count_ > 0) co_await truncation_waiters_.wait();
+  }
+
   // Returns nothing if the kernel may keep its pages for an open that saw `change_counter`.
   std::optional<Refresh> begin_open(uint64_t change_counter) {
     if (cached_counter_ == change_counter) return std::nullopt;
@@ -52,7 +75,10 @@ class PageCacheState {
     ++epoch_;
   }
 
-  void mark_populated() { may_have_pages_ = true; }
+  void mark_populated(ByteSpan span) {
+    may_have_pages_ = true;
+    populated_end_ = std::max(populated_end_, span.end);
+  }
   [[nodiscard]] bool may_have_pages() const { return may_have_pages_; }
 
   [[nodiscard]] bool has_transfer(ByteSpan span) const {
@@ -64,8 +90,7 @@ class PageCacheState {
 
   // Records a read that fills pages. `thread_id` is 0 if it is unknown.
   void record_read(pid_t thread_id, ByteSpan span) {
-    mark_populated();
-    read_end_ = std::max(read_end_, span.end);
+    mark_populated(span);
     select_thread(thread_id);
     reads_of_thread_ = reads_of_thread_.compute_hull(span);
   }
@@ -77,15 +102,19 @@ class PageCacheState {
     reads_of_thread_ = {};
     return std::exchange(reads_of_other_threads_, {});
   }
-  // Returns the part of `span`, which begins at the kernel's size, that a read may have padded.
-  [[nodiscard]] ByteSpan find_padding(ByteSpan span) const {
-    return span.compute_intersection({0, read_end_});
+  // Returns the part of `span` that the kernel may have, as content or as padding.
+  [[nodiscard]] ByteSpan find_cached_part(ByteSpan span) const {
+    return span.compute_intersection({0, populated_end_});
   }
   // For a truncation after which the kernel drops every page.
-  void forget_reads() {
-    read_end_ = 0;
+  void forget_pages() {
+    populated_end_ = 0;
     reads_of_thread_ = reads_of_other_threads_ = {};
   }
+
+  // What a write that bypasses the pages is changing. A write-back has older content there.
+  [[nodiscard]] ByteSpan get_direct_write() const { return direct_write_; }
+  void set_direct_write(ByteSpan span) { direct_write_ = span; }
 
   [[nodiscard]] PageBaselines& get_baselines() { return baselines_; }
 
@@ -99,10 +128,13 @@ class PageCacheState {
   std::optional<uint64_t> cached_counter_;
   uint64_t epoch_ = 0;
   bool may_have_pages_ = false;
+  uint32_t truncating_open_count_ = 0;
+  WaitList truncation_waiters_;
   pid_t thread_id_ = 0;
   ByteSpan reads_of_thread_;
   ByteSpan reads_of_other_threads_;
-  uint64_t read_end_ = 0;
+  ByteSpan direct_write_;
+  uint64_t populated_end_ = 0;
   boost::intrusive::list<Transfer, boost::intrusive::constant_time_size<false>> transfers_;
   PageBaselines baselines_;
 };

@@ -6,18 +6,28 @@ namespace {
 constexpr Duration kNotificationPollInterval = 200us;
 // Another invalidation can block a notification for a few polls.
 constexpr int kBlockedNotificationPollCount = 10;
+// Ends the wait for a reader whose execve is closing the file, which needs its inode lock.
+constexpr Duration kReaderSelectionTimeout = 1s;
 
 // A read takes its pages first and the size second, and can be preempted in between.
 Task<> wait_for_preempted_readers(MountState& state, KernelNodeId id) {
-  if (KernelNode* node = state.nodes.find_node(id)) {
-    co_await wait_for_thread_progress(state.inspection_pool, node->file_size.list_live_readers());
-  }
+  KernelNode* node = state.nodes.find_node(id);
+  if (node == nullptr || node->file_size.get_readers().is_empty()) co_return;
+  const auto readers = std::make_shared<EndReaders>(node->file_size.get_readers());
+  const Future<bool> selection = state.kernel.start_work(
+      state.end_reader_pool, [readers] { *readers = readers->select_finished_threads(); });
+  const bool is_selected = co_await selection.wait_for(kReaderSelectionTimeout);
+  node = state.nodes.find_node(id);
+  if (node == nullptr) co_return;
+  if (is_selected) node->file_size.get_readers().remove_threads(*readers);
+  co_await wait_for_thread_progress(state.inspection_pool,
+                                    node->file_size.get_readers().list_threads());
 }
 
 }  // namespace
 
-Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset) {
-  co_await state.file_notifier.invalidate_pages(id, {offset, kWholeFile.end});
+Task<> retire_pages(MountState& state, KernelNodeId id, ByteSpan span) {
+  co_await state.file_notifier.invalidate_pages(id, span);
   co_await wait_for_preempted_readers(state, id);
 }
 

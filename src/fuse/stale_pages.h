@@ -5,8 +5,8 @@
 
 namespace reelfs::fuse {
 
-// Drops the node's pages from `offset` on, and waits until no read can still copy from them.
-Task<> retire_pages(MountState& state, KernelNodeId id, uint64_t offset);
+// Drops the pages of `span`, and waits until no read can still copy from them.
+Task<> retire_pages(MountState& state, KernelNodeId id, ByteSpan span);
 
 // Drops the pages of `span` during a request for which the kernel may keep some of them locked: a
 // write locks a page that has no valid content, and before Linux 5.13 all of its pages. No read can

@@ -33,6 +33,7 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
   if (number_ == SYS_openat) open_flags_ = arguments[2];
   if (number_ == SYS_unlinkat) flags_ = arguments[2];
   if (number_ == SYS_renameat2) flags_ = arguments[4];
+  if (number_ == SYS_pwritev2) flags_ = arguments[5];
   if (is_access()) access_mask_ = arguments[number_ == SYS_access ? 1 : 2] & (R_OK | W_OK | X_OK);
   if (is_chdir()) access_mask_ = X_OK;
   if (number_ == SYS_newfstatat)
@@ -45,6 +46,12 @@ SystemCall::SystemCall(std::string description) : description_(std::move(descrip
 
 bool SystemCall::is_rename() const {
   return is_one_of(number_, {SYS_rename, SYS_renameat, SYS_renameat2});
+}
+
+bool SystemCall::overrides_append_flag() const {
+  // RWF_NOAPPEND of Linux 6.9.
+  constexpr uint64_t kNoAppendFlag = 0x20;
+  return number_ == SYS_pwritev2 && (flags_ & kNoAppendFlag) != 0;
 }
 
 bool SystemCall::is_removal() const {

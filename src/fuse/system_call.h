@@ -41,6 +41,9 @@ class SystemCall {
   // True if the call is known to follow a symbolic link in an intermediate or the last component.
   [[nodiscard]] bool follows_symlink(bool is_intermediate) const;
 
+  // True for a pwritev2 with RWF_NOAPPEND.
+  [[nodiscard]] bool overrides_append_flag() const;
+
   // Returns the rights that an access, a faccessat or a chdir checks, and 0 for other calls.
   [[nodiscard]] uint8_t get_access_mask() const { return access_mask_; }
   // The same for an open.
@@ -56,7 +59,7 @@ class SystemCall {
 
   std::string description_;
   int64_t number_ = -1;
-  // Of unlinkat or renameat2.
+  // Of unlinkat, renameat2 or pwritev2.
   uint64_t flags_ = 0;
   uint64_t open_flags_ = 0;
   bool accepts_cached_attributes_ = false;

@@ -21,10 +21,12 @@ bool is_readable_handle(const FileHandle& handle) {
 Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                                Bytes data) {
   MountState& state = request.get_state();
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   const std::vector<ByteSpan> spans =
-      state.nodes.get_node(node).page_cache.get_baselines().list_changed_spans(offset,
-                                                                               data.get_view());
+      page_cache.get_baselines().list_changed_spans(offset, data.get_view());
+  page_cache.get_baselines().record_write_back(offset, data.get_view());
   std::shared_ptr<SessionFile> open;
+  // This gives the open file its current size.
   Result<Attributes> attributes;
   do {
     CO_ASSIGN_OR_RETURN(open, co_await request.obtain_file(id));
@@ -38,11 +40,17 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
     co_return make_error(ErrorCode::kSessionExpired);
   }
   for (ByteSpan span : spans) {
-    // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
-    span = span.compute_intersection({0, attributes->size});
-    if (span.is_empty()) break;
-    CO_RETURN_IF_ERROR(co_await open->file->write_at(
-        span.begin, data.get_slice(span.begin - offset, span.get_length())));
+    while (!span.is_empty()) {
+      co_await page_cache.wait_for_truncating_opens();
+      // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
+      span = span.compute_intersection({0, open->file->get_known_size()});
+      if (span.is_empty()) break;
+      ByteSpan replaced = span.compute_intersection(page_cache.get_direct_write());
+      if (replaced.is_empty()) replaced = {span.end, span.end};
+      CO_RETURN_IF_ERROR(co_await open->file->write_at(
+          span.begin, data.get_slice(span.begin - offset, replaced.begin - span.begin)));
+      span.begin = replaced.end;
+    }
   }
   co_return Status();
 }

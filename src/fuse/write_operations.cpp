@@ -1,11 +1,13 @@
 // The FUSE operations that change a file's content under the kernel's inode lock.
 #include "fuse/write_operations.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/stale_pages.h"
+#include "fuse/system_call.h"
 #include "fuse/write_back.h"
 
 namespace reelfs::fuse {
@@ -36,7 +38,7 @@ Task<Result<std::shared_ptr<SessionFile>>> obtain_written_file(Request& request,
 // Must precede a reply that extends the kernel's size over `span`, of which the call has written
 // nothing. Another client may have, where a cached page has padding.
 Task<> retire_padding(MountState& state, KernelNodeId id, ByteSpan span) {
-  const ByteSpan padding = state.nodes.get_node(id).page_cache.find_padding(span);
+  const ByteSpan padding = state.nodes.get_node(id).page_cache.find_cached_part(span);
   if (!padding.is_empty()) co_await retire_unlocked_pages(state, id, padding);
 }
 
@@ -50,33 +52,56 @@ Task<Result<uint64_t>> perform_write(client::OpenFile& file, const KernelWrite& 
   co_return write.offset;
 }
 
-Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
+Task<Status> perform_cached_write(Request& request, KernelNodeId id, client::OpenFile& file,
+                                  const KernelWrite& write) {
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
   const ByteSpan span = write.get_span();
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
+  const ByteSpan read_span = node.page_cache.take_reads_of_other_threads(request.get_thread_id());
+  co_await retire_padding(state, id, {node.file_size.get_size(), write.offset});
+  // With O_APPEND from fcntl, the kernel has cached the data at its own offset.
+  const ByteSpan stale_span = offset == write.offset ? span.compute_intersection(read_span) : span;
+  if (!stale_span.is_empty()) co_await invalidate_unlocked_pages(state, id, stale_span);
+  co_return Status();
+}
+
+Task<Status> perform_direct_write(Request& request, KernelNodeId id, client::OpenFile& file,
+                                  const KernelWrite& write) {
+  MountState& state = request.get_state();
+  KernelNode& node = state.nodes.get_node(id);
+  if ((write.flags & O_APPEND) == 0) node.page_cache.set_direct_write(write.get_span());
+  const absl::Cleanup end_direct_write = [&node] { node.page_cache.set_direct_write({}); };
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
+  // Another handle may have cached these bytes, or zeros where the file has now grown.
+  const uint64_t old_size = node.file_size.get_size();
+  const ByteSpan stale_span = node.page_cache.find_cached_part(
+      write.get_span().compute_hull({std::min(offset, old_size), offset + write.data.size()}));
+  if (stale_span.is_empty()) co_return Status();
+  if (stale_span.end > old_size) {
+    co_await retire_pages(state, id, stale_span);
+  } else {
+    co_await state.file_notifier.invalidate_pages(id, stale_span);
+  }
+  if (may_have_dirty_pages(state, id)) co_return co_await collect_write_backs(state, {id});
+  co_return Status();
+}
+
+Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
+  KernelNode& node = request.get_state().nodes.get_node(id);
   if (write.is_cached) {
-    node.page_cache.mark_populated();
-    node.page_cache.get_baselines().record_content(span, write.data.get_view());
+    node.page_cache.mark_populated(write.get_span());
+    node.page_cache.get_baselines().record_content(write.get_span(), write.data.get_view());
+  }
+  // The request does not have the flags of pwritev2.
+  if ((write.flags & O_APPEND) != 0 &&
+      SystemCall(co_await read_system_call(request.get_thread_id())).overrides_append_flag()) {
+    write.flags &= ~O_APPEND;
   }
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
-  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(*open->file, write));
-
-  const ByteSpan refilled_span =
-      node.page_cache.take_reads_of_other_threads(request.get_thread_id())
-          .compute_intersection(span);
-  const uint64_t old_size = node.file_size.get_size();
-  if (state.files.get_handle(write.handle).bypasses_cache) {
-    // Another handle may have cached these bytes, or zeros where the file has now grown.
-    if (node.page_cache.may_have_pages()) {
-      co_await retire_pages(state, id, std::min({offset, write.offset, old_size}));
-    }
-  } else {
-    if (old_size < write.offset) co_await retire_padding(state, id, {old_size, write.offset});
-    // With O_APPEND from fcntl, the kernel has cached the data at its own offset.
-    const ByteSpan stale_span = offset == write.offset ? refilled_span : span;
-    if (!stale_span.is_empty()) co_await invalidate_unlocked_pages(state, id, stale_span);
-  }
-  node.file_size.record_extension(span.end, open->file->get_known_size());
+  const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;
+  CO_RETURN_IF_ERROR(co_await perform(request, id, *open->file, write));
+  node.file_size.record_extension(write.get_span().end, open->file->get_known_size());
   fuse_reply_write(request.take_handle(), write.data.size());
   co_return Status();
 }

@@ -104,6 +104,15 @@ TEST_F(MountLostWriteTest, OnlyDescriptorsThatLostALockFailAfterAnExpiry) {
   EXPECT_TRUE(wait_until([&] { return read_file_text(locked_file) == "Input/output error"; }));
 }
 
+TEST_F(MountLostWriteTest, NewSessionHoldsTheFileOfAnIdleDescriptor) {
+  const FileDescriptor file = open_file("a/file");
+  ASSERT_TRUE(replace_session());
+  EXPECT_TRUE(wait_until([&] {
+    return static_cast<bool>(
+        run_script(R"(reelfs sessions --config cluster/client.toml | grep -E " 1 +[^ ]*$PWD/a")"));
+  }));
+}
+
 TEST_F(MountLostWriteTest, CloseOfADescriptorOfAnEndedSessionReleasesNewerPosixLocks) {
   FileDescriptor old_file = open_file("a/file");
   ASSERT_TRUE(replace_session());

@@ -1,8 +1,10 @@
 // Stores to shared mappings, beside locks, seeks and the changes of another mount.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <functional>
 #include <map>
+#include <thread>
 
 #include "cluster/mount_open_files_fixture.h"
 
@@ -54,6 +56,38 @@ TEST_F(MountMappingTest, WriteBackKeepsTheRecordThatAnotherMountHasLocked) {
   ASSERT_TRUE(write_file_text(remote_, "BB", 2));
   ASSERT_EQ(mapping.synchronize_pages(), 0);
   EXPECT_EQ(read_file_text(remote_), "A.BB.U");
+  mapping.store_text(0, ".");
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_file_text(remote_), "..BB.U");
+}
+
+// The check is expected to fail, because a write-back does not say which bytes were stored to.
+TEST_F(MountMappingTest, KnownIssueWriteBackWithoutALockKeepsTheBytesOfAnotherMount) {
+  create_file("..");
+  const SharedMapping mapping(local_, 2);
+  ASSERT_EQ(read_file_text(local_), "..");
+  ASSERT_EQ(mlock(mapping.get_data(), 2), 0);
+  ASSERT_TRUE(write_file_text(remote_, "B", 1));
+  mapping.store_text(0, "A");
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  const std::string content = read_file_text(remote_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "AB"), "content");
+}
+
+TEST_F(MountMappingTest, WriteBackKeepsAWriteThatBypassedItsPage) {
+  create_file("..");
+  const SharedMapping mapping(local_, 2);
+  const FileDescriptor writer = open_file("a/file", O_WRONLY);
+  const std::jthread storer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) *static_cast<volatile char*>(mapping.get_data()) = 'A';
+  });
+  for (int round = 0; round < 100; ++round) {
+    const std::string digit = std::to_string(round % 10);
+    ASSERT_TRUE(write_file_text(writer, digit, 1));
+    ASSERT_EQ(read_file_text(local_).substr(1), digit);
+    ASSERT_EQ(fsync(writer.get_value()), 0);
+    ASSERT_EQ(read_file_text(remote_).substr(1), digit);
+  }
 }
 
 TEST_F(MountMappingTest, StoresAreNotReportedAsHoles) {
@@ -81,6 +115,21 @@ TEST_F(MountMappingTest, StoreSurvivesARemoteTruncationAndRegrowth) {
   mapping.store_text(kMappedPageSize, "y");
   ASSERT_EQ(mapping.synchronize_pages(), 0);
   EXPECT_EQ(read_file_text(remote_).at(kMappedPageSize), 'y');
+}
+
+TEST_F(MountMappingTest, WriteBackDoesNotUndoATruncatingOpen) {
+  create_file("");
+  const SharedMapping mapping(local_, 1);
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_EQ(ftruncate(local_.get_value(), 1), 0);
+    mapping.store_text(0, "x");
+    std::jthread opener([&] { EXPECT_TRUE(open_file("a/file", O_WRONLY | O_TRUNC).is_open()); });
+    // Some of these delays end while the truncation is in flight.
+    std::this_thread::sleep_for(std::chrono::microseconds(20 * round));
+    ASSERT_EQ(mapping.synchronize_pages(), 0);
+    opener.join();
+    ASSERT_EQ(lseek(remote_.get_value(), 0, SEEK_END), 0);
+  }
 }
 
 TEST_F(MountMappingTest, ExtensionKeepsWhatAnotherMountHasAppended) {

@@ -178,10 +178,11 @@ TEST_F(LinuxGuestFixture, OpenFilesOfAMountWorkOnAnOlderKernel) {
   EXPECT_TRUE(run_script(fmt::format(R"sh(
     "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
       modprobe fuse
-      TMPDIR=/mnt "{}" --gtest_filter="MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*"'
+      filter="MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*"
+      TMPDIR=/mnt "{}" --gtest_filter="$filter:MountMapping*:*.ReplyToAStarvedSetattr*"'
   )sh",
                                      std::filesystem::read_symlink("/proc/self/exe").native()),
-                         "[  PASSED  ] 3 tests"));
+                         "[  PASSED  ] 13 tests"));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "base/time.h"
@@ -95,17 +96,63 @@ TEST_F(MountSizeOrderTest, OpenAfterARemoteTruncationReadsNoZerosBesideAnAppende
   }
 }
 
-TEST_F(MountSizeOrderTest, WriterReadsItsWriteWhileOthersOpenAndRead) {
-  const FileDescriptor file = open_file("a/file");
-  const auto readers =
-      repeat_on_threads(2, [&] { read_range_text(open_file("a/file", O_RDONLY), 0, 1); });
-  const std::array contents = {std::string(size_t{1} << 20, 'a'),
-                               std::string(size_t{1} << 20, 'b')};
-  const auto deadline = std::chrono::steady_clock::now() + 3s;
-  for (size_t round = 0; std::chrono::steady_clock::now() < deadline; ++round) {
-    ASSERT_TRUE(write_file_text(file, contents.at(round % 2)));
-    ASSERT_EQ(read_range_text(file, 0, 1), contents.at(round % 2).substr(0, 1));
+TEST_F(MountSizeOrderTest, AppendDoesNotWaitForAStarvedThreadWhoseReadHasReturned) {
+  constexpr int kAppendCount = 100;
+  if (!run_script("test -e /proc/self/io")) GTEST_SKIP() << "the kernel lacks I/O accounting";
+  const FileDescriptor appender = open_file("a/log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor reader = open_file("a/log", O_RDONLY);
+  std::promise<clockid_t> reader_clock;
+  StarvedThreads starved_threads;
+  starved_threads.start_thread([&](const std::stop_token& stop) {
+    read_file_text(reader);
+    clockid_t clock = 0;
+    EXPECT_EQ(pthread_getcpuclockid(pthread_self(), &clock), 0);
+    reader_clock.set_value(clock);
+    starved_threads.starve_current_thread();
+    StarvedThreads::spin_until_stopped(stop);
+  });
+  const clockid_t clock = reader_clock.get_future().get();
+  // A wait for the thread ends only after it has run.
+  bool has_reader_run = true;
+  for (int count = 0; has_reader_run && count < kAppendCount; ++count) {
+    ASSERT_EQ(read_file_text(reader).size(), count);
+    timespec start_time = {};
+    timespec end_time = {};
+    ASSERT_EQ(clock_gettime(clock, &start_time), 0);
+    ASSERT_TRUE(write_file_text(appender, "x"));
+    ASSERT_EQ(clock_gettime(clock, &end_time), 0);
+    has_reader_run = count < 3 || start_time.tv_nsec != end_time.tv_nsec;
   }
+  EXPECT_FALSE(has_reader_run);
+}
+
+TEST_F(ClusterFixture, UnavailableFilesDoNotBlockTheLockOfAnAvailableOne) {
+  ASSERT_TRUE(run_script("reelfs cluster start --directory cluster --nodes 3 --disks 2"));
+  ASSERT_TRUE(mount_through_node(0, "a"));
+  // Each lock call waits for the pages of a read.
+  EXPECT_TRUE(run_script(R"sh(
+    for index in {1..5}; do head -c 1M /dev/urandom >a/large$index; done
+    echo small >a/small
+    disks=(cluster/node-*/disk-*)
+    for disk in "${disks[@]}"; do mv $disk $disk.lost; done
+    trap 'for disk in "${disks[@]}"; do mv $disk.lost $disk; done; wait' EXIT
+    until (($(reelfs disk list --config cluster/client.toml | grep -c unavailable) == 6)); do
+      sleep 0.1
+    done
+    for file in a/large*; do { sleep 0.5; flock 0; } <$file & done
+    sleep 0.2
+    for file in a/large*; do cat $file >/dev/null & done
+    sleep 0.8
+    { cat; timeout -s KILL 30 flock --nonblock 0; } <a/small
+  )sh"));
+}
+
+// The kernel ignores the reply to a getattr if it has applied another one meanwhile.
+TEST_F(MountSizeOrderTest, WriteOnlyLockHolderHasTheSizeWithoutAGetattr) {
+  const FileDescriptor file = open_file("a/log", O_WRONLY | O_CREAT);
+  ASSERT_TRUE(write_file_text(open_file("b/log"), "AAAA"));
+  ASSERT_EQ(lock_range(file, F_SETLK, F_WRLCK), 0);
+  EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 4);
 }
 
 TEST_F(MountSizeOrderTest, OffsetAfterAnAppendUnderALockIsTheEndOfTheFile) {

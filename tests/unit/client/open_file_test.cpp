@@ -304,6 +304,49 @@ CO_TEST_F(OpenFileTest, OnlyFilesThatDependOnALockAreIrreplaceable) {
   EXPECT_TRUE(writer->is_replaceable());
 }
 
+CO_TEST_F(OpenFileTest, OnlyTheOldestOfEqualBlockedRequestsIsSent) {
+  constexpr int kWaiterCount = 50;
+  SimulatedLoop& loop = simulator_.get_test_process().get_main_loop();
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  CO_ASSERT_OK(co_await file->set_lock({.owner = LockOwnerId(1), .type = LockType::kShared}));
+  state.conflicting_lock = kExclusiveLock;
+  const int initial_count = count_requests(state);
+  std::array<Interruption, kWaiterCount> interruptions;
+  std::vector<Future<Status>> waits;
+  for (Interruption& interruption : interruptions) {
+    const FileLock lock{.owner = LockOwnerId(2 + waits.size()), .type = LockType::kExclusive};
+    waits.push_back(start_on_loop(loop, file->wait_for_lock(lock, &interruption)));
+  }
+  co_await sleep_for(100ms);
+  EXPECT_EQ(count_requests(state) - initial_count, 2);
+  // The queued requests may be waiting for the shared lock of this owner.
+  const auto upgrade = start_on_loop(loop, file->wait_for_lock(kExclusiveLock));
+  co_await sleep_for(100ms);
+  EXPECT_EQ(count_requests(state) - initial_count, 4);
+
+  interruptions.back().request_interruption();
+  EXPECT_TRUE(has_error(co_await waits.back().get_value(), ErrorCode::kInterrupted));
+  waits.back() = upgrade;
+  state.conflicting_lock.reset();
+  for (const Future<Status>& wait : waits) EXPECT_TRUE(is_ok(co_await wait.get_value()));
+}
+
+CO_TEST_F(OpenFileTest, RefusedFlockUpgradeKeepsTheGrantOfAnotherThread) {
+  SimulatedLoop& loop = simulator_.get_test_process().get_main_loop();
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  FileLock lock{.owner = LockOwnerId(1), .family = LockFamily::kFlock, .type = LockType::kShared};
+  CO_ASSERT_OK(co_await file->set_lock(lock));
+  state.conflicting_lock = lock;
+  lock.type = LockType::kExclusive;
+  const int initial_count = count_requests(state);
+  const std::array upgrades = {start_on_loop(loop, file->wait_for_lock(lock)),
+                               start_on_loop(loop, file->wait_for_lock(lock))};
+  while (count_requests(state) == initial_count) co_await sleep_for(1us);
+  state.conflicting_lock.reset();
+  for (const auto& upgrade : upgrades) CO_ASSERT_OK(co_await upgrade.get_value());
+  EXPECT_EQ(std::ranges::count(state.applied_locks, LockType::kUnlock, &FileLock::type), 0);
+}
+
 CO_TEST_F(OpenFileTest, BlockedLockEndsOnInterruptionOrRelease) {
   SimulatedLoop& loop = simulator_.get_test_process().get_main_loop();
   state.conflicting_lock = kExclusiveLock;

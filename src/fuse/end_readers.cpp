@@ -1,0 +1,57 @@
+#include "fuse/end_readers.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <string>
+
+#include "fuse/calling_thread.h"
+#include "fuse/kernel_version.h"
+
+namespace reelfs::fuse {
+namespace {
+
+std::optional<uint64_t> count_completed_reads(pid_t thread_id) {
+  // Before Linux 5.7 the file needs a mutex that execve holds while it reads the program.
+  static const bool kCanDeadlock = is_kernel_older_than("5.7");
+  if (kCanDeadlock || !is_thread_visible(thread_id)) return std::nullopt;
+  std::ifstream counters(fmt::format("/proc/{0}/task/{0}/io", thread_id));
+  uint64_t value = 0;
+  for (std::string name; counters >> name >> value;) {
+    if (name == "syscr:") return value;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void EndReaders::add_thread(pid_t thread_id) {
+  read_counts_[thread_id] = count_completed_reads(thread_id);
+}
+
+EndReaders EndReaders::select_finished_threads() const {
+  EndReaders finished;
+  for (const auto& [thread_id, read_count] : read_counts_) {
+    if (getpgid(thread_id) < 0 || (read_count && count_completed_reads(thread_id) > read_count)) {
+      finished.read_counts_.emplace(thread_id, read_count);
+    }
+  }
+  return finished;
+}
+
+void EndReaders::remove_threads(const EndReaders& finished) {
+  for (const auto& [thread_id, read_count] : finished.read_counts_) {
+    const auto entry = read_counts_.find(thread_id);
+    if (entry != read_counts_.end() && entry->second == read_count) read_counts_.erase(entry);
+  }
+}
+
+std::vector<pid_t> EndReaders::list_threads() const {
+  std::vector<pid_t> thread_ids;
+  thread_ids.reserve(read_counts_.size());
+  for (const auto& [thread_id, read_count] : read_counts_) thread_ids.push_back(thread_id);
+  return thread_ids;
+}
+
+}  // namespace reelfs::fuse
