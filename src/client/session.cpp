@@ -20,7 +20,7 @@ Status discard_response(Result<rpc::Empty> reply) {
 }  // namespace
 
 Session::Session(Client& client, Route route, SessionId id)
-    : client_(client), route_(route), id_(id) {}
+    : client_(client), route_(std::move(route)), id_(id) {}
 
 Task<Result<std::unique_ptr<Session>>> Session::create_session(
     Client& client, std::optional<Duration> timeout, std::shared_ptr<LostWrites> lost_writes) {

@@ -15,6 +15,7 @@
 #include <optional>
 #include <thread>
 
+#include "fuse/kernel_stack.h"
 #include "fuse/kernel_version.h"
 #include "fuse/thread_file_reader.h"
 #include "runtime/wait_list.h"
@@ -50,7 +51,7 @@ std::string read_status_field(pid_t thread_id, std::string_view line_prefix) {
   return {};
 }
 
-// Returns nothing unless the thread is running or waiting for a CPU.
+// Returns nothing unless the thread is runnable and may be in the kernel.
 std::optional<Duration> read_runnable_cpu_time(pid_t thread_id) {
   if (!read_status_field(thread_id, "State:\t").starts_with('R')) return std::nullopt;
   int64_t nanosecond_count = 0;
@@ -95,6 +96,14 @@ bool is_proc_of_own_namespace() {
 
 // Before Linux 5.7, the file `syscall` needs a mutex that execve holds during its path walk.
 bool does_execve_block_inspection() { return is_kernel_older_than("5.7"); }
+
+// The file `stack` needs the same mutex.
+bool is_preempted_in_user_mode(pid_t thread_id) {
+  if (does_execve_block_inspection()) return false;
+  std::string frames;
+  std::getline(open_thread_file(thread_id, "stack"), frames, '\0');
+  return KernelStack(std::move(frames)).is_preempted_in_user_mode();
+}
 
 }  // namespace
 
@@ -182,7 +191,10 @@ Task<> wait_for_thread_progress(WorkerPool& pool, std::vector<pid_t> thread_ids)
   while (!thread_ids.empty()) {
     const auto read_cpu_times = [thread_ids] {
       absl::flat_hash_map<pid_t, std::optional<Duration>> times;
-      for (const pid_t thread_id : thread_ids) times[thread_id] = read_runnable_cpu_time(thread_id);
+      for (const pid_t thread_id : thread_ids) {
+        std::optional<Duration>& time = times[thread_id] = read_runnable_cpu_time(thread_id);
+        if (time && is_preempted_in_user_mode(thread_id)) time.reset();
+      }
       return times;
     };
     const auto cpu_times = co_await run_blocking(pool, read_cpu_times);

@@ -47,8 +47,8 @@ struct KilledThread {
 Task<std::vector<KilledThread>> select_killed_threads(WorkerPool& pool,
                                                       std::vector<pid_t> thread_ids);
 
-// Waits until each thread has been seen blocked, or has used some CPU time. It has then left any
-// short section of the kernel in which it was preempted.
+// Waits until each thread has been seen blocked or in user mode, or has used some CPU time. It has
+// then left any short section of the kernel in which it was preempted.
 Task<> wait_for_thread_progress(WorkerPool& pool, std::vector<pid_t> thread_ids);
 
 }  // namespace reelfs::fuse

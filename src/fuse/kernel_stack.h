@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <string>
+#include <string_view>
 #include <utility>
 
 namespace reelfs::fuse {
@@ -31,6 +32,14 @@ class KernelStack {
   // True for a lookup of a name without a dentry that is no step of a path walk.
   [[nodiscard]] bool is_lookup_outside_walk() const {
     return absl::StrContains(frames_, " fuse_lookup+") && !is_path_walk();
+  }
+
+  // True if the outermost frame is that of an interrupt, so the thread is in no system call.
+  [[nodiscard]] bool is_preempted_in_user_mode() const {
+    const size_t position = frames_.rfind("] ");
+    if (position == std::string::npos) return false;
+    const std::string_view frame = std::string_view(frames_).substr(position);
+    return frame.starts_with("] asm_sysvec_") || frame.starts_with("] asm_common_interrupt");
   }
 
  private:

@@ -15,6 +15,7 @@
 #include "base/time.h"
 #include "cluster/guest_mount_fixture.h"
 #include "cluster/mount_semantics_fixture.h"
+#include "cluster/starved_threads.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -159,6 +160,35 @@ TEST_F(MountSemanticsTest, ReaderOfAGrowingFileExitsWithADirtyMapping) {
     umount2(get_path("a").c_str(), MNT_FORCE);
   }
   EXPECT_EQ(jobs.get(), 0);
+}
+
+// A mount that waited for the job would let it use at least 1 ms of CPU time per append.
+TEST_F(MountSemanticsTest, AppendDoesNotWaitForAReaderThatOnlyComputes) {
+  const FileDescriptor log = open_file("a/log", O_WRONLY | O_CREAT | O_APPEND);
+  ASSERT_TRUE(write_file_text(log, "line\n"));
+  std::promise<clockid_t> job_clock;
+  StarvedThreads threads;
+  threads.start_thread([&](const std::stop_token& stop) {
+    const FileDescriptor file = open_file("a/log", O_RDONLY);
+    EXPECT_EQ(read_file_text(file), "line\n");
+    threads.starve_current_thread();
+    clockid_t clock = 0;
+    pthread_getcpuclockid(pthread_self(), &clock);
+    job_clock.set_value(clock);
+    StarvedThreads::spin_until_stopped(stop);
+  });
+  const auto read_cpu_time = [clock = job_clock.get_future().get()] {
+    timespec time = {};
+    clock_gettime(clock, &time);
+    return time.tv_sec * 1s + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  bool has_waited = true;
+  for (int attempt = 0; attempt < 10 && has_waited; ++attempt) {
+    const auto start_time = read_cpu_time();
+    ASSERT_TRUE(write_file_text(log, "line\n"));
+    has_waited = read_cpu_time() - start_time >= 1ms;
+  }
+  EXPECT_FALSE(has_waited);
 }
 
 TEST_F(MountSemanticsTest, StatOfAnOpenFifoSucceedsAfterItIsReclaimed) {
