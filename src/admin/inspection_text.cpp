@@ -4,6 +4,7 @@
 #include "admin/inspection.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
+#include "protocol/export_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/lease_operations.h"
 #include "protocol/namespace_operations.h"
@@ -46,6 +47,7 @@ std::string get_operation_name(MethodId method) {
       {ReplaceExpectedDirectoryRequest::kMethod, "replace_directory"},
       {ReadDirectoryRequest::kMethod, "readdir"},
       {GetDirectoryLayoutRequest::kMethod, "get_layout"},
+      {GetParentRequest::kMethod, "get_parent"},
       {GetAttributesRequest::kMethod, "getattr"},
       {SetAttributesRequest::kMethod, "setattr"},
       {CheckAccessRequest::kMethod, "access"},

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/open_inode.h"
+#include "protocol/export_operations.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::client {
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kMinimumKeepAliveInterval = 10ms;
 // A keep-alive whose attempts are stuck would use up the 60 s for which a client may be away.
 constexpr Duration kKeepAliveTimeout = 4s;
+constexpr Duration kRootSquashingLifetime = 1s;
 
 Status discard_response(Result<rpc::Empty> reply) {
   if (!reply) return make_error(std::move(reply.error()));
@@ -278,6 +280,17 @@ Task<Status> Session::renew_session(Duration timeout) {
   if (!round) co_return make_error(std::move(round.error()));
   reports_.receive_round(*round);
   renewal_time_ = std::max(renewal_time_, send_time);
+  co_return Status();
+}
+
+Task<Status> Session::refresh_root_squashing() {
+  const TimePoint now = get_loop().get_time();
+  if (now < squashing_expiry_) co_return Status();
+  // An earlier release refuses the request. Without an export, the caller's next request fails too.
+  const Result<RootSquashing> reply = co_await call(GetRootSquashingRequest());
+  if (squashing_expiry_ > now + kRootSquashingLifetime) co_return Status();
+  if (reply) squashes_root_ = reply->squashes_root;
+  squashing_expiry_ = reply && !reply->may_change ? TimePoint::max() : now + kRootSquashingLifetime;
   co_return Status();
 }
 

@@ -41,6 +41,8 @@ class Session {
 
   // Sends one keep-alive now, in addition to the periodic ones.
   Task<Status> renew_session(Duration timeout);
+  // Updates squashes_root, if the export can have changed it and it is older than a lease.
+  Task<Status> refresh_root_squashing();
 
   Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry,
                                         LookupDetail detail = LookupDetail::kCurrentAttributes);
@@ -140,6 +142,7 @@ class Session {
   TimePoint renewal_time_;
   // The cache checks permissions, so it needs the ids that the server would use.
   bool squashes_root_ = false;
+  TimePoint squashing_expiry_ = TimePoint::min();
   SlotTable slots_;
   CancelledMutations cancelled_mutations_{client_, route_};
   ReportTracker reports_;

@@ -41,6 +41,11 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
       status = co_await state.killed_callers.watch_operation(request, has_caller,
                                                              request.prepare_operation());
     }
+    // Each permission check of the kernel begins with a getattr.
+    if (status && opcode == FUSE_GETATTR && (header.uid == 0 || header.gid == 0)) {
+      status = co_await state.killed_callers.watch_operation(
+          request, has_caller, request.get_session()->refresh_root_squashing());
+    }
     if (status) status = request.load_required_groups(opcode);
   }
   if (status && relocation) {

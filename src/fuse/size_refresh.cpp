@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/file_growth.h"
+#include "fuse/mount_walk.h"
 #include "fuse/write_back.h"
 
 namespace reelfs::fuse {
@@ -16,8 +17,7 @@ constexpr int kMaximumRefreshAttemptCount = 64;
 Task<bool> send_size_lookups(MountState& state, const KernelFileSize& file_size,
                              SizeVersion version, const client::OpenFile& file,
                              bool starts_with_setattr) {
-  const std::string path = fmt::format("{}/{:0{}}", state.options.mount_point,
-                                       file.get_inode().value, kMaximumNameLength + 1);
+  const std::string path = format_own_file_path(state.options.mount_point, file.get_inode());
   // The kernel ignores the reply to a lookup that overlaps a write, but never that to a setattr.
   // The first attempt can omit the setattr, which inotify reports and a read-only mount refuses.
   for (int attempt = 0; attempt < kMaximumRefreshAttemptCount; ++attempt) {

@@ -38,6 +38,7 @@ class ClientAccess {
   void convert_response(RecallBatch& recalls) const;
 
   [[nodiscard]] InodeId get_export_root() const { return root_; }
+  [[nodiscard]] bool squashes_root() const { return squashes_root_; }
   [[nodiscard]] bool is_confined() const { return root_ != kRootInode; }
 
  private:

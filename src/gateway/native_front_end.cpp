@@ -1,6 +1,7 @@
 #include "gateway/native_front_end.h"
 
 #include "gateway/client_access.h"
+#include "protocol/export_operations.h"
 
 namespace reelfs::gateway {
 namespace {
@@ -22,6 +23,11 @@ const Result<ClientAccess>& get_client_access(const ClusterMap& map, rpc::CallCo
 template <typename Response>
 Task<Result<Response>> return_error(Error error) {
   co_return make_error(std::move(error));
+}
+
+template <typename Response>
+Task<Result<Response>> return_result(Result<Response> result) {
+  co_return result;
 }
 
 template <typename Response>
@@ -102,6 +108,33 @@ auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAcce
     static_cast<void>(path.try_send_message(recalls));
   };
   return gateway.renew_lease(request, std::move(send_recalls));
+}
+
+Task<Result<Attributes>> read_exported_parent(Gateway& gateway, InodeId inode,
+                                              InodeId export_root) {
+  const auto read_attributes = [&gateway](InodeId directory) {
+    return gateway.execute_request(GetAttributesRequest{directory});
+  };
+  CO_ASSIGN_OR_RETURN(const Attributes child, co_await read_attributes(inode));
+  if (child.type != FileType::kDirectory) co_return make_error(ErrorCode::kNotDirectory);
+  CO_ASSIGN_OR_RETURN(const bool is_exported,
+                      co_await is_inside_export(child.parent, export_root, read_attributes));
+  if (!is_exported) co_return make_error(ErrorCode::kStaleInode);
+  co_return co_await read_attributes(child.parent);
+}
+
+auto start_request(Gateway& gateway, GetParentRequest request, const ClientAccess* access,
+                   rpc::CallContext /*call*/) {
+  return read_exported_parent(gateway, request.inode,
+                              access != nullptr ? access->get_export_root() : kRootInode);
+}
+
+// `call` is valid only until the handler returns.
+Result<RootSquashing> get_root_squashing(const ClusterMap& map, rpc::CallContext call) {
+  if (call.identity->role != PeerRole::kClient) return RootSquashing();
+  const Result<ClientAccess>& access = get_client_access(map, call);
+  if (!access) return make_error(access.error());
+  return RootSquashing{access->squashes_root(), !call.identity->export_path.empty()};
 }
 
 // A client without an export is taken to have had the directory that is now at its path.
@@ -201,17 +234,20 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
         return get_cluster_features(router);
       });
-  register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-                    RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest,
-                    ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
-                    SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
-                    GetExtendedAttributeRequest, ListExtendedAttributesRequest,
-                    SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
-                    LocateDataRequest, UploadRequest, AllocateRequest, SeekRequest, SetLockRequest,
-                    TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest,
-                    RenewLeaseRequest, AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>,
-                    LeasedRequest<GetAttributesRequest>, LeasedRequest<ReadDirectoryRequest>>(
-      router, gateway);
+  router.get_endpoint().register_handler<GetRootSquashingRequest>(
+      PeerRole::kClient, [&router](GetRootSquashingRequest, rpc::CallContext call) {
+        return return_result(get_root_squashing(router.get_map(), call));
+      });
+  register_requests<
+      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+      RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,
+      GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
+      ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+      SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, LocateDataRequest,
+      UploadRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
+      CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, RenewLeaseRequest,
+      AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, LeasedRequest<GetAttributesRequest>,
+      LeasedRequest<ReadDirectoryRequest>, GetParentRequest>(router, gateway);
 }
 
 }  // namespace reelfs::gateway

@@ -1,4 +1,5 @@
 // Mounts of an export, whose root is squashed and whose rules and location can change.
+#include <gtest/gtest-spi.h>
 #include <sys/mount.h>
 
 #include <future>
@@ -71,6 +72,42 @@ TEST_F(MountExportTest, MountBecomesWritableWithItsExport) {
     findmnt -no VFS-OPTIONS show
   )sh",
                          "rw,nosuid,nodev,noatime"));
+}
+
+TEST_F(MountExportTest, ChangeOfRootSquashingAppliesToCachedFiles) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    install -o 4001 -m 600 /dev/null a/show/secret
+    change_export() {
+      reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write "$@"
+    }
+    change_export --no-root-squash
+    until cat show/secret; do ((SECONDS < 60)); sleep 0.1; done
+    sleep 1
+    for _ in {1..20}; do cat show/secret; sleep 0.1; done
+    change_export
+    while cat show/secret; do ((SECONDS < 120)); sleep 0.1; done
+  )sh"));
+}
+
+TEST_F(MountExportTest, WorkingDirectoryFollowsIntoAParentThatWasNotLookedUp) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    top=$PWD
+    mkdir -p a/show/{wip/shot,final/sequence}
+    cd show/wip/shot
+    mv "$top"/a/show/{wip/shot,final/sequence}
+    until [[ $(readlink /proc/self/cwd) == */final/sequence/shot ]]; do ((SECONDS < 60)); sleep 0.1; done
+  )sh"));
+}
+
+// The check is expected to fail, because the mount cannot act as root.
+TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script(R"sh(
+    perl -e 'opendir(D, "show") && chmod(0700, "a/show") or die; defined(readdir(D)) or die $!'
+  )sh")),
+                          "Permission denied");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "admin/snapshots.h"
 #include "client/directory_reader.h"
 #include "protocol/conditional_operations.h"
+#include "protocol/export_operations.h"
 #include "restricted_client.h"
 
 namespace reelfs::server {
@@ -10,12 +11,12 @@ namespace {
 
 TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
   const std::set<uint16_t> client_methods = {
-      300, 301, 302, 303, 304, 305, 309,       // Directory entries
+      300, 301, 302, 303, 304, 305, 308, 309,  // Directory entries
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
       318, 319,                                // Conditional deletions
-      320, 321, 322, 323, 324, 325, 326,       // Content
+      320, 321, 322, 323, 324, 325, 326, 327,  // Content
       330, 331,                                // Locks
-      340, 341, 342, 343, 344,                 // Sessions
+      340, 341, 342, 343, 344, 345,            // Sessions
       351, 353, 354, 360, 365, 370};           // Leases
   std::set<uint16_t> administrator_methods = client_methods;
   administrator_methods.insert(
@@ -131,6 +132,19 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
   }
   EXPECT_EQ(get_error_code(worker.send_raw(LookupRequest{{}, {kRootInode, ".."}})),
             ErrorCode::kInvalidArgument);
+}
+
+TEST_F(AccessControlTest, ParentIsReturnedOnlyInsideTheExport) {
+  RestrictedClient worker = start_worker();
+  const InodeId shot =
+      worker.run_task(client::resolve_path(*worker.session, {}, "/shot")).value().inode;
+  const auto get_parent = [&](InodeId inode) {
+    return worker.run_task(worker.session->call(GetParentRequest{inode}));
+  };
+  EXPECT_EQ(get_parent(shot).value().inode, kRootInode);
+  EXPECT_EQ(get_error_code(get_parent(kRootInode)), ErrorCode::kStaleInode);
+  ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, {show_, "shot"}, {private_, "shot"}))));
+  EXPECT_EQ(get_error_code(get_parent(shot)), ErrorCode::kStaleInode);
 }
 
 TEST_F(AccessControlTest, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {

@@ -1,0 +1,32 @@
+// Requests of a client whose credential is limited to an export. A node of release 0.3.0 or earlier
+// refuses these methods.
+#pragma once
+
+#include "protocol/types.h"
+#include "rpc/method.h"
+
+namespace reelfs {
+
+// Returns the parent of the directory `inode`, with its proof. Fails with kStaleInode if that is
+// outside the export.
+struct GetParentRequest {
+  static constexpr MethodId kMethod{308};
+  using Response = Attributes;
+
+  InodeId inode;
+  RequestProofs proofs;
+};
+
+struct RootSquashing {
+  // See CreateSessionResponse.
+  bool squashes_root = false;
+  // False for a credential without an export.
+  bool may_change = false;
+};
+
+struct GetRootSquashingRequest {
+  static constexpr MethodId kMethod{345};
+  using Response = RootSquashing;
+};
+
+}  // namespace reelfs
