@@ -1,0 +1,15 @@
+# A killed change on a mount destroyed another mount's later frame
+
+**Found by** the independent test of known issues, find 2.
+
+**Symptom.** TCP delivered an `unlink` or `rename` after its process had been reaped. The new test covers buffered writes too.
+
+**Cause.** No fence of one mount delays another.
+
+**Fix.** The call [returns only with its reply](bug-010-killed-change-same-mount.md). The report's script waits for the exit during the outage, so a
+copy of it restores the network if the job is still there. That copy fails before the fix and passes after it.
+
+**Test.** `MountSemanticsTest.KilledChangeDoesNotDestroyAnotherMountsLaterFrame` failed before the fix.
+
+**Still open.** If the daemon itself dies or its connection is aborted, the kernel ends the call while a copy can run. Stores to a mapping without a
+descriptor are committed after the exit.

@@ -1,0 +1,14 @@
+# An inferred group let any user open a file
+
+**Found by** the independent test of known issues, find 11.
+
+**Symptom.** In a container, a non-member opened a file after `chmod 0660`.
+
+**Cause.** The mount concluded from the kernel's passed check that an invisible caller was a member. The kernel had checked the old mode.
+
+**Fix.** Such a caller gets the groups of the daemon's name service.
+
+**Test.** `PidNamespaceTest.PassedCheckOfTheKernelGrantsNoGroup` failed before the fix.
+
+**Cost.** A daemon outside its callers' PID namespace needs the name service. Groups that exist only in the process do not apply, and the servers also
+apply those that it has dropped.

@@ -1,0 +1,16 @@
+# Two equal renames both succeeded, and a 32-bit `stat` was stale
+
+**Found by** the independent tests of mounts, find 11, and of known issues, find 25.
+
+**Symptom.** Up to a quarter of the rounds had two winners.
+
+**Cause.** The mount decoded 32-bit calls with the numbers of x86-64, and protected a rename only if it had recognized the call.
+
+**Fix.** A call with a stack below 4 GiB is not decoded. For such a call, and after a failed inspection, two lookups of different names without a
+getattr between them count as a rename.
+
+**Test.** `SystemCallTest.NumberOfA32BitProgramIsIgnored` and `LookupHistoryTest.SecondNameOfOneFileGetsAnAliasWithoutAnInspection` failed before the
+fix.
+
+**Still open.** A 64-bit program that uses `int 0x80` is still decoded wrongly. Callers outside the daemon's PID namespace have no thread id, so their
+guard still assumes at most 1 s between the lookups.

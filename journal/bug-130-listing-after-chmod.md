@@ -1,0 +1,15 @@
+# An open directory's listing failed after a `chmod`
+
+**Found by** the independent test of access control, find 14.
+
+**Symptom.** `readdir` gave `EACCES` after 1,024 of 3,000 entries.
+
+**Cause.** The servers check each page, and directories have no open token.
+
+**Fix.** The mount checks the open. After a refusal it continues that listing as root, or as the directory's owner if root is squashed. A client may
+assert those ids in any case.
+
+**Test.** `MountListingTest.OpenDirectoryStaysReadableAfterAChmod` failed before the fix.
+
+**Still open.** With squashing, a directory that belongs to root or that its owner may not read. That needs a token in the protocol.
+`MountExportTest.OpenDirectoryOfRootStaysReadableAfterAChmod` is an expected failure.
