@@ -51,7 +51,7 @@ std::string read_status_field(pid_t thread_id, std::string_view line_prefix) {
   return {};
 }
 
-// Returns nothing unless the thread is runnable and may be in the kernel.
+// Returns nothing unless the thread is running or waiting for a CPU.
 std::optional<Duration> read_runnable_cpu_time(pid_t thread_id) {
   if (!read_status_field(thread_id, "State:\t").starts_with('R')) return std::nullopt;
   int64_t nanosecond_count = 0;
