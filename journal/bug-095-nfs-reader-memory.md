@@ -6,6 +6,6 @@
 
 **Fix.** Large requests and replies count towards 64 MiB per node until they are sent. Beyond that, each connection has one at a time, so slow clients cannot stop the others.
 
-**Test.** `NfsAvailability.UnsentRepliesOfAllConnectionsShareOneMemoryLimit` failed without the fix.
+**Test.** `NfsAvailability.UnsentRepliesOfAllConnectionsShareOneMemoryLimit` failed with the limit disabled. The script passes at 234 MiB.
 
 **Cost.** Less pipelining on a busy node. **Remains:** one transfer of 1 MiB per connection above the limit.

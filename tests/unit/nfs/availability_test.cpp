@@ -29,7 +29,6 @@ TEST_F(NfsAvailability, UnsentRepliesOfAllConnectionsShareOneMemoryLimit) {
   std::deque<NfsClient> readers;
   while (readers.size() < kClientCount)
     readers.emplace_back(cluster_, fmt::format("127.0.1.{}", readers.size())).start_session();
-  const uint64_t initial_count = get_coverage("nfs.compound_executed");
   for (NfsClient& reader : readers) {
     reader.set_receiving_paused(true);
     for (uint32_t slot = 0; slot < kReadsPerClient; ++slot) {
@@ -41,10 +40,20 @@ TEST_F(NfsAvailability, UnsentRepliesOfAllConnectionsShareOneMemoryLimit) {
     }
   }
   simulator_.run_for(2s);
-  EXPECT_LE(get_coverage("nfs.compound_executed") - initial_count, kLimitMebibytes + kClientCount);
-
+  // Only the replies that the node already has in memory arrive while it is paused.
+  SimulatedProcess& node = *cluster_.get_host(NodeId(0)).get_process();
+  node.set_paused(true);
+  size_t reply_count = 0;
   for (NfsClient& reader : readers) {
     reader.set_receiving_paused(false);
+    simulator_.run_for(1ms);
+    reply_count += reader.get_received_count();
+  }
+  node.set_paused(false);
+  EXPECT_GE(reply_count, kClientCount);
+  EXPECT_LE(reply_count, kLimitMebibytes + kClientCount);
+
+  for (NfsClient& reader : readers) {
     for (uint32_t count = 0; count < kReadsPerClient; ++count)
       EXPECT_GT(reader.receive_record().value_or(Bytes()).size(), kMaximumTransferSize);
   }

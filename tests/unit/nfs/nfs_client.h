@@ -90,6 +90,7 @@ class NfsClient {
   }
 
   void set_receiving_paused(bool is_paused) { connection_->set_receiving_paused(is_paused); }
+  [[nodiscard]] size_t get_received_count() const { return records_.size(); }
   void send_record(std::string record);
   // Returns nothing if the connection closes, or stays silent for a minute.
   std::optional<Bytes> receive_record();
