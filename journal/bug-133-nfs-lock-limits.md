@@ -3,6 +3,7 @@
 **Found by** the independent stress test, find 15, and the test of suspected bugs, find 34.
 
 **`ENOSPC` instead of `ENOLCK`.** No fix is possible: neither `nfs_errtbl` nor `nfs4_map_errors` of Linux 6.1 maps a status to `ENOLCK`.
+`tests/known_bugs/suspects/nfs_lock_limit_returns_wrong_error.py` expects the failure.
 
 **1,024 lock owners and open owners per machine and file.** One row has them all and is rewritten by each change, and CLOSE has 10 bits of request id for its unlocks. Raising the limit needs another layout of both, which was not tried.
 `NfsLockState.KnownIssueOneClientHasMoreThan1024LockOwners` expects the failure. docs/nfs.md states both limits.

@@ -6,4 +6,4 @@
 another local call holds one. The walk is repeated once. The only input of the server is the file handle. One that depended on the whole path would avoid the alias, but would change after each local rename too,
 and so detach the working directories below it.
 
-No test forces it, because it needs a race inside the kernel of the client.
+**Test.** `tests/known_bugs/history/nfs_path_walk_returns_estale.py` expects the failure, which depends on a race in the kernel of the client.
