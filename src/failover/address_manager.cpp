@@ -21,7 +21,7 @@ constexpr Duration kTakeoverDuration = 3 * AddressManager::kAddressLifetime;
 constexpr Duration kMinimumAnnouncementInterval = 100ms;
 constexpr Duration kMaximumAnnouncementInterval = 600ms;
 constexpr Duration kSteadyAnnouncementInterval = 30s;
-// The time for every node to learn a new ring.
+// The time for every node to learn a new ring, or for a started node to become eligible.
 constexpr Duration kRingChangeDelay = 3s;
 constexpr Duration kHostWarningInterval = 10s;
 constexpr Duration kClientProbeInterval = 1s;
@@ -30,12 +30,13 @@ constexpr Duration kClientProbeInterval = 1s;
 
 AddressManager::AddressManager(Options options, NodeId node, rpc::Endpoint& endpoint,
                                WorkerPool& pool, CloseConnections close_connections,
-                               const ClusterMap& map)
+                               ClusterObserver cluster, const ClusterMap& map)
     : options_(std::move(options)),
       node_(node),
       endpoint_(endpoint),
       pool_(pool),
-      close_connections_(std::move(close_connections)) {
+      close_connections_(std::move(close_connections)),
+      cluster_(std::move(cluster)) {
   endpoint_.register_handler<GetHolderReportRequest>(
       PeerRole::kNode,
       [this](GetHolderReportRequest request, rpc::CallContext) { return get_report(request); });
@@ -51,7 +52,6 @@ void AddressManager::set_map(const ClusterMap& map) {
   if (ring == ring_) return;
   const std::vector<NodeId> nodes = ring.list_neighbors(node_);
   ring_ = std::move(ring);
-  ring_change_time_ = get_loop().get_time();
   std::erase_if(neighbors_,
                 [&](const auto& entry) { return std::ranges::count(nodes, entry.first) == 0; });
   for (const NodeId node : nodes) {
@@ -137,20 +137,25 @@ void AddressManager::accept_report(Neighbor& neighbor, HolderReport report) {
 }
 
 // A node that was just cut off sees its neighbors fail before it misses its quorum, and must not
-// take their addresses. Returns true if a majority of the neighborhood answers now.
+// take their addresses. Returns true if a majority of the neighborhood, or of the shards, answers
+// now.
 Task<bool> AddressManager::confirm_connectivity() {
   if (neighbors_.empty()) co_return true;
   const auto missing_count = std::make_shared<size_t>((neighbors_.size() + 1) / 2);
   const Future<bool> majority;
   const auto count_answer = [](Task<bool> poll, std::shared_ptr<size_t> count,
                                Future<bool> future) -> Task<> {
-    if (co_await poll && --*count == 0) future.set_value(true);
+    if (co_await poll && --*count == 0 && !future.is_ready()) future.set_value(true);
   };
   for (auto& [node, neighbor] : neighbors_) {
     neighbor.tasks.spawn_task(
         count_answer(poll_neighbor(neighbor, /*should_wait=*/false), missing_count, majority));
   }
-  co_return co_await majority.wait_for(kConfirmationTimeout);
+  if (co_await majority.wait_for(kUpdateInterval)) co_return true;
+  TaskScope confirmation;
+  confirmation.spawn_task(
+      count_answer(cluster_.confirm_quorum(), std::make_shared<size_t>(1), majority));
+  co_return co_await majority.wait_for(kConfirmationTimeout - kUpdateInterval);
 }
 
 Task<> AddressManager::probe_clients() {
@@ -193,13 +198,20 @@ Task<> AddressManager::run_updates() {
   }
 }
 
+bool AddressManager::is_responsible(Ipv4Address address) const {
+  return std::ranges::count(ring_->list_candidates(address), node_) > 0 ||
+         ring_->find_first_running_node(address, cluster_.is_node_silent) == node_;
+}
+
 // A holder keeps an address until a better candidate has it, so that no connection is refused.
 bool AddressManager::should_hold(Ipv4Address address) const {
   if (!report_.is_eligible) return false;
   const bool is_held = held_addresses_.contains(address);
   const std::vector<NodeId> candidates = ring_->list_candidates(address);
   if (std::ranges::count(candidates, node_) == 0) {
-    return is_held && get_loop().get_time() < ring_change_time_ + kRingChangeDelay;
+    return is_responsible(address) ||
+           (is_held && get_loop().get_time() <
+                           held_addresses_.at(address).responsibility_time + kRingChangeDelay);
   }
   return std::none_of(candidates.begin(), std::ranges::find(candidates, node_), [&](NodeId node) {
     const Neighbor& better = neighbors_.at(node);
@@ -210,7 +222,9 @@ bool AddressManager::should_hold(Ipv4Address address) const {
 
 Task<> AddressManager::release_addresses() {
   for (const Ipv4Address address : list_held_addresses()) {
-    if (!held_addresses_.at(address).is_superseded && should_hold(address)) continue;
+    HeldAddress& held = held_addresses_.at(address);
+    if (is_responsible(address)) held.responsibility_time = get_loop().get_time();
+    if (!held.is_superseded && should_hold(address)) continue;
     spdlog::info("releasing the floating address {}", format_ipv4_address(address));
     held_addresses_.erase(address);
     get_own_report(address).is_held = false;

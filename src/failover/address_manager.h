@@ -18,6 +18,14 @@ namespace reelfs::failover {
 
 using ConnectionTable = std::map<Ipv4Address, std::vector<ClientConnection>>;
 
+// What a node knows of the cluster beyond its neighbors.
+struct ClusterObserver {
+  // Returns true if the leaders of most shards answer this node now.
+  std::function<Task<bool>()> confirm_quorum;
+  // According to the controller.
+  std::function<bool(NodeId)> is_node_silent;
+};
+
 // Decides which floating addresses one node holds: those for which it is the best eligible
 // candidate that it can reach. It watches only its neighbors in the ring, and uses no consensus.
 // Two holders or none cost time but never correctness, because every node serves every client
@@ -34,7 +42,8 @@ class AddressManager {
   // The node must already listen. `pool` has one thread. The owner cancels the handlers of
   // `endpoint` before it destroys the manager.
   AddressManager(Options options, NodeId node, rpc::Endpoint& endpoint, WorkerPool& pool,
-                 CloseConnections close_connections, const ClusterMap& map);
+                 CloseConnections close_connections, ClusterObserver cluster,
+                 const ClusterMap& map);
 
   void set_map(const ClusterMap& map);
   void set_quorum(bool has_quorum);
@@ -54,6 +63,8 @@ class AddressManager {
     TimePoint takeover_time;
     TimePoint renewal_time;
     TimePoint announcement_time;
+    // The last time at which the node was a candidate, or the substitute for all candidates.
+    TimePoint responsibility_time;
     // True once a neighbor has taken the address, so that this node's connections are obsolete.
     bool is_superseded = false;
     // Those of the previous holders.
@@ -75,6 +86,7 @@ class AddressManager {
   Task<> take_addresses();
   Task<> renew_addresses();
   Task<> repeat_announcements();
+  [[nodiscard]] bool is_responsible(Ipv4Address address) const;
   [[nodiscard]] bool should_hold(Ipv4Address address) const;
   Task<> take_address(Ipv4Address address);
   Task<bool> add_address(Ipv4Address address);
@@ -86,8 +98,8 @@ class AddressManager {
   rpc::Endpoint& endpoint_;
   WorkerPool& pool_;
   CloseConnections close_connections_;
+  ClusterObserver cluster_;
   std::optional<Ring> ring_;
-  TimePoint ring_change_time_;
   std::optional<TimePoint> quorum_start_time_;
   TimePoint next_warning_time_;
   HolderReport report_;

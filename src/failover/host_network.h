@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,11 @@ namespace reelfs::failover {
 
 // In host byte order.
 using Ipv4Address = StrongId<struct Ipv4AddressTag, uint32_t>;
+
+struct Ipv4Endpoint {
+  Ipv4Address address;
+  uint16_t port = 0;
+};
 
 // A TCP connection to a floating address.
 struct ClientConnection {
@@ -49,6 +55,8 @@ class HostNetwork {
 Result<std::unique_ptr<HostNetwork>> open_linux_network(const std::string& interface);
 
 Result<Ipv4Address> parse_ipv4_address(const std::string& text);
+// Accepts "host:port", also in the form in which an IPv6 socket reports an IPv4 connection.
+std::optional<Ipv4Endpoint> parse_ipv4_endpoint(const std::string& text);
 [[nodiscard]] std::string format_ipv4_address(Ipv4Address address);
 
 }  // namespace reelfs::failover

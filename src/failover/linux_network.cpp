@@ -16,6 +16,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <cstring>
 
 #include "failover/host_network.h"
@@ -252,6 +253,19 @@ Result<Ipv4Address> parse_ipv4_address(const std::string& text) {
   return make_error(ErrorCode::kInvalidArgument,
                     "\"{}\" is not an IPv4 address like 192.0.2.1; only IPv4 addresses can float",
                     text);
+}
+
+std::optional<Ipv4Endpoint> parse_ipv4_endpoint(const std::string& text) {
+  constexpr std::string_view kMappedPrefix = "[::ffff:";
+  const size_t separator = text.rfind(':');
+  std::string host = text.substr(0, separator);
+  if (host.starts_with(kMappedPrefix))
+    host = host.substr(kMappedPrefix.size(), host.size() - kMappedPrefix.size() - 1);
+  const Result<Ipv4Address> address = parse_ipv4_address(host);
+  if (!address) return std::nullopt;
+  Ipv4Endpoint endpoint{*address};
+  std::from_chars(text.data() + separator + 1, text.data() + text.size(), endpoint.port);
+  return endpoint;
 }
 
 std::string format_ipv4_address(Ipv4Address address) {

@@ -30,6 +30,15 @@ std::vector<NodeId> Ring::list_candidates(Ipv4Address address) const {
   return candidates;
 }
 
+std::optional<NodeId> Ring::find_first_running_node(
+    Ipv4Address address, const std::function<bool(NodeId)>& is_node_silent) const {
+  for (size_t distance = 0; distance < nodes_.size(); ++distance) {
+    const NodeId node = nodes_[(address.value + distance) % nodes_.size()];
+    if (!is_node_silent(node)) return node;
+  }
+  return std::nullopt;
+}
+
 std::vector<NodeId> Ring::list_neighbors(NodeId node) const {
   const size_t own_index = std::ranges::find(nodes_, node) - nodes_.begin();
   std::vector<NodeId> neighbors;

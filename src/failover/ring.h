@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "failover/host_network.h"
@@ -19,6 +21,10 @@ class Ring {
   // In order of preference: the home node and its successors. Consecutive addresses have
   // consecutive homes, and the addresses of one home prefer different successors.
   [[nodiscard]] std::vector<NodeId> list_candidates(Ipv4Address address) const;
+  // The first node from the home of `address` on that is not silent. It holds the address if no
+  // candidate runs.
+  [[nodiscard]] std::optional<NodeId> find_first_running_node(
+      Ipv4Address address, const std::function<bool(NodeId)>& is_node_silent) const;
   // The other nodes that can be candidates together with `node`.
   [[nodiscard]] std::vector<NodeId> list_neighbors(NodeId node) const;
 

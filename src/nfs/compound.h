@@ -89,6 +89,8 @@ class Compound {
   // True if an operation after the running one may change something.
   [[nodiscard]] bool has_later_mutation() const { return index_ < last_mutation_index_; }
   [[nodiscard]] bool has_later_operation(Opcode opcode) const;
+  // True if the operation before the running one is WRITE, ALLOCATE or DEALLOCATE.
+  [[nodiscard]] bool follows_content_change() const;
   // Returns the `result` of the first execution of the compound that came this far.
   template <typename T>
   Task<Result<T>> pin_result(Result<T> result, Step step = Step::kPrepare) {

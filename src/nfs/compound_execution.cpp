@@ -187,6 +187,11 @@ bool Compound::has_later_operation(Opcode opcode) const {
                      [&](const Operation& operation) { return get_opcode(operation) == opcode; });
 }
 
+bool Compound::follows_content_change() const {
+  using enum Opcode;
+  return is_one_of(get_opcode(call_.operations[index_ - 1]), {kWrite, kAllocate, kDeallocate});
+}
+
 Status Compound::check_position(Opcode opcode) const {
   if (opcode == Opcode::kSequence) {
     return index_ == 0 ? Status() : make_error(NfsStatus::kSequencePosition);

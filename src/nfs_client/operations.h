@@ -76,8 +76,7 @@ Task<Result<Bytes>> read_data(Session& session, const OpenFile& file, uint64_t o
 Task<Status> write_data(Session& session, const OpenFile& file, uint64_t offset,
                         std::string_view data, bool is_last = true);
 Task<Status> truncate_file(Session& session, const OpenFile& file, uint64_t size);
-// Fails with kLockConflict, also if `is_blocking` lets the server wait briefly. The session is the
-// owner.
+// Fails with kLockConflict, also if `is_blocking`. The session is the owner.
 Task<Status> set_lock(Session& session, OpenFile& file, FileLock lock, bool is_blocking = false);
 
 }  // namespace reelfs::nfs_client

@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
-
 #include "metadata/messages.h"
-#include "runtime/wait_for_all.h"
+#include "runtime/future.h"
 
 namespace reelfs::server {
 namespace {
@@ -16,25 +14,11 @@ constexpr int kToleratedFailedCheckCount = 4;
 constexpr size_t kProbedShardCount = 8;
 constexpr Duration kLeaderProbeTimeout = 1500ms;
 
-struct Ipv4Endpoint {
-  failover::Ipv4Address address;
-  uint16_t port = 0;
-};
-
-std::optional<Ipv4Endpoint> parse_ipv4_endpoint(const std::string& text) {
-  const size_t separator = text.rfind(':');
-  const auto address = failover::parse_ipv4_address(text.substr(0, separator));
-  if (!address) return std::nullopt;
-  Ipv4Endpoint endpoint{*address};
-  std::from_chars(text.data() + separator + 1, text.data() + text.size(), endpoint.port);
-  return endpoint;
-}
-
 failover::ConnectionTable list_ipv4_connections(Lane& lane) {
   failover::ConnectionTable table;
   for (const nfs::ConnectionAddresses& addresses : lane.get_nfs_server()->list_connections()) {
-    const auto local = parse_ipv4_endpoint(addresses.local_address);
-    const auto peer = parse_ipv4_endpoint(addresses.peer_address);
+    const auto local = failover::parse_ipv4_endpoint(addresses.local_address);
+    const auto peer = failover::parse_ipv4_endpoint(addresses.peer_address);
     if (local && peer) table[local->address].push_back({peer->address, peer->port, local->port});
   }
   return table;
@@ -47,6 +31,12 @@ ptrdiff_t compute_leader_balance(const Lane& lane) {
   return balance;
 }
 
+Task<> probe_leader(ShardRouter& router, ShardId shard, size_t& missing_count,
+                    Future<bool> completion) {
+  if (co_await router.call_leader(shard, metadata::ProbeShardRequest()) && --missing_count == 0)
+    completion.set_value(true);
+}
+
 }  // namespace
 
 NfsSupervisor::NfsSupervisor(NodeContext& context, std::span<LaneSlot> lanes)
@@ -57,6 +47,8 @@ NfsSupervisor::NfsSupervisor(NodeContext& context, std::span<LaneSlot> lanes)
         options.failover, options.node, router_.get_endpoint(),
         context.process.create_worker_pool("failover", 1),
         [this](failover::Ipv4Address address) { return close_connections(address); },
+        failover::ClusterObserver{[this] { return probe_leaders((kProbedShardCount / 2) + 1); },
+                                  [this](NodeId node) { return router_.is_node_silent(node); }},
         router_.get_map());
   }
   tasks_.spawn_task(run_checks());
@@ -81,21 +73,20 @@ Task<> NfsSupervisor::run_leader_probes() {
   const Duration interval = context_.options.controller.report_interval / 2;
   while (true) {
     co_await sleep_for(interval);
-    const TimePoint now = get_loop().get_time();
-    std::vector<Task<Result<rpc::Empty>>> probes;
-    if (now > router_.get_available_bytes_time() + 3 * interval) {
-      probes.reserve(kProbedShardCount);
-      for (size_t index = 0; index < kProbedShardCount; ++index) {
-        const ShardId shard(index * router_.get_map().shards.size() / kProbedShardCount);
-        probes.push_back(
-            router_.call_leader(shard, metadata::ProbeShardRequest(), kLeaderProbeTimeout));
-      }
-    }
-    const auto replies = co_await wait_for_all(std::move(probes));
-    reaches_leaders_ = replies.empty() || std::ranges::any_of(replies, [](const auto& reply) {
-                         return reply.has_value();
-                       });
+    reaches_leaders_ = get_loop().get_time() <= router_.get_available_bytes_time() + 3 * interval ||
+                       co_await probe_leaders(1);
   }
+}
+
+Task<bool> NfsSupervisor::probe_leaders(size_t required_count) {
+  const Future<bool> completion;
+  size_t missing_count = required_count;
+  TaskScope probes;
+  for (size_t index = 0; index < kProbedShardCount; ++index) {
+    const ShardId shard(index * router_.get_map().shards.size() / kProbedShardCount);
+    probes.spawn_task(probe_leader(router_, shard, missing_count, completion));
+  }
+  co_return co_await completion.wait_for(kLeaderProbeTimeout);
 }
 
 // A node has a quorum unless most of its replicas stay without a leader, or it reaches no leader.
@@ -138,7 +129,7 @@ Task<> NfsSupervisor::update_address_manager() {
 Task<> NfsSupervisor::close_connections(std::optional<failover::Ipv4Address> address) {
   const auto is_selected = [address, &floating = context_.options.failover.addresses](
                                const nfs::ConnectionAddresses& connection) {
-    const auto local = parse_ipv4_endpoint(connection.local_address);
+    const auto local = failover::parse_ipv4_endpoint(connection.local_address);
     if (address) return local && local->address == *address;
     return !local || std::ranges::count(floating, local->address) == 0;
   };

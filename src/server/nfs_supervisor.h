@@ -19,6 +19,8 @@ class NfsSupervisor {
   Task<> run_checks();
   Task<> check_quorum();
   Task<> run_leader_probes();
+  // Returns true as soon as the leaders of `required_count` sampled shards have answered.
+  Task<bool> probe_leaders(size_t required_count);
   Task<> update_address_manager();
   // Without `address` it closes those to the addresses that do not float.
   Task<> close_connections(std::optional<failover::Ipv4Address> address);

@@ -208,7 +208,7 @@ TEST_F(NfsMountTest, KnownIssuesOfTheLinuxClient) {
   ASSERT_TRUE(run_in_guest("/", R"sh(
 mount -t nfs4 -o "nosharecache,$(findmnt -t nfs4 -no FS-OPTIONS /mnt)" 10.0.2.2:/ /media
 python3 - <<'PYTHON'
-import fcntl, os, pathlib
+import contextlib, fcntl, os, pathlib
 
 def record_result(name, is_correct):
     pathlib.Path(name).write_text(str(is_correct))
@@ -233,6 +233,14 @@ descriptor = open_cached_file("scratch")
 os.unlink("/media/scratch")
 record_result("removed-file-reopens", os.system(f"true </proc/{os.getpid()}/fd/{descriptor}") == 0)
 
+open_cached_file("frame")
+pathlib.Path("/mnt/next").touch()
+os.stat("/mnt/next")
+os.unlink("/media/next")
+with contextlib.suppress(FileNotFoundError):
+    os.rename("/mnt/next", "/mnt/frame")
+record_result("failed-rename-keeps-destination", "frame" in os.listdir("/media"))
+
 os.mkdir("/mnt/shot")
 os.stat("/mnt/shot")
 os.rename("/media/shot", "/media/moved")
@@ -240,8 +248,9 @@ record_result("moved-shot-has-one-path", not os.path.exists("/mnt/shot"))
 PYTHON
 umount /media
   )sh"));
-  for (const std::string name : {"open-sees-closed-write", "lock-holder-sees-truncation",
-                                 "removed-file-reopens", "moved-shot-has-one-path"}) {
+  for (const std::string name :
+       {"open-sees-closed-write", "lock-holder-sees-truncation", "removed-file-reopens",
+        "failed-rename-keeps-destination", "moved-shot-has-one-path"}) {
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("grep True " + name)) << name, name);
   }
 }

@@ -128,7 +128,12 @@ Task<Status> execute_operation(Compound& compound, const AccessOperation& operat
 }
 
 Task<Status> execute_operation(Compound& compound, const GetAttributesOperation& operation) {
-  return encode_current_attributes(compound, operation.attributes, compound.get_output());
+  Bitmap requested = operation.attributes;
+  // Linux attributes the whole difference of this counter to its own change, and would keep pages
+  // that another client has overwritten. Other clients ask for all attributes here.
+  if (compound.follows_content_change() && !requested.has_attribute(Attribute::kType))
+    requested = requested & ~Bitmap{Attribute::kChange};
+  return encode_current_attributes(compound, requested, compound.get_output());
 }
 
 Task<Status> execute_operation(Compound& compound, const SetAttributesOperation& operation) {

@@ -7,8 +7,6 @@
 namespace reelfs::nfs {
 namespace {
 
-// While it waits here, a client competes for a released lock as quickly as a native one.
-constexpr Duration kBlockingLockWait = 1s;
 // The name is stored with each lock state. That of Linux has 20 bytes.
 constexpr size_t kMaximumNotifiedOwnerLength = 128;
 
@@ -49,7 +47,8 @@ void request_notification(Compound& compound, const FileLock& lock, const StateO
   if (!services.node.back_channels.find_sender(session)) compound.report_missing_back_channel();
 }
 
-// Each of the three steps is recorded, so a resend continues where the last execution stopped.
+// Each of the three steps is recorded, so a resend continues where the last execution stopped. A
+// blocking lock does not wait here, because its caller may be killed meanwhile.
 Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
                          bool should_wait) {
   CO_ASSIGN_OR_RETURN(preparation.state, compound.resolve_file_state(preparation.state));
@@ -59,10 +58,6 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   preparation.returns_version = compound.get_map().feature_version >= kFeatureVersion3;
   CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
   lock.owner = target.owner;
-  if (should_wait) {
-    static_cast<void>(
-        co_await compound.call_gateway(TestLockRequest{inode, lock, kBlockingLockWait}));
-  }
   CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                       co_await compound.call_gateway(
                           SetLockRequest{compound.make_request_id(Step::kExecute), inode, lock}));

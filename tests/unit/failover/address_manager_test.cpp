@@ -69,7 +69,8 @@ class FakeHostNetwork final : public HostNetwork {
 };
 
 struct ManagedNode {
-  ManagedNode(Process& process, NodeId node, const std::shared_ptr<FakeHostNetwork>& network)
+  ManagedNode(Process& process, NodeId node, const std::shared_ptr<FakeHostNetwork>& network,
+              const ClusterObserver& cluster)
       : endpoint(process.get_network(), {.lane = LaneIndex()}),
         manager(
             {{kAddress, Ipv4Address(1), Ipv4Address(2), Ipv4Address(3), Ipv4Address(4),
@@ -80,7 +81,7 @@ struct ManagedNode {
               network->closed_addresses.insert(address);
               return []() -> Task<> { co_return; }();
             },
-            make_map(kNodeCount)) {
+            cluster, make_map(kNodeCount)) {
     EXPECT_TRUE(is_ok(process.get_network().listen_on(fmt::format("node{}:1", node))));
     manager.set_quorum(true);
   }
@@ -116,7 +117,8 @@ class AddressManagerTest : public SimulatedTest {
     Machine& machine = machines_[index];
     machine.network = std::make_shared<FakeHostNetwork>(simulator_);
     SimulatedProcess& process = machine.host->start_process();
-    machine.node = &process.create_object<ManagedNode>(process, NodeId(index), machine.network);
+    machine.node =
+        &process.create_object<ManagedNode>(process, NodeId(index), machine.network, cluster_);
   }
   void call_manager(size_t index, std::function<void(AddressManager&)> function) {
     machines_[index].host->get_process()->get_main_loop().post_from_any_thread(
@@ -142,6 +144,10 @@ class AddressManagerTest : public SimulatedTest {
     return counts;
   }
 
+  bool do_shards_answer_ = false;
+  ClusterObserver cluster_{
+      [this] { return [](bool result) -> Task<bool> { co_return result; }(do_shards_answer_); },
+      [](NodeId node) { return node.value >= kNodeCount; }};
   std::array<Machine, kNodeCount> machines_;
 };
 
@@ -233,12 +239,37 @@ TEST_F(AddressManagerTest, ClientsThatAnswerNoNodeMoveNoAddress) {
   EXPECT_THAT(get_network(0).closed_addresses, IsEmpty());
 }
 
+TEST_F(AddressManagerTest, NodeThatReachesTheShardsNeedsNoMajorityOfItsNeighbors) {
+  do_shards_answer_ = true;
+  machines_[0].host->kill_process();
+  machines_[1].host->kill_process();
+  simulator_.run_for(1s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 0, kAddressCount));
+  EXPECT_THAT(get_network(2).tickled_connections, ElementsAre(kConnection));
+}
+
+TEST_F(AddressManagerTest, AddressesWhoseCandidatesHaveNeverRunKeepAHolder) {
+  do_shards_answer_ = true;
+  for (size_t index = 0; index < kNodeCount; ++index)
+    call_manager(index, [](auto& manager) { manager.set_map(make_map(10)); });
+  simulator_.run_for(10s);
+  EXPECT_THAT(count_addresses(), ElementsAre(4, 1, 1));
+}
+
 TEST_F(AddressManagerTest, HealthyClusterMovesNoAddress) {
   simulator_.run_for(2min);
   EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
   for (const Machine& machine : machines_) {
     EXPECT_THAT(machine.network->closed_addresses, IsEmpty());
   }
+}
+
+TEST(Ipv4EndpointTest, ConnectionsOfBothSocketFamiliesAreParsed) {
+  for (const char* text : {"0.0.0.99:700", "[::ffff:0.0.0.99]:700"}) {
+    EXPECT_THAT(parse_ipv4_endpoint(text),
+                testing::Optional(testing::FieldsAre(Ipv4Address(99), 700)));
+  }
+  EXPECT_FALSE(parse_ipv4_endpoint("[2001:db8::1]:700"));
 }
 
 TEST(RingTest, OnlyFirstRemainingNodeOfEachHostTakesPart) {

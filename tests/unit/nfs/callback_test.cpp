@@ -76,6 +76,13 @@ TEST_F(NfsCallback, AnotherNodeAsksForAChannelAndFindsTheUnloggedSequence) {
   EXPECT_EQ(receive_notification(NfsStatus::kOk), 2);
 }
 
+// Linux undoes a late grant to a killed waiter with a LOCKU, which can release a later lock.
+TEST_F(NfsCallback, BlockingLockIsDeniedWithoutAWait) {
+  const Duration start_time = simulator_.get_time();
+  wait_behind_native_lock();
+  EXPECT_LT(simulator_.get_time() - start_time, 200ms);
+}
+
 TEST_F(NfsCallback, WaitForAnotherRangeKeepsTheFirstNotification) {
   wait_behind_native_lock();
   wait_behind_native_lock(/*offset=*/10);

@@ -60,5 +60,24 @@ TEST_F(NfsOpen, ExtendedAttributeChangeDoesNotReportTheCounterOfARemoteWrite) {
   EXPECT_LE(reply.get_result().after, cached_counter);
 }
 
+// Linux would attribute the whole difference, with the writes of other clients, to its own change.
+TEST_F(NfsOpen, AttributesAfterAChangeOfContentOmitTheChangeCounter) {
+  nfs_.minor_version = kExtendedMinorVersion;
+  const OpenedFile file = nfs_.open_file("frame");
+  const Bitmap requested{Attribute::kChange, Attribute::kSize};
+  const auto get_attributes_after = [&](const auto&... operations) {
+    return nfs_
+        .run_compound(PutHandleOperation{file.handle}, operations...,
+                      GetAttributesOperation{requested})
+        .get_result()
+        .attributes;
+  };
+  const AllocateOperation range{file.state, 0, 1};
+  EXPECT_EQ(get_attributes_after(WriteOperation{.data = "tile"}), Bitmap{Attribute::kSize});
+  EXPECT_EQ(get_attributes_after(range), Bitmap{Attribute::kSize});
+  EXPECT_EQ(get_attributes_after(DeallocateOperation{range}), Bitmap{Attribute::kSize});
+  EXPECT_EQ(get_attributes_after(), requested);
+}
+
 }  // namespace
 }  // namespace reelfs::nfs
