@@ -6,6 +6,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
+#include "fuse/redundant_lookup.h"
 #include "fuse/size_refresh.h"
 #include "fuse/write_back.h"
 #include "fuse/write_operations.h"
@@ -110,7 +111,9 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   }
   // Another client has created a symbolic link or a special file since the kernel's lookup.
   if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
-    co_return make_error(ErrorCode::kStaleInode);
+    if (co_await try_begin_create_retry(request, name))
+      co_return make_error(ErrorCode::kStaleInode);
+    co_return co_await serve_create(request, std::move(name), mode, file_info);
   }
   // EEXIST precedes these errors, and the kernel's lookup may have been skipped.
   if (options.is_exclusive &&

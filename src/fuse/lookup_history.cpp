@@ -92,6 +92,26 @@ Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
   obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
 }
 
+Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes) {
+  co_await begin_retry(thread_id, "");
+  Retry& retry = *obtain_thread(thread_id).retry;
+  if (retry.system_call.is_decoded())
+    retry.conflict = std::make_unique<CreateConflict>(std::move(name), attributes);
+}
+
+std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
+                                                              const KernelName& name) {
+  const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
+  if (!retry || !retry->conflict || retry->conflict->name != name) return std::nullopt;
+  return retry->conflict->attributes;
+}
+
+// The kernel checks the parent for the rights to search and to write.
+bool LookupHistory::CreateConflict::record_getattr(KernelNodeId node) {
+  if (start_getattr_count == 0) start_node = node;
+  return node != start_node || ++start_getattr_count <= (node == name.parent ? 2 : 1);
+}
+
 void LookupHistory::record_retry(pid_t thread_id, SystemCall call,
                                  const RecentLookups::Lookup& lookup) {
   const bool is_rmdir = call.is_removal() && call.may_delete_directory();
@@ -108,11 +128,6 @@ void LookupHistory::end_retry_at(pid_t thread_id, const KernelName& name) {
 bool LookupHistory::is_retried_call(pid_t thread_id, const SystemCall& call) {
   const ThreadState* thread = find_thread(thread_id);
   return thread != nullptr && thread->retry && thread->retry->system_call == call;
-}
-
-bool LookupHistory::has_retry(pid_t thread_id) {
-  const ThreadState* thread = find_thread(thread_id);
-  return thread != nullptr && thread->retry;
 }
 
 InodeId LookupHistory::find_rename_source(pid_t thread_id, const KernelName& destination) {
@@ -161,6 +176,10 @@ void LookupHistory::record_request(const char* request) {
     return;
   }
   thread->last_getattr_node = KernelNodeId(header.nodeid);
+  if (thread->retry && thread->retry->conflict &&
+      !thread->retry->conflict->record_getattr(*thread->last_getattr_node)) {
+    thread->retry->conflict.reset();
+  }
 }
 
 LookupHistory::ThreadState* LookupHistory::find_thread(pid_t thread_id) {

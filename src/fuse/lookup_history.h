@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -84,6 +85,11 @@ class LookupHistory {
   // Must precede an ESTALE, after which the kernel repeats the system call once. That attempt finds
   // an alias under `name`, so it needs no condition. Its parent directory may be another one.
   Task<> begin_retry(pid_t thread_id, std::string name);
+  // Like begin_retry, for a create that has found a symbolic link or a special file at `name`.
+  Task<> begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes);
+  // Returns that entry during the repeated attempt. It has existed during the call, and another
+  // create could fail with a second ESTALE.
+  std::optional<Attributes> find_create_conflict(pid_t thread_id, const KernelName& name);
   // Like begin_retry, for a `call` that the kernel is repeating after the ESTALE of `lookup`.
   void record_retry(pid_t thread_id, SystemCall call, const RecentLookups::Lookup& lookup);
   // Called when the thread has found a directory at `name`. If that has ended the repeated call,
@@ -91,7 +97,6 @@ class LookupHistory {
   void end_retry_at(pid_t thread_id, const KernelName& name);
   // True if another ESTALE could reach the program.
   [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
-  [[nodiscard]] bool has_retry(pid_t thread_id);
   // True if two getattrs of one node have directly preceded the thread's current lookup.
   [[nodiscard]] bool follows_repeated_getattr(pid_t thread_id) {
     return obtain_thread(thread_id).has_repeated_getattr;
@@ -109,11 +114,22 @@ class LookupHistory {
   void record_request(const char* request);
 
  private:
+  struct CreateConflict {
+    // Returns false if a getattr of `node` may belong to a later call, which starts at the same
+    // node.
+    bool record_getattr(KernelNodeId node);
+
+    KernelName name;
+    Attributes attributes;
+    KernelNodeId start_node;
+    int start_getattr_count = 0;
+  };
   struct Retry {
     std::string name;
     // The kernel can end the attempt without a request, so a later call must be recognized.
     SystemCall system_call;
     std::optional<KernelName> last_component;
+    std::unique_ptr<CreateConflict> conflict;
   };
   struct ThreadState {
     void add_lookup(RecentLookups::Lookup lookup);

@@ -40,6 +40,8 @@ Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name
   constexpr auto kDetail = client::LookupDetail::kDirectoryPermissions;
   client::Session& session = *request.get_session();
   LookupHistory& lookups = request.get_state().lookups;
+  if (const auto conflict = lookups.find_create_conflict(request.get_thread_id(), name))
+    co_return *conflict;
   auto reply = session.find_entry_without_groups(request.get_primary_credentials(),
                                                  request.get_entry(name), kDetail);
   if (!reply) CO_RETURN_IF_ERROR(request.load_groups());
@@ -54,6 +56,15 @@ Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name
       lookups.record_miss(request.get_thread_id(), name);
   }
   co_return std::move(*reply);
+}
+
+Task<bool> try_begin_create_retry(Request& request, const KernelName& name) {
+  const Result<Attributes> found = co_await request.get_session()->lookup_entry(
+      request.read_credentials(), request.get_entry(name));
+  if (!found) co_return !has_error(found, ErrorCode::kNotFound);
+  if (found->type == FileType::kRegular || found->type == FileType::kDirectory) co_return false;
+  co_await request.get_state().lookups.begin_create_retry(request.get_thread_id(), name, *found);
+  co_return true;
 }
 
 }  // namespace reelfs::fuse

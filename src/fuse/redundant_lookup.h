@@ -10,4 +10,8 @@ namespace reelfs::fuse {
 // it or the lookup is redundant.
 Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name);
 
+// Must precede the ESTALE of a create that has found a symbolic link or a special file at `name`.
+// Returns false if that is gone, so that the create can be sent again instead.
+Task<bool> try_begin_create_retry(Request& request, const KernelName& name);
+
 }  // namespace reelfs::fuse

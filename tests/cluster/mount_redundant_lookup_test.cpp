@@ -56,5 +56,16 @@ TEST_F(GuestMountTest, RedundantLookupsHideNoRemoteChange) {
   EXPECT_TRUE(run_in_guest(std::string(kChangedSourceScript) + kRepeatedMissScript));
 }
 
+TEST_F(MountSemanticsTest, CreateSucceedsBesideAChangingSymbolicLink) {
+  ASSERT_TRUE(mount_through_node(2, "c"));
+  EXPECT_TRUE(run_script(R"sh(
+    for path in {b,c}/latest; do
+      perl -e 'unlink($ARGV[0]), symlink("target", $ARGV[0]) until -e "stop"' $path &
+    done
+    trap 'touch stop; wait' EXIT
+    perl -e 'open(F, ">a/latest") or die $! for 1..800'
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

@@ -1,0 +1,16 @@
+# `open` with `O_CREAT` gave `ESTALE` beside a changing symbolic link
+
+**Found by** the independent test of known issues, find 32.
+
+**Symptom.** 12 of 5,618 calls failed.
+
+**Cause.** A create can return only a regular file, so for a link that has appeared since the lookup it asks the kernel to repeat the call. The kernel
+does that once.
+
+**Fix.** The mount remembers the link, and answers the repeated lookup with it. It has existed during the call, so the result is linearizable. If it
+is gone already, the mount sends the create again. The record ends when the thread starts another path walk.
+
+**Test.** `MountSemanticsTest.CreateSucceedsBesideAChangingSymbolicLink` failed before the fix.
+
+**Still open.** A call that the daemon cannot decode, and one that needs a second repetition, as when the link's target changes in the same way.
+`do_filp_open` allows one, and `fuse_create_open` refuses other types.
