@@ -180,6 +180,8 @@ void Request::reply_with_attributes(KernelNodeId id, const Attributes& attribute
 void Request::try_reply_with_last_attributes(KernelNodeId id) {
   const KernelNode& node = state_.nodes.get_node(id);
   if (!node.last_attributes || is_snapshot_inode(node.inode)) return;
+  // An open file is not reclaimed, so its export has changed.
+  if (session_->is_inode_open(node.inode)) return;
   node.last_attributes->st_nlink = 0;
   fuse_reply_attr(take_handle(), node.last_attributes.get(), /*attr_timeout=*/0);
 }
