@@ -12,3 +12,5 @@
 
 **Still open.** A kill of both, as of their cgroup; `umount -f` ends the calls. By reading, a cloned device for notifications would not suffice:
 `fuse_dev_release` ends only the requests that were read from that device, and the page can wait for an unread one.
+
+No test shows that case. Killing a daemon that is the first process of its PID namespace blocked no caller in 24 rounds, also before the fix.
