@@ -1,6 +1,7 @@
 #include "controller/balancer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/test_hooks.h"
 
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kSetsPerRebalancingRound = 256;
 constexpr int kWeightLimitIterationCount = 4;
 constexpr double kMaximumShareOfNodeLoad = 1.0 / 3;
+constexpr Duration kStalledDestinationTimeout = 30s;
 
 // The followers of one very busy set have less to do than its leader. The limit keeps such a set
 // from displacing all others from their nodes. It depends on the weights that it lowers.
@@ -52,21 +54,23 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   limit_request_weights(map, sets_);
   for (const ReplicaSet& set : sets_) {
     placement_.add_set(*set.members, compute_weight(set));
-    if (set.has_pending_member) count_move(set);
+    for (const NodeId node : set.pending_members) count_move(set, node);
     for (const NodeId node : *set.leaving) space_.remove_copy(node, set.byte_count);
   }
 }
 
 void Balancer::shrink_sets() {
   for (ReplicaSet& set : sets_) {
-    if (!set.is_movable || set.members->size() <= member_count_) continue;
-    NodeId node = std::ranges::min(*set.members, {}, [&](NodeId member) {
-      return std::pair(observation_.is_alive(member), is_active(member));
-    });
-    if (is_active(node) && set.is_changing()) continue;
-    if (is_active(node) && observation_.is_alive(node)) node = find_worst_member(set);
-    record_coverage("controller.shrink_set");
-    remove_member(set, node);
+    bool must_wait = set.is_changing();
+    while (set.is_movable && set.members->size() > member_count_) {
+      NodeId node = std::ranges::min(*set.members, {}, [&](NodeId member) {
+        return std::pair(observation_.is_alive(member), is_active(member));
+      });
+      if (std::exchange(must_wait, false) && is_active(node)) break;
+      if (is_active(node) && observation_.is_alive(node)) node = find_worst_member(set);
+      record_coverage("controller.shrink_set");
+      remove_member(set, node);
+    }
   }
 }
 
@@ -74,6 +78,7 @@ void Balancer::remove_member(ReplicaSet& set, NodeId node) {
   placement_.remove_weight(node, compute_weight(set));
   space_.remove_copy(node, set.byte_count);
   std::erase(*set.members, node);
+  std::erase(set.pending_members, node);
   set.leaving->push_back(node);
 }
 
@@ -84,12 +89,16 @@ void Balancer::grow_sets() {
       const size_t size = set.members->size();
       if (size >= member_count_ || size % 2 != parity || !can_start_optional_change(set)) continue;
       const std::vector<NodeId> members = complete_members(*set.members, set.byte_count);
-      if (members.size() == size || !has_move_capacity(members[size], kRebalance)) continue;
-      record_coverage("controller.grow_set");
-      set.members->push_back(members[size]);
-      placement_.add_last_member(*set.members, compute_weight(set));
-      set.has_pending_member = true;
-      count_move(set);
+      const std::span new_members = std::span(members).subspan(size);
+      const auto has_capacity = [&](NodeId node) { return has_move_capacity(node, kRebalance); };
+      if (!std::ranges::all_of(new_members, has_capacity)) continue;
+      for (const NodeId node : new_members) {
+        record_coverage("controller.grow_set");
+        set.members->push_back(node);
+        set.pending_members.push_back(node);
+        placement_.add_last_member(*set.members, compute_weight(set));
+        count_move(set, node);
+      }
     }
   }
 }
@@ -97,10 +106,7 @@ void Balancer::grow_sets() {
 void Balancer::evacuate_nodes() {
   std::vector<ReplicaSet*> affected_sets;
   for (ReplicaSet& set : sets_) {
-    const auto is_inactive = [&](NodeId node) { return !is_active(node); };
-    if (set.is_movable && std::ranges::any_of(*set.members, is_inactive)) {
-      affected_sets.push_back(&set);
-    }
+    if (set.is_movable && find_evacuation_source(set)) affected_sets.push_back(&set);
   }
   std::ranges::sort(affected_sets, std::greater(), [&](const ReplicaSet* set) {
     return std::pair(count_silent_members(*set), set - sets_.data());
@@ -175,16 +181,30 @@ uint64_t Balancer::compute_weight(const ReplicaSet& set) const {
          static_cast<uint64_t>(set.request_weight * static_cast<double>(mean_size_weight_));
 }
 
-void Balancer::evacuate_set(ReplicaSet& set) {
+bool Balancer::has_failed_disk(NodeId node) const {
+  const NodeObservation& observed = observation_.nodes[node.value];
+  if (observed.status == nullptr) return false;
+  const auto stall = observed.disk_failure_durations.find(observed.status->disk);
+  return observed.status->get_disk_condition() == DiskCondition::kFailing ||
+         (stall != observed.disk_failure_durations.end() &&
+          stall->second >= kStalledDestinationTimeout);
+}
+
+// Prefers a member that does not work. Only the move of a working voter waits for other changes.
+std::optional<NodeId> Balancer::find_evacuation_source(const ReplicaSet& set) const {
   std::optional<NodeId> source;
   for (const NodeId node : *set.members) {
-    if (!is_active(node) && (!source || !observation_.is_alive(node))) source = node;
+    const bool is_pending = std::ranges::count(set.pending_members, node) > 0;
+    if (is_active(node) && (!is_pending || !has_failed_disk(node))) continue;
+    const bool is_working = observation_.is_alive(node) && !has_failed_disk(node) &&
+                            map_.nodes[node.value].state != NodeState::kDead;
+    if (!is_working || (!source && (is_pending || !set.is_changing()))) source = node;
   }
-  if (set.is_changing()) {
-    // A move finishes before the next starts, unless its destination is the one that is lost.
-    source = set.members->back();
-    if (is_active(*source) || observation_.is_alive(*source)) return;
-  }
+  return source;
+}
+
+void Balancer::evacuate_set(ReplicaSet& set) {
+  const std::optional<NodeId> source = find_evacuation_source(set);
   std::optional<NodeId> destination =
       choose_replacement(set, source.value(), kNoLoadLimit,
                          [&](NodeId node) { return space_.can_hold(node, set.byte_count); });
@@ -255,17 +275,18 @@ void Balancer::start_move(ReplicaSet& set, NodeId source, NodeId destination) {
   set.members->push_back(destination);
   std::erase(*set.leaving, destination);
   set.leaving->push_back(source);
-  count_move(set);
+  std::erase(set.pending_members, source);
+  set.pending_members.push_back(destination);
+  count_move(set, destination);
 }
 
-void Balancer::count_move(const ReplicaSet& set) {
+void Balancer::count_move(const ReplicaSet& set, NodeId destination) {
   MoveKind kind = kRebalance;
   for (const NodeId source : *set.leaving) kind = std::min(kind, classify_move(source));
-  for (uint32_t& count :
-       std::span(incoming_move_counts_[set.members->back().value]).subspan(kind)) {
+  for (uint32_t& count : std::span(incoming_move_counts_[destination.value]).subspan(kind)) {
     ++count;
   }
-  space_.add_copy(set.members->back(), set.byte_count);
+  space_.add_copy(destination, set.byte_count);
   if (set.sender) ++outgoing_move_counts_[set.sender->value];
 }
 

@@ -11,10 +11,9 @@
 
 namespace reelfs::controller {
 
-// A shard of the map that is being planned. While it moves or grows, its new
-// member is the last.
+// A shard of the map that is being planned.
 struct ReplicaSet {
-  [[nodiscard]] bool is_changing() const { return has_pending_member || !leaving->empty(); }
+  [[nodiscard]] bool is_changing() const { return !pending_members.empty() || !leaving->empty(); }
   std::vector<NodeId>* members = nullptr;
   std::vector<NodeId>* leaving = nullptr;
   uint64_t byte_count = 0;
@@ -24,24 +23,26 @@ struct ReplicaSet {
   double request_weight = 0;
   // The node that sends the content to a new member, if only one does.
   std::optional<NodeId> sender;
-  // True while the last member has not joined yet.
-  bool has_pending_member = false;
+  // The members that are not voters yet.
+  std::vector<NodeId> pending_members;
   // The members that can catch up only through a snapshot.
   std::vector<NodeId> outdated_members;
 };
 
-// Adds, removes and replaces the replicas of shards, one replica of a shard at a time.
+// Adds, removes and replaces the replicas of shards. A shard grows or shrinks in one step, because
+// a rack can have half of an even number of voters.
 class Balancer {
  public:
   // Each set should have `member_count` members.
   Balancer(const ClusterMap& map, const Observation& observation, std::vector<ReplicaSet> sets,
            size_t member_count, uint32_t maximum_moves_per_node);
 
-  // Removes a member from each set that has too many.
+  // Removes members from each set that has too many.
   void shrink_sets();
-  // Adds a member to the sets that have too few.
+  // Adds members to the sets that have too few.
   void grow_sets();
-  // Moves members off the nodes that are not active, the most endangered sets first.
+  // Moves members off the nodes that are not active, and pending ones off failed disks, the most
+  // endangered sets first.
   void evacuate_nodes();
   // Moves members to nodes with more space. A voter that is out of space, and that no node can
   // replace, is removed if replica_count others work.
@@ -74,6 +75,8 @@ class Balancer {
   std::vector<NodeId> complete_members(const std::vector<NodeId>& members, uint64_t byte_count);
   [[nodiscard]] size_t count_silent_members(const ReplicaSet& set) const;
   [[nodiscard]] uint64_t compute_weight(const ReplicaSet& set) const;
+  [[nodiscard]] bool has_failed_disk(NodeId node) const;
+  [[nodiscard]] std::optional<NodeId> find_evacuation_source(const ReplicaSet& set) const;
   void evacuate_set(ReplicaSet& set);
   void rebalance_set(ReplicaSet& set);
   std::optional<NodeId> choose_replacement(const ReplicaSet& set, NodeId source,
@@ -83,7 +86,7 @@ class Balancer {
   void remove_member(ReplicaSet& set, NodeId node);
   // Has no effect if `destination` has no capacity for another move.
   void start_move(ReplicaSet& set, NodeId source, NodeId destination);
-  void count_move(const ReplicaSet& set);
+  void count_move(const ReplicaSet& set, NodeId destination);
 
   const ClusterMap& map_;
   const Observation& observation_;

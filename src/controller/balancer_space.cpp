@@ -10,8 +10,7 @@ void Balancer::move_sets_off_full_nodes() {
   for (ReplicaSet& set : sets_) {
     if (!set.is_movable) continue;
     // A move finishes before the next starts, unless its destination has become full.
-    std::vector<NodeId> sources =
-        set.is_changing() ? std::vector{set.members->back()} : *set.members;
+    std::vector<NodeId> sources = set.is_changing() ? set.pending_members : *set.members;
     std::erase_if(sources, [&](NodeId node) { return !space_.is_full(node); });
     std::ranges::sort(sources, {}, [&](NodeId node) { return space_.get_remaining_bytes(node); });
     for (const NodeId source : sources) {

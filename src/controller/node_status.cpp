@@ -29,7 +29,8 @@ bool has_settled_on_nodes(const raft::GroupStatus& status, std::vector<NodeId> n
   std::ranges::sort(voter_nodes);
   std::ranges::sort(nodes);
   return status.configuration_index <= status.commit_index && configuration.learners.empty() &&
-         configuration.target_nodes == nodes && voter_nodes == nodes;
+         !configuration.is_transitional() && configuration.target_nodes == nodes &&
+         voter_nodes == nodes;
 }
 
 }  // namespace reelfs::controller

@@ -96,10 +96,14 @@ size_t count_missing_sets(const ClusterMap& map, const Observation& observation,
   return std::min(target_count - set_count, kMaximumNewSetsPerRound);
 }
 
-bool has_pending_voter(const ShardInfo& shard, const Observation& observation) {
+std::vector<NodeId> list_pending_voters(const ShardInfo& shard, const Observation& observation) {
   const ReplicaStatus* leader = observation.find_leader(shard.id);
-  return leader != nullptr && std::ranges::count(leader->group.configuration.voters,
-                                                 shard.replicas.back(), &raft::Member::node) == 0;
+  std::vector<NodeId> nodes;
+  if (leader == nullptr) return nodes;
+  std::ranges::copy_if(shard.replicas, std::back_inserter(nodes), [&](NodeId node) {
+    return std::ranges::count(leader->group.configuration.voters, node, &raft::Member::node) == 0;
+  });
+  return nodes;
 }
 
 void balance_leaders(ClusterMap& map, const Observation& observation,
@@ -110,7 +114,8 @@ void balance_leaders(ClusterMap& map, const Observation& observation,
   std::vector<ShardInfo*> settled_shards;
   for (ShardInfo& shard : map.shards) {
     if (shard.is_abandoned || !shard.initial_disks.empty() || !shard.leaving_replicas.empty() ||
-        has_pending_voter(shard, observation) || !std::ranges::all_of(shard.replicas, is_working)) {
+        !list_pending_voters(shard, observation).empty() ||
+        !std::ranges::all_of(shard.replicas, is_working)) {
       continue;
     }
     settled_shards.push_back(&shard);
@@ -154,7 +159,7 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
     set.byte_count = leader->byte_count;
     set.is_movable = true;
     set.sender = leader->group.self.node;
-    set.has_pending_member = has_pending_voter(*shard, observation);
+    set.pending_members = list_pending_voters(*shard, observation);
     for (const raft::FollowerStatus& follower : leader->group.followers) {
       if (follower.needs_snapshot) set.outdated_members.push_back(follower.member.node);
     }

@@ -28,10 +28,17 @@ struct Configuration {
   std::vector<Member> voters;
   // Members that receive the log, and are promoted when they have caught up.
   std::vector<Member> learners;
-  // The leader changes the members one at a time until the voters are the current disks of these
-  // nodes. Sorted.
+  // The leader changes the members until the voters are the current disks of these nodes. Sorted.
   std::vector<NodeId> target_nodes;
+  // Subsets of `voters` while several voters change at once (joint consensus). A quorum then needs
+  // a quorum of the old voters, which exclude incoming_voters, and one of the new voters, which
+  // exclude outgoing_voters. From feature version 3.
+  std::vector<Member> incoming_voters;
+  std::vector<Member> outgoing_voters;
 
+  [[nodiscard]] bool is_transitional() const {
+    return !incoming_voters.empty() || !outgoing_voters.empty();
+  }
   [[nodiscard]] bool has_voter(Member member) const {
     return std::ranges::find(voters, member) != voters.end();
   }
@@ -39,6 +46,15 @@ struct Configuration {
     return has_voter(member) || std::ranges::find(learners, member) != learners.end();
   }
   friend bool operator==(const Configuration&, const Configuration&) = default;
+};
+
+// What every node of the cluster is known to implement.
+struct PeerFeatures {
+  // A candidate counts an unverified vote only from the incarnation that granted the pre-vote.
+  bool checks_elector_incarnations = true;
+  bool reads_transitional_configurations = true;
+  // See Heartbeat::has_failed_calls.
+  bool reads_call_failures = true;
 };
 
 enum class EntryType : uint8_t { kData, kNoOp, kConfiguration };

@@ -42,6 +42,8 @@ class DiskMonitor {
   void advance_tick();
 
   [[nodiscard]] DiskCondition get_condition() const { return condition_; }
+  // Also true while the condition is kFailing and an operation is overdue.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // True if an operation has just taken a good part of the time that makes a stall. When all disks
   // become slow together, those that are not stalled yet are no better than the first.
   [[nodiscard]] bool has_recent_delay() const { return has_recent_delay_; }
@@ -74,7 +76,7 @@ class DiskMonitor {
   std::map<Tick, size_t> operation_counts_;
   LatencyMeter reads_;
   LatencyMeter writes_;
-  bool is_stalled_ = false;
+  std::atomic<bool> is_stalled_ = false;
   Duration delay_hold_time_{};
   Duration stall_hold_time_{};
   Duration error_hold_time_{};

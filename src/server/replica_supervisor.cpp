@@ -141,7 +141,8 @@ void ReplicaSupervisor::return_leadership(const raft::GroupStatus& status, NodeI
                status.configuration.has_voter(follower.member);
       });
   const TimePoint now = get_loop().get_time();
-  if (!is_current || preferred.term != status.term || preferred.node != preferred_node) {
+  if (!is_current || !router_.is_lane_reachable(preferred_node, lane_) ||
+      preferred.term != status.term || preferred.node != preferred_node) {
     preferred.current_since = now;
   }
   preferred.node = preferred_node;

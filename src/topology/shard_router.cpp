@@ -186,13 +186,31 @@ ShardRouter::Path ShardRouter::find_path(NodeId node, LaneIndex lane, size_t fir
   return {channel};
 }
 
-rpc::Channel* ShardRouter::find_relay(ShardId shard) {
+rpc::Channel* ShardRouter::find_relay(ShardId shard, size_t first_node_index) {
   if (own_node_ == kNoNode) return nullptr;
-  const std::vector<NodeId>& replicas = get_map().find_shard(shard)->replicas;
-  const NodeId node = replicas[get_loop().generate_random() % replicas.size()];
-  rpc::Channel* channel =
-      node == own_node_ ? nullptr : find_channel(node, get_map().get_lane(shard));
-  return channel != nullptr && channel->is_healthy() ? channel : nullptr;
+  const ClusterMap& map = get_map();
+  const auto find_working_channel = [&](NodeId node) {
+    rpc::Channel* channel = node == own_node_ ? nullptr : find_channel(node, map.get_lane(shard));
+    return channel != nullptr && channel->is_healthy() ? channel : nullptr;
+  };
+  const std::vector<NodeId>& replicas = map.find_shard(shard)->replicas;
+  if (std::ranges::any_of(replicas, find_working_channel))
+    return find_working_channel(replicas[get_loop().generate_random() % replicas.size()]);
+  for (size_t step = 0; step < map.nodes.size(); ++step) {
+    const NodeInfo& node = map.nodes[(first_node_index + step) % map.nodes.size()];
+    if (node.state == NodeState::kRemoved) continue;
+    if (rpc::Channel* channel = find_working_channel(node.id)) return channel;
+  }
+  return nullptr;
+}
+
+bool ShardRouter::is_partly_connected() {
+  std::erase_if(relayed_routes_, [](Route* route) {
+    return !route->path.check_health() || route->path.relay == nullptr || route->path.is_grid_relay;
+  });
+  return std::ranges::any_of(relayed_routes_, [this](const Route* route) {
+    return route->path.channel != relayed_routes_.front()->path.channel;
+  });
 }
 
 void ShardRouter::discard_unhealthy_path(Route& route) {
@@ -214,6 +232,7 @@ Task<> ShardRouter::search_leader(Route& route) {
     TaskScope polls;
     for (const NodeId node : candidates) polls.spawn_task(poll_replica(route, node));
     if (!route.path.is_known()) co_await route.search.wait_for(2 * kLeadershipWaitTime);
+    if (!route.path.is_known()) ++route.relay_offset;
   } while (!route.path.is_known() && !route.waiting_calls.is_empty());
   route.is_searching = false;
   if (!route.path.is_known()) route.last_failure_time = get_loop().get_time();
@@ -227,14 +246,16 @@ Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
     Path path = find_path(node, get_map().get_lane(route.shard),
                           refusal_count / kRefusalsPerGridRelay % kSearchedGridRelayCount);
     if (!path.is_known()) co_return;
-    if (!path.check_health()) path.relay = find_relay(route.shard);
+    if (!path.check_health()) path.relay = find_relay(route.shard, node.value + route.relay_offset);
     if (path.check_health()) {
       const Result<rpc::Empty> answer = co_await path.send_request(
           AwaitLeadershipRequest{route.shard, kLeadershipWaitTime}, 2 * kLeadershipWaitTime);
       if (answer.has_value()) {
         set_path(route, path);
-        if (path.relay != nullptr && !path.is_grid_relay)
+        if (path.relay != nullptr && !path.is_grid_relay) {
           record_coverage("topology.leader_reached_by_relay");
+          if (std::ranges::count(relayed_routes_, &route) == 0) relayed_routes_.push_back(&route);
+        }
         co_return;
       }
       if (answer.error().code == ErrorCode::kNotLeader && answer.error().detail != 0) {

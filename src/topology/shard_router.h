@@ -51,8 +51,9 @@ inline constexpr NodeId kNoNode{std::numeric_limits<uint32_t>::max()};
 // When a call fails, one search per shard leaves an AwaitLeadershipRequest at every replica, and
 // all calls to that shard wait for it. The winner of the election answers at once, so failover
 // needs no polling, and its cost does not depend on the number of waiting calls. A replica that
-// this node cannot reach is asked through another one, which then relays the calls. In a large
-// cluster, calls are relayed in any case (relay_grid.h).
+// this node cannot reach is asked through another one, or through any node if it reaches no
+// replica. That node then relays the calls. In a large cluster, calls are relayed in any case
+// (relay_grid.h).
 class ShardRouter {
  public:
   ShardRouter(rpc::Endpoint& endpoint, const ClusterMapHolder& map_holder, NodeId own_node);
@@ -89,6 +90,9 @@ class ShardRouter {
   bool is_lane_reachable(NodeId node, LaneIndex lane) {
     return find_path(node, lane).check_health();
   }
+  // True if several nodes lead shards that this lane reaches only through a relay. A single such
+  // node may itself be the one that is partly connected.
+  [[nodiscard]] bool is_partly_connected();
   // True if the controller has reported `node` as silent.
   [[nodiscard]] bool is_node_silent(NodeId node) const {
     return std::ranges::binary_search(silent_nodes_, node);
@@ -141,6 +145,8 @@ class ShardRouter {
     // A probable leader that the map may not list as a replica.
     std::optional<NodeId> hinted_leader;
     bool is_searching = false;
+    // Advances with each round of a search that finds no leader.
+    size_t relay_offset = 0;
     TimePoint last_failure_time;
     WaitList waiting_calls;
     WaitList search;
@@ -178,8 +184,9 @@ class ShardRouter {
   rpc::Channel* find_channel(NodeId node, LaneIndex lane);
   // Takes the first grid relay that works, from `first_relay_index` on.
   Path find_path(NodeId node, LaneIndex lane, size_t first_relay_index = 0);
-  // Returns a working channel to a random replica of `shard` on another node, or nullptr.
-  rpc::Channel* find_relay(ShardId shard);
+  // Returns a working channel to a random replica of `shard` on another node, or nullptr. If none
+  // of them works, takes the first node that does, from `first_node_index` on.
+  rpc::Channel* find_relay(ShardId shard, size_t first_node_index);
   static void discard_unhealthy_path(Route& route);
   Task<> search_leader(Route& route);
   Task<> poll_replica(Route& route, NodeId node);
@@ -190,6 +197,8 @@ class ShardRouter {
   // Index 0 is the controller, and index 1 + id a metadata shard. Filled on first use.
   std::vector<std::unique_ptr<Route>> routes_;
   std::vector<NodeId> silent_nodes_;
+  // Includes every route whose relay replaces a failed channel.
+  std::vector<Route*> relayed_routes_;
   uint64_t total_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   TimePoint available_bytes_expiry_time_;

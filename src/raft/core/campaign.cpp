@@ -59,6 +59,7 @@ void Core::advance_election_tick() {
   if (can_campaign()) {
     start_election(Role::kPreCandidate);
   } else if (!can_lead_ && log_.get_configuration().has_voter(self_)) {
+    awaited_voters_.clear();
     set_election_timeout(1);
   } else {
     query_membership();
@@ -89,7 +90,7 @@ void Core::start_election(Role role) {
   set_election_timeout(kElectionTicks);
   const ElectionId id(incarnation_.value + random_());
   Election& election =
-      election_.emplace(id, log_.get_configuration().voters, self_, std::move(pre_vote_electors));
+      election_.emplace(id, log_.get_configuration(), self_, std::move(pre_vote_electors));
   election.record_vote(self_, {.election = id,
                                .is_granted = true,
                                .incarnation = incarnation_,
@@ -109,10 +110,7 @@ void Core::count_leaderless_tick() {
 
 bool Core::has_joint_quorum(const Election& election) const {
   if (election.lacks_only_replaced_disk()) return true;
-  if (election.list_electors().size() <
-      get_joint_quorum_size(election.get_voter_count(), restored_disk_limit_)) {
-    return false;
-  }
+  if (!election.has_elector_quorum(restored_disk_limit_)) return false;
   return std::ranges::all_of(election.list_missing_grants(), [this](Member voter) {
     if (is_bug_planted("raft.await_every_voter")) return false;
     const auto refusal = refusal_ticks_.find(voter);
@@ -158,6 +156,10 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
                               .is_granted = term >= hard_state_.term && is_log_current && is_free,
                               .incarnation = incarnation_,
                               .is_verified = hard_state_.is_verified};
+  if (response.is_granted ? !admit_grant(sender, term, request)
+                          : should_withhold_refusal(term, request)) {
+    return;
+  }
   if (response.is_granted && !request.is_pre_vote) {
     if (!leader_member_) become_follower(std::nullopt);
     hard_state_.vote = sender;
@@ -170,6 +172,28 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
   } else if (response.is_granted) {
     yield_to_candidate(request);
   }
+}
+
+// Enforces Election::is_elector for candidates that lack it: an unverified replica votes only after
+// a pre-vote round that began during its incarnation. The first round that it sees may have been
+// queued at the candidate since before the restart.
+bool Core::admit_grant(Member candidate, Term term, const VoteRequest& request) {
+  if (hard_state_.is_verified || peer_features_.checks_elector_incarnations) return true;
+  CandidateHistory& history =
+      candidate_histories_.try_emplace(candidate, request.election).first->second;
+  if (!request.is_pre_vote) return history.approved_term == term;
+  if (request.election == history.first_election) return false;
+  history.approved_term = std::max(history.approved_term, term.get_next());
+  return true;
+}
+
+// A refusal restarts the candidate's wait for absent voters. A replica that cannot campaign itself
+// therefore appears absent, unless it knows a later term, a leader or a committed entry that the
+// candidate lacks.
+bool Core::should_withhold_refusal(Term term, const VoteRequest& request) const {
+  return !can_lead_ && !has_live_leader() && term >= hard_state_.term &&
+         request.last_position >=
+             std::max(log_.get_position(log_.get_commit_index()), hard_state_.vote_floor);
 }
 
 // Called when a candidate with a worse log has asked: it cannot win, and this replica may.
@@ -233,9 +257,9 @@ void Core::become_leader(const std::optional<Configuration>& forced_configuratio
     const size_t voter_count = election_->get_voter_count();
     record_coverage(electors.size() == voter_count ? "raft.unanimous_election"
                                                    : "raft.elect_without_absent_voter");
-    leader.await_electors(
-        electors,
-        std::min(electors.size(), get_joint_quorum_size(voter_count, restored_disk_limit_)));
+    // Otherwise Election::lacks_only_replaced_disk has decided, for which a majority suffices.
+    const bool has_full_quorum = election_->has_elector_quorum(restored_disk_limit_);
+    leader.await_electors(electors, has_full_quorum ? restored_disk_limit_ : 0);
   }
   election_.reset();
 }

@@ -52,13 +52,12 @@ Status Core::force_recovery() {
   if (has_live_leader()) {
     return make_error(ErrorCode::kInvalidArgument, "the group has a leader and needs no recovery");
   }
-  Configuration configuration = log_.get_configuration();
-  if (configuration.voters.empty()) {
+  if (log_.get_configuration().voters.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "this replica has not received any state");
   }
   record_coverage("raft.force_recovery");
-  configuration.voters = {self_};
-  configuration.learners.clear();
+  const Configuration configuration{.voters = {self_},
+                                    .target_nodes = log_.get_configuration().target_nodes};
   enter_term(Term(((hard_state_.term.value / kTermsPerEpoch) + 1) * kTermsPerEpoch));
   hard_state_.vote = self_;
   hard_state_.is_verified = true;

@@ -6,37 +6,44 @@
 
 namespace reelfs::raft {
 
-Election::Election(ElectionId id, std::vector<Member> voters, Member candidate,
+Election::Election(ElectionId id, Configuration configuration, Member candidate,
                    std::optional<Electors> pre_vote_electors)
     : id_(id),
-      voters_(std::move(voters)),
+      configuration_(std::move(configuration)),
       candidate_(candidate),
       pre_vote_electors_(std::move(pre_vote_electors)) {}
 
 void Election::record_vote(Member voter, const VoteResponse& response) {
-  if (std::ranges::find(voters_, voter) == voters_.end()) return;
+  if (!configuration_.has_voter(voter)) return;
   VoteResponse& vote = votes_[voter];
   if (!vote.is_granted) vote = response;
 }
 
+bool Election::has_verified_grant(Member voter) const {
+  const auto vote = votes_.find(voter);
+  return vote != votes_.end() && vote->second.is_granted && vote->second.is_verified;
+}
+
 bool Election::has_verified_majority() const {
-  const size_t verified_grant_count = std::ranges::count_if(
-      votes_, [](const auto& vote) { return vote.second.is_granted && vote.second.is_verified; });
-  return votes_.at(candidate_).is_verified &&
-         verified_grant_count >= get_quorum_size(voters_.size());
+  return has_verified_grant(candidate_) &&
+         is_quorum(configuration_, [this](Member voter) { return has_verified_grant(voter); });
+}
+
+bool Election::has_elector_quorum(size_t restored_disk_limit) const {
+  const Electors electors = list_electors();
+  return is_joint_quorum(configuration_, restored_disk_limit,
+                         [&](Member voter) { return electors.contains(voter); });
 }
 
 // A verified voter is then in every majority of this configuration, and of those before and after
 // it, which differ by one of the two disks; see plan_membership_step.
 bool Election::lacks_only_replaced_disk() const {
-  std::vector<Member> others = voters_;
-  std::erase_if(others, [this](Member voter) {
-    const auto vote = votes_.find(voter);
-    return vote != votes_.end() && vote->second.is_granted && vote->second.is_verified;
-  });
-  return others.size() == 2 && voters_.size() == 2 * others.size() &&
-         others.front().node == others.back().node && votes_.at(candidate_).is_verified &&
-         list_electors().size() >= get_quorum_size(voters_.size());
+  const std::vector<Member>& voters = configuration_.voters;
+  std::vector<Member> others = voters;
+  std::erase_if(others, [this](Member voter) { return has_verified_grant(voter); });
+  return others.size() == 2 && voters.size() == 2 * others.size() &&
+         others.front().node == others.back().node && has_verified_grant(candidate_) &&
+         has_elector_quorum(/*restored_disk_limit=*/0);
 }
 
 Electors Election::list_electors() const {
@@ -59,7 +66,7 @@ bool Election::is_elector(Member voter, const VoteResponse& vote) const {
 }
 
 std::vector<Member> Election::list_missing_grants() const {
-  std::vector<Member> missing = voters_;
+  std::vector<Member> missing = configuration_.voters;
   std::erase_if(missing, [this](Member voter) {
     const auto vote = votes_.find(voter);
     return vote != votes_.end() && vote->second.is_granted;
@@ -68,7 +75,7 @@ std::vector<Member> Election::list_missing_grants() const {
 }
 
 std::vector<Member> Election::list_silent_voters() const {
-  std::vector<Member> silent = voters_;
+  std::vector<Member> silent = configuration_.voters;
   std::erase_if(silent, [this](Member voter) { return votes_.contains(voter); });
   return silent;
 }

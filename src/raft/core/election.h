@@ -20,15 +20,16 @@ using Electors = std::map<Member, Incarnation>;
 class Election {
  public:
   // `pre_vote_electors` is absent in a pre-vote.
-  Election(ElectionId id, std::vector<Member> voters, Member candidate,
+  Election(ElectionId id, Configuration configuration, Member candidate,
            std::optional<Electors> pre_vote_electors);
 
   [[nodiscard]] ElectionId get_id() const { return id_; }
-  [[nodiscard]] size_t get_voter_count() const { return voters_.size(); }
+  [[nodiscard]] size_t get_voter_count() const { return configuration_.voters.size(); }
   void record_vote(Member voter, const VoteResponse& response);
 
   [[nodiscard]] bool has_answer(Member voter) const { return votes_.contains(voter); }
   [[nodiscard]] bool has_verified_majority() const;
+  [[nodiscard]] bool has_elector_quorum(size_t restored_disk_limit) const;
   // True if verified voters, the candidate among them, have granted half of the votes, and the
   // other half are the former and the new disk of one node, of which one is an elector.
   [[nodiscard]] bool lacks_only_replaced_disk() const;
@@ -37,10 +38,11 @@ class Election {
   [[nodiscard]] std::vector<Member> list_silent_voters() const;
 
  private:
+  [[nodiscard]] bool has_verified_grant(Member voter) const;
   [[nodiscard]] bool is_elector(Member voter, const VoteResponse& vote) const;
 
   ElectionId id_;
-  std::vector<Member> voters_;
+  Configuration configuration_;
   Member candidate_;
   std::optional<Electors> pre_vote_electors_;
   std::map<Member, VoteResponse> votes_;

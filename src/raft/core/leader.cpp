@@ -17,6 +17,7 @@ constexpr TickCount kFullRoundTicks = 20;
 // A transfer waits this long for an instant without uncommitted entries, whose proposers would not
 // learn their outcome.
 constexpr TickCount kTransferDrainTicks = 2;
+constexpr TickCount kRecentMatchTicks = 4;
 constexpr size_t kTypicalVoterCount = 8;
 
 // Read rounds prefer the lowest rank. They share packets with the entries that are sent at once.
@@ -57,12 +58,21 @@ Progress* Leader::find_mutable_follower(Member member) {
 
 template <typename Value, typename GetValue>
 Value Leader::compute_quorum_value(Value own_value, GetValue get_value) const {
-  absl::InlinedVector<Value, kTypicalVoterCount> values{own_value};
-  for (const Progress& follower : followers_) {
-    if (follower.is_voter) values.push_back(get_value(follower));
-  }
-  std::ranges::sort(values, std::greater());
-  return values[get_quorum_size(values.size()) - 1];
+  const auto compute_without = [&](const std::vector<Member>& excluded_voters) {
+    absl::InlinedVector<Value, kTypicalVoterCount> values;
+    if (std::ranges::count(excluded_voters, self_) == 0) values.push_back(own_value);
+    for (const Progress& follower : followers_) {
+      if (follower.is_voter && std::ranges::count(excluded_voters, follower.member) == 0) {
+        values.push_back(get_value(follower));
+      }
+    }
+    std::ranges::sort(values, std::greater());
+    return values[get_quorum_size(values.size()) - 1];
+  };
+  const Configuration& configuration = log_.get_configuration();
+  const Value new_voter_value = compute_without(configuration.outgoing_voters);
+  if (!configuration.is_transitional()) return new_voter_value;
+  return std::min(new_voter_value, compute_without(configuration.incoming_voters));
 }
 
 bool Leader::has_quorum() const {
@@ -112,7 +122,7 @@ void Leader::advance_commit_index() {
   log_.advance_commit_index(index);
   choose_batched_followers();
   // The first entry was proposed after the electors restarted, and has committed without them.
-  if (awaited_elector_count_) verify_electors();
+  if (restored_elector_limit_) verify_electors();
   for (Progress& follower : followers_) {
     if (can_verify(follower) && follower.verification_index > previous_commit_index) {
       follower.needs_heartbeat = true;
@@ -158,7 +168,8 @@ void Leader::send_read_requests() {
   };
   auto needed_count =
       static_cast<ptrdiff_t>(get_quorum_size(log_.get_configuration().voters.size()) - 1);
-  const bool asks_all = is_resend || ticks_since_full_round_ >= kFullRoundTicks ||
+  const bool asks_all = is_resend || log_.get_configuration().is_transitional() ||
+                        ticks_since_full_round_ >= kFullRoundTicks ||
                         std::ranges::count_if(followers_, is_responsive) < needed_count;
   if (asks_all) ticks_since_full_round_ = 0;
   for (int rank = 0; rank < kReaderRankCount; ++rank) {
@@ -233,13 +244,22 @@ Status Leader::set_target_nodes(std::vector<NodeId> nodes) {
   return {};
 }
 
-void Leader::reconcile_members(std::map<NodeId, DiskId> current_disks) {
+// Under load, a follower whose syncs take longer than a tick always lacks the entries of the last
+// tick. It is current if it has just completed a sync, and flow control withholds nothing from it.
+bool Leader::is_follower_current(const Progress& follower) const {
+  if (follower.match_index >= last_index_at_previous_tick_) return true;
+  return !follower.is_probing && follower.ticks_since_match <= kRecentMatchTicks &&
+         follower.next_index >
+             std::min(last_index_at_previous_tick_, get_last_sendable_index(follower));
+}
+
+void Leader::reconcile_members(std::map<NodeId, DiskId> current_disks, PeerFeatures features) {
   if (!can_change_configuration() || transfer_) return;
-  MembershipView view{self_, std::move(current_disks), {self_}};
-  const LogIndex required_index =
-      std::max(last_index_at_previous_tick_, log_.get_configuration_index());
+  MembershipView view{
+      self_, std::move(current_disks), {self_}, features.reads_transitional_configurations};
   for (const Progress& follower : followers_) {
-    if (follower.is_reachable() && follower.is_verified && follower.match_index >= required_index) {
+    if (follower.is_reachable() && follower.is_verified &&
+        follower.match_index >= log_.get_configuration_index() && is_follower_current(follower)) {
       view.healthy_members.push_back(follower.member);
     }
   }
@@ -272,8 +292,7 @@ Status Leader::start_transfer(std::optional<NodeId> node) {
 
 void Leader::resign_if_replaceable() {
   for (const Progress& follower : followers_) {
-    if (!transfer_ && follower.can_succeed_leader() &&
-        follower.match_index >= last_index_at_previous_tick_) {
+    if (!transfer_ && follower.can_succeed_leader() && is_follower_current(follower)) {
       transfer_ = Transfer{follower.member, log_.get_last_index()};
     }
   }

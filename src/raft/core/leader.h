@@ -23,8 +23,8 @@ class Leader {
          const std::optional<Configuration>& forced_configuration = std::nullopt);
 
   // Called after a joint election. The unverified `electors`, the leader included, become verified
-  // when `joint_quorum_size` of them durably hold the first entry.
-  void await_electors(const Electors& electors, size_t joint_quorum_size);
+  // when a joint quorum of them for `restored_disk_limit` durably holds the first entry.
+  void await_electors(const Electors& electors, size_t restored_disk_limit);
 
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
   [[nodiscard]] const std::vector<Progress>& get_followers() const { return followers_; }
@@ -68,7 +68,7 @@ class Leader {
   Status set_target_nodes(std::vector<NodeId> nodes);
   // Takes the next step toward the target nodes. Called once per tick if the group has not reached
   // them, with the disks of those that are reachable.
-  void reconcile_members(std::map<NodeId, DiskId> current_disks);
+  void reconcile_members(std::map<NodeId, DiskId> current_disks, PeerFeatures features);
   Status start_transfer(std::optional<NodeId> node);
   // Starts a transfer if another voter keeps up with the log. If every disk is slow, none does.
   void resign_if_replaceable();
@@ -86,6 +86,7 @@ class Leader {
   template <typename Value, typename GetValue>
   Value compute_quorum_value(Value own_value, GetValue get_value) const;
   void update_followers();
+  [[nodiscard]] bool is_follower_current(const Progress& follower) const;
   [[nodiscard]] bool can_change_configuration() const;
   void propose_configuration(const Configuration& configuration);
   void send_read_requests();
@@ -102,6 +103,9 @@ class Leader {
   void send_append_request(Progress& follower, std::vector<Entry> entries);
 
   [[nodiscard]] bool can_verify(const Progress& follower) const;
+  // True if the leader and the electors that satisfy `is_counted` are a joint quorum.
+  template <typename Predicate>
+  [[nodiscard]] bool has_elector_quorum(Predicate is_counted) const;
   void confirm_joint_election();
   [[nodiscard]] bool has_lost_electors() const;
   void verify_electors();
@@ -118,9 +122,8 @@ class Leader {
   Output& output_;
   LogIndex first_index_;
   std::vector<Progress> followers_;
-  // Set from a joint election until its electors may become verified.
-  std::optional<size_t> awaited_elector_count_;
-  // A follower that has stored the log as it was one tick ago is nearly up to date.
+  // Set from a joint election until its electors may become verified. See await_electors.
+  std::optional<size_t> restored_elector_limit_;
   LogIndex last_index_at_tick_;
   LogIndex last_index_at_previous_tick_;
   std::optional<Transfer> transfer_;

@@ -21,6 +21,9 @@ inline constexpr TickCount kCheckQuorumTicks = 18;
 // A joint election proceeds without a voter that has been silent for this long. With that voter it
 // would tolerate one more restored disk.
 inline constexpr TickCount kAbsentVoterTicks = 600;
+// A peer that exchanges Raft messages with a lane, but has had no working connection to it for this
+// long, counts as unable to call it.
+inline constexpr TickCount kCallFailureTicks = 40;
 inline constexpr TickCount kTransferTicks = 20;
 inline constexpr TickCount kMembershipQueryTicks = 20;
 // How long a follower that needs a snapshot may postpone the compaction of the leader's log

@@ -1,4 +1,5 @@
-// Chooses the single-step changes that lead from a configuration to its target nodes.
+// Chooses the steps that lead from a configuration to its target nodes. They avoid an even number
+// of voters, of which one node or one rack could have half.
 #pragma once
 
 #include <map>
@@ -15,10 +16,12 @@ struct MembershipView {
   std::map<NodeId, DiskId> current_disks;
   // The members, the leader included, that are reachable, verified and nearly up to date.
   std::vector<Member> healthy_members;
+  // If false, each step adds or removes one voter.
+  bool allows_transitions = false;
 };
 
 struct MembershipStep {
-  // Differs from the current configuration in at most one voter.
+  // Begins or ends a transition, or differs from the current configuration in at most one voter.
   std::optional<Configuration> configuration;
   // Set if the leader is the next voter to be removed. A leader never removes itself.
   std::optional<Member> successor;

@@ -23,6 +23,7 @@ struct Progress {
     in_flight_byte_count = 0;
   }
   void record_match(LogIndex index) {
+    if (index > match_index) ticks_since_match = 0;
     match_index = std::max(match_index, index);
     while (!in_flight.empty() && in_flight.front().last_index <= match_index) {
       in_flight_byte_count -= in_flight.front().byte_count;
@@ -72,6 +73,8 @@ struct Progress {
   // Since the follower last responded while it was verified or certain to become so.
   TickCount unsupported_ticks = 0;
   TickCount ticks_since_request = 0;
+  // Since match_index last advanced.
+  TickCount ticks_since_match = 0;
 };
 
 }  // namespace reelfs::raft

@@ -91,6 +91,7 @@ void Leader::advance_follower_tick(Progress& follower) {
   ++follower.silent_ticks;
   ++follower.unsupported_ticks;
   ++follower.ticks_since_request;
+  ++follower.ticks_since_match;
   if (follower.match_index >= last_index_at_tick_) follower.compaction_hold_ticks = 0;
   if (follower.compaction_hold_ticks > 0) --follower.compaction_hold_ticks;
   if (follower.silent_ticks == kElectionTicks) {

@@ -117,10 +117,14 @@ Task<> LaneHost::run_ticks() {
     co_await sleep_for(options_.tick_interval);
     ++tick_;
     const DiskMonitor* const monitor = options_.disk_monitor;
-    const DiskCondition disk_condition =
-        monitor != nullptr ? monitor->get_condition() : DiskCondition::kHealthy;
+    DiskCondition disk_condition = DiskCondition::kHealthy;
+    if (monitor != nullptr) {
+      disk_condition = monitor->is_stalled() ? DiskCondition::kStalled : monitor->get_condition();
+    }
     const bool has_recent_delay = monitor != nullptr && monitor->has_recent_delay();
     if (disk_condition == DiskCondition::kStalled) record_coverage("raft.disk_stalled");
+    partly_connected_ticks_ = options_.is_partly_connected() ? partly_connected_ticks_ + 1 : 0;
+    context_.is_partly_connected = partly_connected_ticks_ >= kCallFailureTicks;
     peers_.begin_tick();
     for (const auto& [shard, replica] : replicas_) {
       replica->advance_tick(disk_condition, has_recent_delay);

@@ -65,6 +65,7 @@ class LaneHost final : public Host {
   PeerTable peers_;
   ReplicaContext context_;
   TickCount tick_ = 0;
+  TickCount partly_connected_ticks_ = 0;
   std::vector<ShardId> unflushed_shards_;
   bool is_flush_scheduled_ = false;
   std::map<ShardId, Tombstone> tombstones_;

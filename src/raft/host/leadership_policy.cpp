@@ -27,8 +27,9 @@ void LeadershipPolicy::advance_tick(DiskCondition condition, bool has_recent_del
   abandoned_ticks_ = abandoned_term_ == core_.get_term() ? abandoned_ticks_ + 1 : 0;
   const bool is_delayed_follower =
       has_recent_delay && core_.get_leader_member() && core_.get_leader() == nullptr;
-  core_.set_can_lead((condition == DiskCondition::kHealthy && !is_delayed_follower) ||
-                     (!is_stalled && leaderless_ticks_ >= kHealthyCampaignTicks));
+  core_.set_can_lead(
+      (condition == DiskCondition::kHealthy && !is_delayed_follower && !is_partly_connected_) ||
+      (!is_stalled && leaderless_ticks_ >= kHealthyCampaignTicks));
   if (core_.get_leader() == nullptr) return;
   if (abandoned_ticks_ >= kAbandonedLeadershipTicks || trailing_ticks_ >= kTrailingLeaderTicks) {
     record_coverage("raft.step_down_without_successor");
@@ -39,12 +40,11 @@ void LeadershipPolicy::advance_tick(DiskCondition condition, bool has_recent_del
 bool LeadershipPolicy::is_quorum_ahead_of_leader() const {
   if (core_.get_leader() == nullptr) return false;
   const LogState& log = core_.get_log();
-  const size_t current_count =
-      std::ranges::count_if(core_.get_leader()->get_followers(), [&](const Progress& follower) {
-        return follower.is_voter && follower.is_verified && follower.is_reachable() &&
-               follower.match_index > log.get_durable_index();
-      });
-  return current_count >= get_quorum_size(log.get_configuration().voters.size());
+  return is_quorum(log.get_configuration(), [&](Member voter) {
+    const Progress* follower = core_.get_leader()->find_follower(voter);
+    return follower != nullptr && follower->is_verified && follower->is_reachable() &&
+           follower->match_index > log.get_durable_index();
+  });
 }
 
 }  // namespace reelfs::raft

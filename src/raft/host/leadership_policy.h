@@ -7,11 +7,15 @@ namespace reelfs::raft {
 
 // Decides from the condition of its disk whether a replica may lead. With an unhealthy disk, a
 // leader resigns if a successor has a healthy one, and a follower campaigns only after the healthy
-// voters have failed to elect a leader. Affects only liveness.
+// voters have failed to elect a leader. The same applies to a partly connected node. Affects only
+// liveness.
 class LeadershipPolicy {
  public:
   explicit LeadershipPolicy(Core& core) : core_(core) {}
 
+  void set_partly_connected(bool is_partly_connected) {
+    is_partly_connected_ = is_partly_connected;
+  }
   // Called before Core::advance_tick. See DiskMonitor for the arguments.
   void advance_tick(DiskCondition condition, bool has_recent_delay);
   // See Group::abandon_leadership.
@@ -22,6 +26,7 @@ class LeadershipPolicy {
   [[nodiscard]] bool is_quorum_ahead_of_leader() const;
 
   Core& core_;
+  bool is_partly_connected_ = false;
   TickCount leaderless_ticks_ = 0;
   LogIndex durable_index_;
   TickCount trailing_ticks_ = 0;

@@ -82,12 +82,36 @@ PeerTable::~PeerTable() {
   }
 }
 
+void PeerTable::count_call_failures(Peer& peer) const {
+  const bool is_heard = has_recent_contact(peer);
+  const bool has_failed =
+      is_heard && peer.metadata_channel != nullptr && !peer.metadata_channel->is_healthy();
+  peer.call_failure_ticks = has_failed ? peer.call_failure_ticks + 1 : 0;
+  peer.missing_heartbeat_ticks = is_heard && peer.is_watched ? peer.missing_heartbeat_ticks + 1 : 0;
+}
+
+bool PeerTable::is_unreachable_for_calls(const std::vector<Member>& voters) const {
+  size_t heard_count = 0;
+  size_t failed_count = 0;
+  for (const Member voter : voters) {
+    const auto peer = peers_.find(voter.node);
+    if (peer == peers_.end() || !has_recent_contact(peer->second)) continue;
+    ++heard_count;
+    if (peer->second.reports_failed_calls ||
+        peer->second.missing_heartbeat_ticks >= kCallFailureTicks)
+      ++failed_count;
+  }
+  return 2 * failed_count > heard_count;
+}
+
 void PeerTable::begin_tick() {
   ++tick_;
+  features_ = options_.get_peer_features();
   for (auto& [node, peer] : peers_) {
     if (peer.is_watched && peer.last_received_tick &&
         tick_ - *peer.last_received_tick == kSilentPeerTicks)
       options_.on_silent_peer(node);
+    count_call_failures(peer);
     peer.is_watched = false;
     peer.is_entry_rate_high =
         std::exchange(peer.tick_entry_count, 0) * 1s >= kHighEntryRate * options_.tick_interval;
@@ -110,7 +134,9 @@ void PeerTable::finish_tick() {
   for (auto& [node, peer] : peers_) {
     if (tick_ % kAddressRefreshTicks == 0) update_address(node, peer);
     if (!peer.is_watched && tick_ >= peer.answer_end_tick) continue;
-    peer.batch.heartbeat = {peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched};
+    peer.batch.heartbeat = {
+        peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched,
+        features_.reads_call_failures && peer.call_failure_ticks >= kCallFailureTicks};
     mark_queued(node, peer);
   }
 }
@@ -121,8 +147,10 @@ const Peer& PeerTable::record_batch(const MessageBatch& batch, const rpc::CallCo
   peer.last_received_tick = tick_;
   if (context.reply_path != nullptr) peer.reply_path = *context.reply_path;
   if (!batch.sender_address.empty()) peer.reported_address = batch.sender_address;
-  if (batch.heartbeat && batch.heartbeat->requests_heartbeats) {
-    peer.answer_end_tick = tick_ + kElectionTicks;
+  if (batch.heartbeat) {
+    peer.missing_heartbeat_ticks = 0;
+    peer.reports_failed_calls = batch.heartbeat->has_failed_calls;
+    if (batch.heartbeat->requests_heartbeats) peer.answer_end_tick = tick_ + kElectionTicks;
   }
   if (should_release_requests(peer, batch)) release_requests(batch.sender.node, peer);
   return peer;
@@ -151,6 +179,8 @@ void PeerTable::update_address(NodeId node, Peer& peer) {
   if (peer.channel != nullptr) peer.channel->set_close_handler(nullptr);
   peer.address = std::move(address);
   peer.channel = &endpoint_.get_channel(peer.address, options_.lane, rpc::TrafficClass::kConsensus);
+  peer.metadata_channel =
+      &endpoint_.get_channel(peer.address, options_.lane, rpc::TrafficClass::kMetadata);
   peer.channel->set_close_handler([this, node] { on_disconnect_(node); });
 }
 

@@ -31,10 +31,18 @@ struct Peer {
   std::optional<TickCount> last_received_tick;
   // This lane answers with heartbeats until this tick.
   TickCount answer_end_tick = 0;
+  // Counted while the peer is heard: since this lane could last call it, and since it last sent a
+  // requested heartbeat, for which it needs its own connection.
+  TickCount call_failure_ticks = 0;
+  TickCount missing_heartbeat_ticks = 0;
+  // Heartbeat::has_failed_calls of its latest heartbeat.
+  bool reports_failed_calls = false;
 
   std::string reported_address;
   std::string address;
   rpc::Channel* channel = nullptr;
+  // Only observed.
+  rpc::Channel* metadata_channel = nullptr;
   // The peer's own connection, which carries the batches that only answer its requests.
   rpc::ReplyPath reply_path;
 
@@ -69,6 +77,9 @@ class PeerTable {
   const Peer& record_batch(const MessageBatch& batch, const rpc::CallContext& context);
   // Returns nullopt unless `node` was heard within the election timeout.
   [[nodiscard]] std::optional<DiskId> get_current_disk(NodeId node) const;
+  // True if most of those `voters` that are heard cannot call this lane, and so relay no request.
+  [[nodiscard]] bool is_unreachable_for_calls(const std::vector<Member>& voters) const;
+  [[nodiscard]] PeerFeatures get_features() const { return features_; }
 
   void queue_message(NodeId node, GroupMessage message);
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
@@ -81,12 +92,14 @@ class PeerTable {
 
  private:
   [[nodiscard]] bool has_recent_contact(const Peer& peer) const;
+  void count_call_failures(Peer& peer) const;
   void update_address(NodeId node, Peer& peer);
   void release_requests(NodeId node, Peer& peer);
   void mark_queued(NodeId node, Peer& peer);
   void send_batch(NodeId node, Peer& peer);
 
   const HostOptions& options_;
+  PeerFeatures features_ = options_.get_peer_features();
   Member self_;
   rpc::Endpoint& endpoint_;
   std::function<void(NodeId)> on_disconnect_;

@@ -30,14 +30,32 @@ Replica::Replica(ReplicaContext& context, const RecoveredGroup& stored)
             LogState(stored.base, stored.entries), context.restored_disk_limit),
       state_machine_(context.factory.open_state_machine(*this)),
       snapshot_sender_(context, shard_, core_, *state_machine_),
-      snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {}
+      snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {
+  core_.set_peer_features(context.peers.get_features());
+}
 
 Status Replica::recover_state() {
   applied_index_ = state_machine_->get_durable_index();
   return core_.recover_state(applied_index_, state_machine_->get_installed_snapshot());
 }
 
+void Replica::report_forced_recovery(Term term) {
+  if (get_recovery_epoch(term) <=
+      get_recovery_epoch(std::max(core_.get_term(), reported_recovery_term_)))
+    return;
+  reported_recovery_term_ = term;
+  const LogPosition last = core_.get_log().get_last_position();
+  if (last == LogPosition()) return;
+  record_coverage("raft.report_forced_recovery");
+  spdlog::warn(
+      "forced recovery: shard_id={} continues from another node's log; this node's log ends at "
+      "term={} index={}, and its entries after the position that the other node logged are "
+      "discarded, including acknowledged changes",
+      shard_.value, last.term.value, last.index.value);
+}
+
 void Replica::receive_message(Member sender, Message message) {
+  report_forced_recovery(message.term);
   core_.receive_message(sender, std::move(message));
   notify_state_machine();
   schedule_flush();
@@ -56,6 +74,10 @@ void Replica::complete_write() {
 void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) {
   const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
+  core_.set_peer_features(context_.peers.get_features());
+  leadership_policy_.set_partly_connected(
+      context_.is_partly_connected ||
+      context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
   leadership_policy_.advance_tick(
       blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled,
       has_recent_delay);
@@ -87,7 +109,7 @@ void Replica::watch_followers(Leader& leader) {
       current_disks[node] = *disk;
     }
   }
-  leader.reconcile_members(std::move(current_disks));
+  leader.reconcile_members(std::move(current_disks), core_.get_peer_features());
 }
 
 void Replica::compact_log() {
@@ -315,8 +337,12 @@ Status Replica::force_recovery() {
   if (snapshot_receiver_.is_committing()) {
     return make_error(ErrorCode::kUnavailable, "shard_id={} is installing a snapshot", shard_);
   }
+  const LogPosition last = core_.get_log().get_last_position();
   RETURN_IF_ERROR(core_.force_recovery());
-  spdlog::warn("forced recovery: this node is now the only voter of shard_id={}", shard_.value);
+  spdlog::warn(
+      "forced recovery: this node is now the only voter of shard_id={}, which continues after "
+      "term={} index={}",
+      shard_.value, last.term.value, last.index.value);
   schedule_flush();
   return {};
 }

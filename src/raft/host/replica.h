@@ -22,6 +22,8 @@ class Replica final : public Group {
   Status recover_state();
   // Ends the leadership, if any, before the replica is removed.
   void end_leadership();
+  // Logs what the replica may lose if `term` follows a forced recovery that it has not seen.
+  void report_forced_recovery(Term term);
   Core& get_core() { return core_; }
 
   void receive_message(Member sender, Message message);
@@ -66,6 +68,7 @@ class Replica final : public Group {
   Core core_;
   LeadershipPolicy leadership_policy_{core_};
   bool is_flush_scheduled_ = false;
+  Term reported_recovery_term_;
 
   LogIndex applied_index_;
   bool is_reading_to_apply_ = false;

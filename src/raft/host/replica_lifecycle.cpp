@@ -134,6 +134,7 @@ void LaneHost::remove_replica(Replica& replica, LogPosition position) {
   const ShardId shard = replica.get_shard_id();
   const HardState hard_state = replica.get_core().get_hard_state();
   record_coverage("raft.remove_replica");
+  replica.report_forced_recovery(position.term);
   replica.end_leadership();
   replicas_.extract(shard);
   store_tombstone(shard, position, hard_state);

@@ -3,16 +3,21 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "runtime/test_hooks.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::raft {
 namespace {
 
+// Limits the transfers that are not stalled, and also the transfers to each recipient.
 constexpr size_t kMaximumTransfersPerLane = 2;
 constexpr Duration kChunkRetryDelay = 50ms;
 // With kSnapshotChunkTimeout, this allows the recipient two minutes for one step.
 constexpr int kMaximumChunkAttempts = 60;
+// Applies while another follower of the group, with a healthy disk, waits for its transfer.
+constexpr int kMaximumContendedChunkAttempts = 5;
 constexpr Duration kTransferRetryDelay = 500ms;
 
 }  // namespace
@@ -24,18 +29,31 @@ bool SnapshotSender::is_snapshot_needed(Member follower, Term term) const {
   return progress != nullptr && progress->needs_snapshot;
 }
 
+bool SnapshotSender::can_start_transfer(const Progress& follower) const {
+  if (!follower.needs_snapshot || !follower.is_reachable()) return false;
+  const size_t transfer_count =
+      std::ranges::count_if(context_.snapshot_transfers, [&](const auto& entry) {
+        return !entry.second.is_stalled || entry.second.recipient == follower.member.node;
+      });
+  return transfer_count < kMaximumTransfersPerLane;
+}
+
+bool SnapshotSender::has_waiting_healthy_follower() const {
+  const Leader* leader = core_.get_leader();
+  return leader != nullptr &&
+         std::ranges::any_of(leader->get_followers(), [this](const Progress& follower) {
+           return follower.member != follower_ && follower.can_lead && can_start_transfer(follower);
+         });
+}
+
 void SnapshotSender::advance_tick() {
   if (!scope_.is_empty() && !is_snapshot_needed(follower_, term_)) scope_.cancel_tasks();
   const Leader* leader = core_.get_leader();
-  if (leader == nullptr || !scope_.is_empty() ||
-      context_.snapshot_transfer_count >= kMaximumTransfersPerLane) {
-    return;
-  }
+  if (leader == nullptr || !scope_.is_empty()) return;
   std::optional<Member> recipient;
   for (const Progress& follower : leader->get_followers()) {
     // The previous recipient comes last, so that its failures do not starve the others.
-    if (follower.needs_snapshot && follower.is_reachable() &&
-        (!recipient || *recipient == follower_)) {
+    if (can_start_transfer(follower) && (!recipient || *recipient == follower_)) {
       recipient = follower.member;
     }
   }
@@ -59,8 +77,8 @@ Task<> SnapshotSender::run_transfer() {
 }
 
 Task<Result<LogIndex>> SnapshotSender::send_snapshot() {
-  ++context_.snapshot_transfer_count;
-  const absl::Cleanup release_transfer = [this] { --context_.snapshot_transfer_count; };
+  context_.snapshot_transfers[shard_] = {follower_.node};
+  const absl::Cleanup release_transfer = [this] { context_.snapshot_transfers.erase(shard_); };
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<SnapshotReader> reader,
                       co_await state_machine_.open_snapshot());
   const LogIndex index = reader->get_index();
@@ -88,10 +106,13 @@ Task<Status> SnapshotSender::send_chunk(const SnapshotChunk& chunk) {
       co_return make_error(ErrorCode::kUnavailable, "the follower is unreachable");
     }
     Result<rpc::Empty> result = co_await channel->call(chunk, kSnapshotChunkTimeout);
+    context_.snapshot_transfers.at(shard_).is_stalled = !result;
     if (result) co_return Status();
     const bool is_retriable =
         has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kTimeout);
-    if (!is_retriable || attempt == kMaximumChunkAttempts) {
+    const bool should_yield =
+        attempt >= kMaximumContendedChunkAttempts && has_waiting_healthy_follower();
+    if (!is_retriable || should_yield || attempt == kMaximumChunkAttempts) {
       co_return make_error(std::move(result.error()));
     }
     co_await sleep_for(kChunkRetryDelay);

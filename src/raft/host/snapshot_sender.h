@@ -19,6 +19,8 @@ class SnapshotSender {
 
  private:
   [[nodiscard]] bool is_snapshot_needed(Member follower, Term term) const;
+  [[nodiscard]] bool can_start_transfer(const Progress& follower) const;
+  [[nodiscard]] bool has_waiting_healthy_follower() const;
   Task<> run_transfer();
   Task<Result<LogIndex>> send_snapshot();
   Task<Status> send_chunk(const SnapshotChunk& chunk);

@@ -21,6 +21,7 @@ void SimulatedNetwork::heal_partitions() {
   constexpr Duration kMaximumRetransmissionDelay = 50ms;
   blocked_links_.clear();
   isolated_hosts_.clear();
+  firewalled_hosts_.clear();
   for (auto& socket : std::exchange(blocked_sockets_, {})) {
     scheduler_.schedule_event(
         scheduler_.get_random().generate_duration({}, kMaximumRetransmissionDelay),

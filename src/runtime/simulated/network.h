@@ -41,6 +41,8 @@ class SimulatedNetwork {
   void partition_hosts(const Hosts& left, const Hosts& right);
   // Blocks both directions between `host` and every other host.
   void isolate_host(const SimulatedHost& host) { isolated_hosts_.insert(&host); }
+  // Blocks only the connections that other hosts open to `host` from now on.
+  void block_new_connections(const SimulatedHost& host) { firewalled_hosts_.insert(&host); }
   void heal_partitions();
 
   // The remaining methods serve hosts and sockets.
@@ -49,6 +51,9 @@ class SimulatedNetwork {
                                                         const SimulatedHost& destination) const;
   [[nodiscard]] bool is_link_blocked(const SimulatedHost& source,
                                      const SimulatedHost& destination) const;
+  [[nodiscard]] bool is_firewalled(const SimulatedHost& host) const {
+    return firewalled_hosts_.contains(&host);
+  }
   // `address` is "name:port", or a host name that stands for all ports.
   void bind_address(const std::string& address, SimulatedHost& host) { hosts_[address] = &host; }
   [[nodiscard]] SimulatedHost* find_host(const std::string& address) const;
@@ -61,9 +66,10 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   NetworkConditions loopback_conditions_{.minimum_delay = 5us, .maximum_delay = 20us};
   std::map<std::string, SimulatedHost*> hosts_;
-  // These two are never iterated, so pointer order has no effect.
+  // These three are never iterated, so pointer order has no effect.
   std::set<std::pair<const SimulatedHost*, const SimulatedHost*>> blocked_links_;
   std::set<const SimulatedHost*> isolated_hosts_;
+  std::set<const SimulatedHost*> firewalled_hosts_;
   std::vector<std::shared_ptr<SimulatedSocket>> blocked_sockets_;
 };
 

@@ -166,7 +166,9 @@ void SimulatedSocket::queue_arrived_packet(Packet packet) {
 }
 
 void SimulatedSocket::receive_packet(Packet packet) {
-  if (held_packets_.empty() && !network_.is_link_blocked(*peer_host_, host_)) {
+  const bool is_filtered =
+      packet.kind == PacketKind::kOpen && peer_host_ != &host_ && network_.is_firewalled(host_);
+  if (held_packets_.empty() && !is_filtered && !network_.is_link_blocked(*peer_host_, host_)) {
     process_packet(std::move(packet));
     return;
   }

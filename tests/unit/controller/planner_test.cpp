@@ -191,6 +191,63 @@ TEST_F(PlannerTest, ShrinkingShardDoesNotDelayAMoveToItsLastReplica) {
   EXPECT_EQ(moving.replicas, shrinking.replicas);
 }
 
+// A shard on six nodes that moves from node 0 to node 3.
+class PendingMoveTest : public PlannerTest {
+ protected:
+  PendingMoveTest() { create_map(6); }
+
+  bool is_member_replaced(NodeId node, const Observation& observation) {
+    ShardInfo shard{.replicas = {NodeId(1), NodeId(2), NodeId(3)}, .leaving_replicas = {NodeId(0)}};
+    const ReplicaSet set{.members = &shard.replicas,
+                         .leaving = &shard.leaving_replicas,
+                         .is_movable = true,
+                         .pending_members = {NodeId(3)}};
+    Balancer(map_, observation, {set}, /*member_count=*/3, /*maximum_moves_per_node=*/2)
+        .evacuate_nodes();
+    EXPECT_EQ(shard.replicas.size(), 3);
+    return std::ranges::count(shard.replicas, node) == 0;
+  }
+};
+
+TEST_F(PendingMoveTest, DeadVoterIsReplacedAndADrainingOneWaits) {
+  map_.nodes[1].state = NodeState::kDraining;
+  EXPECT_FALSE(is_member_replaced(NodeId(1), observe_cluster()));
+  map_.nodes[2].state = NodeState::kDead;
+  silences_[NodeId(2)] = options_.dead_node_timeout;
+  EXPECT_TRUE(is_member_replaced(NodeId(2), observe_cluster()));
+}
+
+TEST_F(PendingMoveTest, DrainingDestinationIsReplaced) {
+  map_.nodes[3].state = NodeState::kDraining;
+  EXPECT_TRUE(is_member_replaced(NodeId(3), observe_cluster()));
+}
+
+TEST_F(PendingMoveTest, HungOrFailingDestinationIsReplaced) {
+  Observation observation = observe_cluster();
+  Duration& stall_duration = observation.nodes[3].disk_failure_durations[statuses_[3].disk];
+  stall_duration = 1min;
+  EXPECT_TRUE(is_member_replaced(NodeId(3), observation));
+  stall_duration = 1s;
+  EXPECT_FALSE(is_member_replaced(NodeId(3), observation));
+  statuses_[3].disk_report.condition = DiskCondition::kFailing;
+  EXPECT_TRUE(is_member_replaced(NodeId(3), observation));
+}
+
+TEST_F(PlannerTest, ShardsGrowAndShrinkWithoutAnEvenVoterCount) {
+  create_map(4);
+  const auto expect_voter_count = [&](size_t count) {
+    for (int round = 0; round < 100; ++round) {
+      plan_round();
+      for (const ShardInfo& shard : map_.shards) ASSERT_NE(shard.replicas.size(), 4);
+    }
+    for (const ShardInfo& shard : map_.shards) ASSERT_EQ(shard.replicas.size(), count);
+  };
+  add_nodes(1);
+  expect_voter_count(5);
+  ASSERT_TRUE(request_state(0, NodeState::kDraining).has_value());
+  expect_voter_count(3);
+}
+
 TEST_F(PlannerTest, MovesChunkGroupsOffASmallDiskAndNotBack) {
   constexpr uint64_t kGroupSize = uint64_t{100} << 30;
   create_map(8);

@@ -47,6 +47,9 @@ class CoreCluster {
   bool is_leader(size_t node) { return is_running(node) && get_core(node).get_leader() != nullptr; }
   // Returns the leader of the highest term.
   std::optional<size_t> find_leader();
+  [[nodiscard]] size_t get_pending_write_count(size_t node) const {
+    return nodes_[node].writes.size();
+  }
   Random& get_random() { return random_; }
   SimulatedHooks& get_hooks() { return hooks_; }
   std::deque<Packet>& get_packets() { return packets_; }
@@ -55,6 +58,7 @@ class CoreCluster {
   [[nodiscard]] size_t get_confirmed_read_count() const { return confirmed_read_count_; }
   [[nodiscard]] bool is_committed(const std::string& payload) const;
 
+  void set_peer_features(PeerFeatures features);
   // Loses the incomplete writes.
   void stop_node(size_t node);
   void start_node(size_t node);
@@ -120,6 +124,7 @@ class CoreCluster {
   SimulatedHooks hooks_{random_};
   TestHooks* previous_hooks_;
   size_t restored_disk_limit_;
+  PeerFeatures peer_features_;
   std::vector<Node> nodes_;
   std::deque<Packet> packets_;
   PacketFilter should_deliver_;

@@ -10,12 +10,18 @@ namespace {
 // Without pauses all nodes tick at one rate, so no election lasts long enough to span another.
 enum class Pauses : uint8_t { kDisabled, kEnabled };
 
+// With kFrequent, every seed changes members, the seeds 0 and 1 modulo 8 without transitions, and
+// disks are also replaced.
+enum class MemberChanges : uint8_t { kOccasional, kFrequent };
+
 // Interleaves single events and faults at random. Packets stay in flight for any length of time.
 class CoreExplorer {
  public:
-  CoreExplorer(uint64_t seed, Pauses pauses, std::string_view planted_bug = "")
+  CoreExplorer(uint64_t seed, Pauses pauses, std::string_view planted_bug = "",
+               MemberChanges changes = MemberChanges::kOccasional)
       : voter_count_(seed % 2 == 0 ? 3 : 5),
-        changes_members_(seed % 3 == 0),
+        replaces_disks_(changes == MemberChanges::kFrequent),
+        changes_members_(replaces_disks_ || seed % 3 == 0),
         pauses_(pauses),
         restored_disk_limit_(changes_members_ || (pauses == Pauses::kEnabled && seed % 8 != 1)
                                  ? 1
@@ -29,6 +35,8 @@ class CoreExplorer {
     cluster_.get_hooks().set_random_paths_enabled(true);
     cluster_.get_hooks().plant_bug(planted_bug);
     cluster_.get_hooks().set_path_probability("raft.skip_absent_voter_wait", 0.7);
+    cluster_.set_peer_features(
+        {.reads_transitional_configurations = !replaces_disks_ || seed % 8 > 1});
   }
 
   CoreCluster& get_cluster() { return cluster_; }
@@ -41,6 +49,7 @@ class CoreExplorer {
       });
       if (pauses_ == Pauses::kEnabled) inject_pause_fault(node);
       if (node == paused_node_) continue;
+      if (replaces_disks_) inject_membership_fault(node);
       if (random_.generate_bool(fault_probability_)) {
         inject_fault(node);
       } else if (random_.generate_bool(0.8)) {
@@ -101,6 +110,26 @@ class CoreExplorer {
     if (core.get_role() == Role::kLeader) return !is_verified && random_.generate_bool(0.1);
     return core.get_role() == Role::kCandidate && packet.message.term == core.get_term() &&
            random_.generate_bool(is_verified ? 0.05 : 0.35);
+  }
+
+  // Concentrates faults on the steps at which a configuration is uncommitted.
+  void inject_membership_fault(size_t node) {
+    const std::optional<size_t> leader = cluster_.find_leader();
+    if (!leader) return;
+    const LogState& log = cluster_.get_core(*leader).get_log();
+    if (log.get_configuration().voters != log.get_configuration_at(log.get_commit_index()).voters) {
+      if (random_.generate_bool(0.03))
+        random_.generate_bool() ? block_random_links() : inject_fault(node);
+    } else if (rolled_back_nodes_.empty() && random_.generate_bool(0.0005)) {
+      cluster_.replace_disk(node);
+      images_[node] = {};
+      // A packet does not name the disks of its ends.
+      const auto involves_node = [node](const CoreCluster::Packet& packet) {
+        return packet.sender == node || packet.recipient == node;
+      };
+      std::erase_if(cluster_.get_packets(), involves_node);
+      std::erase_if(delayed_packets_, involves_node);
+    }
   }
 
   void inject_pause_fault(size_t node) {
@@ -224,6 +253,7 @@ class CoreExplorer {
   }
 
   size_t voter_count_;
+  bool replaces_disks_;
   bool changes_members_;
   Pauses pauses_;
   size_t restored_disk_limit_;
@@ -257,6 +287,16 @@ TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
 }
 
 TEST(CoreRandomTest, GroupStaysSafeWhenElectionsPause) { explore_seeds(Pauses::kEnabled); }
+
+// A group that has lost a disk may need a forced recovery after a reboot, so this checks only
+// safety.
+TEST(CoreRandomTest, GroupStaysSafeWhenFaultsInterruptMemberChanges) {
+  for (const uint64_t seed : get_test_seeds(60)) {
+    CoreExplorer explorer(seed, Pauses::kDisabled, "", MemberChanges::kFrequent);
+    explorer.run_steps(kExplorationStepCount);
+    ASSERT_EQ(explorer.get_cluster().get_violation(), "") << describe_seed(seed);
+  }
+}
 
 // Raft's own invariant checks may end the process before the explorer reports a violation.
 void abort_on_first_violation(std::string_view planted_bug, Pauses pauses) {

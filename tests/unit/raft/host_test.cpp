@@ -317,6 +317,24 @@ TEST_F(HostTest, LogIsNotCompactedDuringASnapshotTransferOfSevenMinutes) {
   EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), 1);
 }
 
+TEST_F(HostTest, HungRecipientsDoNotDelaySnapshotTransfersToOthers) {
+  const std::vector shards = {ShardId(1), ShardId(2), ShardId(3)};
+  for (const ShardId shard : shards) cluster_.bootstrap_group(shard, {0, 1, 2, 3, 4});
+  for (const size_t node : {3, 4}) cluster_.get_machine(node).kill_process();
+  for (const ShardId shard : shards) ASSERT_TRUE(cluster_.commit_payload(shard, "missed"));
+  outgrow_log();
+  outgrow_log();
+  cluster_.start_node(3);
+  cluster_.get_machine(3).set_disk_stalled(true);
+  run_for(1s);
+  cluster_.start_node(4);
+  run_for(20s);
+  EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), shards.size());
+  for (const ShardId shard : shards)
+    EXPECT_EQ(cluster_.get_status(4, shard).applied_index,
+              cluster_.get_status(0, shard).applied_index);
+}
+
 TEST_F(HostTest, GroupMovesAwayAndBackAndRemovedReplicasDisappear) {
   outgrow_log();
   ASSERT_TRUE(cluster_.set_target_nodes(0, kShard, {2, 3, 4}));
@@ -436,6 +454,27 @@ TEST_F(HostTest, ForcedRecoveryRebuildsASurvivorThatWasAhead) {
   ASSERT_TRUE(wait_for_convergence());
   EXPECT_THAT(cluster_.find_replica(1, kShard)->get_payloads(),
               testing::Not(testing::Contains("lost")));
+}
+
+TEST_F(HostTest, NodesThatReturnAfterAForcedRecoveryReportTheirDiscardedEntries) {
+  for (const size_t node : {1, 2}) cluster_.get_machine(node).kill_process();
+  run_for(2s);
+  ASSERT_TRUE(cluster_.call_on_node(
+      0, [this] { return cluster_.get_host(0).find_group(kShard)->force_recovery(); }));
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  for (const size_t node : {1, 2}) cluster_.start_node(node);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_EQ(cluster_.get_coverage_count("raft.report_forced_recovery"), 2);
+}
+
+TEST_F(HostTest, FailingDiskThatAlsoHangsDoesNotCampaign) {
+  cluster_.get_machine(2).set_disk_stalled(true);
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
+  run_for(1s);
+  record_disk_error(2);
+  cluster_.get_network().isolate_host(cluster_.get_machine(2));
+  run_for(3s);
+  EXPECT_EQ(cluster_.get_status(2, kShard).role, Role::kFollower);
 }
 
 TEST_F(HostTest, BootstrapRefusesVotersThatOmitTheNodeOrRepeatOne) {

@@ -57,8 +57,10 @@ bool commit_within(CoreCluster& cluster, TickCount tick_count) {
 
 // Node 0 pauses with the vote of node 1, which then commits in a later term with node 2. Node 2 is
 // restored and grants the remaining vote.
-std::string resume_candidate_beside_restored_disk(std::string_view planted_bug) {
+std::string resume_candidate_beside_restored_disk(std::string_view planted_bug,
+                                                  PeerFeatures features = {}) {
   CoreCluster cluster(3);
+  cluster.set_peer_features(features);
   cluster.get_hooks().plant_bug(planted_bug);
   const CoreCluster::Disk image = cluster.get_disk(2);
   start_paused_campaign(cluster, {2});
@@ -77,6 +79,24 @@ TEST(JointElectionTest, PausedCandidateDoesNotOverwriteAnEntryOfALaterTerm) {
   EXPECT_EQ(resume_candidate_beside_restored_disk(""), "");
   EXPECT_THAT(resume_candidate_beside_restored_disk(kTrustJointVotes),
               HasSubstr("two entries are committed"));
+}
+
+TEST(JointElectionTest, VotersStopAPausedCandidateThatTrustsEveryVote) {
+  EXPECT_EQ(resume_candidate_beside_restored_disk(kTrustJointVotes,
+                                                  {.checks_elector_incarnations = false}),
+            "");
+}
+
+TEST(JointElectionTest, RequestsThatWereQueuedBeforeARestoreGetNoVote) {
+  CoreCluster cluster(3);
+  cluster.set_peer_features({.checks_elector_incarnations = false});
+  const LogPosition position = cluster.get_core(0).get_log().get_last_position();
+  cut_power(cluster, {});
+  cluster.deliver_packet({0, 2, {position.term, VoteRequest{ElectionId(1), true, position}}});
+  cluster.deliver_packet(
+      {0, 2, {position.term.get_next(), VoteRequest{ElectionId(2), false, position}}});
+  EXPECT_EQ(cluster.get_core(2).get_hard_state().vote, Member());
+  EXPECT_TRUE(commit_within(cluster, 5 * kElectionTicks));
 }
 
 // Nodes 2 and 3 elect node 4. Each in turn is restored, votes for node 0 in the same term, and is
@@ -180,9 +200,35 @@ TEST_F(FiveVoterTest, VoterThatAnswersWithABetterLogIsNotOutvoted) {
   cluster_.propose_entry(0, "entry");
   cluster_.drain_events();
   cut_power(cluster_, {});
-  cluster_.get_core(0).set_can_lead(false);
+  cluster_.set_filter([](const CoreCluster::Packet& packet) {
+    return packet.sender != 0 || !std::holds_alternative<VoteRequest>(packet.message.body);
+  });
   cluster_.run_ticks(2 * kAbsentVoterTicks);
   EXPECT_FALSE(cluster_.find_leader());
+}
+
+TEST_F(FiveVoterTest, HungVoterWithABetterLogCountsAsAbsent) {
+  cluster_.connect_only({0});
+  cluster_.propose_entry(0, "uncommitted");
+  cluster_.drain_events();
+  cut_power(cluster_, {});
+  cluster_.set_disk_stalled(0, true);
+  cluster_.get_core(0).set_can_lead(false);
+  cluster_.run_ticks(kAbsentVoterTicks - 1);
+  EXPECT_FALSE(cluster_.find_leader());
+  EXPECT_EQ(cluster_.get_core(1).get_status().awaited_voters, std::vector{cluster_.get_member(0)});
+  EXPECT_TRUE(commit_within(cluster_, 3 * kElectionTicks));
+}
+
+TEST_F(FiveVoterTest, HungVoterThatKnowsACommittedEntryIsNotOutvoted) {
+  const CoreCluster::Disk image = cluster_.get_disk(1);
+  cluster_.connect_only({0, 1, 2});
+  cluster_.propose_entry(0, "acknowledged");
+  cluster_.drain_events();
+  cluster_.get_core(0).set_can_lead(false);
+  for (const size_t node : {1, 2, 3, 4}) cluster_.restore_disk(node, image);
+  cluster_.connect_all();
+  EXPECT_FALSE(commit_within(cluster_, 2 * kAbsentVoterTicks));
 }
 
 TEST_F(FiveVoterTest, NobodyIsVerifiedUntilEveryElectorHoldsTheFirstEntry) {
@@ -225,6 +271,7 @@ TEST(JointElectionTest, GroupThatAllowsForTwoRestoredDisksNeedsAllFiveVoters) {
 
 // Node 2 reboots while its former and its new disk are both voters.
 void interrupt_disk_replacement(CoreCluster& cluster) {
+  cluster.set_peer_features({.reads_transitional_configurations = false});
   const auto has_four_voters = [&] {
     return cluster.get_core(0).get_log().get_configuration().voters.size() == 4;
   };

@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+
+#include "support/cluster_test.h"
+
+namespace reelfs {
+namespace {
+
+class PartialConnectivityTest : public ClusterTest {
+ protected:
+  static constexpr NodeId kFaultyNode{1};
+
+  // Files are inline, so that only the metadata connections matter.
+  Task<Status> publish_nested_files() {
+    for (int index = 0; index < 40; ++index) {
+      const std::string name = fmt::format("shot-{}", index);
+      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/{}/take/frame", name), 100));
+    }
+    co_return Status();
+  }
+
+  // The faulty node may not answer the administrator, so the other replicas name the leaders.
+  void expect_service_without_faulty_leader() {
+    Future<Status> result = start_on_loop(client_->process.get_main_loop(), publish_nested_files());
+    ASSERT_TRUE(simulator_.run_task(wait_for_result(result)));
+    for (int check = 0; check < 4; ++check) {
+      simulator_.run_for(4s);
+      for (const Result<controller::NodeStatus>& node : collect_status().nodes) {
+        if (!node) continue;
+        for (const controller::ReplicaStatus& replica : node->replicas)
+          EXPECT_NE(replica.group.leader, kFaultyNode) << replica.group.shard.value;
+      }
+    }
+  }
+
+  static Task<bool> wait_for_result(Future<Status> result) {
+    if (!co_await result.wait_for(20s)) co_return false;
+    co_return (co_await result.get_value()).has_value();
+  }
+};
+
+TEST_F(PartialConnectivityTest, LeaderThatAcceptsNoNewConnectionResigns) {
+  start_cluster(make_options(5));
+  simulator_.get_network().partition_hosts({&client_->process.get_host()},
+                                           {&cluster_->get_host(kFaultyNode)});
+  // Closes the idle metadata connections.
+  simulator_.run_for(130s);
+  simulator_.get_network().block_new_connections(cluster_->get_host(kFaultyNode));
+  expect_service_without_faulty_leader();
+}
+
+TEST_F(PartialConnectivityTest, LeaderResignsIfItsFollowersAnswerOnlyOnItsOwnConnections) {
+  start_cluster(make_options(3));
+  simulator_.get_network().partition_hosts({&client_->process.get_host()},
+                                           {&cluster_->get_host(kFaultyNode)});
+  simulator_.get_network().block_new_connections(cluster_->get_host(kFaultyNode));
+  for (const NodeId node : {NodeId(0), NodeId(2)}) {
+    cluster_->get_host(node).kill_process();
+    cluster_->start_node(node);
+    simulator_.run_for(1s);
+  }
+  expect_service_without_faulty_leader();
+}
+
+TEST_F(PartialConnectivityTest, NodeThatReachesFewOthersBlocksNoTransaction) {
+  start_cluster(make_options(9));
+  const admin::ClusterStatus status = collect_status();
+  const ShardInfo& shard = *std::ranges::find(
+      status.map->shards, kFaultyNode, [](const ShardInfo& info) { return info.replicas.front(); });
+  for (const NodeInfo& node : status.map->nodes) {
+    if (std::ranges::count(std::span(shard.replicas).first(3), node.id) > 0) continue;
+    simulator_.get_network().partition_hosts({&cluster_->get_host(node.id)},
+                                             {&cluster_->get_host(kFaultyNode)});
+  }
+  expect_service_without_faulty_leader();
+}
+
+}  // namespace
+}  // namespace reelfs
