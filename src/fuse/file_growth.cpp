@@ -2,6 +2,7 @@
 
 #include "fuse/kernel_version.h"
 #include "fuse/stale_pages.h"
+#include "fuse/system_call.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -85,7 +86,14 @@ Task<> raise_size_for_reply(MountState& state, KernelNodeId id, uint64_t size) {
 Task<> announce_file_size(Request& request, Attributes attributes, bool may_wait) {
   MountState& state = request.get_state();
   const std::optional<KernelNodeId> id = observe_file_size(request, attributes);
-  if (!id || find_file_size(state, *id)->get_size() == attributes.size) co_return;
+  if (!id) co_return;
+  if (state.nodes.get_node(*id).link_removal_count > 0) state.kernel.invalidate_attributes(*id);
+  if (find_file_size(state, *id)->get_size() == attributes.size) co_return;
+  if (may_wait) {
+    // Other calls send a getattr only for a permission check, some of them under the inode lock.
+    const SystemCall call(co_await read_system_call(request.get_thread_id()));
+    may_wait = !call.is_decoded() || call.is_stat();
+  }
   while (true) {
     co_await raise_size_for_reply(state, *id, attributes.size);
     KernelFileSize* file_size = find_file_size(state, *id);

@@ -5,6 +5,7 @@
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
 #include "fuse/kernel_stack.h"
+#include "fuse/link_removal.h"
 #include "fuse/moved_directory.h"
 #include "fuse/publication.h"
 #include "fuse/redundant_lookup.h"
@@ -141,6 +142,7 @@ Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
                                        .entry = request.get_entry(name),
                                        .expected_directory = directory}));
   } else {
+    begin_link_removal(request.get_state(), lookups.find_inode(name));
     CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->remove_entry(
         request.read_credentials(), request.get_entry(name), kind)));
   }
@@ -171,6 +173,8 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
                                         .source = request.get_entry(source),
                                         .expected_directory = directory}));
   } else {
+    if (mode == RenameMode::kReplace)
+      begin_link_removal(request.get_state(), lookups.find_inode(destination));
     CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
         request.read_credentials(), request.get_entry(source), request.get_entry(destination),
         mode)));

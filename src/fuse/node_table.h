@@ -97,6 +97,8 @@ struct KernelNode {
   uint64_t lookup_count = 0;
   // The thread whose next request is the permission check that follows its create, or 0.
   pid_t creating_thread = 0;
+  // See link_removal.h.
+  uint32_t link_removal_count = 0;
   // It may be a working directory, a mount point or the target of an O_PATH descriptor, or an
   // ancestor of one.
   bool may_have_hidden_reference = false;

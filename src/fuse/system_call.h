@@ -17,6 +17,7 @@ class SystemCall {
   // False also for a worker of io_uring, and for a 32-bit program, whose calls have other numbers.
   [[nodiscard]] bool is_decoded() const { return number_ >= 0; }
   [[nodiscard]] bool is_rename() const;
+  [[nodiscard]] bool is_stat() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
@@ -53,7 +54,6 @@ class SystemCall {
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
  private:
-  [[nodiscard]] bool is_stat() const;
   [[nodiscard]] bool is_access() const;
   [[nodiscard]] bool is_chdir() const;
 

@@ -179,10 +179,10 @@ TEST_F(LinuxGuestFixture, OpenFilesOfAMountWorkOnAnOlderKernel) {
     "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
       modprobe fuse
       filter="MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*"
-      TMPDIR=/mnt "{}" --gtest_filter="$filter:MountMapping*:*.ReplyToAStarvedSetattr*"'
+      TMPDIR=/mnt "{}" --gtest_filter="$filter:MountMapping*:*.ReplyToAStarvedSetattr*:*HasRefilled*"'
   )sh",
                                      std::filesystem::read_symlink("/proc/self/exe").native()),
-                         "[  PASSED  ] 13 tests"));
+                         "[  PASSED  ] 14 tests"));
 }
 
 }  // namespace

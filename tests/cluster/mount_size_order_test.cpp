@@ -155,6 +155,21 @@ TEST_F(MountSizeOrderTest, WriteOnlyLockHolderHasTheSizeWithoutAGetattr) {
   EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 4);
 }
 
+// With a link count of 0 the kernel refuses a link.
+TEST_F(MountSizeOrderTest, UnlinkBesideReadersLeavesTheKernelWithTheRemainingLink) {
+  const FileDescriptor file = open_file("a/file");
+  const auto readers = repeat_on_threads(3, [&] { read_range_text(file, 0, 1); });
+  for (int round = 0; round < 300; ++round) {
+    ASSERT_EQ(link(get_path("a/file").c_str(), get_path("a/link").c_str()), 0);
+    ASSERT_EQ(unlink(get_path("a/link").c_str()), 0);
+    struct statx attributes = {};
+    ASSERT_EQ(
+        statx(file.get_value(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &attributes),
+        0);
+    ASSERT_GT(attributes.stx_nlink, 0);
+  }
+}
+
 TEST_F(MountSizeOrderTest, OffsetAfterAnAppendUnderALockIsTheEndOfTheFile) {
   const std::array files = {open_file("a/log", O_WRONLY | O_CREAT | O_APPEND),
                             open_file("b/log", O_WRONLY | O_APPEND)};
