@@ -56,6 +56,15 @@ Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length, bool is_di
 }
 
 Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
+  // The server clears setuid and setgid on a write, which must be visible when the write returns.
+  const bool changes_mode = (inode_->get_committed_attributes().mode & (S_ISUID | S_ISGID)) != 0;
+  if (options_.is_synchronous || options_.is_direct || changes_mode) {
+    return commit_write(offset, std::move(data));
+  }
+  return buffer_write(offset, std::move(data));
+}
+
+Task<Status> OpenFile::buffer_write(uint64_t offset, Bytes data) {
   CO_RETURN_IF_ERROR(check_writable());
   if (offset > kMaximumFileSize || data.size() > kMaximumFileSize - offset) {
     co_return make_error(ErrorCode::kFileTooLarge);
@@ -67,12 +76,18 @@ Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
                          data.get_view().substr(position, kMaximumTransferSize));
     if (buffer.is_full()) co_await buffer.wait_for_capacity();
   }
-  // The server clears setuid and setgid on a write, which must be visible when the write returns.
-  const bool changes_mode = (inode_->get_committed_attributes().mode & (S_ISUID | S_ISGID)) != 0;
-  if (options_.is_synchronous || options_.is_direct || changes_mode) {
-    co_await buffer.flush_segments();
+  co_return Status();
+}
+
+Task<Status> OpenFile::commit_write(uint64_t offset, Bytes data) {
+  if (data.empty() || data.size() > kMaximumTransferSize) {
+    CO_RETURN_IF_ERROR(co_await buffer_write(offset, std::move(data)));
+    co_return co_await flush_for_descriptor_close();
   }
-  co_return losses_.get_write_error();
+  co_await inode_->get_write_buffer().flush_segments();
+  CO_RETURN_IF_ERROR(check_writable());
+  CO_RETURN_IF_ERROR(co_await send_write(offset, std::move(data)));
+  co_return Status();
 }
 
 Task<Result<uint64_t>> OpenFile::append_data(Bytes data) {
@@ -82,9 +97,7 @@ Task<Result<uint64_t>> OpenFile::append_data(Bytes data) {
   for (size_t position = 0; position < data.size(); position += kMaximumTransferSize) {
     CO_ASSIGN_OR_RETURN(
         const uint64_t offset,
-        co_await inode_->send_write({.credentials = write_authority_->credentials,
-                                     .token = authority_->token,
-                                     .data = data.get_slice(position, kMaximumTransferSize)}));
+        co_await send_write(std::nullopt, data.get_slice(position, kMaximumTransferSize)));
     if (!first_offset) first_offset = offset;
   }
   co_return first_offset.value_or(inode_->get_committed_attributes().size);
@@ -205,6 +218,13 @@ Task<Result<ReadResponse>> OpenFile::fetch_range(uint64_t offset, uint32_t lengt
   }
   if (!located_reader_) located_reader_ = std::make_unique<LocatedReader>(*inode_, *authority_);
   return located_reader_->read_range(offset, length);
+}
+
+Task<Result<uint64_t>> OpenFile::send_write(std::optional<uint64_t> offset, Bytes data) {
+  return inode_->send_write({.credentials = write_authority_->credentials,
+                             .token = authority_->token,
+                             .offset = offset,
+                             .data = std::move(data)});
 }
 
 bool OpenFile::is_writable() const { return (options_.access_mask & kAccessWrite) != 0; }

@@ -75,9 +75,14 @@ class OpenFile {
   // Returns fewer than `length` bytes only at the end of the file. `is_direct` gives one call the
   // effect of OpenOptions::is_direct.
   Task<Result<Bytes>> read_at(uint64_t offset, size_t length, bool is_direct = false);
-  // May buffer `data`. After the failure of a buffered write, every write, flush, set_lock and
-  // close_file of each writable file of the inode fails; see LostWrites.
+  // Calls commit_write if the file is synchronous, and otherwise buffer_write.
   Task<Status> write_at(uint64_t offset, Bytes data);
+  // After the failure of a buffered write, every write, flush, set_lock and close_file of each
+  // writable file of the inode fails; see LostWrites.
+  Task<Status> buffer_write(uint64_t offset, Bytes data);
+  // Returns when `data` is committed. Up to kMaximumTransferSize bytes, its failure affects no
+  // other call.
+  Task<Status> commit_write(uint64_t offset, Bytes data);
   // O_APPEND. Returns the offset of the committed data. Atomic up to kMaximumTransferSize bytes.
   Task<Result<uint64_t>> append_data(Bytes data);
   // fsync: on success, all earlier writes of the session to this inode are durable.
@@ -125,6 +130,8 @@ class OpenFile {
  private:
   Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length, bool is_direct);
   Task<Result<ReadResponse>> fetch_range(uint64_t offset, uint32_t length, bool is_direct);
+  // Appends if there is no `offset`.
+  Task<Result<uint64_t>> send_write(std::optional<uint64_t> offset, Bytes data);
   [[nodiscard]] bool is_writable() const;
   [[nodiscard]] Status check_writable() const;
   Status report_lost_write();

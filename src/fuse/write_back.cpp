@@ -47,7 +47,7 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
       if (span.is_empty()) break;
       ByteSpan replaced = span.compute_intersection(page_cache.get_direct_write());
       if (replaced.is_empty()) replaced = {span.end, span.end};
-      CO_RETURN_IF_ERROR(co_await open->file->write_at(
+      CO_RETURN_IF_ERROR(co_await open->file->buffer_write(
           span.begin, data.get_slice(span.begin - offset, replaced.begin - span.begin)));
       span.begin = replaced.end;
     }

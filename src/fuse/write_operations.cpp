@@ -45,9 +45,10 @@ Task<> retire_padding(MountState& state, KernelNodeId id, ByteSpan span) {
 // Returns the offset of the data.
 Task<Result<uint64_t>> perform_write(client::OpenFile& file, const KernelWrite& write) {
   if ((write.flags & O_APPEND) != 0) co_return co_await file.append_data(write.data);
-  CO_RETURN_IF_ERROR(co_await file.write_at(write.offset, write.data));
   if ((write.flags & (O_DIRECT | O_DSYNC)) != 0) {
-    CO_RETURN_IF_ERROR(co_await file.flush_for_descriptor_close());
+    CO_RETURN_IF_ERROR(co_await file.commit_write(write.offset, write.data));
+  } else {
+    CO_RETURN_IF_ERROR(co_await file.write_at(write.offset, write.data));
   }
   co_return write.offset;
 }

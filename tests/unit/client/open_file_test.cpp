@@ -175,6 +175,10 @@ CO_TEST_F(OpenFileTest, EachOfSeveralFailedDirectWritesReturnsTheError) {
   for (const Status& status : co_await wait_for_all(std::move(writes))) {
     EXPECT_TRUE(has_error(status, ErrorCode::kNoSpace));
   }
+  // No write that returned success was lost.
+  state.write_error.reset();
+  EXPECT_TRUE(is_ok(co_await file->write_at(0, Bytes("data"))));
+  EXPECT_TRUE(is_ok(co_await file->flush_writes()));
 }
 
 CO_TEST_F(OpenFileTest, FsyncOfAnyFileFailsWhileTheFailedWriterIsOpen) {

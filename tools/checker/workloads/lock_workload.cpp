@@ -28,11 +28,21 @@ class LockWorkload final : public FileWorkload {
   }
 
   Task<> run_session(Worker& worker) override {
-    const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
-    if (!file) co_return;
-    while (co_await worker.wait_for_next_step()) co_await run_step(worker, *file);
-    co_await release_all_locks(worker, *file);
-    static_cast<void>(co_await file->close_file());
+    // After a failed buffered write, a file accepts no further write or lock.
+    for (bool has_failed_write = true; has_failed_write;) {
+      const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
+      if (!file) co_return;
+      has_failed_write = false;
+      while (!has_failed_write && co_await worker.wait_for_next_step()) {
+        has_failed_write = is_out_of_space(co_await run_step(worker, *file));
+      }
+      co_await release_all_locks(worker, *file);
+      static_cast<void>(co_await file->close_file());
+    }
+  }
+
+  static bool is_out_of_space(const Outcome& outcome) {
+    return outcome.error && outcome.error->code == ErrorCode::kNoSpace;
   }
 
   LockCall generate_lock(Random& random) const {
@@ -41,49 +51,46 @@ class LockWorkload final : public FileWorkload {
             first_byte, random.generate_between(first_byte, byte_count_ - 1)};
   }
 
-  Task<> run_step(Worker& worker, WorkloadFile& file) {
+  // Returns the outcome of its write, if it has one.
+  Task<Outcome> run_step(Worker& worker, WorkloadFile& file) {
     Random& random = worker.get_random();
     const LockCall lock = generate_lock(random);
     const uint64_t first_byte = lock.first_byte;
     Outcome outcome;
     if (lock.type != LockType::kUnlock && random.generate_bool(0.1)) {
       // A waiter that holds nothing cannot deadlock.
-      if ((co_await release_all_locks(worker, file)).error) co_return;
+      if ((co_await release_all_locks(worker, file)).error) co_return Outcome();
       outcome = co_await worker.record_operation(get_scope(), lock, file.wait_for_lock(lock));
     } else {
       outcome = co_await record_call(worker, file, lock);
     }
-    if (outcome.error || lock.type == LockType::kUnlock) co_return;
+    if (outcome.error || lock.type == LockType::kUnlock) co_return Outcome();
     const uint64_t length = lock.last_byte - first_byte + 1;
     co_await record_call(worker, file, ReadCall{first_byte, length});
-    if (lock.type != LockType::kExclusive || !co_await worker.wait_for_next_step()) co_return;
+    if (lock.type != LockType::kExclusive || !co_await worker.wait_for_next_step())
+      co_return Outcome();
     const WriteCall write{first_byte, worker.generate_data(length)};
-    if (random.generate_bool()) {
-      co_await record_call(worker, file, write);
-    } else {
-      co_await write_and_unlock(worker, file, write);
-    }
+    if (random.generate_bool()) co_return co_await record_call(worker, file, write);
+    co_return co_await write_and_unlock(worker, file, write);
   }
 
   // The unlock is what flushes the write. If it fails, either of them may have taken effect.
-  Task<> write_and_unlock(Worker& worker, WorkloadFile& file, WriteCall write) {
+  Task<Outcome> write_and_unlock(Worker& worker, WorkloadFile& file, WriteCall write) {
     const OperationIndex write_index = worker.begin_operation(get_scope(), write);
     const Status status = co_await file.buffer_write(write);
-    if (!status) {
-      worker.get_recorder().finish_operation(write_index, convert_to_outcome(status));
-      co_return;
-    }
-    const LockCall unlock{LockType::kUnlock, 0, byte_count_ - 1};
-    const OperationIndex unlock_index = worker.begin_operation(get_scope(), unlock);
-    const Outcome outcome = co_await file.perform_call(unlock);
+    Outcome outcome = convert_to_outcome(status);
+    if (status) outcome = co_await release_all_locks(worker, file);
     worker.get_recorder().finish_operation(write_index, outcome);
-    // kNoSpace concerns only the write. The lock is released.
-    const bool is_disk_full = outcome.error && outcome.error->code == ErrorCode::kNoSpace;
-    worker.get_recorder().finish_operation(unlock_index, is_disk_full ? Outcome() : outcome);
+    co_return outcome;
   }
 
   Task<Outcome> release_all_locks(Worker& worker, WorkloadFile& file) {
-    return record_call(worker, file, LockCall{LockType::kUnlock, 0, byte_count_ - 1});
+    const LockCall unlock{LockType::kUnlock, 0, byte_count_ - 1};
+    const OperationIndex index = worker.begin_operation(get_scope(), unlock);
+    const Outcome outcome = co_await file.perform_call(unlock);
+    // kNoSpace concerns only a write. The history must show the release.
+    worker.get_recorder().finish_operation(index, is_out_of_space(outcome) ? Outcome() : outcome);
+    co_return outcome;
   }
 
   uint64_t byte_count_;

@@ -19,7 +19,8 @@ class LibraryFile final : public WorkloadFile {
         co_return offset ? Outcome{.value = *offset} : convert_to_outcome(offset);
       }
       const Status status = co_await file_->write_at(*write->offset, write->data);
-      co_return convert_to_outcome(status ? co_await file_->flush_writes() : status);
+      // flush_writes would also return the failure of an earlier file's write.
+      co_return convert_to_outcome(status ? co_await file_->flush_for_descriptor_close() : status);
     }
     if (const auto* truncate = std::get_if<TruncateCall>(&call)) {
       co_return convert_to_outcome(co_await file_->truncate_file(truncate->size));
