@@ -15,6 +15,8 @@ namespace reelfs::admin {
 namespace {
 
 constexpr Duration kHighDiskLatency = 100ms;
+constexpr std::string_view kDrainPauseNote =
+    "a drain pauses while no suitable rack and machine would keep 10% of a disk available";
 constexpr std::string_view kAbsentDataRemedy =
     "start the nodes that do not answer, and mount the disks that are unavailable; if they are "
     "lost for ever, remove them with --accept-data-loss, and delete the files that 'reelfs fsck' "
@@ -52,7 +54,13 @@ class Diagnosis {
     const ChunkGroupInfo& info = map_.chunk_groups[group.group.value];
     const std::vector<StorageTarget> members = info.list_member_targets();
     const auto is_serving = [&](StorageTarget target) { return status_.is_serving(target); };
-    if (count_readable_members(info, group) < info.get_required_member_count()) {
+    const size_t readable_count = count_readable_members(info, group);
+    if (readable_count == info.get_required_member_count() && readable_count < members.size()) {
+      get_problem(Health::kDegraded, "some file data has no spare copy or fragment",
+                  "start the nodes that do not answer, and stop no other node or disk")
+          .chunk_groups.push_back(group.group);
+    }
+    if (readable_count < info.get_required_member_count()) {
       get_problem(Health::kUnavailable,
                   info.is_encoded() ? "some file data has too few fragments on disks that serve"
                                     : "some file data is on no node that answers",
@@ -109,7 +117,8 @@ class Diagnosis {
     }
     if (node.state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
-                  fmt::format("when it is empty, run 'reelfs node remove --node {}'", node.id));
+                  fmt::format("when it is empty, run 'reelfs node remove --node {}'; {}", node.id,
+                              kDrainPauseNote));
     }
   }
 
@@ -224,9 +233,12 @@ class Diagnosis {
                          "power cut; if this lasts, check the network between the nodes");
     }
     std::string nodes = fmt::format("node {}", fmt::join(shard.awaited_nodes, " and node "));
-    if (shard.dispensable_node_count > 0) {
-      nodes = fmt::format("any {} of {}", shard.awaited_nodes.size() - shard.dispensable_node_count,
-                          nodes);
+    const size_t required_count = shard.awaited_nodes.size() - shard.dispensable_node_count;
+    if (shard.missing_verified_count > 0 && shard.missing_verified_count < required_count) {
+      nodes = fmt::format("any {} of {}, or {} if their machines have rebooted",
+                          shard.missing_verified_count, nodes, required_count);
+    } else if (shard.dispensable_node_count > 0) {
+      nodes = fmt::format("any {} of {}", required_count, nodes);
     }
     return get_problem(
         severity, fmt::format("{} no leader, waiting for {}", subject, nodes),
@@ -331,9 +343,9 @@ class Diagnosis {
                   "remove other programs' files from the disk, delete files, or add disks");
     }
     if (state == NodeState::kDraining) {
-      get_problem(
-          Health::kHealthy, fmt::format("{} is being drained", name),
-          fmt::format("when it is empty, run {}", format_disk_command("remove", node, disk.index)));
+      get_problem(Health::kHealthy, fmt::format("{} is being drained", name),
+                  fmt::format("when it is empty, run {}; {}",
+                              format_disk_command("remove", node, disk.index), kDrainPauseNote));
     }
   }
 

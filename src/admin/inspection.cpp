@@ -46,7 +46,8 @@ Task<> add_node_activity(ClusterConnection& connection, NodeId node, ClusterActi
 }
 
 Task<NamedRate> name_directory_rate(PathResolver& paths, InodeId directory, double rate) {
-  std::string path = co_await paths.find_path(directory);
+  std::string path =
+      co_await paths.find_path(directory, get_loop().get_time() + kNodeActivityTimeout);
   co_return {std::move(path), rate};
 }
 

@@ -138,6 +138,7 @@ std::string format_status_json(const ClusterStatus& status) {
                      {"map_version", status.map->version.value},
                      {"replica_count", status.map->replica_count},
                      {"voter_count", controller::choose_voter_count(*status.map)},
+                     {"is_capacity_known", status.is_capacity_known()},
                      {"total_bytes", status.capacity.total_bytes},
                      {"available_bytes", status.capacity.available_bytes},
                      {"scrub", convert_scrub(status.find_oldest_scrub())},

@@ -22,7 +22,7 @@ metadata::BucketRow decode_bucket(const storage::Row& row) {
 
 }  // namespace
 
-Task<std::string> PathResolver::find_path(InodeId inode) {
+Task<std::string> PathResolver::find_path(InodeId inode, TimePoint deadline) {
   if (get_loop().get_time() >= expiry_time_) {
     entries_.clear();
     scans_.clear();
@@ -30,7 +30,8 @@ Task<std::string> PathResolver::find_path(InodeId inode) {
   }
   std::string path;
   for (size_t depth = 0; inode != kRootInode; ++depth) {
-    const ParentEntry entry = co_await find_parent_entry(inode);
+    ParentEntry entry = entries_[inode];
+    if (get_loop().get_time() < deadline) entry = co_await find_parent_entry(inode);
     if (entry.directory == InodeId() || depth == kPathDepthLimit) {
       co_return fmt::format("<inode {}>{}", inode, path);
     }

@@ -17,8 +17,9 @@ class PathResolver {
   explicit PathResolver(ClusterConnection& connection) : connection_(connection) {}
 
   // A component that is not found appears as "<inode N>". That is so for a file that was removed or
-  // has left the directory in which it was created.
-  Task<std::string> find_path(InodeId inode);
+  // has left the directory in which it was created. From `deadline` on, only cached components are
+  // used.
+  Task<std::string> find_path(InodeId inode, TimePoint deadline = TimePoint::max());
 
  private:
   struct ParentEntry {

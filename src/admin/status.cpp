@@ -100,6 +100,7 @@ ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardIn
     return health;
   } else {
     health.dispensable_node_count = std::min(voters.size() - joint_quorum_size, nodes.size() - 1);
+    health.missing_verified_count = raft::get_quorum_size(voters.size()) - verified_count;
   }
   health.awaited_nodes.assign(nodes.begin(), nodes.end());
   return health;
@@ -178,6 +179,16 @@ const controller::DataDiskStatus* ClusterStatus::find_data_disk(StorageTarget ta
   const Result<NodeStatus>& node = nodes[target.node.value];
   if (!node || target.disk == kMetadataDisk) return nullptr;
   return node->find_data_disk(map->nodes[target.node.value].data_disks[target.disk.value - 1].id);
+}
+
+bool ClusterStatus::is_capacity_known() const {
+  const auto answering_count =
+      std::ranges::count_if(nodes, [](const auto& node) { return node.has_value(); });
+  // If every node has a copy of everything, the capacity is that of one node.
+  return answering_count >= map->replica_count ||
+         std::ssize(nodes) -
+                 std::ranges::count(map->nodes, NodeState::kRemoved, &NodeInfo::state) <=
+             map->replica_count;
 }
 
 bool ClusterStatus::is_serving(StorageTarget target) const {

@@ -43,6 +43,9 @@ struct ShardHealth {
   std::vector<NodeId> awaited_nodes;
   // How many of `awaited_nodes` may stay absent.
   size_t dispensable_node_count = 0;
+  // How many of `awaited_nodes` suffice if they return verified, as after a restart without a
+  // reboot.
+  size_t missing_verified_count = 0;
   uint64_t byte_count = 0;
 };
 
@@ -68,6 +71,8 @@ struct ClusterStatus {
   // Of the nodes that answer.
   controller::ClusterCapacity capacity;
 
+  // False while `capacity` assumes fewer copies than the cluster stores.
+  [[nodiscard]] bool is_capacity_known() const;
   // Returns nullptr for a metadata disk, and unless the node has reported the disk.
   [[nodiscard]] const controller::DataDiskStatus* find_data_disk(StorageTarget target) const;
   [[nodiscard]] bool is_serving(StorageTarget target) const;

@@ -80,6 +80,12 @@ std::string format_scrub_summary(const ClusterStatus& status) {
              : "the first pass has not finished";
 }
 
+std::string format_capacity_summary(const ClusterStatus& status) {
+  if (!status.is_capacity_known()) return "unknown, because too few nodes answer";
+  return fmt::format("{} of {} available", format_byte_count(status.capacity.available_bytes),
+                     format_byte_count(status.capacity.total_bytes));
+}
+
 std::string format_summary(const ClusterStatus& status) {
   const ClusterMap& map = *status.map;
   const auto answering_count =
@@ -93,7 +99,7 @@ std::string format_summary(const ClusterStatus& status) {
       "chunk groups: {}\n"
       "scrub:        {}\n"
       "controller:   {}, map version {}\n"
-      "capacity:     {} of {} available\n",
+      "capacity:     {}\n",
       answering_count,
       map.nodes.size() - std::ranges::count(map.nodes, NodeState::kRemoved, &NodeInfo::state),
       format_disk_summary(status),
@@ -105,8 +111,7 @@ std::string format_summary(const ClusterStatus& status) {
           [&](const ShardHealth& shard) { return shard.current_replicas.size() >= voter_count; }),
       voter_count, format_group_summary(status), format_scrub_summary(status),
       controller ? fmt::format("node {}", *controller) : "no leader", map.version,
-      format_byte_count(status.capacity.available_bytes),
-      format_byte_count(status.capacity.total_bytes));
+      format_capacity_summary(status));
 }
 
 std::string format_node_table(const ClusterStatus& status) {

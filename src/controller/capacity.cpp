@@ -133,6 +133,12 @@ DomainSpace find_bulk_space(const ClusterMap& map, const TargetTable& targets,
   return std::ranges::max(copies, stripes, {}, &DomainSpace::find_storable_bytes);
 }
 
+uint64_t compute_uniform_capacity(ClusterMap map) {
+  const NodeStatus status{.disk_usage = {.total_bytes = uint64_t{1} << 30}};
+  for (NodeInfo& node : map.nodes) node.data_disks.clear();
+  return compute_capacity(map, std::vector(map.nodes.size(), &status)).total_bytes;
+}
+
 }  // namespace
 
 bool is_nearly_full(const NodeStatus& status) {
@@ -164,6 +170,23 @@ ClusterCapacity compute_capacity(const ClusterMap& map,
   }
   std::ranges::sort(capacity.limiting_domains);
   return capacity;
+}
+
+Status check_capacity_with_node(ClusterMap map, const std::string& failure_domain) {
+  constexpr uint64_t kMinimumPercent = 90;
+  const uint64_t old_capacity = compute_uniform_capacity(map);
+  const NodeId node(map.nodes.size());
+  map.nodes.push_back({.id = node, .failure_domain = failure_domain});
+  const uint64_t new_capacity = compute_uniform_capacity(map);
+  if (number_failure_domains(map.nodes, DomainLevel::kOuter).back() != node.value ||
+      100 * new_capacity >= kMinimumPercent * old_capacity) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the failure domain '{}' starts a new rack, which limits the cluster to about "
+                    "{}% of its present capacity; name an existing rack, or pass --new-rack and "
+                    "add the rack's other machines at once",
+                    failure_domain, 100 * new_capacity / old_capacity);
 }
 
 }  // namespace reelfs::controller

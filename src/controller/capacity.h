@@ -30,4 +30,8 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map,
                                                std::span<const NodeStatus* const> statuses);
 
+// Fails if a node in `failure_domain` would be the first of a rack, and the capacity would shrink
+// because the data must then be spread over that rack too. Assumes nodes of equal size.
+Status check_capacity_with_node(ClusterMap map, const std::string& failure_domain);
+
 }  // namespace reelfs::controller

@@ -1,6 +1,7 @@
 #include "controller/group_planner.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <tuple>
 
@@ -99,13 +100,14 @@ void GroupPlanner::cancel_repairs() {
       const size_t index = group.get_successor_index(leaving_index);
       const TargetStatus& successor = get_member_status(group, index);
       const uint64_t member_size = member_sizes_[group.id.value];
+      const ChunkGroupId stored_group = chunk::get_stored_group(group, index);
       // Each of the other reasons for a move fails one of these conditions.
       if (!former.is_candidate(group.storage_class) ||
           former.writable_bytes <= member_size + 2 * get_nearly_full_limit(former.target) ||
           !placement.improves_balance(successor.target, former.target, member_size) ||
           placement.count_conflicts(group, index, former.target) >
               placement.count_conflicts(group, index, successor.target) ||
-          former.get_group_size(group.id) <= successor.get_group_size(group.id) ||
+          former.get_group_size(stored_group) <= successor.get_group_size(stored_group) ||
           (!group.is_encoded() && former.target.node != successor.target.node &&
            std::ranges::count(group.members, former.target.node) > 0) ||
           !successor.is_alive) {
@@ -131,7 +133,7 @@ void GroupPlanner::readmit_former_members() {
 
 void GroupPlanner::readmit_former_member(ChunkGroupInfo& group, const TargetStatus& former,
                                          ChunkGroupId stored_group) {
-  const auto stored_bytes = static_cast<int64_t>(former.get_group_size(group.id));
+  const auto stored_bytes = static_cast<int64_t>(former.get_group_size(stored_group));
   if (std::ranges::count(group.list_leaving_targets(), former.target) > 0 ||
       !can_hold(former.target, group, 2 * get_nearly_full_limit(former.target) - stored_bytes)) {
     return;
@@ -167,7 +169,9 @@ void GroupPlanner::evacuate_disks() {
                        alive_count - std::min(alive_count, group.get_required_member_count()),
                        group.id);
   }
+  if (queue.empty()) return;
   std::ranges::sort(queue);
+  const std::vector<bool> is_rack_overcommitted = find_overcommitted_racks();
   for (const auto& [priority, spare_count, id] : queue) {
     ChunkGroupInfo& group = map_.chunk_groups[id.value];
     for (const bool is_lost : {true, false}) {
@@ -177,25 +181,60 @@ void GroupPlanner::evacuate_disks() {
           continue;
         }
         try_move(group, index, [&](StorageTarget target) {
-          return can_hold(target, group, 0) &&
-                 (is_lost || !endangers_stripes(group, index, target));
+          // One full rack can make the cluster refuse all writes.
+          const bool needs_margin =
+              member_sizes_[group.id.value] > 0 &&
+              (!is_lost || is_rack_overcommitted[policy_.get_rack(target.node)]);
+          return can_hold(target, group, needs_margin ? 2 * get_nearly_full_limit(target) : 0) &&
+                 (is_lost || !breaks_spread(group, index, target));
         });
       }
     }
   }
 }
 
-bool GroupPlanner::endangers_stripes(const ChunkGroupInfo& group, size_t index,
-                                     StorageTarget target) {
+std::vector<bool> GroupPlanner::find_overcommitted_racks() {
+  // The bytes that each rack would have left after rebuilding its own lost members.
+  std::vector<int64_t> remaining_bytes(map_.nodes.size());
+  for (const TargetStatus& status : targets_.list_targets()) {
+    if (status.is_candidate(StorageClass::kBulkReplicated))
+      remaining_bytes[policy_.get_rack(status.target.node)] +=
+          get_budget(status.target).remaining_bytes;
+  }
+  // The members that went to other racks count too, or the last lost ones would always fit.
+  int64_t displaced_bytes = 0;
+  std::vector<bool> has_lost_members(remaining_bytes.size());
+  for (const ChunkGroupInfo& group : map_.chunk_groups) {
+    if (!policy_.is_group_spread(group))
+      displaced_bytes += static_cast<int64_t>(member_sizes_[group.id.value]);
+    for (const size_t index : list_member_indexes(group)) {
+      const TargetStatus& status = get_member_status(group, index);
+      if (!status.is_lost() || !status.stores_bulk_data) continue;
+      has_lost_members[policy_.get_rack(status.target.node)] = true;
+      remaining_bytes[policy_.get_rack(status.target.node)] -=
+          static_cast<int64_t>(member_sizes_[group.id.value]);
+    }
+  }
+  const int64_t cluster_bytes = std::reduce(remaining_bytes.begin(), remaining_bytes.end());
+  std::vector<bool> is_overcommitted(remaining_bytes.size());
+  for (size_t rack = 0; rack < remaining_bytes.size(); ++rack) {
+    is_overcommitted[rack] =
+        cluster_bytes < 0 || (has_lost_members[rack] && remaining_bytes[rack] < displaced_bytes);
+  }
+  return is_overcommitted;
+}
+
+bool GroupPlanner::breaks_spread(const ChunkGroupInfo& group, size_t index, StorageTarget target) {
   const GroupPlacement& placement = get_placement(group);
-  if (!group.is_encoded() || member_sizes_[group.id.value] == 0 ||
+  if (member_sizes_[group.id.value] == 0 ||
       placement.count_conflicts(group, index, target) <=
           placement.count_conflicts(group, index, group.get_member_target(index))) {
     return false;
   }
   ChunkGroupInfo moved = group;
   moved.members[index] = target.node;
-  return !policy_.is_spread_sufficient(moved, kDrainMachineFailureCount);
+  return group.is_encoded() ? !policy_.is_spread_sufficient(moved, kDrainMachineFailureCount)
+                            : !policy_.are_replicas_spread(moved.members);
 }
 
 void GroupPlanner::move_members_off_full_disks() {
@@ -393,9 +432,10 @@ void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, Storage
   const RepairPriority priority = get_move_priority(group, source);
   const TargetStatus& destination = get_member_status(group, index);
   MoveBudget& budget = get_budget(destination.target);
+  const ChunkGroupId stored_group = chunk::get_stored_group(group, index);
   // The reported space already reflects the part that has been copied.
   const uint64_t missing_bytes =
-      member_sizes_[group.id.value] - destination.get_group_size(group.id);
+      member_sizes_[group.id.value] - destination.get_group_size(stored_group);
   // A repair can wait for a disk to return without a time limit, and must not stop the others.
   const bool is_waiting = priority <= RepairPriority::kLeastUrgentRepair &&
                           (!is_movable(group) || (!is_new && missing_bytes == 0));
@@ -406,7 +446,7 @@ void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, Storage
   }
   budget.remaining_bytes -= static_cast<int64_t>(missing_bytes);
   get_budget(source).remaining_bytes +=
-      static_cast<int64_t>(targets_.get_status(source).get_group_size(group.id));
+      static_cast<int64_t>(targets_.get_status(source).get_group_size(stored_group));
   if (priority > RepairPriority::kLeastUrgentRepair) return;
   for (const size_t member_index : list_member_indexes(group))
     get_budget(group.get_member_target(member_index)).serves_repair = true;

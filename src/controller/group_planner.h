@@ -80,9 +80,12 @@ class GroupPlanner {
   // `stored_group` is `group`, or the fragment group of which `former` has chunks.
   void readmit_former_member(ChunkGroupInfo& group, const TargetStatus& former,
                              ChunkGroupId stored_group);
-  // True if moving member `index` to `target` leaves the stripes of `group` less protected than
-  // they are and than a drain may leave them.
-  bool endangers_stripes(const ChunkGroupInfo& group, size_t index, StorageTarget target);
+  // Returns, indexed by rack, whether its lost bulk data does not fit into it, or that of all racks
+  // not into the cluster. Filling its disks would then not complete the rebuild.
+  std::vector<bool> find_overcommitted_racks();
+  // True if moving member `index` to `target` leaves the chunks of `group` less protected than they
+  // are and than a drain may leave them.
+  bool breaks_spread(const ChunkGroupInfo& group, size_t index, StorageTarget target);
   void rebalance_group(ChunkGroupInfo& group, bool balances_load);
   // Moves member `index` to the best target that `is_allowed` accepts. Returns false if there is
   // none, or if it has no capacity for another move.

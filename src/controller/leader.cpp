@@ -164,6 +164,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(store_balanced_rates());
   tasks_.spawn_task(watch_latencies());
   tasks_.spawn_task(raise_feature_version());
+  tasks_.spawn_task(revoke_outdated_nodes());
   tasks_.spawn_task(snapshots_.run_schedules());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
@@ -252,6 +253,33 @@ Task<> Leader::adopt_newer_map() {
   }));
 }
 
+Task<std::optional<FeatureVersion>> Leader::fetch_supported_version(NodeId node) {
+  rpc::Channel& channel = router_.get_endpoint().get_channel(
+      get_map().nodes[node.value].address, LaneIndex(), rpc::TrafficClass::kMetadata);
+  const Result<FeatureVersion> version =
+      co_await channel.call(GetSupportedVersionRequest{}, kControllerCallTimeout);
+  if (!version && version.error().code != ErrorCode::kNotSupported) co_return std::nullopt;
+  co_return version.value_or(kFeatureVersion1);
+}
+
+// Such a node cannot decode the map that has its removal, and would serve data that it cannot read.
+Task<> Leader::revoke_outdated_nodes() {
+  while (true) {
+    co_await sleep_for(options_.report_interval);
+    for (NodeId node; node.value < get_map().nodes.size(); node = node.get_next()) {
+      if (get_map().nodes[node.value].state != NodeState::kRemoved ||
+          !has_recent_report(nodes_[node.value])) {
+        continue;
+      }
+      const std::optional<FeatureVersion> version = co_await fetch_supported_version(node);
+      if (!version || *version >= get_map().feature_version) continue;
+      static_cast<void>(co_await change_map([&](ClusterMap& map) {
+        return add_revocation(map.revocations, {make_node_credential_name(node)});
+      }));
+    }
+  }
+}
+
 // Each attempt asks every node again, because a node may return to the older release until then.
 Task<> Leader::raise_feature_version() {
   while (get_map().feature_version < kNewestFeatureVersion) {
@@ -259,12 +287,12 @@ Task<> Leader::raise_feature_version() {
     const std::vector<NodeInfo> nodes = get_map().nodes;
     FeatureVersion version = kNewestFeatureVersion;
     for (const NodeInfo& node : nodes) {
-      if (node.state == NodeState::kRemoved || version <= get_map().feature_version) continue;
-      rpc::Channel& channel = router_.get_endpoint().get_channel(node.address, LaneIndex(),
-                                                                 rpc::TrafficClass::kMetadata);
-      const Result<FeatureVersion> supported_version =
-          co_await channel.call(GetSupportedVersionRequest{}, kControllerCallTimeout);
-      version = std::min(version, supported_version.value_or(kFeatureVersion1));
+      if (version <= get_map().feature_version) break;
+      const std::optional<FeatureVersion> supported_version =
+          co_await fetch_supported_version(node.id);
+      // A removed node is a gateway until it exits.
+      if (supported_version || node.state != NodeState::kRemoved)
+        version = std::min(version, supported_version.value_or(kFeatureVersion1));
     }
     static_cast<void>(co_await change_map([&](ClusterMap& map) {
       if (map.nodes == nodes) map.feature_version = std::max(map.feature_version, version);
@@ -281,13 +309,16 @@ bool Leader::has_awaited_node_reports() const {
          });
 }
 
+bool Leader::has_recent_report(const NodeRecord& node) const {
+  return node.status && get_loop().get_time() - node.report_time < get_report_lifetime(options_);
+}
+
 Observation Leader::observe_cluster() const {
   Observation observation{.balanced_rates = balanced_rates_.get_rates(),
                           .slow_nodes = slow_nodes_.list_slow_nodes()};
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
-    const bool is_recent = node.status && silence < get_report_lifetime(options_);
-    observation.add_node(is_recent ? &*node.status : nullptr, silence);
+    observation.add_node(has_recent_report(node) ? &*node.status : nullptr, silence);
     for (const auto& [disk, failure_time] : node.disk_failure_times)
       observation.nodes.back().disk_failure_durations[disk] = get_loop().get_time() - failure_time;
   }

@@ -88,7 +88,12 @@ class Leader {
   Task<> store_balanced_rates();
   Task<> watch_latencies();
   Task<> adopt_newer_map();
+  // Returns nothing if `node` does not answer.
+  Task<std::optional<FeatureVersion>> fetch_supported_version(NodeId node);
+  // Revokes the removed nodes that run again, with a release below the map's feature version.
+  Task<> revoke_outdated_nodes();
   Task<> raise_feature_version();
+  [[nodiscard]] bool has_recent_report(const NodeRecord& node) const;
   [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;
   void summarize_usage();

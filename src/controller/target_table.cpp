@@ -44,10 +44,8 @@ uint64_t get_writable_bytes(const NodeStatus& status) {
   return status.is_low_on_space ? 0 : get_writable_bytes(status.disk_usage);
 }
 
-uint64_t TargetStatus::get_group_size(ChunkGroupId group) const {
-  const auto entry = std::ranges::find(chunk_groups, group, [](const ChunkGroupSize& size) {
-    return chunk::get_map_group(size.group);
-  });
+uint64_t TargetStatus::get_group_size(ChunkGroupId stored_group) const {
+  const auto entry = std::ranges::find(chunk_groups, stored_group, &ChunkGroupSize::group);
   return entry == chunk_groups.end() ? 0 : entry->byte_count;
 }
 

@@ -28,8 +28,8 @@ struct TargetStatus {
   std::span<const ChunkGroupSize> chunk_groups;
   uint64_t file_system_id = 0;
 
-  // Returns the bytes that it stores for one member of `group`.
-  [[nodiscard]] uint64_t get_group_size(ChunkGroupId group) const;
+  // Returns the bytes that it stores for one member of a group. See chunk::get_stored_group.
+  [[nodiscard]] uint64_t get_group_size(ChunkGroupId stored_group) const;
   [[nodiscard]] bool is_full() const { return is_alive && writable_bytes == 0; }
   // True if it is silent, or answers without making progress.
   [[nodiscard]] bool has_failed() const {

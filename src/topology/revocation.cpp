@@ -11,6 +11,8 @@ constexpr size_t kMaximumRevokedNameSize = 256;
 
 }  // namespace
 
+std::string make_node_credential_name(NodeId node) { return fmt::format("node-{}", node); }
+
 bool is_revoked(const std::vector<Revocation>& revocations, const PeerIdentity& identity) {
   return std::ranges::any_of(
       std::ranges::equal_range(revocations, identity.name, {}, &Revocation::name),

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "runtime/network.h"
 
@@ -19,6 +20,8 @@ struct Revocation {
 
   friend auto operator<=>(const Revocation&, const Revocation&) = default;
 };
+
+[[nodiscard]] std::string make_node_credential_name(NodeId node);
 
 // Both require that `revocations` is sorted.
 [[nodiscard]] bool is_revoked(const std::vector<Revocation>& revocations,

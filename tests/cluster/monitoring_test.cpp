@@ -68,6 +68,8 @@ TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
       until curl $url/metrics | grep "^$name[ {]" >/dev/null; do echo "no $name"; sleep 1; done
     done
     (curl $url/other 2>&1 || true) | grep 404
+    curl --head $url/metrics | grep -i '^content-length'
+    curl --header 'Host: LOCALHOST' $url/activity.json >/dev/null
     ! curl --header 'Host: example.test' $url/activity.json
   )sh",
                              "403"));

@@ -18,6 +18,7 @@ struct AddNodeArguments {
   std::string data_directory = "/var/lib/reelfs";
   std::vector<std::string> data_disks;
   std::string floating_interface;
+  bool allows_new_rack = false;
 };
 
 struct NodeArguments {
@@ -51,16 +52,17 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client,
                    AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
   admin::ClusterConnection& connection = client->get_connection();
+  const std::string failure_domain = make_failure_domain(arguments.failure_domain, address.host);
+  if (!arguments.allows_new_rack)
+    RETURN_IF_ERROR(controller::check_capacity_with_node(connection.get_map(), failure_domain));
   // Adding the node makes them move.
   const std::vector<std::string> floating_addresses = collect_floating_addresses(*client);
   if (floating_addresses.empty() && !arguments.floating_interface.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--floating-interface is given, but no node holds a floating address");
   }
-  ASSIGN_OR_RETURN(const NodeId node,
-                   client->run_task(admin::add_node(
-                       connection, arguments.address,
-                       make_failure_domain(arguments.failure_domain, address.host))));
+  ASSIGN_OR_RETURN(const NodeId node, client->run_task(admin::add_node(
+                                          connection, arguments.address, failure_domain)));
   const auto shares_host = [&](const NodeInfo& other) {
     return other.id != node && other.state != NodeState::kRemoved &&
            parse_address(other.address).value_or(HostAndPort()).host == address.host;
@@ -148,6 +150,8 @@ void add_node_addition(CLI::App& parent) {
       ->check(create_address_validator())
       ->required();
   command.add_option("--failure-domain", arguments->failure_domain, "Its rack");
+  command.add_flag("--new-rack", arguments->allows_new_rack,
+                   "Accept a lower capacity until the other machines of its rack are added");
   command.add_option("--data-directory", arguments->data_directory, "The path on its machine")
       ->capture_default_str();
   command.add_option("--data-disk", arguments->data_disks,

@@ -127,7 +127,7 @@ Status ClusterDirectory::write_node_files(const ClusterMap& map, NodeId node,
   RETURN_IF_ERROR(check_path_is_unused(output_directory / kServerConfigName));
   ASSIGN_OR_RETURN(
       const std::string tls_table,
-      write_credentials({PeerRole::kNode, fmt::format("node-{}", node)}, output_directory));
+      write_credentials({PeerRole::kNode, make_node_credential_name(node)}, output_directory));
   return write_whole_file(output_directory / kServerConfigName,
                           format_server_keys(map, node, settings) + tls_table, kPublicFileMode);
 }

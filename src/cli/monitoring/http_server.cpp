@@ -39,12 +39,14 @@ Task<Result<http::request<http::empty_body>>> receive_request_header(const FileD
   co_return parser.release();
 }
 
-Task<Status> send_http_response(const FileDescriptor& socket, HttpResponse response) {
+Task<Status> send_http_response(const FileDescriptor& socket, HttpResponse response,
+                                bool omits_body) {
   const auto status_code = static_cast<unsigned>(response.status);
   const size_t body_size = response.body.size();
+  if (omits_body) response.body.clear();
   const std::string output = fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: close\r\n"
-      "Allow: GET\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+      "Allow: GET, HEAD\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
       "Content-Security-Policy: default-src 'none'; connect-src 'self'; img-src data:; "
       "script-src 'unsafe-inline'; style-src 'unsafe-inline'\r\n\r\n{}",
       status_code, std::string_view(http::obsolete_reason(http::int_to_status(status_code))),
@@ -78,19 +80,20 @@ Task<> HttpServer::accept_connections(FileDescriptor listener) {
 
 Task<Status> HttpServer::serve_connection(FileDescriptor socket) {
   const auto header = co_await receive_request_header(socket);
-  HttpResponse response{HttpStatus::kMethodNotAllowed, "Only GET is supported."};
+  const bool is_head = header && header->method() == http::verb::head;
+  HttpResponse response{HttpStatus::kMethodNotAllowed, "Only GET and HEAD are supported."};
   if (has_error(header, ErrorCode::kInvalidArgument)) {
     response = {HttpStatus::kBadRequest, describe_error(header.error())};
   } else if (!header.has_value()) {
     co_return make_error(header.error());
-  } else if (header->method() == http::verb::get) {
+  } else if (header->method() == http::verb::get || is_head) {
     const std::string_view target = header->target();
     HttpRequest request{std::string(target.substr(0, target.find('?')))};
     if (header->count(http::field::host) > 0)
       request.host = std::string((*header)[http::field::host]);
     response = co_await handler_(std::move(request));
   }
-  co_return co_await send_http_response(socket, std::move(response));
+  co_return co_await send_http_response(socket, std::move(response), is_head);
 }
 
 }  // namespace reelfs::cli

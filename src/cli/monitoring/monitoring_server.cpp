@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kCounterTimeout = 2s;
 
 constexpr std::string_view kStatusPage =
+#include <strings.h>
+
 #include "status_page.html.inc"
     ;
 
@@ -18,7 +20,7 @@ constexpr std::string_view kStatusPage =
 bool is_loopback_host(std::string_view host) {
   if (host.starts_with("[::1]")) return true;
   host = host.substr(0, host.find(':'));
-  return host == "localhost" ||
+  return strcasecmp(std::string(host).c_str(), "localhost") == 0 ||
          (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
 }
 

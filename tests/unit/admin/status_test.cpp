@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/inspection.h"
 #include "admin/maintenance.h"
 #include "support/cluster_test.h"
 
@@ -122,6 +123,42 @@ TEST_F(StatusTest, RecoveryRestartsShardsFromTheLastReplica) {
   }
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   expect_intact_files();
+}
+
+TEST_F(StatusTest, ActivityIsPromptDuringAnOutage) {
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  PathResolver paths(connection);
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(is_ok(run_client(publish_file("/a/b/c/d/e/f/g/h/i/j/frame", 1))));
+    simulator_.run_for(50ms);
+  }
+  ASSERT_FALSE(simulator_.run_task(collect_activity(connection, paths, 20)).directories.empty());
+  simulator_.get_network().partition_hosts(
+      {&cluster_->get_host(NodeId(0))},
+      {&cluster_->get_host(NodeId(1)), &cluster_->get_host(NodeId(2))});
+  simulator_.get_network().partition_hosts({&cluster_->get_host(NodeId(1))},
+                                           {&cluster_->get_host(NodeId(2))});
+  simulator_.run_for(1s);
+  const Duration start_time = simulator_.get_time();
+  const ClusterActivity activity = simulator_.run_task(collect_activity(connection, paths, 20));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 2000);
+  EXPECT_THAT(format_activity_json(activity), HasSubstr("/a/b/c/d/e/f/g/h/i/j"));
+}
+
+using OutageStatusTest = ClusterTest;
+
+TEST_F(OutageStatusTest, AsksForOneRestartedNodeAndShowsNoCapacity) {
+  start_cluster(make_options(5));
+  for (const uint32_t node : {2, 3, 4}) cluster_->get_host(NodeId(node)).kill_process();
+  simulator_.run_for(5s);
+  const std::string text = format_status_text(collect_status());
+  EXPECT_THAT(text, HasSubstr("waiting for any 1 of node 2 and node 3 and node 4, or 2 if their "
+                              "machines have rebooted"));
+  EXPECT_THAT(text, testing::ContainsRegex("capacity: +unknown"));
+  EXPECT_THAT(text, HasSubstr("no spare copy"));
+  cluster_->start_node(NodeId(2));
+  simulator_.run_for(10s);
+  EXPECT_THAT(format_status_text(collect_status()), testing::Not(HasSubstr("no leader")));
 }
 
 class FiveVoterStatusTest : public ClusterTest {

@@ -324,6 +324,50 @@ TEST_F(GroupPlannerTest, DrainIsRefusedIfStripesWouldNotSurviveTwoMachines) {
   EXPECT_EQ(count_encoded_memberships().size(), 5);
 }
 
+TEST_F(GroupPlannerTest, DrainWaitsIfAnotherMachineDiesAfterItWasAccepted) {
+  create_cluster(7, 1, 1);
+  fill_groups(1 << 20);
+  ASSERT_TRUE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
+  dead_nodes_ = {NodeId(6)};
+  plan_until_stable();
+  EXPECT_TRUE(count_encoded_memberships().contains(kFirstDisk));
+  add_machine(0);
+  plan_until_stable();
+  EXPECT_FALSE(count_encoded_memberships().contains(kFirstDisk));
+  EXPECT_EQ(find_highest_member_counts()[1], 1);
+}
+
+TEST_F(GroupPlannerTest, DrainOrRebuildThatDoesNotFitItsRackLeavesSpaceForWrites) {
+  for (const bool is_drain : {true, false}) {
+    fill_groups(0);
+    create_cluster(12, 3, 1);
+    // Each disk is in 96 groups, and thus 80% full.
+    fill_groups(kDiskBytes / 120);
+    if (is_drain) {
+      ASSERT_TRUE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
+    } else {
+      dead_nodes_ = {NodeId(0)};
+    }
+    plan_until_stable();
+    EXPECT_GT(get_capacity().available_bytes, kDiskBytes / 4) << "is_drain=" << is_drain;
+    // The drain pauses, and the rebuild uses other racks.
+    EXPECT_EQ(count_encoded_memberships().contains(kFirstDisk), is_drain);
+  }
+}
+
+TEST_F(GroupPlannerTest, FirstNodeOfARackIsRefusedIfItLimitsTheCapacity) {
+  create_cluster(7, 1, 1);
+  EXPECT_TRUE(check_capacity_with_node(map_, "0/7"));
+  EXPECT_FALSE(check_capacity_with_node(map_, "1/7"));
+  EXPECT_FALSE(check_capacity_with_node(map_, "host7"));
+  create_cluster(12, 3, 1);
+  EXPECT_TRUE(check_capacity_with_node(map_, "3/12"));
+  for (size_t machine_count = 3; machine_count < 14; ++machine_count) {
+    create_cluster(machine_count, machine_count, 0);
+    EXPECT_TRUE(check_capacity_with_node(map_, "host"));
+  }
+}
+
 TEST_F(GroupPlannerTest, CapacityIsThatOfStripesWhileTheMetadataHasSpace) {
   create_cluster(12, 4, 2);
   EXPECT_EQ(get_capacity().total_bytes, 16 * kDiskBytes);
