@@ -408,6 +408,11 @@ Task<Result<std::vector<ChunkReference>>> ChunkStore::list_segment_chunks(Segmen
                       [=, this] { return components_->reclaimer->list_segment_chunks(segment); });
 }
 
+Task<Status> ChunkStore::punch_unused_ranges(SegmentId segment) {
+  return run_blocking(components_->maintenance_pool,
+                      [=, this] { return components_->reclaimer->punch_unused_ranges(segment); });
+}
+
 Task<Status> ChunkStore::relocate_chunk(ChunkReference chunk) {
   auto copy = co_await run_blocking(components_->maintenance_pool, [=, this] {
     return components_->read_location(chunk, Components::read_verified_chunk);

@@ -1,5 +1,6 @@
 // Local files, real or simulated. Calls block and are thread-safe; run them on a WorkerPool, or
-// during startup. A full disk gives kNoSpace, a missing file kNotFound, other failures kIoError.
+// during startup. A full disk gives kNoSpace, a missing file kNotFound, a lack of
+// descriptors or memory kUnavailable, other failures kIoError.
 #pragma once
 
 #include <cstdint>
@@ -40,6 +41,8 @@ class File {
   virtual bool may_contain_hole(uint64_t /*offset*/, uint64_t /*length*/) { return true; }
   virtual Status set_size(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
+  // False if the process was short of descriptors when it opened the file.
+  virtual bool may_stay_open() { return true; }
   // Makes read_at load only the requested range from the device.
   virtual void disable_read_ahead() {}
   // Makes the next read_at of a synced range load it from the device.

@@ -17,6 +17,16 @@ constexpr int kDataDiskFailureLimit = 3;
 // What a busy hard disk takes, even if its peers are idle and read from their caches.
 constexpr DiskLatencies kHardDiskLatencies{.read = 60ms, .write = 250ms};
 
+// The store refuses further writes until a restart, which replays them from the segments. A restart
+// does not repair corruption.
+void handle_index_error(const NodeContext& context, const Error& error) {
+  const std::string message =
+      fmt::format("a write to the chunk index of the data disks failed: {}", describe_error(error));
+  if (error.code == ErrorCode::kIoError) context.process.exit_with_error(message);
+  if (error.code == ErrorCode::kCorruptData)
+    context.get_disk_monitor().record_permanent_error(message);
+}
+
 }  // namespace
 
 std::string make_index_prefix(DiskId disk) {
@@ -106,7 +116,8 @@ Task<Status> DataDisk::attach_and_serve() {
   CO_RETURN_IF_ERROR(check_usable(id));
 
   context_.open_data_disks[id] = path_;
-  Attachment& attachment = attachments_.emplace_back(disk, *index_store, id);
+  Attachment& attachment = attachments_.emplace_back(
+      disk, *index_store, id, std::bind_front(handle_index_error, std::cref(context_)));
   const Status status = co_await open_and_serve(attachment, identity);
   set_store(nullptr);
   set_error(status.error());
@@ -158,9 +169,12 @@ Task<Status> DataDisk::wait_for_failure(Attachment& attachment) {
       co_return make_error({ErrorCode::kIoError, store_->get_disk_monitor().get_report().cause});
     // The locked directory would stay accessible after a lazy unmount, so the path is resolved
     // again.
-    CO_ASSIGN_OR_RETURN(const DiskIdentity identity,
-                        co_await identify_disk(context_.process.create_disk(path_)));
-    if (identity.label.disk != id_)
+    const Result<DiskIdentity> identity =
+        co_await identify_disk(context_.process.create_disk(path_));
+    // The process lacks descriptors or memory.
+    if (has_error(identity, ErrorCode::kUnavailable)) continue;
+    CO_RETURN_IF_ERROR(identity);
+    if (identity->label.disk != id_)
       co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
     co_await run_blocking(pool_, [&attachment, is_dead = has_state_in_map(id_, NodeState::kDead)] {
       attachment.failure_marker.update_marker(is_dead, attachment.store->get_read_error_count());

@@ -53,7 +53,7 @@ class PrefixedStore::Batch final : public KeyValueBatch {
   Status commit_writes() override {
     const std::lock_guard lock(owner_.commit_mutex_);
     if (owner_.refuses_writes_) return make_error(ErrorCode::kUnavailable, "the store is closed");
-    return batch_->commit_writes();
+    return owner_.report_write_error(batch_->commit_writes());
   }
 
  private:
@@ -89,6 +89,11 @@ Status PrefixedStore::erase_all_rows() {
   Batch batch(*this);
   batch.erase_range(request.begin, request.end);
   return batch.commit_writes();
+}
+
+Status PrefixedStore::report_write_error(Status status) {
+  if (!status && on_write_error_) on_write_error_(status.error());
+  return status;
 }
 
 void PrefixedStore::refuse_writes() {

@@ -10,14 +10,17 @@ namespace reelfs::storage {
 // to it must not start with the byte 0xff.
 class PrefixedStore final : public KeyValueStore {
  public:
-  PrefixedStore(KeyValueStore& store, std::string prefix)
-      : store_(store), prefix_(std::move(prefix)) {}
+  using ErrorHandler = std::function<void(const Error&)>;
+
+  // `on_write_error` runs on the thread of each commit or flush that fails.
+  PrefixedStore(KeyValueStore& store, std::string prefix, ErrorHandler on_write_error = {})
+      : store_(store), prefix_(std::move(prefix)), on_write_error_(std::move(on_write_error)) {}
 
   Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override;
   Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override;
   std::shared_ptr<KeyValueSnapshot> create_snapshot() override;
   std::unique_ptr<KeyValueBatch> create_batch() override;
-  Status flush_to_disk() override { return store_.flush_to_disk(); }
+  Status flush_to_disk() override { return report_write_error(store_.flush_to_disk()); }
   uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override;
 
   Status erase_all_rows();
@@ -27,8 +30,12 @@ class PrefixedStore final : public KeyValueStore {
  private:
   class Batch;
 
+  // Returns `status`.
+  Status report_write_error(Status status);
+
   KeyValueStore& store_;
   const std::string prefix_;
+  const ErrorHandler on_write_error_;
   std::mutex commit_mutex_;
   bool refuses_writes_ = false;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <filesystem>
+#include <fstream>
 
 namespace reelfs::storage {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kReclamationInterval = 1s;
 constexpr Duration kFailedCompactionPause = 5s;
 constexpr uint64_t kResumptionMarginBytes = uint64_t{1} << 20;
+// A manifest, its pointer, a table file and a blob file.
+constexpr size_t kResumptionFileCount = 4;
 // The search for garbage pauses for this multiple of its duration.
 constexpr int kSearchPauseFactor = 4;
 // Space is scarce below this much. That is well before the chunk store or the log refuses data.
@@ -98,16 +101,31 @@ double select_blob_file_fraction(const StoreStatistics& statistics, uint64_t byt
                            static_cast<double>(statistics.live_blob_bytes.size()));
 }
 
+// A disk with available bytes may lack inodes.
+bool can_create_files(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  bool has_succeeded = true;
+  while (has_succeeded && paths.size() < kResumptionFileCount) {
+    paths.push_back(directory / fmt::format("space-probe-{}", paths.size()));
+    has_succeeded = std::ofstream(paths.back()).put('x').flush().good();
+  }
+  std::error_code ignored_error;
+  for (const std::filesystem::path& path : paths) std::filesystem::remove(path, ignored_error);
+  return has_succeeded;
+}
+
 }  // namespace
 
-// Each failed Resume allocates another memtable, so it is repeated only with more space.
+// Each failed Resume allocates another memtable, so it is repeated only with more space, and only
+// if files can be created.
 rocksdb::Status FullDiskListener::resume_database(rocksdb::DB& database) {
   const std::scoped_lock lock(resumption_mutex_);
   std::error_code error;
   const uint64_t available_bytes = std::filesystem::space(database.GetName(), error).available;
   uint64_t memtable_bytes = 0;
   database.GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
-  if (available_bytes < std::min(insufficient_bytes_, memtable_bytes) + kResumptionMarginBytes) {
+  if (available_bytes < std::min(insufficient_bytes_, memtable_bytes) + kResumptionMarginBytes ||
+      !can_create_files(database.GetName())) {
     return rocksdb::Status::NoSpace();
   }
   const rocksdb::Status status = database.Resume();

@@ -19,8 +19,20 @@ Task<Status> evacuate_segment(ChunkStore& store, Throttle& throttle, SegmentId s
                                              std::bind_front(&ChunkStore::relocate_chunk, &store));
 }
 
+// For a disk whose reserve does not hold the live chunks of a segment. Returns whether that made
+// space available.
+Task<bool> punch_sparse_segments(ChunkStore& store, std::vector<SegmentId> segments,
+                                 TimePoint deadline) {
+  const uint64_t initial_bytes = store.get_available_bytes();
+  for (const SegmentId segment : segments) {
+    static_cast<void>(co_await store.punch_unused_ranges(segment));
+    if (get_loop().get_time() >= deadline) break;
+  }
+  co_return store.get_available_bytes() > initial_bytes;
+}
+
 // Stops at `deadline` or on a full disk, so that emptied segments are removed while others remain
-// to be compacted. Returns whether a segment was emptied.
+// to be compacted. Returns whether space was freed or a segment emptied.
 Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, co_await store.reclaim_segments());
   bool has_emptied_segment = false;
@@ -28,7 +40,10 @@ Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, Ti
     const Status status = co_await evacuate_segment(store, throttle, segment);
     has_emptied_segment |= status.has_value();
     reach_crash_point("chunk.segment_evacuated");
-    if (has_error(status, ErrorCode::kNoSpace) || get_loop().get_time() >= deadline ||
+    if (has_error(status, ErrorCode::kNoSpace)) {
+      co_return has_emptied_segment || co_await punch_sparse_segments(store, segments, deadline);
+    }
+    if (get_loop().get_time() >= deadline ||
         (has_emptied_segment && store.get_available_bytes() == 0)) {
       break;
     }

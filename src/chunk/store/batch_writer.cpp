@@ -165,9 +165,13 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
       return status;
     }
   }
+  if (Status status = index_.add_batch(segment.id, batch, is_relocation); !status) {
+    // Without a working index no segment is removed, so retries would fill the disk.
+    static_cast<void>(segment.file->set_size(segment.size));
+    return status;
+  }
   segment.size = batch.end_offset;
   if (options_.stores_header_files) segment.headers += encoded_header;
-  RETURN_IF_ERROR(index_.add_batch(segment.id, batch, is_relocation));
   const std::lock_guard lock(mutex_);
   std::vector<ChunkReference>& new_chunks = new_chunks_[segment.id];
   for (const Request& request : requests) new_chunks.push_back(request.chunk);

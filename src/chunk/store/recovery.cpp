@@ -25,6 +25,7 @@ Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch) {
   RETURN_IF_ERROR(rewrite_range(file, offset, header));
   for (LocatedChunk& entry : std::exchange(batch.chunks, {})) {
     const Result<Bytes> data = read_verified_range(file, entry.location, 0, entry.location.size);
+    if (has_error(data, ErrorCode::kUnavailable)) return make_error(data.error());
     if (!data) {
       record_coverage("chunk.torn_batch");
       continue;
@@ -37,12 +38,12 @@ Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch) {
 }
 
 // A file system may store valid zeros as a hole too, so the checksums decide. The first block is
-// skipped if there are others, because only it and the last need a seek in a punched fragment.
-bool is_punched_fragment(File& file, const LocatedChunk& entry) {
+// skipped if there are others, because only it and the last need a seek in a punched chunk.
+bool is_punched_chunk(File& file, const LocatedChunk& entry) {
   const ChunkLocation& location = entry.location;
   const bool has_several_blocks = location.size > kBlockSize;
-  if (!is_fragment(entry.chunk) ||
-      (has_several_blocks && !file.may_contain_hole(location.offset, location.size))) {
+  if (has_several_blocks ? !file.may_contain_hole(location.offset, location.size)
+                         : !is_fragment(entry.chunk)) {
     return false;
   }
   for (uint32_t offset = has_several_blocks ? kBlockSize : 0; offset < location.size;
@@ -55,15 +56,15 @@ bool is_punched_fragment(File& file, const LocatedChunk& entry) {
   return false;
 }
 
-// The header of a batch still lists the fragments that have been deleted. The disk would otherwise
+// The header of a batch still lists the chunks that have been punched. The disk would otherwise
 // count as holding them if it rejoins their group.
 Status replay_batch(File& file, SegmentId segment, const StoredBatch& batch, ChunkIndex& index) {
   RETURN_IF_ERROR(index.add_batch(segment, batch));
-  std::vector<ChunkReference> deleted_fragments;
+  std::vector<ChunkReference> deleted_chunks;
   for (const LocatedChunk& entry : batch.chunks) {
-    if (is_punched_fragment(file, entry)) deleted_fragments.push_back(entry.chunk);
+    if (is_punched_chunk(file, entry)) deleted_chunks.push_back(entry.chunk);
   }
-  if (!deleted_fragments.empty()) RETURN_IF_ERROR(index.erase_chunks(deleted_fragments));
+  if (!deleted_chunks.empty()) RETURN_IF_ERROR(index.erase_chunks(deleted_chunks));
   return {};
 }
 

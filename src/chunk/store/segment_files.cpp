@@ -57,6 +57,7 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
                      disk_.open_file(format_segment_path(segment), OpenMode::kExisting));
     // Readers stripe over the replicas, so the next chunk is most likely read from another node.
     file->disable_read_ahead();
+    if (!file->may_stay_open()) return file;
     if (open_files_.size() >= kMaximumOpenSegmentCount) {
       open_files_.erase(std::ranges::min_element(
           open_files_, {}, [](const auto& entry) { return entry.second.last_use; }));

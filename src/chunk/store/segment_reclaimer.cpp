@@ -150,14 +150,36 @@ Result<std::vector<ChunkReference>> SegmentReclaimer::list_segment_chunks(Segmen
 }
 
 Result<std::vector<ChunkReference>> SegmentReclaimer::list_chunks_from_headers(SegmentId segment) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
   std::vector<ChunkReference> chunks;
+  RETURN_IF_ERROR(visit_header_entries(segment, [&](const LocatedChunk& entry, bool is_live) {
+    if (is_live) chunks.push_back(entry.chunk);
+  }));
+  return chunks;
+}
+
+Status SegmentReclaimer::punch_unused_ranges(SegmentId segment) {
+  // Recovery recognizes a punched copy only if it has several blocks.
+  std::vector<ChunkLocation> holes;
+  RETURN_IF_ERROR(visit_header_entries(segment, [&](const LocatedChunk& entry, bool is_live) {
+    if (!is_live && entry.location.size > kBlockSize) holes.push_back(entry.location);
+  }));
+  RETURN_IF_ERROR(index_.flush_to_disk());
+  std::ranges::move(holes, std::back_inserter(pending_holes_));
+  while (punch_next_hole()) {
+  }
+  RETURN_IF_ERROR(space_.refresh_usage());
+  return {};
+}
+
+Status SegmentReclaimer::visit_header_entries(
+    SegmentId segment, const std::function<void(const LocatedChunk&, bool)>& visit_chunk) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
   for (uint64_t offset = 0;;) {
     ASSIGN_OR_RETURN(const std::optional<StoredBatch> batch, read_batch(*file, segment, offset));
-    if (!batch) return chunks;
-    for (const auto& [chunk, location] : batch->chunks) {
-      ASSIGN_OR_RETURN(const std::optional<ChunkLocation> current, index_.find_location(chunk));
-      if (current == location) chunks.push_back(chunk);
+    if (!batch) return {};
+    for (const LocatedChunk& entry : batch->chunks) {
+      ASSIGN_OR_RETURN(const auto current, index_.find_location(entry.chunk));
+      visit_chunk(entry, current == entry.location);
     }
     offset = batch->end_offset;
   }

@@ -24,6 +24,7 @@ class SegmentReclaimer {
   Result<std::vector<ChunkReference>> delete_chunks(std::span<const ChunkReference> chunks);
   Result<UndeletedChunks> find_undeleted_chunks(std::span<const ChunkReference> chunks);
   Result<std::vector<ChunkReference>> list_segment_chunks(SegmentId segment);
+  Status punch_unused_ranges(SegmentId segment);
 
   // The steps of ChunkStore::reclaim_segments. The first returns empty segments that no recovery
   // will read. If space is short, it removes them instead.
@@ -40,6 +41,9 @@ class SegmentReclaimer {
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool is_sparse(const SegmentSummary& summary) const;
   Result<std::vector<ChunkReference>> list_chunks_from_headers(SegmentId segment);
+  // The second argument of `visit_chunk` tells whether the index has the chunk at that location.
+  Status visit_header_entries(SegmentId segment,
+                              const std::function<void(const LocatedChunk&, bool)>& visit_chunk);
 
   SegmentFiles& files_;
   ChunkIndex& index_;

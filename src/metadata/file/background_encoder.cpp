@@ -47,13 +47,15 @@ Result<bool> BackgroundEncoder::update_state(storage::View& view) {
   EncoderState state = stored_state.value_or(EncoderState());
   // An earlier leader may have had a newer map.
   storage_ = map.version.value < state.map_version ? state.storage : describe_bulk_storage(map);
-  if (storage_ == state.storage) return stored_state.has_value();
+  if (storage_ == state.storage && (stored_state || map.feature_version < kFeatureVersion3))
+    return stored_state.has_value();
   if (requires_scan(state.storage, storage_)) state.scan_cursor.emplace(Key(Table::kBlock));
-  view.put_row(
-      Key(Table::kEncoderState),
-      EncoderState{storage_, map.version.value,
-                   std::min(chunk_options_.minimum_bulk_bytes, chunk_options_.minimum_stripe_bytes),
-                   state.scan_cursor});
+  const uint64_t minimum_file_size =
+      !stored_state && storage_ == BulkStorage()
+          ? UINT64_MAX
+          : std::min(chunk_options_.minimum_bulk_bytes, chunk_options_.minimum_stripe_bytes);
+  view.put_row(Key(Table::kEncoderState),
+               EncoderState{storage_, map.version.value, minimum_file_size, state.scan_cursor});
   return true;
 }
 

@@ -100,7 +100,7 @@ void ContentEditor::queue_window(uint64_t index, const ExtentList& old_extents,
   }
   const uint64_t size = std::max(row_.size, new_extents.empty() ? 0 : new_extents.back().get_end());
   const auto state = view_.get_row<EncoderState>(Key(Table::kEncoderState));
-  if (!state || size < state->minimum_file_size) return;
+  if (!state || (size < state->minimum_file_size && !has_mostly_unused_chunks(new_extents))) return;
   view_.put_row(make_changed_window_key({inode_, index / kBlocksPerWindow}), row_.change_counter);
 }
 
@@ -198,6 +198,9 @@ Status ContentEditor::write_extents(const std::vector<Extent>& extents) {
     ExtentList new_extents = old_extents;
     for (const Extent& part : parts) insert_extent(new_extents, part);
     store_block(index, old_extents, new_extents);
+    // Parts of one commit have overwritten each other.
+    if (count_mapped_bytes(new_extents) < count_mapped_bytes(parts))
+      queue_window(index, parts, new_extents);
   }
   // The next small append can start a new tail only when this one has moved.
   if (new_size > row_.size && !row_.tail.data.empty()) outcome_.due_tail = inode_;

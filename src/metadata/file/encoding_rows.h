@@ -31,12 +31,13 @@ struct BulkStorage {
   friend bool operator==(const BulkStorage&, const BulkStorage&) = default;
 };
 
-// Changes are queued only if this row exists. It is created when the cluster gets bulk storage.
+// Changes are queued only if this row exists. It is created when the cluster gets bulk storage
+// or feature version 3.
 struct EncoderState {
   // As of `map_version`.
   BulkStorage storage;
   uint64_t map_version = 0;
-  // A change of a smaller file is not queued.
+  // A change of a smaller file is queued only if it leaves mostly unused chunks.
   uint64_t minimum_file_size = 0;
   // The next key of Table::kBlock, while the encoder queues the blocks that predate `storage`.
   std::optional<std::string> scan_cursor;

@@ -77,6 +77,14 @@ std::vector<chunk::ChunkReference> list_chunks(const ExtentList& extents) {
   return chunks;
 }
 
+bool has_mostly_unused_chunks(const ExtentList& extents) {
+  constexpr uint64_t kMinimumUnusedBytes = 64U << 10;
+  uint64_t chunk_bytes = 0;
+  for (const chunk::ChunkReference& chunk : list_chunks(extents)) chunk_bytes += chunk.size;
+  const uint64_t mapped_bytes = count_mapped_bytes(extents);
+  return chunk_bytes > mapped_bytes + std::max(mapped_bytes, kMinimumUnusedBytes);
+}
+
 ExtentList select_compaction_source(const ExtentList& extents) {
   constexpr uint64_t kWindowSize = chunk::kMaximumChunkSize;
   ExtentList best;

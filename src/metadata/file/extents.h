@@ -45,6 +45,9 @@ void insert_extent(ExtentList& extents, Extent extent);
 [[nodiscard]] uint64_t count_mapped_bytes(const ExtentList& extents);
 // Returns the distinct chunks, sorted.
 [[nodiscard]] std::vector<chunk::ChunkReference> list_chunks(const ExtentList& extents);
+// True if the chunks have over twice the bytes that `extents` map, and freeing the others is worth
+// a rewrite.
+[[nodiscard]] bool has_mostly_unused_chunks(const ExtentList& extents);
 
 // Returns the extents, clipped, of the aligned chunk-sized window that has the most.
 [[nodiscard]] ExtentList select_compaction_source(const ExtentList& extents);

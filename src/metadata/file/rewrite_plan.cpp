@@ -92,8 +92,9 @@ RewritePlan plan_rewrite(const ExtentList& extents, const ClusterMap& map,
     if (!justifies_rewrite(get_overhead(*storage.erasure_code))) return {};
     return {extents, StorageClass::kBulkEncoded, adds_space(get_overhead(*storage.erasure_code))};
   }
-  // What a truncation has left of a stripe.
-  if (std::ranges::any_of(extents, chunk::is_stripe, &Extent::chunk) &&
+  // What a truncation has left of a stripe, or overwrites of copies.
+  if ((std::ranges::any_of(extents, chunk::is_stripe, &Extent::chunk) ||
+       has_mostly_unused_chunks(extents)) &&
       justifies_rewrite(map.replica_count)) {
     return {extents,
             storage.has_data_disks && size >= options.minimum_bulk_bytes

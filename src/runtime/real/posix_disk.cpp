@@ -14,6 +14,7 @@
 #include <mutex>
 
 #include "base/hash.h"
+#include "runtime/real/descriptor_limit.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/io_vectors.h"
 #include "runtime/real/timed_disk_operation.h"
@@ -21,12 +22,14 @@
 namespace reelfs {
 namespace {
 
-// Reduces `error_number` to the three codes of the Disk interface.
+// Reduces `error_number` to the codes of the Disk interface.
 tl::unexpected<Error> make_disk_error(std::string_view action, std::string_view path,
                                       int error_number = errno) {
   tl::unexpected<Error> error = make_system_error(action, path, error_number);
   if (error_number == ENOSPC || error_number == EDQUOT) {
     error.value().code = ErrorCode::kNoSpace;
+  } else if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) {
+    error.value().code = ErrorCode::kUnavailable;
   } else if (error_number != ENOENT) {
     error.value().code = ErrorCode::kIoError;
   }
@@ -49,6 +52,8 @@ uint64_t make_file_system_id(uint64_t local_id) {
   return compute_keyed_hash({}, fmt::format("{}/{}", kBootId, local_id));
 }
 
+// With fewer, a disk counts as full: a flush of the key-value store creates several files.
+constexpr uint64_t kMinimumFreeInodeCount = 16;
 constexpr int kDirectoryOpenFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 
 // O_DIRECT requires aligned offsets, lengths and addresses. Whole pages also keep direct and cached
@@ -119,6 +124,10 @@ class PosixFile final : public File {
     RETURN_IF_ERROR(write_at(offset, {&head, 1}));
     RETURN_IF_ERROR(write_buffers(direct_descriptor_, offset + head.size(), {&pages, 1}));
     return write_at(offset + head.size() + pages.size(), {&tail, 1});
+  }
+
+  bool may_stay_open() override {
+    return !exceeds_share(descriptor_, DescriptorShare::kCachedFile);
   }
 
   void disable_read_ahead() override {
@@ -244,6 +253,7 @@ class MonitoredFile final : public File {
   }
   Status set_size(uint64_t size) override { return file_.set_size(size); }
   Result<uint64_t> get_size() override { return file_.get_size(); }
+  bool may_stay_open() override { return file_.may_stay_open(); }
   void disable_read_ahead() override { file_.disable_read_ahead(); }
   void drop_cached_range(uint64_t offset, uint64_t length) override {
     file_.drop_cached_range(offset, length);
@@ -336,6 +346,8 @@ Result<DiskUsage> PosixDisk::get_usage() {
   const int result = root_descriptor_.is_open() ? fstatvfs(root_descriptor_.get_value(), &usage)
                                                 : statvfs(root_.c_str(), &usage);
   RETURN_IF_ERROR(check_disk_call(result, "read the usage of", root_.native()));
+  // Some file systems have no limit, and report no inodes.
+  if (usage.f_files > 0 && usage.f_favail < kMinimumFreeInodeCount) usage.f_bavail = 0;
   return DiskUsage{.total_bytes = usage.f_blocks * usage.f_frsize,
                    .available_bytes = usage.f_bavail * usage.f_frsize,
                    .file_system_id = make_file_system_id(usage.f_fsid)};

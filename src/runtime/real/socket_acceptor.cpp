@@ -12,6 +12,7 @@ namespace {
 // The loop's other work gets a turn after this many connections.
 constexpr size_t kAcceptBatchSize = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kRefusalWarningInterval = 10s;
 
 tcp_info read_tcp_info(const FileDescriptor& socket) {
   tcp_info info{};
@@ -22,15 +23,27 @@ tcp_info read_tcp_info(const FileDescriptor& socket) {
 
 }  // namespace
 
-SocketAcceptor::SocketAcceptor(FileDescriptor listener, std::optional<Duration> backlog_timeout)
+SocketAcceptor::SocketAcceptor(FileDescriptor listener, std::optional<Duration> backlog_timeout,
+                               DescriptorShare share)
     : listener_(std::move(listener)),
       backlog_timeout_(backlog_timeout),
+      share_(share),
       watcher_(RealEventLoop::get_current().get_poller(), listener_.get_value()) {}
 
 bool SocketAcceptor::is_overdue(const FileDescriptor& socket) const {
   // For a listener, tcpi_unacked is the length of its backlog.
   return backlog_timeout_ && read_tcp_info(listener_).tcpi_unacked >= kAcceptBatchSize &&
          std::chrono::milliseconds(read_tcp_info(socket).tcpi_last_data_recv) > *backlog_timeout_;
+}
+
+bool SocketAcceptor::check_descriptor_share(const FileDescriptor& socket) {
+  if (!exceeds_share(socket, share_)) return true;
+  if (get_loop().get_time() >= next_warning_time_) {
+    next_warning_time_ = get_loop().get_time() + kRefusalWarningInterval;
+    spdlog::warn("connections to {} are closed, because {} descriptors are open; raise ulimit -n",
+                 get_local_address(listener_), socket.get_value());
+  }
+  return false;
 }
 
 Task<AcceptedSocket> SocketAcceptor::wait_for_socket() {
@@ -43,7 +56,8 @@ Task<AcceptedSocket> SocketAcceptor::wait_for_socket() {
     --remaining_batch_count_;
     Result<AcceptedSocket> accepted = accept_socket(listener_);
     if (accepted && accepted->descriptor.is_open()) {
-      if (is_overdue(accepted->descriptor)) continue;
+      if (is_overdue(accepted->descriptor) || !check_descriptor_share(accepted->descriptor))
+        continue;
       co_return std::move(*accepted);
     }
     remaining_batch_count_ = 0;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
+#include "chunk/peers.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::simulation {
@@ -116,6 +117,27 @@ TEST_F(DataDiskTest, DiskThatDiedOfReadErrorsStaysDeadUntilItIsAccepted) {
 
   ASSERT_TRUE(is_ok(get_disk(0).remove_file("failed")));
   EXPECT_TRUE(wait_for_status(std::not_fn(is_dead)));
+  expect_recovery();
+}
+
+TEST_F(DataDiskTest, WriteErrorOfTheIndexEndsTheProcess) {
+  expect_intact_files();
+  simulator_.run_for(2min);
+  // The next sync of the idle metadata disk is the checkpoint of the index.
+  const ClusterMap map = *collect_status().map;
+  const StorageTarget target{kNode, get_disk_status(0).index};
+  const ChunkGroupInfo& group =
+      map.chunk_groups[chunk::list_groups_of_target(map, target).front().value];
+  const chunk::WriteChunkRequest request{
+      {{kRootInode}, group.id, 1}, group.members, Bytes("x"), target.disk, group.member_disks};
+  rpc::Endpoint& endpoint = cluster_->get_admin_connection().get_router().get_endpoint();
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(chunk::get_maintenance_channel(endpoint, map, kNode).call(request, 1s))));
+  get_host().get_data_disk().set_next_sync_failing(true);
+  ASSERT_TRUE(simulator_.run_until([&] { return get_host().get_process() == nullptr; }, 20s));
+  EXPECT_THAT(get_host().get_latest_process().get_exit_message(),
+              testing::HasSubstr("chunk index"));
+  cluster_->start_node(kNode);
   expect_recovery();
 }
 

@@ -122,15 +122,25 @@ TEST_P(UninterruptedMergeTest, StoredChunksStayInPlace) {
   std::vector<std::vector<std::string>> expected;
   for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next())
     expected.push_back(list_segments(cluster_->get_host(node).get_data_disk()));
+  // Rebalancing resumes after the last merge, so the disks are listed as soon as that is done.
+  std::vector<std::vector<std::string>> actual;
+  const auto list_after_last_merge = [&] {
+    auto& hooks = simulator_.get_hooks();
+    if (hooks.get_coverage_count("controller.node_merged") < expected.size() - machine_count_)
+      return;
+    ASSERT_TRUE(simulator_.run_until(
+        [&] { return hooks.get_coverage_count("server.directory_adopted") == expected.size(); },
+        10s));
+    for (size_t index = actual.size(); index < expected.size(); ++index) {
+      actual.push_back(list_segments(
+          cluster_->get_data_disk(NodeId(index % machine_count_), index / machine_count_)));
+    }
+  };
   for (NodeId node; node.value < machine_count_; node = node.get_next()) {
     ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
-    ASSERT_NO_FATAL_FAILURE(finish_merge(node, [] {}));
+    ASSERT_NO_FATAL_FAILURE(finish_merge(node, list_after_last_merge));
   }
-  for (size_t index = 0; index < expected.size(); ++index) {
-    EXPECT_EQ(list_segments(
-                  cluster_->get_data_disk(NodeId(index % machine_count_), index / machine_count_)),
-              expected[index]);
-  }
+  EXPECT_EQ(actual, expected);
   expect_merged_cluster();
 }
 
@@ -143,6 +153,20 @@ TEST_P(UninterruptedMergeTest, NodeOfAnotherMachineIsRefused) {
   const Status status = advance_merge(NodeId(0));
   ASSERT_TRUE(has_error(status, ErrorCode::kInvalidArgument));
   EXPECT_THAT(status.error().message, testing::HasSubstr("different failure domains"));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_P(UninterruptedMergeTest, FinishesAfterALongOutageOfAMergedMachine) {
+  expect_intact_files();
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node(NodeId(0)));
+  ASSERT_NO_FATAL_FAILURE(finish_merge(NodeId(0), [] {}));
+  // The rebuild puts two copies of each group on one machine.
+  cluster_->get_host(NodeId(0)).cut_power();
+  simulator_.run_for(cluster_->get_node_options().controller.dead_node_timeout + 3min);
+  cluster_->start_node(NodeId(0));
+  ASSERT_NO_FATAL_FAILURE(reconfigure_node(NodeId(1)));
+  ASSERT_NO_FATAL_FAILURE(finish_merge(NodeId(1), [] {}));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   expect_intact_files();
 }

@@ -345,6 +345,16 @@ TEST_F(ChunkStoreTest, RecoveryDiscardsNothingWhileAllReadsFail) {
   expect_intact(chunks);
 }
 
+TEST_F(ChunkStoreTest, WritesThatCannotBeIndexedTakeNoSpace) {
+  const std::vector<ChunkReference> chunks = write_chunks(1, 9000);
+  const uint64_t expected = disk_.get_used_bytes();
+  disk_.set_read_error(ErrorCode::kCorruptData, "rows");
+  for (int count = 0; count < 3; ++count) ASSERT_FALSE(run_task(write_content(make_chunk(9000))));
+  EXPECT_EQ(disk_.get_used_bytes(), expected);
+  disk_.set_read_error(std::nullopt);
+  expect_intact(chunks);
+}
+
 TEST_F(ChunkStoreTest, SegmentOfTinyLiveChunksIsNotSparse) {
   write_chunks(20, 1);
   restart_after_power_loss();

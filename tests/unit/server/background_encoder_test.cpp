@@ -142,6 +142,39 @@ TEST_F(BackgroundEncoderTest, OverwrittenAndTruncatedPartsOfAStripeAreFreed) {
   expect_raw_bytes(3 * 20'000);
 }
 
+TEST_F(BackgroundEncoderTest, OverwrittenPartsOfCopiesAreFreedWithoutBulkStorage) {
+  simulation::ClusterOptions options = make_options(3);
+  options.node.chunks.store.segment_bytes = 1;
+  start_cluster(options);
+  create_file("archive");
+  constexpr size_t kRecordSize = 2000;
+  for (size_t offset = 0; offset < 30 * kRecordSize; offset += kRecordSize)
+    write_range(offset, offset + kWriteSize);
+  expect_raw_bytes(3.0 * (29 * kRecordSize + kWriteSize));
+}
+
+TEST_F(BackgroundEncoderTest, StripesThatOverlapWithinOneCommitAreRewritten) {
+  constexpr size_t kSize = size_t{2} << 20;
+  simulation::ClusterOptions options = make_encoding_options();
+  options.node.chunks.store.segment_bytes = 1;
+  start_cluster(options);
+  create_file("frame");
+  const InodeId inode = file_->get_inode();
+  const OpenToken token =
+      run_client(session_->call(OpenRequest{session_->get_id(), {}, inode, kAccessWrite}))
+          .value()
+          .token;
+  WriteRequest commit{.inode = inode, .token = token};
+  for (const uint32_t size : {kSize, kSize / 4 * 3}) {
+    const UploadRequest upload{inode, token, {{0, size}}, Bytes(std::string(size, 'x'))};
+    commit.upload_receipts.push_back(run_client(session_->call(upload)).value().receipt);
+  }
+  ASSERT_TRUE(is_ok(run_client(session_->call(commit))));
+  ASSERT_EQ(get_coverage_count("chunk.stripe_written"), 2);
+  published_files_[path_] = std::string(kSize, 'x');
+  expect_raw_bytes(kOverhead * kSize);
+}
+
 TEST_F(BackgroundEncoderTest, WriteAndTruncationDuringTheRewriteAreKept) {
   start_cluster(make_encoding_options());
   create_file("frame");

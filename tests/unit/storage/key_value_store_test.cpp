@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "runtime/real/posix_disk.h"
 #include "runtime/real/wait_until.h"
 #include "storage/rocksdb_store.h"
 #include "storage/shard_layout.h"
@@ -320,6 +321,26 @@ TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterAFullDiskHasSpaceAgain) {
   store.reset();
   store = open_rocksdb_store(path / "store").value();
   EXPECT_EQ(store->get_value("key", ReadMode::kBlocking).value(), Bytes("value"));
+}
+
+TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterADiskHasInodesAgain) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=8M,nr_inodes=64"), 0)
+      << "the test needs root";
+  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
+  const auto store = open_rocksdb_store(path / "store").value();
+  std::filesystem::create_directory(path / "filler");
+  for (int index = 0; std::ofstream(path / "filler" / std::to_string(index));) ++index;
+  EXPECT_EQ(PosixDisk(path).get_usage()->available_bytes, 0);
+  for (int attempt = 0; attempt < 10'000; ++attempt) {
+    const auto batch = store->create_batch();
+    batch->put_value("key", "value");
+    static_cast<void>(batch->commit_writes());
+    ASSERT_TRUE(has_error(store->flush_to_disk(), ErrorCode::kNoSpace));
+  }
+  std::filesystem::remove_all(path / "filler");
+  EXPECT_TRUE(wait_until([&] { return store->flush_to_disk().has_value(); }));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothStores, KeyValueStoreTest,

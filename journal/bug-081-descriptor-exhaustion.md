@@ -1,0 +1,8 @@
+# Connections took every descriptor
+
+- **Found by:** the independent stress test, finds 5 and 6.
+- **Symptom:** With a limit of 1,024 descriptors, 1,100 idle NFS connections caused `EIO` for intact data, exits of nodes, and data disks that stayed closed.
+- **Cause:** Listeners accepted without a reserve, and `EMFILE` counted as an I/O error of the disk.
+- **Fix:** A node closes a new NFS connection when 5/8 of its descriptors are in use, and any other at 3/4. From 1/2 on it caches no further segment files. `EMFILE`, `ENFILE` and `ENOMEM` are transient for chunk reads and the label poll.
+- **Tests:** Both cases of `DescriptorLimitTest`, which failed without the fix.
+- **Cost and limits:** Native clients and other nodes share one port, so clients at the limit also keep a peer from opening a new connection. The log and RocksDB still end the process if they themselves get `EMFILE` or `ENFILE`, which incoming connections can no longer cause.

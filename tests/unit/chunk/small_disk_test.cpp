@@ -1,0 +1,63 @@
+// Compaction on a real file system whose reserve is smaller than a segment.
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+#include <sys/mount.h>
+
+#include "chunk/maintenance/compactor.h"
+#include "runtime/real/real_process.h"
+#include "runtime/real/run_on_loop.h"
+#include "runtime/real/wait_until.h"
+#include "storage/rocksdb_store.h"
+#include "support/temporary_directory.h"
+#include "unit/chunk/chunk_test_support.h"
+
+namespace reelfs::chunk {
+namespace {
+
+TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
+  constexpr uint32_t kChunkSize = 200'000;
+  const TemporaryDirectory directory;
+  const TemporaryDirectory index_directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=24M"), 0) << "the test needs root";
+  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
+  const auto process = RealProcess::create({.data_directory = path}).value();
+  const auto index = storage::open_rocksdb_store(index_directory.get_path() / "first").value();
+  const auto new_index = storage::open_rocksdb_store(index_directory.get_path() / "second").value();
+  // Concurrent writers could fill the disk, and leave partial batches that only a later pass frees.
+  const auto first_store = ChunkStore::open_store(*process, *index, {.writer_count = 1}).value();
+  std::unique_ptr<ChunkStore> store;
+  EventLoop& loop = process->create_loop("test");
+  TaskScope tasks;
+  const absl::Cleanup stop_threads = [&] {
+    run_on_loop(loop, [&] { tasks.cancel_tasks(); });
+    process->stop_threads();
+  };
+
+  std::vector<ChunkReference> kept_chunks;
+  std::vector<ChunkReference> deleted_chunks;
+  for (uint64_t nonce = 0;; ++nonce) {
+    const ChunkReference chunk{.id = {.nonce = nonce}, .size = kChunkSize};
+    if (!run_task_on_loop(loop,
+                          first_store->write_chunk(chunk, generate_content(nonce, kChunkSize))))
+      break;
+    (nonce % 3 == 0 ? deleted_chunks : kept_chunks).push_back(chunk);
+  }
+  ASSERT_TRUE(run_task_on_loop(loop, first_store->delete_chunks(deleted_chunks)));
+  // The long poll_period leaves the segment half evacuated.
+  run_on_loop(loop, [&] {
+    tasks.spawn_task(
+        compact_forever(*first_store, {.poll_period = 60min, .compaction_period = 50ms}));
+  });
+  ASSERT_TRUE(wait_until([&] {
+    return first_store->get_available_bytes() > deleted_chunks.size() * kChunkSize / 10 * 9;
+  }));
+
+  store = ChunkStore::open_store(*process, *new_index).value();
+  EXPECT_EQ(store->get_usage().chunk_count, kept_chunks.size());
+  for (const ChunkReference& chunk : kept_chunks)
+    EXPECT_EQ(run_task_on_loop(loop, store->verify_chunk(chunk)), CopyState::kIntact);
+}
+
+}  // namespace
+}  // namespace reelfs::chunk
