@@ -7,8 +7,10 @@
 **Cause.** Every waiter tried again after each release, and each refusal was a logged request. The command searched the directory once per inode.
 
 **Fix.** Of the waiters that exclude each other, the shard answers one per read of the locks. The others wait for the next release or the end of their poll.
+Of a session's equal blocked requests, the client sends only the oldest, unless their owner already has a lock of the file.
 `PathResolver` scans a directory at most once per second, remembers each inode's bucket, and reads only that bucket.
 
 **Cost.** If the answered waiter has died, the others notice the free lock up to 1 s later.
 
-**Test.** `LockWaiterTest.ReleaseAnswersFewOfTheWaitersThatExcludeEachOther` and `PathResolverTest.FilesOfOneDirectoryShareAScanAndFollowRenames` failed before the fix. The report's two scripts pass.
+**Test.** `OpenFileTest.OnlyTheOldestOfEqualBlockedRequestsIsSent` counts the requests of the client; it was not run without the fix.
+`LockWaiterTest.ReleaseAnswersFewOfTheWaitersThatExcludeEachOther` and `PathResolverTest.FilesOfOneDirectoryShareAScanAndFollowRenames` failed before the fix. The report's two scripts pass.
