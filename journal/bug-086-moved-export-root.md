@@ -8,4 +8,5 @@
 
 **Fix.** A lookup that finds the root gets an alias, and the root node never has a location.
 
-**Test.** `MountExportTest.RootThatIsMovedBelowAFormerChildCanBeLookedUp` failed before the fix.
+**Test.** `MountExportTest.RootThatIsMovedBelowAFormerChildStaysUsable` failed before the fix. The servers now refuse that lookup, because the
+child has left the export, so only a node of an older release reaches the alias.

@@ -1,10 +1,12 @@
 #include "admin/exports.h"
 
 #include <algorithm>
+#include <set>
 
 #include "admin/gateway_caller.h"
 #include "admin/map_change.h"
 #include "controller/requests.h"
+#include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
 
 namespace reelfs::admin {
@@ -27,6 +29,71 @@ Task<Result<InodeId>> resolve_export_root(ClusterConnection& connection, std::st
   co_return directory;
 }
 
+// Omits the exports whose directory has been removed.
+Task<Result<std::vector<Export>>> list_usable_exports(ClusterConnection& connection,
+                                                      std::string path) {
+  GatewayCaller caller(connection);
+  std::vector<Export> exports = connection.get_map().exports;
+  std::vector<Export> usable_exports;
+  for (Export& entry : exports) {
+    if (entry.path != path) continue;
+    const Result<Attributes> root = co_await caller.call_gateway(GetAttributesRequest{entry.root});
+    if (has_error(root, ErrorCode::kStaleInode)) continue;
+    CO_RETURN_IF_ERROR(root);
+    if (root->link_count > 0) usable_exports.push_back(std::move(entry));
+  }
+  co_return usable_exports;
+}
+
+// A network keeps its directory. A new network gets one only if the path has a single meaning.
+Task<Result<InodeId>> select_export_root(ClusterConnection& connection, const Export& added) {
+  CO_ASSIGN_OR_RETURN(const auto exports, co_await list_usable_exports(connection, added.path));
+  std::set<InodeId> roots;
+  bool has_new_network = exports.empty();
+  for (const IpNetwork& network : added.networks) {
+    const auto existing = std::ranges::find_if(exports, [&](const Export& entry) {
+      return std::ranges::count(entry.networks, network) > 0;
+    });
+    has_new_network |= existing == exports.end();
+    if (existing != exports.end()) roots.insert(existing->root);
+  }
+  if (has_new_network) {
+    for (const Export& entry : exports) roots.insert(entry.root);
+    const Result<InodeId> named = co_await resolve_export_root(connection, added.path);
+    if (!named && (roots.empty() || is_transient(named.error().code))) co_return named;
+    if (named) roots.insert(*named);
+  }
+  if (roots.size() == 1) co_return *roots.begin();
+  co_return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} stands for {} directories, because an exported one was renamed; name "
+      "only the networks of one existing export, or remove the path's exports first",
+      added.path, roots.size());
+}
+
+Task<Status> change_exports(ClusterConnection& connection,
+                            controller::ChangeExportsRequest request) {
+  CO_ASSIGN_OR_RETURN(const MapVersion version,
+                      co_await send_command(connection, std::move(request)));
+  co_return co_await wait_for_map_enforcement(connection, version);
+}
+
+// An older controller replaces only an export with the same path and the same list of networks.
+Status check_replacement_is_supported(const ClusterMap& map, const Export& added) {
+  if (map.feature_version >= kFeatureVersion3) return {};
+  for (const Export& entry : map.exports) {
+    if ((entry.path == added.path && entry.networks == added.networks) ||
+        list_replaced_networks(entry, added).empty()) {
+      continue;
+    }
+    return make_error(ErrorCode::kNotSupported,
+                      "the export {} has one of these networks; until every node is upgraded, "
+                      "repeat its path and its networks in their order, or remove it first",
+                      entry.path);
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Status> add_export(ClusterConnection& connection, Export added) {
@@ -34,16 +101,17 @@ Task<Status> add_export(ClusterConnection& connection, Export added) {
     co_return make_error(ErrorCode::kNotSupported,
                          "resolving groups requires feature version 2; upgrade every node first");
   }
-  CO_ASSIGN_OR_RETURN(added.root, co_await resolve_export_root(connection, added.path));
-  co_return co_await change_cluster_map(
-      connection, controller::ChangeExportsRequest{.added = std::move(added)});
+  CO_ASSIGN_OR_RETURN(added.root, co_await select_export_root(connection, added));
+  CO_RETURN_IF_ERROR(check_replacement_is_supported(connection.get_map(), added));
+  co_return co_await change_exports(connection,
+                                    controller::ChangeExportsRequest{.added = std::move(added)});
 }
 
 Task<Status> remove_export(ClusterConnection& connection, std::string path) {
   if (std::ranges::count(connection.get_map().exports, path, &Export::path) == 0) {
     co_return make_error(ErrorCode::kNotFound, "{} is not exported", path);
   }
-  co_return co_await change_cluster_map(
+  co_return co_await change_exports(
       connection, controller::ChangeExportsRequest{.removed_path = std::move(path)});
 }
 

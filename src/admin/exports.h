@@ -1,4 +1,4 @@
-// Changes to the NFS exports. Each returns when the nodes that answer have the new map.
+// Changes to the exports. After a success, no node applies the previous exports.
 #pragma once
 
 #include <string>
@@ -7,7 +7,8 @@
 
 namespace reelfs::admin {
 
-// Sets added.root to the directory that added.path names. Symbolic links are not followed.
+// Sets added.root to the directory that is already exported as added.path, or else to the one that
+// this path names. Symbolic links are not followed.
 Task<Status> add_export(ClusterConnection& connection, Export added);
 // Removes every export of `path`. Fails with kNotFound if there is none.
 Task<Status> remove_export(ClusterConnection& connection, std::string path);

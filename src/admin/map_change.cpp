@@ -1,5 +1,7 @@
 #include "admin/map_change.h"
 
+#include <fmt/ranges.h>
+
 #include "controller/requests.h"
 #include "runtime/concurrency_limit.h"
 
@@ -7,28 +9,59 @@ namespace reelfs::admin {
 namespace {
 
 constexpr Duration kMapPollInterval = 10ms;
+constexpr Duration kMapLeaseDriftMargin = kMapLeaseDuration / 10;
 
 // Gives up on a node that does not answer; it gets the map when it returns.
-Task<> wait_for_map_version(rpc::Channel& channel, MapVersion version) {
+Task<> wait_for_map_version(ClusterConnection& connection, NodeId node, MapVersion version,
+                            std::set<NodeId>& updated_nodes) {
   const controller::GetClusterMapRequest request{MapVersion(version.value - 1)};
   const TimePoint deadline = get_loop().get_time() + kNodeCallTimeout;
   while (get_loop().get_time() < deadline) {
-    const auto map = co_await channel.call(request, kNodeCallTimeout);
+    const auto map = co_await connection.get_channel(node).call(request, kNodeCallTimeout);
+    if (map && map->has_value()) updated_nodes.insert(node);
     if (!map || map->has_value()) co_return;
     co_await sleep_for(kMapPollInterval);
   }
 }
 
-}  // namespace
-
-Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version) {
+// Returns the nodes that have `version`.
+Task<std::set<NodeId>> wait_for_updated_nodes(ClusterConnection& connection, MapVersion version) {
+  std::set<NodeId> updated_nodes;
   std::vector<Task<>> waits;
   for (const NodeInfo& node : connection.get_map().nodes) {
     if (node.state == NodeState::kRemoved || node.state == NodeState::kDead) continue;
-    waits.push_back(wait_for_map_version(connection.get_channel(node.id), version));
+    waits.push_back(wait_for_map_version(connection, node.id, version, updated_nodes));
   }
   co_await wait_for_all_with_limit(std::move(waits), kNodeCallConcurrency);
+  co_return updated_nodes;
+}
+
+}  // namespace
+
+Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version) {
+  co_await wait_for_updated_nodes(connection, version);
   co_return co_await connection.refresh_map();
+}
+
+Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version) {
+  const std::set<NodeId> updated_nodes = co_await wait_for_updated_nodes(connection, version);
+  CO_RETURN_IF_ERROR(co_await connection.refresh_map());
+  std::vector<ShardInfo> shards = connection.get_map().shards;
+  shards.push_back(connection.get_map().controller);
+  for (const ShardInfo& shard : shards) {
+    if (shard.is_abandoned || shard.has_majority_in(updated_nodes)) continue;
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the change is stored, but most of the nodes {} have not confirmed it, and "
+        "may apply the previous exports until they reach the other nodes",
+        fmt::join(shard.replicas, ", "));
+  }
+  if (std::ranges::any_of(connection.get_map().nodes, [&](const NodeInfo& node) {
+        return node.state != NodeState::kRemoved && !updated_nodes.contains(node.id);
+      })) {
+    co_await sleep_for(kMapLeaseDuration + kMapLeaseDriftMargin);
+  }
+  co_return Status();
 }
 
 }  // namespace reelfs::admin

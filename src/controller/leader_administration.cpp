@@ -84,9 +84,13 @@ Task<Result<rpc::Empty>> Leader::change_membership(
 
 Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
   co_return co_await confirm_map_change(run_command(request.command, [&](ClusterMap& map) {
+    const std::vector<Export> previous_exports = map.exports;
     std::erase_if(map.exports,
                   [&](const Export& entry) { return entry.path == request.removed_path; });
-    return request.added ? add_export(map.exports, *request.added) : Status();
+    Status status = request.added ? add_export(map.exports, *request.added) : Status();
+    if (map.exports != previous_exports && map.feature_version >= kFeatureVersion3)
+      ++map.export_change_count;
+    return status;
   }));
 }
 

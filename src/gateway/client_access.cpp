@@ -1,26 +1,23 @@
 #include "gateway/client_access.h"
 
 #include <boost/endian/conversion.hpp>
+#include <set>
 
 namespace reelfs::gateway {
 namespace {
 
-// Returns the export with the peer's path and the most specific network that contains the peer.
-const Export* find_client_export(const ClusterMap& map, const std::string& path,
-                                 const std::string& peer_address) {
-  const Result<IpNetwork> peer = parse_peer_host(peer_address);
-  const Export* best_export = nullptr;
-  int best_prefix_length = -1;
+// Omits the exports of other directories, because each connection repeats this for each map.
+std::vector<ExportMatch> match_related_exports(const ClusterMap& map, const std::string& path,
+                                               const std::string& peer_address) {
+  std::set<InodeId> roots;
   for (const Export& entry : map.exports) {
-    if (!peer || entry.path != path) continue;
-    for (const IpNetwork& network : entry.networks) {
-      if (network.prefix_length <= best_prefix_length || !contains_network(network, *peer))
-        continue;
-      best_export = &entry;
-      best_prefix_length = network.prefix_length;
-    }
+    if (entry.path == path) roots.insert(entry.root);
   }
-  return best_export;
+  std::vector<ExportMatch> matches = match_exports(map.exports, peer_address);
+  std::erase_if(matches, [&](const ExportMatch& match) {
+    return !roots.contains(map.exports[match.export_index].root);
+  });
+  return matches;
 }
 
 // The messages are longer than those of open tokens and file handles, so they never equal one.
@@ -45,15 +42,18 @@ Result<ClientAccess> ClientAccess::create_access(const ClusterMap& map,
                                                  const PeerIdentity& identity,
                                                  const std::string& peer_address) {
   if (identity.export_path.empty()) return create_for_root(map, identity, kRootInode);
-  const Export* entry = find_client_export(map, identity.export_path, peer_address);
-  if (entry == nullptr) {
+  const SelectedExports selected =
+      select_exports(map.exports, match_related_exports(map, identity.export_path, peer_address));
+  const auto root = selected.roots_by_path.find(identity.export_path);
+  if (root == selected.roots_by_path.end()) {
     return make_error(ErrorCode::kAccessDenied,
                       "credential '{}' is for {}, which is not exported to {}", identity.name,
                       identity.export_path, peer_address);
   }
-  ClientAccess access = create_for_root(map, identity, entry->root);
-  access.is_read_only_ = entry->is_read_only;
-  access.squashes_root_ = entry->squashes_root;
+  ClientAccess access = create_for_root(map, identity, root->second);
+  const ExportRules& rules = selected.rules_by_root.at(root->second);
+  access.is_read_only_ = rules.is_read_only;
+  access.squashes_root_ = rules.squashes_root;
   return access;
 }
 

@@ -12,7 +12,7 @@ Gateway::Gateway(ShardRouter& router, metadata::DirectoryRouter& directory_route
     : router_(router),
       directory_router_(directory_router),
       lease_broker_(router, options),
-      reader_(router, directory_router, lease_broker_),
+      reader_(router, directory_router, lease_broker_, map_lease_),
       data_path_(router, chunk_client, options.files) {}
 
 template <typename Request>

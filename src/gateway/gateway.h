@@ -2,6 +2,7 @@
 
 #include "chunk/chunk_client.h"
 #include "gateway/activity_meter.h"
+#include "gateway/ancestor_finder.h"
 #include "gateway/confirmed_reader.h"
 #include "gateway/data_path.h"
 #include "gateway/lease_broker.h"
@@ -91,6 +92,9 @@ class Gateway {
 
   // Front ends measure the requests of their clients here.
   ActivityMeter& get_meter() { return meter_; }
+  // Front ends apply the exports with these two.
+  MapLease& get_map_lease() { return map_lease_; }
+  AncestorFinder& get_ancestor_finder() { return ancestor_finder_; }
 
  private:
   template <typename Request>
@@ -138,7 +142,9 @@ class Gateway {
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
   LeaseBroker lease_broker_;
+  MapLease map_lease_{router_};
   NamespaceReader reader_;
+  AncestorFinder ancestor_finder_{reader_};
   ConfirmedReader confirmed_reader_{router_, lease_broker_, reader_};
   DataPath data_path_;
   ActivityMeter meter_;

@@ -35,10 +35,11 @@ bool may_prefetch_subdirectories(const Attributes& directory) {
 }  // namespace
 
 NamespaceReader::NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router,
-                                 LeaseBroker& broker)
+                                 LeaseBroker& broker, MapLease& map_lease)
     : router_(router),
       directory_router_(directory_router),
       broker_(broker),
+      map_lease_(map_lease),
       attributes_([this](InodeId inode) {
         if (is_snapshot_directory(inode)) return describe_snapshot_directory(inode);
         return router_.call_leader(get_home_shard(inode), GetAttributesRequest{inode});
@@ -192,9 +193,8 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
   for (int attempt = 0; attempt < kLookupAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
                         co_await read_partition_entry(name, options));
-    if (!details.target && name.name == kSnapshotDirectoryName && !is_snapshot_inode(directory) &&
-        !router_.get_map().snapshot_catalog.snapshots.empty()) {
-      CO_ASSIGN_OR_RETURN(details.attributes, co_await describe_snapshot_directory(directory));
+    if (!details.target && name.name == kSnapshotDirectoryName && !is_snapshot_inode(directory)) {
+      CO_ASSIGN_OR_RETURN(details.attributes, co_await find_snapshot_directory(directory));
     }
     if (!details.target || details.attributes) co_return details;
     // The key of a directory's permissions outlasts its move.

@@ -7,6 +7,7 @@
 
 #include "gateway/confined_request.h"
 #include "gateway/lease_broker.h"
+#include "gateway/map_lease.h"
 #include "metadata/directory_router.h"
 #include "protocol/inode_operations.h"
 #include "runtime/read_coalescer.h"
@@ -18,7 +19,7 @@ namespace reelfs::gateway {
 class NamespaceReader {
  public:
   NamespaceReader(ShardRouter& router, metadata::DirectoryRouter& directory_router,
-                  LeaseBroker& broker);
+                  LeaseBroker& broker, MapLease& map_lease);
 
   // With `options`, the broker requests the keys of the result. It must then be registered.
   Task<Result<Attributes>> look_up_entry(LookupRequest request,
@@ -58,8 +59,10 @@ class NamespaceReader {
   using NameKey = std::tuple<InodeId, std::string, bool, LeaseOptions>;
   using InodeKey = std::pair<InodeId, LeaseScope>;
 
-  // `directory` is a `.snapshot` or its parent.
+  // `directory` is a `.snapshot` or its parent. Confirms the map, and so the list of snapshots.
   Task<Result<Attributes>> describe_snapshot_directory(InodeId directory);
+  // Returns nothing if the cluster has no snapshot.
+  Task<Result<std::optional<Attributes>>> find_snapshot_directory(InodeId parent);
   Task<Result<metadata::EntryDetails>> look_up_snapshot(EntryName entry);
   // False also if the snapshot of `directory` has been deleted.
   Task<Result<bool>> is_snapshot_exported(InodeId directory, InodeId export_root);
@@ -82,6 +85,7 @@ class NamespaceReader {
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
   LeaseBroker& broker_;
+  MapLease& map_lease_;
   ReadCoalescer<InodeId, Result<Attributes>> attributes_;
   ReadCoalescer<InodeId, Result<Attributes>> partial_attributes_;
   ReadCoalescer<InodeKey, Result<Attributes>> leased_attributes_;

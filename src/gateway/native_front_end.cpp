@@ -26,11 +26,6 @@ Task<Result<Response>> return_error(Error error) {
 }
 
 template <typename Response>
-Task<Result<Response>> return_result(Result<Response> result) {
-  co_return result;
-}
-
-template <typename Response>
 Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Response>> task) {
   Result<Response> response = co_await task;
   if (response) access.convert_response(*response);
@@ -129,12 +124,14 @@ auto start_request(Gateway& gateway, GetParentRequest request, const ClientAcces
                               access != nullptr ? access->get_export_root() : kRootInode);
 }
 
-// `call` is valid only until the handler returns.
-Result<RootSquashing> get_root_squashing(const ClusterMap& map, rpc::CallContext call) {
-  if (call.identity->role != PeerRole::kClient) return RootSquashing();
-  const Result<ClientAccess>& access = get_client_access(map, call);
-  if (!access) return make_error(access.error());
-  return RootSquashing{access->squashes_root(), !call.identity->export_path.empty()};
+Task<Result<RootSquashing>> get_root_squashing(const ShardRouter& router, Gateway& gateway,
+                                               rpc::CallContext call) {
+  if (call.identity->role != PeerRole::kClient) co_return RootSquashing();
+  const bool has_export = !call.identity->export_path.empty();
+  if (has_export) CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().ensure_validity());
+  const Result<ClientAccess>& access = get_client_access(router.get_map(), call);
+  if (!access) co_return make_error(access.error());
+  co_return RootSquashing{access->squashes_root(), has_export};
 }
 
 // A client without an export is taken to have had the directory that is now at its path.
@@ -151,6 +148,16 @@ Task<Result<InodeId>> find_export_root(Gateway& gateway, const Result<ClientAcce
   co_return root;
 }
 
+// Succeeds if another copy of the admitted `request` has succeeded, whose reply it then replays.
+template <Mutation Request>
+Task<Status> record_refusal(Gateway& gateway, Request& request, Error error) {
+  // With a false hint, the request could run at a shard that lacks its record.
+  request.id.prior_owner.reset();
+  CO_RETURN_IF_ERROR(co_await gateway.execute_request(metadata::RefuseRequest{
+      request.id, metadata::get_mutation_target(request), std::move(error)}));
+  co_return Status();
+}
+
 // The export may have allowed another copy of `request`, so its record decides the reply.
 template <Mutation Request, typename Response = typename Request::Response>
 Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gateway,
@@ -161,19 +168,38 @@ Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gatew
   if (!root) co_return make_error(is_transient(root.error().code) ? root.error() : error);
   const ClientAccess access = ClientAccess::create_for_root(router.get_map(), identity, *root);
   if (!access.admit_request(request)) co_return make_error(std::move(error));
-  // With a false hint, the request could run at a shard that lacks its record.
-  request.id.prior_owner.reset();
-  CO_RETURN_IF_ERROR(co_await gateway.execute_request(metadata::RefuseRequest{
-      request.id, metadata::get_mutation_target(request), std::move(error)}));
+  CO_RETURN_IF_ERROR(co_await record_refusal(gateway, request, std::move(error)));
   Task<Result<Response>> replay = gateway.execute_request(request);
   if (!request.proofs.accepts_wide_times) replay = clamp_response_times(std::move(replay));
   if (access.is_confined()) replay = convert_response(access, std::move(replay));
   co_return co_await replay;
 }
 
+// Fails if a directory of the admitted `request` has been moved out of the export. A snapshot is
+// checked when it is entered.
+template <typename Request>
+Task<Status> check_directories_are_exported(Gateway& gateway, const Request& request,
+                                            InodeId export_root) {
+  std::vector<InodeId> inodes;
+  visit_request_inodes(request, [&](InodeId inode, Proof /*proof*/) {
+    if (std::ranges::count(inodes, inode) == 0) inodes.push_back(inode);
+  });
+  for (const InodeId inode : inodes) {
+    if (is_snapshot_inode(inode) && !is_snapshot_directory(inode)) continue;
+    const auto root = co_await gateway.get_ancestor_finder().find_ancestor(
+        inode, [export_root](InodeId ancestor) { return ancestor == export_root; });
+    if (has_error(root, ErrorCode::kNotDirectory)) continue;
+    CO_RETURN_IF_ERROR(root);
+    if (!*root)
+      co_return make_error(ErrorCode::kStaleInode, "directory {} has left the export", inode);
+  }
+  co_return Status();
+}
+
+// `access` is null for an administrator or a node.
 template <typename Request, typename Response = typename Request::Response>
-Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway, Request&& request,
-                                     rpc::CallContext call) {
+Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& request,
+                                                const ClientAccess* access, rpc::CallContext call) {
   using Operation = std::remove_cvref_t<decltype(get_operation(request))>;
   constexpr bool kCreatesSession = std::is_same_v<Request, CreateSessionRequest>;
   // These are not operations of applications.
@@ -181,22 +207,6 @@ Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway
   if constexpr (kCreatesSession) request.credential = *call.identity;
   if constexpr (requires { request.lock; }) {
     if (request.lock.process_id == kNfsProcessId) request.lock.process_id = kUnknownProcessId;
-  }
-  const ClientAccess* access = nullptr;
-  if (call.identity->role == PeerRole::kClient) {
-    const Result<ClientAccess>& cached = get_client_access(router.get_map(), call);
-    if constexpr (Mutation<Request>) {
-      Status status = cached ? cached->check_write_access(request) : make_error(cached.error());
-      if (!status) {
-        return refuse_mutation(router, gateway, *call.identity, cached,
-                               std::forward<Request>(request), std::move(status.error()));
-      }
-    }
-    if (!cached) return return_error<Response>(cached.error());
-    access = &*cached;
-    if (Status status = access->admit_request(request); !status) {
-      return return_error<Response>(std::move(status.error()));
-    }
   }
   ActivityMeter& meter = gateway.get_meter();
   if constexpr (!kManagesLeases)
@@ -211,6 +221,87 @@ Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway
   if constexpr (!kManagesLeases) task = meter.measure_call(Operation::kMethod, std::move(task));
   if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
   return convert_response(*access, std::move(task));
+}
+
+// The requests that read the content of a directory, or change one.
+template <typename Request>
+concept DirectoryRequest = requires(Request request) { get_operation(request).entry; } ||
+                           requires(Request request) { get_operation(request).directory; } ||
+                           std::is_same_v<Request, SetAttributesRequest> ||
+                           std::is_same_v<Request, GetExtendedAttributeRequest> ||
+                           std::is_same_v<Request, ListExtendedAttributesRequest> ||
+                           std::is_same_v<Request, SetExtendedAttributeRequest>;
+
+template <DirectoryRequest Request, typename Response = typename Request::Response>
+Task<Result<Response>> execute_inside_export(Gateway& gateway, Request request, ClientAccess access,
+                                             rpc::CallContext call) {
+  Status status =
+      co_await check_directories_are_exported(gateway, request, access.get_export_root());
+  if constexpr (Mutation<Request>) {
+    if (has_error(status, ErrorCode::kStaleInode))
+      status = co_await record_refusal(gateway, request, status.error());
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await execute_admitted_request(gateway, std::move(request), &access, call);
+}
+
+// These concern only the sender's own locks, so they need no export.
+template <typename Request>
+bool is_lock_release([[maybe_unused]] const Request& request) {
+  if constexpr (std::is_same_v<Request, SetLockRequest>) {
+    return request.lock.type == LockType::kUnlock && request.lock.session == request.id.session &&
+           request.inode != kRootInode;
+  } else {
+    return std::is_same_v<Request, CloseSessionRequest>;
+  }
+}
+
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> admit_and_execute(const ShardRouter& router, Gateway& gateway,
+                                         Request&& request, rpc::CallContext call) {
+  if (call.identity->role != PeerRole::kClient)
+    return execute_admitted_request(gateway, std::forward<Request>(request), nullptr, call);
+  std::optional<Result<ClientAccess>> release_access;
+  if (is_lock_release(request))
+    release_access = ClientAccess::create_for_root(router.get_map(), *call.identity, kRootInode);
+  const Result<ClientAccess>& access =
+      release_access ? *release_access : get_client_access(router.get_map(), call);
+  if constexpr (Mutation<Request>) {
+    Status status = access ? access->check_write_access(request) : make_error(access.error());
+    if (!status) {
+      return refuse_mutation(router, gateway, *call.identity, access,
+                             std::forward<Request>(request), std::move(status.error()));
+    }
+  }
+  if (!access) return return_error<Response>(access.error());
+  if (Status status = access->admit_request(request); !status) {
+    return return_error<Response>(std::move(status.error()));
+  }
+  if constexpr (DirectoryRequest<Request>) {
+    if (access->is_confined())
+      return execute_inside_export(gateway, std::forward<Request>(request), *access, call);
+  }
+  return execute_admitted_request(gateway, std::forward<Request>(request), &*access, call);
+}
+
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> confirm_map_and_execute(const ShardRouter& router, Gateway& gateway,
+                                               Request request, rpc::CallContext call) {
+  CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().ensure_validity());
+  // The connection was admitted by an earlier map, and gives the resend its final error.
+  if (is_revoked(router.get_map().revocations, *call.identity))
+    co_return make_error(ErrorCode::kUnavailable);
+  co_return co_await admit_and_execute(router, gateway, std::move(request), call);
+}
+
+// Without an export only the revocations matter, which the node may have missed before its start.
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway, Request&& request,
+                                     rpc::CallContext call) {
+  MapLease& lease = gateway.get_map_lease();
+  if (call.identity->export_path.empty() ? lease.was_confirmed() : lease.check_validity())
+    return admit_and_execute(router, gateway, std::forward<Request>(request), call);
+  return confirm_map_and_execute(router, gateway, std::forward<Request>(request), call);
 }
 
 template <typename... Requests>
@@ -235,8 +326,8 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
         return get_cluster_features(router);
       });
   router.get_endpoint().register_handler<GetRootSquashingRequest>(
-      PeerRole::kClient, [&router](GetRootSquashingRequest, rpc::CallContext call) {
-        return return_result(get_root_squashing(router.get_map(), call));
+      PeerRole::kClient, [&router, &gateway](GetRootSquashingRequest, rpc::CallContext call) {
+        return get_root_squashing(router, gateway, call);
       });
   register_requests<
       LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,

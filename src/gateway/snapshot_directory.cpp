@@ -9,6 +9,7 @@ constexpr uint16_t kSnapshotDirectoryModeMask = 0555;
 }  // namespace
 
 Task<Result<Attributes>> NamespaceReader::describe_snapshot_directory(InodeId directory) {
+  CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
   const InodeId parent = get_live_inode(directory);
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await read_partial_attributes(parent));
   if (attributes.type != FileType::kDirectory || attributes.link_count == 0)
@@ -24,6 +25,13 @@ Task<Result<Attributes>> NamespaceReader::describe_snapshot_directory(InodeId di
   attributes.change_counter = map.version.value;
   attributes.has_partial_times = false;
   co_return attributes;
+}
+
+Task<Result<std::optional<Attributes>>> NamespaceReader::find_snapshot_directory(InodeId parent) {
+  const auto has_snapshots = [&] { return !router_.get_map().snapshot_catalog.snapshots.empty(); };
+  if (!has_snapshots()) CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
+  if (!has_snapshots()) co_return std::nullopt;
+  co_return co_await describe_snapshot_directory(parent);
 }
 
 Task<Result<metadata::EntryDetails>> NamespaceReader::look_up_snapshot(EntryName entry) {

@@ -31,6 +31,11 @@ struct OwnerNames {
   std::string_view group;
 };
 
+// Also rises with each change of the exports, because Linux keeps the results of ACCESS until then.
+[[nodiscard]] inline uint64_t make_change_attribute(const ClusterMap& map,
+                                                    uint64_t change_counter) {
+  return change_counter + (map.export_change_count << 32);
+}
 [[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version);
 // Writes a fattr4 with those of `requested` that are supported. None of them is write-only.
 void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source);

@@ -28,7 +28,8 @@ struct LaneServices {
   LockWaiters lock_waiters{gateway, back_channels};
   GroupResolver groups{node.name_service_pool, node.look_up_groups};
   SessionCache sessions{router};
-  DirectoryChanges directory_changes{gateway};
+  DirectoryChanges directory_changes{gateway, router};
+  ExportViewCache export_views;
   MutationTimeouts mutation_timeouts;
 };
 
@@ -38,6 +39,8 @@ struct SelectedFile {
   std::optional<NfsStateId> state;
   // From this compound's last read or mutation of the inode.
   std::optional<Attributes> attributes;
+  // The root of the export whose rules apply. The handle may be older than that export.
+  InodeId covering_root = handle.export_root;
 };
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
@@ -47,8 +50,8 @@ enum class Step : uint8_t { kPrepare, kExecute, kSettle, kFinish };
 // The state of one execution of a COMPOUND, on which its operations work.
 class Compound {
  public:
-  Compound(LaneServices& services, std::shared_ptr<const ExportView> exports,
-           ConnectionId connection, Bytes record, CompoundCall call);
+  Compound(LaneServices& services, ExportViewCache::Peer& peer, ConnectionId connection,
+           Bytes record, CompoundCall call);
 
   // Returns the complete reply, or the transient error that prevents any reply.
   Task<Result<std::string>> execute_operations();
@@ -56,6 +59,7 @@ class Compound {
   [[nodiscard]] LaneServices& get_services() const { return services_; }
   [[nodiscard]] const ClusterMap& get_map() const { return services_.router.get_map(); }
   [[nodiscard]] const ExportView& get_exports() const { return *exports_; }
+  [[nodiscard]] const std::string& get_peer_address() const { return peer_.address; }
   [[nodiscard]] uint32_t get_minor_version() const { return call_.minor_version; }
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   // An operation appends its result. If it fails, that is discarded, except for a LockConflict.
@@ -118,6 +122,13 @@ class Compound {
     co_return co_await forward_to_gateway(std::move(request));
   }
 
+  // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
+  Task<Result<InodeId>> find_covering_root(FileHandle handle);
+  // Makes `handle` the current file. Calls refuse_access if the peer may no longer use it.
+  Task<Status> select_file(FileHandle handle);
+  // Returns an entry of the current directory. The root of another export enters that export.
+  [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
+
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;
   Result<FileHandle> get_current_directory() const;
@@ -142,7 +153,7 @@ class Compound {
  private:
   template <typename Request>
   Task<Result<typename Request::Response>> forward_to_gateway(Request request) {
-    services_.gateway.get_meter().count_request(request, "nfs", exports_->get_peer_address());
+    services_.gateway.get_meter().count_request(request, "nfs", peer_.address);
     return retry_transient_errors([&services = services_, request = std::move(request)] {
       gateway::Gateway& gateway = services.gateway;
       if constexpr (std::is_same_v<Request, LookupRequest> ||
@@ -176,7 +187,10 @@ class Compound {
   [[nodiscard]] ExportRules get_export_rules() const;
 
   LaneServices& services_;
+  ExportViewCache::Peer& peer_;
+  // Both are set once the map is confirmed.
   std::shared_ptr<const ExportView> exports_;
+  MapVersion exports_version_;
   ConnectionId connection_;
   Bytes record_;
   CompoundCall call_;

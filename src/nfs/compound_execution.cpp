@@ -37,10 +37,10 @@ std::optional<NfsStatus> find_sequence_status(const Error& error) {
   return std::nullopt;
 }
 
-Compound::Compound(LaneServices& services, std::shared_ptr<const ExportView> exports,
-                   ConnectionId connection, Bytes record, CompoundCall call)
+Compound::Compound(LaneServices& services, ExportViewCache::Peer& peer, ConnectionId connection,
+                   Bytes record, CompoundCall call)
     : services_(services),
-      exports_(std::move(exports)),
+      peer_(peer),
       connection_(connection),
       record_(std::move(record)),
       call_(std::move(call)) {
@@ -49,10 +49,18 @@ Compound::Compound(LaneServices& services, std::shared_ptr<const ExportView> exp
     if (first_mutation_index_ == 0) first_mutation_index_ = index;
     last_mutation_index_ = index;
   }
-  if (exports_->is_empty()) access_refusal_ = make_error(NfsStatus::kAccessDenied);
 }
 
 Task<Result<std::string>> Compound::execute_operations() {
+  if (gateway::MapLease& lease = services_.gateway.get_map_lease(); !lease.check_validity())
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors([&] { return lease.ensure_validity(); }));
+  exports_ = services_.export_views.refresh_view(get_map(), peer_);
+  exports_version_ = get_map().version;
+  if (exports_->is_empty()) {
+    if (!has_session_mutation(call_))
+      co_return encode_xdr(DeniedReplyHeader{call_.transaction_id}, AuthStatus::kTooWeak);
+    access_refusal_ = make_error(NfsStatus::kAccessDenied);
+  }
   reply_.reserve(kTypicalReplySize);
   output_.write_values(AcceptedReplyHeader{call_.transaction_id});
   const size_t status_offset = output_.reserve_integer();
@@ -225,7 +233,7 @@ Task<Status> Compound::pin_resolution(Status status) {
   CO_ASSIGN_OR_RETURN(const FileHandle pinned, co_await pin_result(resolved));
   if (!resolved || *resolved != pinned) {
     record_coverage("nfs.resolution_pinned");
-    current_file = {pinned};
+    co_return co_await select_file(pinned);
   }
   co_return Status();
 }

@@ -8,6 +8,52 @@ constexpr uint16_t kPseudoDirectoryMode = 0555;
 
 }  // namespace
 
+// Only a directory has a parent pointer. Any other inode, and a removed directory, is taken to be
+// below the export root in its handle.
+Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
+  if (exports_->has_only_root_export()) co_return kRootInode;
+  const auto find_export_root = [this](InodeId directory) {
+    return retry_transient_errors([this, directory] {
+      return services_.gateway.get_ancestor_finder().find_ancestor(
+          directory, [this](InodeId ancestor) { return exports_->is_export_root(ancestor); });
+    });
+  };
+  auto root = co_await find_export_root(handle.type == FileType::kDirectory ? handle.inode
+                                                                            : handle.export_root);
+  if (has_error(root, ErrorCode::kNotDirectory))
+    root = co_await find_export_root(handle.export_root);
+  if (!root && !has_error(root, ErrorCode::kNotDirectory)) co_return make_error(root.error());
+  if (!root || !*root || exports_->find_rules(**root) == nullptr)
+    co_return make_error(NfsStatus::kStale);
+  co_return **root;
+}
+
+Task<Status> Compound::select_file(FileHandle handle) {
+  Result<InodeId> root = handle.export_root;
+  if (!handle.is_pseudo_directory()) {
+    root = co_await find_covering_root(handle);
+  } else if (exports_->find_pseudo_directory(handle.inode) == nullptr) {
+    root = make_error(NfsStatus::kStale);
+  }
+  if (metadata::has_transient_error(root)) co_return make_error(root.error());
+  if (!root) CO_RETURN_IF_ERROR(refuse_access(root.error()));
+  current_file = {.handle = handle, .covering_root = root.value_or(handle.export_root)};
+  co_return Status();
+}
+
+// A directory inherits the export root of its parent's handle, which is also its file system id.
+SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
+  const FileHandle& parent = current_file->handle;
+  SelectedFile child{{current_file->covering_root, inode, type}};
+  if (type != FileType::kDirectory) return child;
+  child.handle.export_root = parent.export_root;
+  if (exports_->is_export_root(get_live_inode(inode)))
+    child.covering_root = child.handle.export_root = get_live_inode(inode);
+  child.handle.snapshot_origin =
+      is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
+  return child;
+}
+
 Result<FileHandle> Compound::get_current_handle() const {
   if (!current_file) return make_error(NfsStatus::kNoFileHandle);
   return current_file->handle;
@@ -28,7 +74,7 @@ Result<FileHandle> Compound::get_current_regular_file() const {
 Task<Result<Attributes>> Compound::read_current_attributes() {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, get_current_handle());
   if (handle.is_pseudo_directory()) {
-    co_return make_pseudo_attributes(handle.inode, exports_->get_map_version());
+    co_return make_pseudo_attributes(handle.inode, exports_version_);
   }
   std::optional<Attributes>& attributes = current_file->attributes;
   // Linux repeats a system call whose mutation has succeeded if the attributes are then missing.
@@ -62,7 +108,7 @@ Result<NfsStateId> Compound::resolve_file_state(const NfsStateId& state) const {
 }
 
 ExportRules Compound::get_export_rules() const {
-  const ExportRules* const rules = exports_->find_rules(current_file->handle.export_root);
+  const ExportRules* const rules = exports_->find_rules(current_file->covering_root);
   return rules != nullptr ? *rules : ExportRules();
 }
 

@@ -1,5 +1,7 @@
 #include "nfs/directory_changes.h"
 
+#include "nfs/attribute_codec.h"
+
 namespace reelfs::nfs {
 namespace {
 
@@ -13,6 +15,11 @@ constexpr Duration kCounterTimeout = 200ms;
 ChangeInfo make_unmeasured_change(bool has_changed) {
   const uint64_t after = get_loop().generate_random() | (uint64_t{1} << 63) | 1;
   return {.before = has_changed ? after - 1 : after, .after = after};
+}
+
+ChangeInfo make_measured_change(const ClusterMap& map, bool is_atomic, uint64_t before,
+                                uint64_t after) {
+  return {is_atomic, make_change_attribute(map, before), make_change_attribute(map, after)};
 }
 
 }  // namespace
@@ -62,7 +69,8 @@ Task<ChangeInfo> DirectoryChanges::describe_change(InodeId directory,
                                                    std::optional<uint64_t> before,
                                                    uint64_t own_change_count) {
   if (!before) co_return make_unmeasured_change(own_change_count > 0);
-  if (own_change_count == 0) co_return ChangeInfo{.before = *before, .after = *before};
+  if (own_change_count == 0)
+    co_return make_measured_change(router_.get_map(), /*is_atomic=*/false, *before, *before);
   const std::optional<uint64_t> after = co_await read_counter(directory);
   if (!after) co_return make_unmeasured_change(true);
   const bool is_atomic = *after - *before == own_change_count;
@@ -70,7 +78,7 @@ Task<ChangeInfo> DirectoryChanges::describe_change(InodeId directory,
   observation.contention_count =
       *after - *before > own_change_count ? observation.contention_count + 1 : 0;
   if (observation.contention_count >= kContentionThreshold) suspend_measurement(directory);
-  co_return ChangeInfo{is_atomic, *before, *after};
+  co_return make_measured_change(router_.get_map(), is_atomic, *before, *after);
 }
 
 }  // namespace reelfs::nfs

@@ -16,7 +16,8 @@ namespace reelfs::nfs {
 // directory that others change as well this never holds, so the reads are left out there.
 class DirectoryChanges {
  public:
-  explicit DirectoryChanges(gateway::Gateway& gateway) : gateway_(gateway) {}
+  DirectoryChanges(gateway::Gateway& gateway, const ShardRouter& router)
+      : gateway_(gateway), router_(router) {}
 
   void record_attributes(const Attributes& directory);
   // Called before a mutation is first sent. Returns nothing if the change is not worth measuring.
@@ -40,6 +41,7 @@ class DirectoryChanges {
   void suspend_measurement(InodeId directory);
 
   gateway::Gateway& gateway_;
+  const ShardRouter& router_;
   absl::flat_hash_map<InodeId, Observation> observations_;
 };
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -9,45 +11,72 @@
 
 namespace reelfs::nfs {
 
-struct ExportRules {
-  bool is_read_only = true;
-  bool squashes_root = true;
-  bool resolves_groups = false;
-};
-
 struct PseudoDirectory {
   InodeId parent;
   std::map<std::string, FileHandle, std::less<>> entries;
 };
 
-// The exports that one peer may use in one version of the map, and the pseudo-directories that lead
-// to them (RFC 8881, section 7.3).
+// Peers with equal keys have the same view.
+struct ExportViewKey {
+  // `peer_address` is "host:port". A host that is not an IP address may use no export.
+  ExportViewKey(const ClusterMap& map, std::string_view peer_address);
+
+  std::vector<ExportMatch> matches;
+  bool has_privileged_port = false;
+
+  friend auto operator<=>(const ExportViewKey&, const ExportViewKey&) = default;
+};
+
+// The exports that a peer may use, and the pseudo-directories that lead to them (RFC 8881, section
+// 7.3).
 class ExportView {
  public:
-  // `peer_address` is "host:port". A host that is not an IP address may use no export.
   ExportView(const ClusterMap& map, std::string_view peer_address);
 
-  [[nodiscard]] MapVersion get_map_version() const { return map_version_; }
   [[nodiscard]] bool is_empty() const { return rules_.empty(); }
   [[nodiscard]] bool has_group_resolution() const { return has_group_resolution_; }
   [[nodiscard]] const FileHandle& get_root() const { return root_; }
-  [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
+  // True if the only export is that of the whole file system.
+  [[nodiscard]] bool has_only_root_export() const {
+    return rules_.size() == 1 && rules_.contains(kRootInode) && refused_roots_.empty();
+  }
+  // True also if the export refuses the peer's port, so that no outer export replaces it.
+  [[nodiscard]] bool is_export_root(InodeId directory) const {
+    return rules_.contains(directory) || refused_roots_.contains(directory);
+  }
   // Both return nullptr for what the peer may not use.
   [[nodiscard]] const ExportRules* find_rules(InodeId export_root) const;
   [[nodiscard]] const PseudoDirectory* find_pseudo_directory(InodeId id) const;
-  // Returns the handle of an entry of `directory`. The root of another export enters that export.
-  [[nodiscard]] FileHandle make_child_handle(const FileHandle& directory, InodeId inode,
-                                             FileType type) const;
 
  private:
-  void add_path(const Export& added);
+  void add_path(const std::string& export_path, InodeId export_root);
 
-  MapVersion map_version_;
-  std::string peer_address_;
   FileHandle root_;
   bool has_group_resolution_ = false;
   std::map<InodeId, ExportRules> rules_;
+  std::set<InodeId> refused_roots_;
   std::map<InodeId, PseudoDirectory> pseudo_directories_;
+};
+
+// Shares the views of one lane, and keeps them until the exports change.
+class ExportViewCache {
+ public:
+  // The state of one connection.
+  struct Peer {
+    std::string address;
+    std::shared_ptr<const ExportView> view;
+    uint64_t generation = 0;
+  };
+
+  // Updates and returns peer.view.
+  const std::shared_ptr<const ExportView>& refresh_view(const ClusterMap& map, Peer& peer);
+
+ private:
+  MapVersion map_version_;
+  std::vector<Export> exports_;
+  // Counts the changes of `exports_`.
+  uint64_t generation_ = 0;
+  std::map<ExportViewKey, std::weak_ptr<const ExportView>> views_;
 };
 
 }  // namespace reelfs::nfs

@@ -73,11 +73,8 @@ class Server::ClientConnection {
   [[nodiscard]] const ConnectionAddresses& get_addresses() const { return addresses_; }
 
   const ExportView& refresh_exports() {
-    const ClusterMap& map = server_.services_->router.get_map();
-    if (!exports_ || exports_->get_map_version() != map.version) {
-      exports_ = std::make_shared<const ExportView>(map, addresses_.peer_address);
-    }
-    return *exports_;
+    return *server_.services_->export_views.refresh_view(server_.services_->router.get_map(),
+                                                         peer_);
   }
 
  private:
@@ -103,10 +100,8 @@ class Server::ClientConnection {
     std::string reply;
     if (!call) {
       reply = std::move(call.error());
-    } else if (refresh_exports().is_empty() && !has_session_mutation(*call)) {
-      reply = encode_xdr(DeniedReplyHeader{call->transaction_id}, AuthStatus::kTooWeak);
     } else {
-      Compound compound(*server_.services_, exports_, ConnectionId(id_), std::move(record),
+      Compound compound(*server_.services_, peer_, ConnectionId(id_), std::move(record),
                         std::move(*call));
       reply = (co_await compound.execute_operations()).value_or(std::string());
     }
@@ -149,7 +144,7 @@ class Server::ClientConnection {
   const ConnectionAddresses addresses_;
   // Null after the connection was closed.
   std::unique_ptr<Connection> connection_;
-  std::shared_ptr<const ExportView> exports_;
+  ExportViewCache::Peer peer_{addresses_.peer_address};
   size_t used_memory_ = 0;
   // This connection's part of NodeServices::transfer_memory.
   size_t transfer_memory_ = 0;

@@ -113,7 +113,10 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
     connection_ = environment_.network.connect_to(address_, lane_);
     connection_->start_receiving(
         {.on_frame = [this](const Bytes& received) { receive_frame(received); },
-         .on_close = [this](const Error& cause) { handle_close(cause); }});
+         .on_close = [this](const Error& cause) { handle_close(cause); },
+         .check_peer = [this] { return check_peer(); }});
+    // A connection without a handshake has its identity at once.
+    RETURN_IF_ERROR(disconnect_refused_peer());
     if (traffic_class_ == TrafficClass::kMetadata && address_ != environment_.own_address) {
       pacer_ =
           std::make_shared<FramePacer>(environment_.loop, *connection_, ConnectionSide::kCaller);
@@ -132,6 +135,16 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
     connection_->send_frame(std::move(frame));
   }
   return {};
+}
+
+Status Channel::check_peer() const {
+  return environment_.server.check_admission(connection_->get_peer_identity());
+}
+
+Status Channel::disconnect_refused_peer() {
+  Status status = connection_ ? check_peer() : Status();
+  if (!status) drop_connection(status.error());
+  return status;
 }
 
 void Channel::receive_frame(const Bytes& frame) {

@@ -78,6 +78,8 @@ class Channel {
   // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail
   // at the end of the current tick, unless data arrives during it.
   void assume_health(bool is_peer_healthy);
+  // Fails, and closes the connection, if the endpoint's admission check refuses the peer.
+  Status disconnect_refused_peer();
   // When the transmission of a backlog of bulk requests last advanced.
   [[nodiscard]] TimePoint get_send_progress_time() const { return send_progress_time_; }
   // `handler` is called as soon as the connection is closed by the peer, reset or refused. Silence
@@ -134,6 +136,7 @@ class Channel {
   Status send_request(MethodId method, CallId call, SplicedString frame);
   void send_message_frame(MethodId method, SplicedString frame);
   Status send_frame(FrameHeader header, SplicedString frame);
+  Status check_peer() const;
   void receive_frame(const Bytes& frame);
   void handle_close(const Error& cause);
   void drop_connection(const Error& error);

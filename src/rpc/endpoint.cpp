@@ -47,6 +47,11 @@ Endpoint::Endpoint(Network& network, Options options)
 
 Endpoint::~Endpoint() { cancel_handlers(); }
 
+void Endpoint::set_admission_check(AdmissionCheck check) {
+  server_->set_admission_check(std::move(check));
+  for (auto& [key, channel] : channels_) static_cast<void>(channel.disconnect_refused_peer());
+}
+
 Channel& Endpoint::get_channel(const std::string& address, LaneIndex lane,
                                TrafficClass traffic_class) {
   const auto found = channels_.find(std::tuple(traffic_class, lane, std::string_view(address)));

@@ -50,7 +50,8 @@ class Endpoint {
     server_->add_handler(Message::kMethod, std::make_unique<MessageHandler<Message>>(
                                                minimum_role, std::move(handler)));
   }
-  void set_admission_check(AdmissionCheck check) { server_->set_admission_check(std::move(check)); }
+  // Applies `check` to the present and the future connections, in both directions.
+  void set_admission_check(AdmissionCheck check);
   // Destroys the running handlers without answering them. An owner calls this at shutdown, before
   // it destroys the services that the handlers use.
   void cancel_handlers() { server_->get_handler_scope().cancel_tasks(); }

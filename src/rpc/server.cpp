@@ -44,8 +44,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   }
 
   void check_admission() {
-    if (!server_.admission_check_) return;
-    Status status = server_.admission_check_(identity_);
+    Status status = server_.check_admission(identity_);
     if (!status) refuse_connection(std::move(status.error()));
   }
 
@@ -326,7 +325,7 @@ void Server::handle_reply(const Connection& connection, MethodId method, const B
   const PeerIdentity& identity = connection.get_peer_identity();
   Handler* handler = find_handler(method, FrameKind::kMessage);
   if (handler == nullptr || identity.role < handler->get_minimum_role()) return;
-  if (admission_check_ && !admission_check_(identity)) return;
+  if (!check_admission(identity)) return;
   handler->count_call();
   handler->handle_message(payload, {&identity, &connection.get_peer_address()});
 }

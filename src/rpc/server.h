@@ -47,6 +47,9 @@ class Server {
   void handle_reply(const Connection& connection, MethodId method, const Bytes& payload);
   // Applies `check` to the present and the future connections.
   void set_admission_check(AdmissionCheck check);
+  Status check_admission(const PeerIdentity& identity) const {
+    return admission_check_ ? admission_check_(identity) : Status();
+  }
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const;
   // Omits the methods without calls. Probes are counted as kProbeMethod.

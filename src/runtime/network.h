@@ -38,6 +38,9 @@ class Connection {
     absl::AnyInvocable<void(Bytes frame)> on_frame;
     // Called at most once, from the event loop, when the connection fails or the peer closes it.
     absl::AnyInvocable<void(Error cause)> on_close;
+    // Optional. Called when a handshake has identified the peer of an outgoing connection, before
+    // any frame is sent. An error closes the connection.
+    absl::AnyInvocable<Status()> check_peer;
   };
 
   virtual ~Connection() = default;
@@ -53,7 +56,7 @@ class Connection {
   [[nodiscard]] virtual bool poll_send_progress() { return false; }
   // While paused, on_frame is not called and the peer's send buffer fills.
   virtual void set_receiving_paused(bool is_paused) = 0;
-  // Valid on accepted connections, and on others once a frame has arrived.
+  // Has an empty name until the handshake has finished.
   [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;
 };

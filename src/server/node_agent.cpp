@@ -147,7 +147,7 @@ Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request) {
 
 Task<Result<std::optional<ClusterMap>>> NodeAgent::get_map(MapVersion known_version,
                                                            PeerRole role) {
-  if (router_.get_map().version <= known_version) co_return std::nullopt;
+  if (installed_map_version_ <= known_version) co_return std::nullopt;
   ClusterMap map = router_.get_map();
   if (role != PeerRole::kNode) map.token_key = {};
   co_return map;
@@ -177,9 +177,8 @@ Task<> NodeAgent::run_reports() {
         get_loop().get_time() + context_.options.controller.report_interval;
     const std::vector<NodeId> previous_silent_nodes = silent_nodes_;
     std::optional<ClusterMap> map = co_await send_report();
-    if (map && map->cluster_id == context_.options.cluster_id &&
-        map->version > router_.get_map().version) {
-      co_await install_map(std::move(*map));
+    if (is_newer_map(map)) {
+      co_await install_map(std::move(map));
       continue;
     }
     // The nodes of a rack become silent one after another, so the next change may follow at once.
@@ -250,15 +249,25 @@ Task<std::optional<ClusterMap>> NodeAgent::fetch_map_from_peer() {
   co_return std::move(response).value_or(std::nullopt);
 }
 
-Task<> NodeAgent::install_map(ClusterMap map) {
-  const auto shared_map = std::make_shared<const ClusterMap>(std::move(map));
+bool NodeAgent::is_newer_map(const std::optional<ClusterMap>& map) const {
+  return map && map->cluster_id == context_.options.cluster_id &&
+         map->version > router_.get_map().version;
+}
+
+Task<> NodeAgent::install_map(std::optional<ClusterMap> map) {
+  if (!is_newer_map(map) && installed_map_version_ == router_.get_map().version) co_return;
+  const Semaphore::Permit permit = co_await installation_mutex_.acquire();
+  if (!is_newer_map(map)) co_return;
+  const auto shared_map = std::make_shared<const ClusterMap>(std::move(map).value());
   unstored_map_ = shared_map;
   if (manifest_task_.is_empty()) manifest_task_.spawn_task(store_maps());
+  const DiskMonitor& disk = context_.get_disk_monitor();
   // An older release must find the new feature version in the manifest before any new format.
   if (shared_map->feature_version > router_.get_map().feature_version) {
     const MapVersion version = shared_map->version;
-    while (attempted_map_version_ < version) co_await manifest_written_.wait();
-  } else if (!is_disk_faulty(context_.get_disk_monitor().get_condition())) {
+    while (attempted_map_version_ < version && disk.get_condition() < DiskCondition::kStalled)
+      co_await manifest_written_.wait_for(kManifestTimeout);
+  } else if (!is_disk_faulty(disk.get_condition())) {
     co_await manifest_written_.wait_for(kManifestTimeout);
   }
   if (const NodeInfo* node = shared_map->find_node(context_.options.node);
@@ -274,6 +283,7 @@ Task<> NodeAgent::install_map(ClusterMap map) {
     lane.install_map(shared_map);
     return true;
   });
+  installed_map_version_ = shared_map->version;
   if (const Status membership = check_membership(*shared_map, context_.options); !membership) {
     tasks_.spawn_task(exit_after_removal(describe_error(membership.error())));
   }

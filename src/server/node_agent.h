@@ -4,8 +4,10 @@
 #include <span>
 
 #include "controller/requests.h"
+#include "runtime/semaphore.h"
 #include "server/data_disk_set.h"
 #include "server/lane.h"
+#include "server/map_confirmer.h"
 
 namespace reelfs::server {
 
@@ -35,7 +37,9 @@ class NodeAgent {
   Task<Result<controller::ClusterSummary>> call_controller(controller::NodeReport report);
   Task<std::optional<ClusterMap>> fetch_map_from_peer();
   Task<> install_disk_summary(controller::DiskSummary summary);
-  Task<> install_map(ClusterMap map);
+  [[nodiscard]] bool is_newer_map(const std::optional<ClusterMap>& map) const;
+  // See MapConfirmer::MapInstaller.
+  Task<> install_map(std::optional<ClusterMap> map);
   Task<> store_maps();
   Task<> install_usage(FileSystemUsage usage);
   Task<> exit_after_removal(std::string message);
@@ -54,8 +58,13 @@ class NodeAgent {
   std::vector<NodeId> silent_nodes_;
   UnhealthyDisks unhealthy_disks_;
   bool needs_whole_map_ = false;
+  Semaphore installation_mutex_{1};
+  // Every lane has at least this version.
+  MapVersion installed_map_version_ = router_.get_map().version;
   TaskScope manifest_task_;
   TaskScope tasks_;
+  MapConfirmer map_confirmer_{
+      router_, [this](std::optional<ClusterMap> map) { return install_map(std::move(map)); }};
 };
 
 }  // namespace reelfs::server

@@ -2,10 +2,12 @@
 // releases compare checksums of the encoded map, so its types define kMinimumEncodedFieldCount.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,9 @@ namespace reelfs {
 using MapVersion = StrongId<struct MapVersionTag, uint64_t>;
 // Random identity of a cluster.
 using ClusterId = StrongId<struct ClusterIdTag, uint64_t>;
+
+// A node applies the exports of its map for this long after it has confirmed that map.
+inline constexpr Duration kMapLeaseDuration = 2s;
 
 // The values are stored.
 enum class NodeState : uint8_t {
@@ -77,6 +82,11 @@ struct ShardInfo {
   // It lost one of `initial_disks` before it had a leader. It holds nothing and is never used.
   bool is_abandoned = false;
 
+  [[nodiscard]] bool has_majority_in(const std::set<NodeId>& nodes) const {
+    return 2 * std::ranges::count_if(replicas, [&](NodeId node) { return nodes.contains(node); }) >
+           std::ssize(replicas);
+  }
+
   friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
 };
 
@@ -112,6 +122,8 @@ struct ClusterMap {
   SnapshotCatalog snapshot_catalog;
   // Changes before each forced recovery, which can lose the rows that say who caches what.
   uint64_t recovery_nonce = 0;
+  // Rises with each change of `exports`. From feature version 3.
+  uint64_t export_change_count = 0;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

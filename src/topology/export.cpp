@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 #include <climits>
+#include <cstring>
+#include <optional>
 
 namespace reelfs {
 namespace {
@@ -22,6 +24,13 @@ bool get_address_bit(const IpNetwork& network, unsigned index) {
 
 tl::unexpected<Error> make_network_error(std::string_view text, std::string_view cause) {
   return make_error(ErrorCode::kInvalidArgument, "network \"{}\" {}", text, cause);
+}
+
+void restrict_rules(ExportRules& rules, const Export& entry) {
+  rules.is_read_only |= entry.is_read_only;
+  rules.squashes_root |= entry.squashes_root;
+  rules.allows_unprivileged_ports &= entry.allows_unprivileged_ports;
+  rules.resolves_groups |= entry.resolves_groups;
 }
 
 }  // namespace
@@ -66,10 +75,13 @@ std::string format_ip_network(const IpNetwork& network) {
 
 bool contains_network(const IpNetwork& outer, const IpNetwork& inner) {
   if (outer.prefix_length > std::min<unsigned>(inner.prefix_length, kAddressBits)) return false;
-  for (unsigned index = 0; index < outer.prefix_length; ++index) {
+  const unsigned byte_count = outer.prefix_length / CHAR_BIT;
+  if (std::memcmp(outer.address.data(), inner.address.data(), byte_count) != 0) return false;
+  for (unsigned index = byte_count * CHAR_BIT; index < outer.prefix_length; ++index) {
     if (get_address_bit(outer, index) != get_address_bit(inner, index)) return false;
   }
-  return true;
+  return outer.prefix_length >= kMappedIpv4Network.prefix_length ||
+         !contains_network(kMappedIpv4Network, inner);
 }
 
 Result<std::vector<std::string>> split_export_path(std::string_view path) {
@@ -87,24 +99,76 @@ Result<std::vector<std::string>> split_export_path(std::string_view path) {
                     path, kMaximumExportPathLength);
 }
 
+std::vector<IpNetwork> list_replaced_networks(const Export& existing, const Export& added) {
+  if (existing.path != added.path && existing.root != added.root) return {};
+  std::vector<IpNetwork> networks = existing.networks;
+  std::erase_if(networks, [&](const IpNetwork& network) {
+    return std::ranges::count(added.networks, network) == 0;
+  });
+  return networks;
+}
+
 Status add_export(std::vector<Export>& exports, Export added) {
   RETURN_IF_ERROR(split_export_path(added.path));
   if (added.networks.empty() || added.networks.size() > kMaximumNetworksPerExport) {
     return make_error(ErrorCode::kInvalidArgument, "an export has 1 to {} networks, not {}",
                       kMaximumNetworksPerExport, added.networks.size());
   }
-  const auto replaced = std::ranges::find_if(exports, [&](const Export& existing) {
-    return existing.path == added.path && existing.networks == added.networks;
-  });
-  if (replaced != exports.end()) {
-    *replaced = std::move(added);
-  } else if (exports.size() < kMaximumExportCount) {
-    exports.push_back(std::move(added));
-  } else {
+  std::vector<Export> changed;
+  for (Export existing : exports) {
+    Export alias = added;
+    alias.path = existing.path;
+    alias.networks = list_replaced_networks(existing, added);
+    for (const IpNetwork& network : alias.networks) std::erase(existing.networks, network);
+    if (!existing.networks.empty()) changed.push_back(std::move(existing));
+    if (!alias.networks.empty() && alias.path != added.path) changed.push_back(std::move(alias));
+  }
+  // A repeated addition keeps its position, so that it changes nothing.
+  const auto index = std::ranges::find(exports, added) - exports.begin();
+  changed.insert(changed.begin() + std::min(index, std::ssize(changed)), std::move(added));
+  if (changed.size() > kMaximumExportCount) {
     return make_error(ErrorCode::kInvalidArgument, "the cluster has the maximum of {} exports",
                       kMaximumExportCount);
   }
+  exports = std::move(changed);
   return {};
+}
+
+std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
+                                       std::string_view peer_address) {
+  std::vector<ExportMatch> matches;
+  const Result<IpNetwork> peer = parse_peer_host(peer_address);
+  for (uint32_t index = 0; peer && index < exports.size(); ++index) {
+    std::optional<uint8_t> prefix_length;
+    for (const IpNetwork& network : exports[index].networks) {
+      if (network.prefix_length > prefix_length && contains_network(network, *peer))
+        prefix_length = network.prefix_length;
+    }
+    if (prefix_length) matches.push_back({index, *prefix_length});
+  }
+  return matches;
+}
+
+// Releases before feature version 3 have stored several exports for one path and network. The
+// first of them decides the root.
+SelectedExports select_exports(const std::vector<Export>& exports,
+                               std::vector<ExportMatch> matches) {
+  constexpr ExportRules kUnrestrictedRules{
+      .is_read_only = false, .squashes_root = false, .allows_unprivileged_ports = true};
+  std::ranges::sort(matches, {}, [](const ExportMatch& match) {
+    return std::pair(-match.prefix_length, match.export_index);
+  });
+  SelectedExports selected;
+  std::map<std::string_view, uint8_t> prefix_lengths;
+  for (const auto [index, prefix_length] : matches) {
+    const Export& entry = exports[index];
+    if (prefix_lengths.try_emplace(entry.path, prefix_length).first->second > prefix_length)
+      continue;
+    const InodeId root = selected.roots_by_path.try_emplace(entry.path, entry.root).first->second;
+    restrict_rules(selected.rules_by_root.try_emplace(root, kUnrestrictedRules).first->second,
+                   entry);
+  }
+  return selected;
 }
 
 Export make_loopback_export() {

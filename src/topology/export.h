@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,7 +23,7 @@ struct IpNetwork {
   friend bool operator==(const IpNetwork&, const IpNetwork&) = default;
 };
 
-// Several exports may have one path. The one with the most specific network applies to a client.
+// Several exports may have one path, or one root. See select_exports.
 struct Export {
   static constexpr size_t kMinimumEncodedFieldCount = 6;
 
@@ -41,17 +42,50 @@ struct Export {
   friend bool operator==(const Export&, const Export&) = default;
 };
 
+struct ExportRules {
+  bool is_read_only = true;
+  bool squashes_root = true;
+  bool allows_unprivileged_ports = false;
+  bool resolves_groups = false;
+};
+
+// An export that has a network with a given client.
+struct ExportMatch {
+  uint32_t export_index = 0;
+  // Of the most specific such network.
+  uint8_t prefix_length = 0;
+
+  friend auto operator<=>(const ExportMatch&, const ExportMatch&) = default;
+};
+
+// What one client may use.
+struct SelectedExports {
+  std::map<std::string, InodeId> roots_by_path;
+  std::map<InodeId, ExportRules> rules_by_root;
+};
+
 // Parses "ADDRESS/PREFIX_LENGTH", or an address that stands for itself.
 Result<IpNetwork> parse_ip_network(std::string_view text);
 // Returns the host of "HOST:PORT" or "[HOST]:PORT".
 Result<IpNetwork> parse_peer_host(std::string_view peer_address);
 [[nodiscard]] std::string format_ip_network(const IpNetwork& network);
+// No IPv6 network contains an IPv4 network.
 [[nodiscard]] bool contains_network(const IpNetwork& outer, const IpNetwork& inner);
 
 // Returns the names in an export's path, or kInvalidArgument.
 Result<std::vector<std::string>> split_export_path(std::string_view path);
-// Adds `added`, in place of an export with the same path and networks. Fails with kInvalidArgument.
+// Returns the networks of `existing` whose rules `added` replaces.
+[[nodiscard]] std::vector<IpNetwork> list_replaced_networks(const Export& existing,
+                                                            const Export& added);
+// Adds `added`, and removes its networks from the other exports of its path. Other paths of its
+// root get its rules for those networks. Fails with kInvalidArgument.
 Status add_export(std::vector<Export>& exports, Export added);
+[[nodiscard]] std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
+                                                     std::string_view peer_address);
+// For each path, selects the exports with the most specific network. A directory with several
+// selected exports gets the restrictions of all of them.
+[[nodiscard]] SelectedExports select_exports(const std::vector<Export>& exports,
+                                             std::vector<ExportMatch> matches);
 // The whole file system for the processes of the server's own machine, root included.
 [[nodiscard]] Export make_loopback_export();
 

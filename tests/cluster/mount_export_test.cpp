@@ -49,7 +49,7 @@ TEST_F(MountExportTest, SquashedRootHasOnlyTheRightsOfItsGroups) {
   EXPECT_TRUE(run_script("setpriv --groups 3000 env -C show/artists ls"));
 }
 
-TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildCanBeLookedUp) {
+TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildStaysUsable) {
   ASSERT_TRUE(mount_export("--read-write"));
   ASSERT_TRUE(run_script("mkdir -p show/{season,shot/take}"));
   const FileDescriptor season = open_file("show/season", O_RDONLY);
@@ -59,7 +59,9 @@ TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildCanBeLookedUp) {
   });
   if (error_number.wait_for(1min) != std::future_status::ready)
     umount2(get_path("show").c_str(), MNT_FORCE);
-  ASSERT_EQ(error_number.get(), 0);
+  // The child has left the export.
+  const int result = error_number.get();
+  ASSERT_TRUE(result == ESTALE || result == ENOENT) << result;
   EXPECT_TRUE(run_script("ls show/shot/take"));
 }
 

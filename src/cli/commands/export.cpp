@@ -88,8 +88,8 @@ void add_export_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Choose what clients may mount.");
   command.require_subcommand(1);
   CLI::App& addition = add_export_action(
-      command, "add", "Export a directory, or change the export with the same path and networks.",
-      arguments, request_export_addition);
+      command, "add", "Export a directory, or change its rules for the given networks.", arguments,
+      request_export_addition);
   addition.add_option("--network", arguments->networks, "Allowed clients; repeat it for each")
       ->type_name("ADDRESS[/PREFIX_LENGTH]")
       ->required();

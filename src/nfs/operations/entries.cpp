@@ -38,12 +38,13 @@ Result<EntryName> make_writable_entry(Compound& compound, std::string_view name)
 }
 
 // Returns the saved handle, which must be in the export of the current one.
-Result<FileHandle> get_source_handle(const Compound& compound) {
+Result<FileHandle> get_source_handle(Compound& compound) {
   if (!compound.saved_file || !compound.current_file) return make_error(NfsStatus::kNoFileHandle);
   const FileHandle& source = compound.saved_file->handle;
-  if (source.export_root != compound.current_file->handle.export_root) {
+  if (source.is_pseudo_directory() != compound.current_file->handle.is_pseudo_directory())
     return make_error(NfsStatus::kCrossDevice);
-  }
+  if (compound.saved_file->covering_root != compound.current_file->covering_root)
+    compound.defer_refusal(make_error(NfsStatus::kCrossDevice));
   return source;
 }
 
@@ -124,9 +125,8 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
                                                          set_attributes));
   // The link count, size and change counter of a directory come from its partition.
   attributes.has_partial_times = attributes.type == FileType::kDirectory;
-  compound.current_file = {
-      .handle = {compound.current_file->handle.export_root, attributes.inode, attributes.type},
-      .attributes = attributes};
+  compound.current_file = compound.make_child_file(attributes.inode, attributes.type);
+  compound.current_file->attributes = attributes;
   compound.get_output().write_values(set_attributes);
   co_return Status();
 }

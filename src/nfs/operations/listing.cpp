@@ -69,8 +69,8 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
   while (true) {
     Task<Result<ReadDirectoryResponse>> listing =
         is_snapshot_directory(directory.inode)
-            ? compound.call_gateway(
-                  gateway::ConfinedRequest<ReadDirectoryRequest>{request, directory.export_root})
+            ? compound.call_gateway(gateway::ConfinedRequest<ReadDirectoryRequest>{
+                  request, compound.current_file->covering_root})
             : compound.call_gateway(request);
     CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await listing);
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
@@ -83,13 +83,12 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
 }
 
 // An entry without complete attributes has only kEntryAttributes, and the client looks it up.
-void encode_entry(Compound& compound, const FileHandle& directory, const DirectoryEntry& entry,
-                  Bitmap requested, const FileSystemUsage& usage) {
+void encode_entry(Compound& compound, const DirectoryEntry& entry, Bitmap requested,
+                  const FileSystemUsage& usage) {
   const bool is_complete = entry.attributes && !entry.attributes->has_partial_times;
   const Attributes attributes =
       is_complete ? *entry.attributes : Attributes{.inode = entry.inode, .type = entry.type};
-  const FileHandle handle =
-      compound.get_exports().make_child_handle(directory, entry.inode, entry.type);
+  const FileHandle handle = compound.make_child_file(entry.inode, entry.type).handle;
   compound.get_output().write_values(true, entry.cookie, entry.name);
   encode_attributes(compound.get_output(), is_complete ? requested : requested & kEntryAttributes,
                     {compound.get_map(), handle, attributes, usage});
@@ -127,7 +126,7 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   size_t entry_count = 0;
   for (; entry_count < page.entries.size(); ++entry_count) {
     const size_t entry_offset = output.get_size();
-    encode_entry(compound, directory, page.entries[entry_count], operation.attributes, usage);
+    encode_entry(compound, page.entries[entry_count], operation.attributes, usage);
     if (output.get_size() + kListingTrailerSize <= size_limit) continue;
     output.truncate_output(entry_offset);
     page.is_last_page = false;

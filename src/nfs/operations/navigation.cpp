@@ -1,19 +1,14 @@
-// The operations that select the current file. PUTFH asks no shard: a resent mutation must find its
-// record even if the inode is gone.
+// The operations that select the current file. PUTFH accepts an inode that is gone, because a
+// resent mutation must find its record.
 #include "nfs/operations/operations.h"
 
 namespace reelfs::nfs {
 namespace {
 
-// Fails unless `directory` is inside the export, out of which it may have been moved.
-Task<Status> check_is_inside_export(Compound& compound, InodeId directory, InodeId export_root) {
-  const auto read_attributes = [&](InodeId inode) {
-    return compound.call_gateway(GetAttributesRequest{inode});
-  };
-  CO_ASSIGN_OR_RETURN(const bool is_inside,
-                      co_await gateway::is_inside_export(directory, export_root, read_attributes));
-  if (is_inside) co_return Status();
-  co_return make_error(NfsStatus::kStale);
+Task<Status> select_parent(Compound& compound, FileHandle parent) {
+  CO_ASSIGN_OR_RETURN(const InodeId root, co_await compound.find_covering_root(parent));
+  compound.current_file = {.handle = parent, .covering_root = root};
+  co_return Status();
 }
 
 void answer_security_query(Compound& compound) {
@@ -23,16 +18,10 @@ void answer_security_query(Compound& compound) {
 
 }  // namespace
 
-Status execute_operation(Compound& compound, const PutHandleOperation& operation) {
-  ASSIGN_OR_RETURN(const FileHandle handle,
-                   decode_file_handle(compound.get_map().token_key, operation.handle));
-  const ExportView& exports = compound.get_exports();
-  const bool is_exported = handle.is_pseudo_directory()
-                               ? exports.find_pseudo_directory(handle.inode) != nullptr
-                               : exports.find_rules(handle.export_root) != nullptr;
-  if (!is_exported) RETURN_IF_ERROR(compound.refuse_access(make_error(NfsStatus::kStale).value()));
-  compound.current_file = {handle};
-  return {};
+Task<Status> execute_operation(Compound& compound, const PutHandleOperation& operation) {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle,
+                      decode_file_handle(compound.get_map().token_key, operation.handle));
+  co_return co_await compound.select_file(handle);
 }
 
 Status execute_operation(Compound& compound, const PutRootHandleOperation& /*operation*/) {
@@ -77,13 +66,15 @@ Task<Status> execute_operation(Compound& compound, const LookupOperation& operat
   LookupRequest request{compound.get_credentials(), std::move(entry)};
   Task<Result<Attributes>> lookup =
       is_snapshot_directory(directory.inode)
-          ? compound.call_gateway(
-                gateway::ConfinedRequest<LookupRequest>{request, directory.export_root})
+          ? compound.call_gateway(gateway::ConfinedRequest<LookupRequest>{
+                request, compound.current_file->covering_root})
           : compound.call_gateway(std::move(request));
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await lookup);
-  compound.current_file = {
-      .handle = exports.make_child_handle(directory, attributes.inode, attributes.type),
-      .attributes = attributes};
+  SelectedFile child = compound.make_child_file(attributes.inode, attributes.type);
+  if (exports.find_rules(child.covering_root) == nullptr)
+    co_return make_error(NfsStatus::kAccessDenied);
+  child.attributes = attributes;
+  compound.current_file = child;
   co_return Status();
 }
 
@@ -105,16 +96,12 @@ Task<Status> execute_operation(Compound& compound, const LookupParentOperation& 
     const bool is_top = get_live_inode(directory.inode) == origin;
     if (!is_top && get_live_inode(directory.inode) == directory.export_root)
       co_return make_error(NfsStatus::kNotFound);
-    compound.current_file = {
-        FileHandle{directory.export_root,
+    co_return co_await select_parent(
+        compound, {directory.export_root,
                    is_top ? assign_snapshot_tag(origin, kSnapshotDirectoryTag) : attributes.parent,
-                   FileType::kDirectory, origin}};
-    co_return Status();
+                   FileType::kDirectory, origin});
   }
-  CO_RETURN_IF_ERROR(
-      co_await check_is_inside_export(compound, attributes.parent, directory.export_root));
-  compound.current_file = {FileHandle{directory.export_root, attributes.parent}};
-  co_return Status();
+  co_return co_await select_parent(compound, {directory.export_root, attributes.parent});
 }
 
 Task<Status> execute_operation(Compound& compound, const SecurityInfoOperation& operation) {

@@ -77,7 +77,8 @@ class OpenExecution {
     reach_crash_point("nfs.open_logged");
 
     const NfsStateId& state = added.open.id;
-    SelectedFile file{{start.export_root, state.inode, FileType::kRegular}, state};
+    SelectedFile file{{compound_.current_file->covering_root, state.inode, FileType::kRegular},
+                      state};
     if (found && found->inode == state.inode) file.attributes = *found;
     // The recorded reply of a create says nothing about how recently the inode was linked.
     if (!file.attributes || file.attributes->link_count == 0 ||

@@ -21,7 +21,7 @@ Task<Status> execute_operation(Compound& compound, const ReclaimCompleteOperatio
 Task<Status> execute_operation(Compound& compound, const ControlBackChannelOperation& operation);
 
 // navigation.cpp
-Status execute_operation(Compound& compound, const PutHandleOperation& operation);
+Task<Status> execute_operation(Compound& compound, const PutHandleOperation& operation);
 Status execute_operation(Compound& compound, const PutRootHandleOperation& operation);
 Status execute_operation(Compound& compound, const PutPublicHandleOperation& operation);
 Status execute_operation(Compound& compound, const GetHandleOperation& operation);

@@ -94,7 +94,7 @@ Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& op
                                   make_client_name(operation.owner),
                                   lacks_callbacks};
   if (compound.get_map().feature_version >= kFeatureVersion3) {
-    const std::string& address = compound.get_exports().get_peer_address();
+    const std::string& address = compound.get_peer_address();
     request.host = address.substr(0, address.rfind(':'));
   }
   const ShardId shard(request.owner.front() % compound.get_map().session_shard_count);

@@ -67,6 +67,10 @@ void TlsTransport::attach_socket(AuthenticatedSocket socket) {
   descriptor_ = std::move(socket.descriptor);
   session_ = std::move(socket.session);
   peer_identity_ = std::move(socket.peer_identity);
+  if (Status status = check_peer(); !status) {
+    close_with_error(std::move(status.error()));
+    return;
+  }
   BIO* const bio = BIO_new(kBioMethod);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);

@@ -35,6 +35,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   // Passes `incoming_frames_` to the handlers. The caller holds a reference to the transport.
   void deliver_frames();
+  Status check_peer() { return handlers_.check_peer ? handlers_.check_peer() : Status(); }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool is_receiving() const { return handlers_.on_frame && !is_paused_; }
 

@@ -110,8 +110,11 @@ class FileSystemTest : public SimulatedTest {
     for (uint32_t index = 0; index < kSplitThreshold; ++index) {
       client_.create_file(directory, *names.insert(fmt::format("filler{}", index)));
     }
-    EXPECT_TRUE(simulator_.run_until(
-        [&] { return get_coverage("metadata.directory_split") > split_count; }, 5s));
+    const auto has_split = [&] { return get_coverage("metadata.directory_split") > split_count; };
+    // A split that has lost a conflict is repeated at the next change.
+    if (!simulator_.run_until(has_split, 5s))
+      client_.create_file(directory, *names.insert("filler"));
+    EXPECT_TRUE(simulator_.run_until(has_split, 5s));
     return names;
   }
 

@@ -43,6 +43,49 @@ TEST(ExportView, AppliesTheMostSpecificNetworkAndRequiresAPrivilegedPort) {
   }
 }
 
+TEST(ExportView, UnprivilegedPortDoesNotSelectALessSpecificExport) {
+  const InodeId root(7);
+  ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
+                             make_export("/shots", "10.0.0.1", root)}};
+  map.exports.front().allows_unprivileged_ports = true;
+  EXPECT_FALSE(ExportView(map, "10.0.0.2:40000").is_empty());
+  EXPECT_TRUE(ExportView(map, "10.0.0.1:40000").is_empty());
+}
+
+TEST(ExportView, StoredDuplicatesGiveTheRestrictionsOfBoth) {
+  const InodeId root(7);
+  for (const char* second_path : {"/shots", "/archive"}) {
+    ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
+                               make_export(second_path, "10.0.0.0/8", root)}};
+    map.exports.front().is_read_only = false;
+    map.exports.back().squashes_root = false;
+    const ExportRules rules = *ExportView(map, "10.0.0.1:700").find_rules(root);
+    EXPECT_TRUE(rules.is_read_only && rules.squashes_root) << second_path;
+  }
+}
+
+TEST(ExportView, Ipv6NetworkAdmitsNoIpv4Peer) {
+  const ClusterMap map{.exports = {make_export("/", "::/0", kRootInode)}};
+  EXPECT_FALSE(ExportView(map, "[2001:db8::1]:700").is_empty());
+  for (const char* peer : {"10.0.0.1:700", "[::ffff:10.0.0.1]:700"})
+    EXPECT_TRUE(ExportView(map, peer).is_empty()) << peer;
+}
+
+TEST(ExportViewCache, PeersShareAViewUntilTheExportsChange) {
+  ClusterMap map{.version = MapVersion(1), .exports = {make_export("/", "10.0.0.0/8", kRootInode)}};
+  ExportViewCache cache;
+  ExportViewCache::Peer first{"10.0.0.1:700"};
+  ExportViewCache::Peer second{"10.0.0.2:701"};
+  ExportViewCache::Peer unprivileged{"10.0.0.2:40000"};
+  const ExportView* const view = cache.refresh_view(map, first).get();
+  map.version = map.version.get_next();
+  EXPECT_EQ(cache.refresh_view(map, second).get(), view);
+  EXPECT_TRUE(cache.refresh_view(map, unprivileged)->is_empty());
+  map.version = map.version.get_next();
+  map.exports.front().is_read_only = false;
+  EXPECT_FALSE(cache.refresh_view(map, second)->find_rules(kRootInode)->is_read_only);
+}
+
 class NfsExport : public NfsTest {
  protected:
   void SetUp() override {

@@ -1,0 +1,170 @@
+// Changes of the exports, and of the directories in them, while a client holds handles.
+#include <gtest/gtest-spi.h>
+
+#include "admin/exports.h"
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+// The directories /show/final/shot, of which /show is exported read-write.
+class NfsExportChange : public NfsTest {
+ protected:
+  void SetUp() override {
+    NfsTest::SetUp();
+    show_ = native_.create_directory(kRootInode, "show");
+    final_ = native_.create_directory(show_, "final");
+    shot_ = native_.create_directory(final_, "shot");
+    set_export("/show", /*is_read_only=*/false);
+    farm_.connect_to(NodeId(1));
+    farm_.start_session();
+  }
+
+  void set_export(std::string path, bool is_read_only, const char* network = "10.0.0.0/8") {
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::add_export(
+        cluster_.get_admin_connection(),
+        {std::move(path), {}, {parse_ip_network(network).value()}, is_read_only, false}))));
+  }
+  void remove_export(std::string path) {
+    ASSERT_TRUE(is_ok(simulator_.run_task(
+        admin::remove_export(cluster_.get_admin_connection(), std::move(path)))));
+  }
+  template <typename... Names>
+  std::string look_up_handle(Names... names) {
+    return std::string(
+        farm_
+            .run_compound(PutRootHandleOperation(), LookupOperation{names}..., GetHandleOperation())
+            .get_result());
+  }
+  NfsStatus create_file(std::string_view directory) {
+    return farm_.run_compound(PutHandleOperation{directory}, NfsClient::make_open("new")).status;
+  }
+  NfsStatus write_file(std::string_view file) {
+    return farm_.run_compound(PutHandleOperation{file}, WriteOperation()).status;
+  }
+
+  InodeId show_;
+  InodeId final_;
+  InodeId shot_;
+  NfsClient farm_{cluster_, "10.0.0.1"};
+};
+
+TEST_F(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
+  rename_natively({kRootInode, "show"}, {kRootInode, "archive"});
+  set_export("/archive", /*is_read_only=*/true);
+  EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
+  set_export("/archive", /*is_read_only=*/false);
+  EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kOk);
+  remove_export("/archive");
+  set_export("/archive", /*is_read_only=*/true, "0.0.0.0/0");
+  EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
+}
+
+TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
+  native_.create_file(shot_, "frame");
+  const std::string final_handle = look_up_handle("show", "final");
+  const std::string shot = look_up_handle("show", "final", "shot");
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_EQ(create_file(final_handle), NfsStatus::kReadOnly);
+  EXPECT_EQ(create_file(shot), NfsStatus::kReadOnly);
+  const auto found =
+      farm_.run_compound(PutHandleOperation{shot}, LookupOperation{"frame"}, GetHandleOperation());
+  EXPECT_EQ(write_file(found.get_result()), NfsStatus::kReadOnly);
+  const auto opened = farm_.run_compound(PutHandleOperation{shot}, OpenOperation{.name = "frame"},
+                                         GetHandleOperation());
+  EXPECT_EQ(write_file(opened.get_result()), NfsStatus::kReadOnly);
+}
+
+TEST_F(NfsExportChange, KnownIssueNewInnerExportAppliesToEarlierFileHandles) {
+  for (const char* name : {"frame", "draft"}) native_.create_file(shot_, name);
+  const std::string frame = look_up_handle("show", "final", "shot", "frame");
+  const std::string draft = look_up_handle("show", "final", "shot", "draft");
+  rename_natively({shot_, "draft"}, {show_, "draft"});
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly), "write_file");
+  EXPECT_EQ(write_file(draft), NfsStatus::kOk);
+}
+
+TEST_F(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
+  set_export("/show/final", /*is_read_only=*/true);
+  rename_natively({show_, "final"}, {show_, "approved"});
+  const NfsStatus status =
+      farm_
+          .run_compound(PutRootHandleOperation(), LookupOperation{"show"}, LookupOperation{"final"})
+          .status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
+}
+
+TEST_F(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
+  native_.create_file(shot_, "frame");
+  set_export("/show/final", /*is_read_only=*/false);
+  const std::string shot = look_up_handle("show", "final", "shot");
+  const std::string frame = look_up_handle("show", "final", "shot", "frame");
+  remove_export("/show/final");
+  EXPECT_EQ(create_file(shot), NfsStatus::kOk);
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+  set_export("/show", /*is_read_only=*/true);
+  EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
+}
+
+TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  ASSERT_EQ(create_file(shot), NfsStatus::kOk);
+  rename_natively({show_, "final"}, {kRootInode, "internal"});
+  native_.create_file(shot_, "cut");
+  const PutHandleOperation put_shot{shot};
+  EXPECT_EQ(farm_.run_compound(put_shot, LookupOperation{"cut"}).status, NfsStatus::kStale);
+  EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kStale);
+  rename_natively({kRootInode, "internal"}, {show_, "final"});
+  EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kOk);
+}
+
+TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
+  set_export("/show/final", /*is_read_only=*/false);
+  remove_export("/show");
+  const std::string root = look_up_handle();
+  const std::string show = look_up_handle("show");
+  set_export("/", /*is_read_only=*/true);
+  const LookupOperation look_up_final{"final"};
+  EXPECT_EQ(
+      farm_.run_compound(PutHandleOperation{root}, LookupOperation{"show"}, look_up_final).status,
+      NfsStatus::kOk);
+  EXPECT_EQ(farm_.run_compound(PutHandleOperation{show}, look_up_final, NfsClient::make_open("new"))
+                .status,
+            NfsStatus::kOk);
+}
+
+// Linux keeps the result of ACCESS until the change attribute rises.
+TEST_F(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
+  const std::string show = look_up_handle("show");
+  const auto read_change_attribute = [&] {
+    return std::string(
+        farm_.run_compound(PutHandleOperation{show}, GetAttributesOperation{{Attribute::kChange}})
+            .get_result()
+            .values);
+  };
+  const std::string before = read_change_attribute();
+  set_export("/show", /*is_read_only=*/false);
+  EXPECT_EQ(read_change_attribute(), before);
+  set_export("/show", /*is_read_only=*/true);
+  EXPECT_GT(read_change_attribute(), before);
+}
+
+TEST_F(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
+  native_.create_file(show_, "frame");
+  const std::string show = look_up_handle("show");
+  const auto removal = farm_.make_call(PutHandleOperation{show}, RemoveOperation{"frame"});
+  cluster_.get_host(NodeId(1)).kill_process();
+  remove_export("/show");
+  // A node stores a map before it uses it.
+  cluster_.get_host(NodeId(1)).set_disk_latency(200ms);
+  cluster_.start_node(NodeId(1));
+  while (!cluster_.get_node(NodeId(1)).is_listening()) simulator_.run_for(1ms);
+  farm_.connect_to(NodeId(1));
+  EXPECT_NE(farm_.send_call(removal).status, NfsStatus::kOk);
+  cluster_.get_host(NodeId(1)).set_disk_latency(100us);
+  EXPECT_TRUE(is_ok(native_.run_task(session_.lookup_entry({}, {show_, "frame"}))));
+}
+
+}  // namespace
+}  // namespace reelfs::nfs

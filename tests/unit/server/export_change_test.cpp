@@ -1,0 +1,218 @@
+// Changes of exports, snapshots and revocations, and nodes that miss them.
+#include "admin/exports.h"
+#include "admin/map_change.h"
+#include "controller/snapshot_requests.h"
+#include "restricted_client.h"
+
+namespace reelfs::server {
+namespace {
+
+class ExportChangeTest : public AccessControlTest {
+ protected:
+  Status set_export(std::string path, bool is_read_only,
+                    const std::vector<std::string>& networks = {"192.0.2.0/24"}) {
+    Export added{std::move(path), {}, {}, is_read_only, false};
+    for (const std::string& text : networks)
+      added.networks.push_back(parse_ip_network(text).value());
+    return simulator_.run_task(admin::add_export(cluster_->get_admin_connection(), added));
+  }
+  Status remove_show_export() {
+    return simulator_.run_task(admin::remove_export(cluster_->get_admin_connection(), "/show"));
+  }
+  void rename_entry(const EntryName& source, const EntryName& destination) {
+    ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, source, destination))));
+  }
+  // Node 0 is the one that RestrictedClient::send_raw calls.
+  void separate_first_node() {
+    simulator_.get_network().partition_hosts(
+        {&cluster_->get_host(NodeId(0))},
+        {&cluster_->get_host(NodeId(1)), &cluster_->get_host(NodeId(2))});
+    simulator_.run_for(3s);
+  }
+  static std::optional<ErrorCode> check_write_access(RestrictedClient& client) {
+    return get_error_code(client.send_raw(CheckAccessRequest{{}, kRootInode, kAccessWrite}));
+  }
+};
+
+TEST_F(ExportChangeTest, RuleOfANetworkIsReplacedWhateverTheOtherNetworksAre) {
+  const std::string own_network = "192.0.2.0/24";
+  const std::string other_network = "198.51.100.0/24";
+  RestrictedClient worker = start_worker();
+  RestrictedClient other = connect_client({PeerRole::kClient, "other", "/show"}, "198.51.100.1");
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false, {own_network, other_network})));
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/true, {other_network, own_network})));
+  EXPECT_EQ(check_write_access(worker), ErrorCode::kReadOnly);
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false, {own_network})));
+  EXPECT_EQ(check_write_access(worker), std::nullopt);
+  EXPECT_EQ(check_write_access(other), ErrorCode::kReadOnly);
+}
+
+TEST_F(ExportChangeTest, RenamedExportKeepsItsDirectory) {
+  RestrictedClient worker = start_worker();
+  rename_entry({kRootInode, "show"}, {kRootInode, "delivered"});
+  EXPECT_TRUE(is_ok(set_export("/show", /*is_read_only=*/true)));
+  EXPECT_EQ(check_write_access(worker), ErrorCode::kReadOnly);
+
+  rename_entry({kRootInode, "private"}, {kRootInode, "show"});
+  EXPECT_TRUE(is_ok(set_export("/show", /*is_read_only=*/true)));
+  EXPECT_TRUE(is_ok(worker.send_raw(LookupRequest{{}, {kRootInode, "shot"}})));
+  EXPECT_EQ(get_error_code(set_export("/show", /*is_read_only=*/true, {"198.51.100.0/24"})),
+            ErrorCode::kInvalidArgument);
+}
+
+TEST_F(ExportChangeTest, ExportOfARemovedDirectoryMovesToTheNewOne) {
+  RestrictedClient worker = connect_client({PeerRole::kClient, "worker", "/scratch"});
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {kRootInode, "scratch"}))));
+    ASSERT_TRUE(is_ok(set_export("/scratch", /*is_read_only=*/false)));
+    EXPECT_GT(worker.send_raw(GetAttributesRequest{kRootInode}).value().link_count, 0);
+    ASSERT_TRUE(
+        is_ok(run_client(session_->remove_entry({}, {kRootInode, "scratch"}, RemoveKind::kAny))));
+  }
+}
+
+TEST_F(ExportChangeTest, DirectoryIsStaleWhileItIsOutsideTheExport) {
+  ASSERT_TRUE(is_ok(run_client(publish_file("/show/shot/final/cut", 10))));
+  RestrictedClient worker = start_worker();
+  const InodeId directory =
+      worker.run_task(client::resolve_path(*worker.session, {}, "/shot/final")).value().inode;
+  const auto send_request = [&](auto request) {
+    return get_error_code(worker.run_task(worker.session->call(std::move(request))));
+  };
+  const EntryName cut{directory, "cut"};
+  ASSERT_EQ(send_request(LookupRequest{{}, cut}), std::nullopt);
+  rename_entry({show_, "shot"}, {private_, "shot"});
+  EXPECT_THAT((std::array{send_request(LookupRequest{{}, cut}),
+                          send_request(ReadDirectoryRequest{{}, directory}),
+                          send_request(SetAttributesRequest{.inode = directory, .mode = 0777}),
+                          send_request(RenameRequest{{}, {}, {kRootInode, "stolen"}, cut}),
+                          send_request(RemoveRequest{{}, {}, cut})}),
+              testing::Each(ErrorCode::kStaleInode));
+  rename_entry({private_, "shot"}, {show_, "shot"});
+  EXPECT_EQ(send_request(RemoveRequest{{}, {}, cut}), std::nullopt);
+}
+
+TEST_F(ExportChangeTest, ClientWithoutAnExportCanOnlyReleaseItsLocks) {
+  RestrictedClient worker = start_worker();
+  ASSERT_TRUE(is_ok(worker.run_task(client::resolve_path(*worker.session, {}, "/shot/frame"))));
+  const SessionId session = worker.session->get_id();
+  const auto set_lock = [&](LockType type, uint64_t offset) {
+    return get_error_code(worker.run_task(worker.session->call(SetLockRequest{
+        .inode = frame_,
+        .lock = {.session = session, .type = type, .first_byte = offset, .last_byte = offset}})));
+  };
+  const auto is_locked = [&](uint64_t offset) {
+    const FileLock lock{.type = LockType::kExclusive, .first_byte = offset, .last_byte = offset};
+    return run_client(session_->call(TestLockRequest{frame_, lock})).value().has_value();
+  };
+  for (const uint64_t offset : {0, 2})
+    ASSERT_EQ(set_lock(LockType::kExclusive, offset), std::nullopt);
+  ASSERT_TRUE(is_ok(remove_show_export()));
+  EXPECT_EQ(set_lock(LockType::kShared, 4), ErrorCode::kAccessDenied);
+  EXPECT_EQ(set_lock(LockType::kUnlock, 0), std::nullopt);
+  EXPECT_FALSE(is_locked(0));
+  EXPECT_EQ(get_error_code(worker.send_raw(CloseSessionRequest{session})),
+            ErrorCode::kUnauthenticated);
+  EXPECT_TRUE(is_locked(2));
+  EXPECT_TRUE(is_ok(worker.run_task(worker.session->call(CloseSessionRequest{session}))));
+  simulator_.run_for(2s);
+  EXPECT_FALSE(is_locked(2));
+}
+
+TEST_F(ExportChangeTest, SeparatedNodeDoesNotRefuseByItsOldMap) {
+  RestrictedClient worker = start_worker();
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/true)));
+  separate_first_node();
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false)));
+  EXPECT_EQ(check_write_access(worker), ErrorCode::kUnavailable);
+  ASSERT_TRUE(is_ok(set_export("/private", /*is_read_only=*/false)));
+  RestrictedClient other = connect_client({PeerRole::kClient, "other", "/private"});
+  EXPECT_EQ(check_write_access(other), ErrorCode::kUnavailable);
+}
+
+TEST_F(ExportChangeTest, NodeWithAnOldMapFindsANewSnapshot) {
+  // A node stores a map before it uses it.
+  cluster_->get_host(NodeId(0)).set_disk_latency(50ms);
+  RestrictedClient reader = connect_client({PeerRole::kAdministrator});
+  for (const char* name : {"first", "second"}) {
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::send_command(
+        cluster_->get_admin_connection(), controller::CreateSnapshotRequest{name}))));
+    const auto directory = reader.send_raw(LookupRequest{{}, {show_, ".snapshot"}});
+    ASSERT_TRUE(is_ok(directory));
+    EXPECT_TRUE(is_ok(reader.send_raw(LookupRequest{{}, {directory->inode, name}})));
+  }
+}
+
+TEST_F(ExportChangeTest, CommandFailsIfAShardMajorityMayKeepTheOldMap) {
+  RestrictedClient administrator = connect_client({PeerRole::kAdministrator});
+  SimulatedProcess& process = administrator.host.process;
+  auto& connection =
+      process.adopt_object(administrator
+                               .run_task(admin::ClusterConnection::connect_to_cluster(
+                                   process.get_network(), {cluster_->get_address(NodeId(0))}))
+                               .value());
+  const NodeId leader = connection.get_map().controller.replicas.front();
+  for (const NodeInfo& node : connection.get_map().nodes) {
+    if (node.id != leader)
+      simulator_.get_network().block_link(process.get_host(), cluster_->get_host(node.id));
+  }
+  const Status status = administrator.run_task(admin::remove_export(connection, "/show"));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, testing::HasSubstr("the change is stored"));
+}
+
+TEST_F(ExportChangeTest, RevokedNodeGetsNoFileData) {
+  const NodeId node(2);
+  const auto count_chunk_bytes = [&] {
+    simulator_.run_for(3s);
+    uint64_t byte_count = 0;
+    for (const auto& group : cluster_->get_node(node).get_statistics().chunk_groups)
+      byte_count += group.byte_count;
+    return byte_count;
+  };
+  revoke_credential({cluster_->get_host(node).get_name()});
+  const uint64_t expected = count_chunk_bytes();
+  ASSERT_TRUE(is_ok(run_client(publish_file("/show/cut", kChunkedFileSize))));
+  EXPECT_EQ(count_chunk_bytes(), expected);
+}
+
+class ExportWithoutControllerTest : public ExportChangeTest {
+ protected:
+  void SetUp() override { start_cluster(make_options(7)); }
+};
+
+TEST_F(ExportWithoutControllerTest, RunningAndRestartedNodesApplyTheirExports) {
+  ASSERT_TRUE(is_ok(set_export("/", /*is_read_only=*/true)));
+  const ClusterMap map = cluster_->get_admin_connection().get_map();
+  for (const NodeId node : map.controller.replicas) {
+    if (node != NodeId(0)) cluster_->get_host(node).kill_process();
+  }
+  for (const bool should_restart : {false, true}) {
+    if (should_restart) {
+      cluster_->get_host(NodeId(0)).kill_process();
+      cluster_->start_node(NodeId(0));
+    }
+    simulator_.run_for(10s);
+    RestrictedClient worker = connect_client({PeerRole::kClient, "worker", "/"});
+    EXPECT_EQ(check_write_access(worker), ErrorCode::kReadOnly);
+  }
+}
+
+using StalledManifestTest = ClusterTest;
+
+TEST_F(StalledManifestTest, NodeInstallsTheMapsOfANewFeatureVersion) {
+  simulation::ClusterOptions options = make_options(4);
+  options.specification.feature_version = kFeatureVersion2;
+  start_cluster(options);
+  const NodeId stalled_node(3);
+  const auto get_feature_version = [&] {
+    return cluster_->get_node(stalled_node).get_map()->feature_version;
+  };
+  ASSERT_EQ(get_feature_version(), kFeatureVersion2);
+  cluster_->get_host(stalled_node).set_disk_stalled(true);
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_feature_version(), kNewestFeatureVersion);
+}
+
+}  // namespace
+}  // namespace reelfs::server
