@@ -12,5 +12,5 @@ Of a session's equal blocked requests, the client sends only the oldest, unless 
 
 **Cost.** If the answered waiter has died, the others notice the free lock up to 1 s later.
 
-**Test.** `OpenFileTest.OnlyTheOldestOfEqualBlockedRequestsIsSent` counts the requests of the client; it was not run without the fix.
+**Test.** `OpenFileTest.OnlyTheOldestOfEqualBlockedRequestsIsSent` fails without the queue of the client.
 `LockWaiterTest.ReleaseAnswersFewOfTheWaitersThatExcludeEachOther` and `PathResolverTest.FilesOfOneDirectoryShareAScanAndFollowRenames` failed before the fix. The report's two scripts pass.
