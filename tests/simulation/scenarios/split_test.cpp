@@ -190,6 +190,9 @@ TEST(RestartedStepTest, CountsEachChangeOnceTowardASplit) {
     if (get_home_shard(directory) == kRootShard) directories.push_back(directory);
   }
   SimulatedHooks& hooks = simulator.get_hooks();
+  // The search for the two directories may have split the root.
+  simulator.run_for(1s);
+  const uint64_t split_count = hooks.get_coverage_count("metadata.directory_split");
   for (const char* path :
        {"storage.evict_row_cache", "storage.block_cache_miss", "storage.early_write_back"}) {
     hooks.set_path_probability(path, 1);
@@ -203,9 +206,9 @@ TEST(RestartedStepTest, CountsEachChangeOnceTowardASplit) {
   client.create_file(directories[0], "0");
   for (uint32_t index = 0; index < kRenameCount; ++index) rename_file(index);
   EXPECT_GT(hooks.get_coverage_count("storage.step_restarted"), kRenameCount);
-  EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), 0);
+  EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), split_count);
   rename_file(kRenameCount);
-  EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), 1);
+  EXPECT_EQ(hooks.get_coverage_count("metadata.directory_split"), split_count + 1);
 }
 
 TEST_F(SplitTest, ConcurrentCrossShardChangesSplitBelowTheRateThreshold) {
