@@ -5,6 +5,7 @@
 
 #include "admin/fsck/checks.h"
 #include "admin/fsck/repair.h"
+#include "admin/snapshot_completeness.h"
 
 namespace reelfs::admin {
 namespace {
@@ -21,12 +22,21 @@ Task<> run_check(fsck::Context& context, std::string_view name,
                                                           name, describe_error(status.error())));
 }
 
+Task<Status> check_snapshots(fsck::Context& context) {
+  CO_ASSIGN_OR_RETURN(const auto snapshots,
+                      co_await find_incomplete_snapshots(context.get_connection()));
+  for (const auto& [epoch, description] : snapshots)
+    context.add_finding(DamageKind::kIncompleteSnapshot, description);
+  co_return Status();
+}
+
 Task<> check_metadata(fsck::Context& context) {
   // Intents come first, because waiting for them settles the tree of an idle cluster.
   co_await run_check(context, "transactions", fsck::check_intents);
   co_await run_check(context, "tree", fsck::check_tree);
   co_await run_check(context, "blocks", fsck::check_blocks);
   co_await run_check(context, "sessions", fsck::check_sessions);
+  co_await run_check(context, "snapshots", check_snapshots);
   co_await run_check(context, "replicas", fsck::check_replicas);
 }
 
@@ -76,6 +86,7 @@ std::string_view get_damage_name(DamageKind kind) {
                                  "unresolved_intent",
                                  "divergent_replica",
                                  "unreadable_chunk",
+                                 "incomplete_snapshot",
                                  "unchecked"};
   static_assert(kNames.size() == static_cast<size_t>(DamageKind::kUnchecked) + 1);
   return kNames.at(static_cast<size_t>(kind));

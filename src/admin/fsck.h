@@ -28,6 +28,7 @@ enum class DamageKind : uint8_t {
   kUnresolvedIntent,
   kDivergentReplica,
   kUnreadableChunk,
+  kIncompleteSnapshot,
   // Not damage by itself: a shard or a node did not answer, so the check is incomplete.
   kUnchecked,
 };

@@ -62,7 +62,13 @@ Task<Status> request_merge(ClusterConnection& connection, controller::MergeNodeR
   co_return Status();
 }
 
-Result<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
+bool awaits_only_lost_nodes(const ShardHealth& shard, const std::vector<NodeId>& lost_nodes) {
+  return !shard.awaited_nodes.empty() && std::ranges::all_of(shard.awaited_nodes, [&](NodeId node) {
+    return std::ranges::count(lost_nodes, node) > 0;
+  });
+}
+
+std::optional<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
   const raft::GroupStatus* survivor = nullptr;
   for (const Result<controller::NodeStatus>& node : status.nodes) {
     if (!node) continue;
@@ -73,8 +79,7 @@ Result<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
     }
   }
   if (survivor != nullptr) return survivor->self.node;
-  return make_error(ErrorCode::kUnavailable, "no node that answers has a replica of shard {}",
-                    format_shard_name(shard));
+  return std::nullopt;
 }
 
 }  // namespace
@@ -204,18 +209,33 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
                     disk.disk, disk.node, group_count);
 }
 
+Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {
+  std::vector<std::string> names;
+  for (const ShardHealth& shard : status.shards) {
+    if (awaits_only_lost_nodes(shard, lost_nodes) && !choose_survivor(status, shard.shard))
+      names.push_back(format_shard_name(shard.shard));
+  }
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "no node that answers has a replica of shard {}",
+                    fmt::join(names, ", "));
+}
+
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
                                                 const std::vector<NodeId>& lost_nodes) {
-  const auto is_lost = [&](NodeId node) { return std::ranges::count(lost_nodes, node) > 0; };
   std::vector<RecoveryPlan> plans;
   for (const ShardHealth& shard : status.shards) {
-    if (shard.awaited_nodes.empty() || !std::ranges::all_of(shard.awaited_nodes, is_lost)) continue;
-    ASSIGN_OR_RETURN(const NodeId survivor, choose_survivor(status, shard.shard));
-    plans.push_back({shard.shard, survivor});
+    if (!awaits_only_lost_nodes(shard, lost_nodes)) continue;
+    if (const std::optional<NodeId> survivor = choose_survivor(status, shard.shard)) {
+      plans.push_back({shard.shard, *survivor});
+    } else if (shard.shard == kControllerShard) {
+      RETURN_IF_ERROR(check_survivors(status, lost_nodes));
+    }
   }
-  if (plans.empty())
+  if (plans.empty()) {
+    RETURN_IF_ERROR(check_survivors(status, lost_nodes));
     return make_error(ErrorCode::kInvalidArgument,
                       "no shard waits only for those nodes; see 'reelfs status'");
+  }
   const auto other_plans = std::ranges::partition(
       plans, [](const RecoveryPlan& plan) { return plan.shard == kControllerShard; });
   if (!other_plans.empty())

@@ -41,8 +41,10 @@ struct RecoveryPlan {
   bool clears_client_caches = false;
 };
 
-// Returns a plan for each shard that has no leader and waits only for `lost_nodes`. Fails if there
-// is none, or if such a shard has no surviving replica.
+// Fails if a shard that waits only for `lost_nodes` has no surviving replica.
+Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes);
+// Returns a plan for each shard that has no leader, waits only for `lost_nodes`, and has a
+// surviving replica. Fails if there is none, or if the controller has no survivor.
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
                                                 const std::vector<NodeId>& lost_nodes);
 // Makes the survivor the only voter and waits until it leads. Acknowledged changes that only the

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "admin/gateway_caller.h"
+#include "admin/snapshot_completeness.h"
 #include "admin/snapshot_history.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
@@ -18,6 +19,7 @@ class SnapshotComparison {
       : connection_(connection), earlier_(std::move(earlier)), later_(std::move(later)) {}
 
   Task<Result<SnapshotDiff>> compute_diff() {
+    CO_RETURN_IF_ERROR(co_await check_snapshots());
     for (const auto table : {metadata::Table::kInode, metadata::Table::kPartitionCounters}) {
       CO_RETURN_IF_ERROR(co_await visit_history(connection_, table, [this](const auto& row) {
         if (earlier_.epoch <= row.epoch && row.epoch < later_.epoch)
@@ -31,23 +33,49 @@ class SnapshotComparison {
          co_await wait_for_all_with_limit(std::move(searches), kNodeCallConcurrency))
       CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, "", /*is_new_path=*/false));
-    if (std::ranges::any_of(unfound_link_counts_,
-                            [](const auto& file) { return file.second > 0; })) {
+    for (const auto& [inode, link_count] : unfound_link_counts_) {
+      if (link_count <= 0) continue;
+      changed_inodes_.insert(inode);
       lists_all_directories_ = true;
+    }
+    if (lists_all_directories_) {
       diff_ = {};
       CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, "", /*is_new_path=*/false));
     }
-    // A deletion erases history, so the result may lack changes.
-    CO_RETURN_IF_ERROR(co_await connection_.refresh_map());
-    for (const SnapshotEpoch epoch : {earlier_.epoch, later_.epoch}) {
-      if (connection_.get_map().snapshot_catalog.has_epoch_ended(epoch))
-        co_return make_error(ErrorCode::kNotFound, "a snapshot was deleted during the comparison");
-    }
+    CO_RETURN_IF_ERROR(co_await check_snapshots());
     co_return std::move(diff_);
   }
 
  private:
   using Entries = std::map<std::string, DirectoryEntry>;
+
+  // A shard that lacks one of the snapshots has no history of its changes.
+  Task<Status> check_snapshots() {
+    CO_ASSIGN_OR_RETURN(const auto incomplete, co_await find_incomplete_snapshots(connection_));
+    for (const SnapshotEpoch epoch : {earlier_.epoch, later_.epoch}) {
+      if (connection_.get_map().snapshot_catalog.has_epoch_ended(epoch))
+        co_return make_error(ErrorCode::kNotFound, "a snapshot was deleted during the comparison");
+      if (incomplete.contains(epoch))
+        co_return make_error(ErrorCode::kCorruptData, "{}", incomplete.at(epoch));
+    }
+    co_return Status();
+  }
+
+  // Counts a listed link of a file. rsync preserves only the links between the paths that it gets.
+  Task<Status> count_listed_link(const DirectoryEntry& entry) {
+    const InodeId inode = get_live_inode(entry.inode);
+    if (!unfound_link_counts_.contains(inode)) {
+      std::optional<Attributes> attributes = entry.attributes;
+      if (!attributes) {
+        CO_ASSIGN_OR_RETURN(attributes,
+                            co_await caller_.call_gateway(GetAttributesRequest{entry.inode}));
+      }
+      if (attributes->link_count <= 1) co_return Status();
+      unfound_link_counts_[inode] = attributes->link_count;
+    }
+    --unfound_link_counts_[inode];
+    co_return Status();
+  }
 
   Task<Status> select_ancestors(InodeId inode) {
     while (selected_inodes_.insert(inode).second) {
@@ -62,8 +90,9 @@ class SnapshotComparison {
     co_return Status();
   }
 
-  Task<Result<Entries>> list_entries(InodeId directory, SnapshotTag tag) {
-    ReadDirectoryRequest request{.directory = assign_snapshot_tag(directory, tag)};
+  Task<Result<Entries>> list_entries(InodeId directory, SnapshotTag tag, bool with_attributes) {
+    ReadDirectoryRequest request{.directory = assign_snapshot_tag(directory, tag),
+                                 .with_attributes = with_attributes};
     Entries entries;
     for (bool is_last_page = false; !is_last_page;) {
       CO_ASSIGN_OR_RETURN(const ReadDirectoryResponse page, co_await caller_.call_gateway(request));
@@ -81,19 +110,25 @@ class SnapshotComparison {
     ++diff_.listed_directory_count;
     Entries old_entries;
     if (!is_new_path) {
-      CO_ASSIGN_OR_RETURN(old_entries, co_await list_entries(directory, earlier_.tag));
+      CO_ASSIGN_OR_RETURN(
+          old_entries, co_await list_entries(directory, earlier_.tag, /*with_attributes=*/false));
     }
-    CO_ASSIGN_OR_RETURN(const Entries entries, co_await list_entries(directory, later_.tag));
+    CO_ASSIGN_OR_RETURN(const Entries entries,
+                        co_await list_entries(directory, later_.tag, /*with_attributes=*/true));
+    // rsync copies the files of the root with it, so their other links must be listed too.
+    const bool is_changed_root = directory == kRootInode && changed_inodes_.contains(directory);
+    if (is_changed_root) diff_.changed_paths.emplace_back();
     for (const auto& [name, entry] : entries) {
       const InodeId inode = get_live_inode(entry.inode);
       const auto old_entry = old_entries.extract(name);
       const bool is_same = old_entry && get_live_inode(old_entry.mapped().inode) == inode;
       const bool is_directory = entry.type == FileType::kDirectory;
-      if (old_entry && !is_same && old_entry.mapped().type == FileType::kDirectory)
+      if (old_entry && !is_same && old_entry.mapped().type != FileType::kRegular)
         diff_.removed_paths.push_back(prefix + name);
-      if (!is_same || changed_inodes_.contains(inode)) diff_.changed_paths.push_back(prefix + name);
-      if (const auto file = unfound_link_counts_.find(inode); file != unfound_link_counts_.end())
-        --file->second;
+      if (!is_same || changed_inodes_.contains(inode) || (is_changed_root && !is_directory)) {
+        diff_.changed_paths.push_back(prefix + name);
+        if (!is_directory) CO_RETURN_IF_ERROR(co_await count_listed_link(entry));
+      }
       if (is_directory &&
           (!is_same || lists_all_directories_ || selected_inodes_.contains(inode))) {
         CO_RETURN_IF_ERROR(co_await compare_directory(inode, prefix + name + "/", !is_same));

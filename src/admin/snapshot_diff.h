@@ -9,15 +9,16 @@ namespace reelfs::admin {
 
 // Paths are relative to the root, and a directory precedes its entries.
 struct SnapshotDiff {
-  // New or changed in the later snapshot. Includes everything below a directory that was moved.
+  // New or changed in the later snapshot. Includes everything below a directory that was moved,
+  // and all links of each listed file. The root is the empty path, and comes with its files.
   std::vector<std::string> changed_paths;
-  // Absent from the later snapshot, or a directory was replaced there. Their entries are not
+  // Absent from the later snapshot, or replaced there and not a regular file. Their entries are not
   // listed.
   std::vector<std::string> removed_paths;
   uint64_t listed_directory_count = 0;
 };
 
-// Lists only the changed directories and their ancestors, unless a changed file has a link outside
+// Lists only the changed directories and their ancestors, unless a listed file has a link outside
 // those and the directory in which it was created. It then lists all.
 Task<Result<SnapshotDiff>> compare_snapshots(ClusterConnection& connection,
                                              std::string earlier_name, std::string later_name);

@@ -11,6 +11,25 @@ namespace {
 
 constexpr Duration kHistoryPageTimeout = 10s;
 
+// Passes each history row that has a value to `visitor`, with the epoch of the newest snapshot that
+// reads it. The keys of `snapshots` are the epochs of all snapshots.
+Task<Status> visit_retained_values(
+    ClusterConnection& connection, metadata::Table table,
+    const std::map<SnapshotEpoch, uint64_t>& snapshots,
+    std::function<void(const metadata::snapshot::HistoryRow&)> visitor) {
+  // A snapshot reads only the first row of a key. The rows of each shard arrive in order.
+  std::map<ShardId, std::pair<std::string, SnapshotEpoch>> previous_rows;
+  co_return co_await visit_history(connection, table, [&](metadata::snapshot::HistoryRow row) {
+    const auto later = snapshots.upper_bound(row.epoch);
+    if (later == snapshots.begin()) return;
+    row.epoch = std::prev(later)->first;
+    auto& previous =
+        previous_rows[get_home_shard(InodeId(metadata::Key::parse_integer(row.key, 0)))];
+    if (row.value && previous != std::pair(row.key, row.epoch)) visitor(row);
+    previous = {std::move(row.key), row.epoch};
+  });
+}
+
 }  // namespace
 
 Task<Status> visit_history(ClusterConnection& connection, metadata::Table table,
@@ -38,27 +57,23 @@ Task<Result<std::map<SnapshotEpoch, uint64_t>>> measure_held_bytes(ClusterConnec
   for (const SnapshotInfo& snapshot : connection.get_map().snapshot_catalog.snapshots)
     held_bytes[snapshot.epoch] = 0;
   if (held_bytes.empty()) co_return held_bytes;
-  const auto add_bytes = [&](const HistoryRow& row, uint64_t byte_count) {
-    const auto later = held_bytes.upper_bound(row.epoch);
-    if (later != held_bytes.begin()) std::prev(later)->second += byte_count;
-  };
-  CO_RETURN_IF_ERROR(
-      co_await visit_history(connection, Table::kInlineData, [&](const HistoryRow& row) {
-        if (row.value) add_bytes(row, row.value->size());
-      }));
+  CO_RETURN_IF_ERROR(co_await visit_retained_values(
+      connection, Table::kInlineData, held_bytes,
+      [&](const HistoryRow& row) { held_bytes[row.epoch] += row.value.value().size(); }));
   absl::flat_hash_set<std::pair<std::string, SnapshotEpoch>> ended_uses;
-  CO_RETURN_IF_ERROR(
-      co_await visit_history(connection, Table::kChunkUse, [&](const HistoryRow& row) {
-        if (row.value) ended_uses.emplace(row.key, row.epoch);
+  CO_RETURN_IF_ERROR(co_await visit_retained_values(
+      connection, Table::kChunkUse, held_bytes,
+      [&](const HistoryRow& row) { ended_uses.emplace(row.key, row.epoch); }));
+  CO_RETURN_IF_ERROR(co_await visit_retained_values(
+      connection, Table::kBlock, held_bytes, [&](const HistoryRow& row) {
+        for (const auto& extent :
+             storage::decode_row<metadata::file::ExtentList>(row.value.value())) {
+          const metadata::Key use = metadata::file::make_chunk_use_key(
+              extent.chunk.id, metadata::Key::parse_integer(row.key, 1));
+          if (ended_uses.contains({std::string(use), row.epoch}))
+            held_bytes[row.epoch] += extent.length;
+        }
       }));
-  CO_RETURN_IF_ERROR(co_await visit_history(connection, Table::kBlock, [&](const HistoryRow& row) {
-    if (!row.value) return;
-    for (const auto& extent : storage::decode_row<metadata::file::ExtentList>(*row.value)) {
-      const metadata::Key use = metadata::file::make_chunk_use_key(
-          extent.chunk.id, metadata::Key::parse_integer(row.key, 1));
-      if (ended_uses.contains({std::string(use), row.epoch})) add_bytes(row, extent.length);
-    }
-  }));
   co_return held_bytes;
 }
 

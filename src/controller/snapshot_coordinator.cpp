@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bitset>
 
 #include "metadata/messages.h"
 #include "metadata/snapshot/messages.h"
@@ -59,13 +60,11 @@ Status add_schedule(SnapshotCatalog& catalog, SnapshotSchedule schedule) {
                     kMaximumScheduleCount, kMaximumSnapshotCount - 1);
 }
 
-// Prevents a schedule from creating `name` again, with later content.
-void retire_name(SnapshotCatalog& catalog, const std::string& name) {
-  const SnapshotInfo* snapshot = catalog.find_snapshot(name);
-  if (snapshot == nullptr) return;
+// Prevents a schedule from creating the name of `snapshot` again, with later content.
+void retire_name(SnapshotCatalog& catalog, const SnapshotInfo& snapshot) {
   for (SnapshotSchedule& schedule : catalog.schedules) {
-    if (schedule.name != snapshot->schedule_name) continue;
-    schedule.retired_names[snapshot->epoch] = name;
+    if (schedule.name != snapshot.schedule_name) continue;
+    schedule.retired_names[snapshot.epoch] = snapshot.name;
     if (schedule.retired_names.size() > kRetiredNameCount)
       schedule.retired_names.erase(schedule.retired_names.begin());
   }
@@ -81,7 +80,11 @@ bool is_name_retired(const SnapshotCatalog& catalog, const std::string& schedule
 }
 
 void erase_snapshot(ClusterMap& map, std::string name) {
-  if (map.feature_version >= kFeatureVersion3) retire_name(map.snapshot_catalog, name);
+  const SnapshotInfo* const erased = map.snapshot_catalog.find_snapshot(name);
+  if (erased != nullptr && map.feature_version >= kFeatureVersion3) {
+    retire_name(map.snapshot_catalog, *erased);
+    map.snapshot_catalog.released_tags.push_back(erased->tag);
+  }
   std::erase_if(map.snapshot_catalog.snapshots,
                 [&](const SnapshotInfo& snapshot) { return snapshot.name == name; });
 }
@@ -99,12 +102,31 @@ void remove_expired_snapshots(ClusterMap& map, const std::string& schedule_name)
   }
 }
 
+// Returns the tag that has been unused for the longest time, because clients can still have the
+// inode numbers of a deleted snapshot.
 SnapshotTag choose_tag(const SnapshotCatalog& catalog) {
+  std::bitset<kSnapshotDirectoryTag.value> known_tags;
+  for (const SnapshotInfo& snapshot : catalog.snapshots) known_tags.set(snapshot.tag.value);
+  for (const SnapshotTag tag : catalog.released_tags) known_tags.set(tag.value);
   SnapshotTag tag = catalog.last_tag;
-  do {
+  for (size_t count = 1; count < known_tags.size(); ++count) {
     tag = tag.get_next() == kSnapshotDirectoryTag ? SnapshotTag(1) : tag.get_next();
-  } while (std::ranges::count(catalog.snapshots, tag, &SnapshotInfo::tag) > 0);
-  return tag;
+    if (!known_tags.test(tag.value)) return tag;
+  }
+  return catalog.released_tags.front();
+}
+
+// A schedule that has all the snapshots that it keeps replaces one.
+Status check_snapshot_count(const SnapshotCatalog& catalog, const std::string& schedule_name) {
+  const auto schedule =
+      std::ranges::find(catalog.schedules, schedule_name, &SnapshotSchedule::name);
+  if (catalog.snapshots.size() < kMaximumSnapshotCount ||
+      (schedule != catalog.schedules.end() &&
+       std::ranges::count(catalog.snapshots, schedule_name, &SnapshotInfo::schedule_name) >=
+           schedule->retained_count))
+    return {};
+  return make_error(ErrorCode::kNoSpace, "the cluster has the maximum of {} snapshots",
+                    kMaximumSnapshotCount);
 }
 
 Status abandon_attempt(ClusterMap& map) {
@@ -133,10 +155,7 @@ Task<Status> SnapshotCoordinator::repeat_attempts(CreateSnapshotRequest request,
     co_return make_error(ErrorCode::kAlreadyExists, "a snapshot of that name exists");
   }
   if (is_name_retired(get_map_().snapshot_catalog, schedule_name, request.name)) co_return Status();
-  if (get_map_().snapshot_catalog.snapshots.size() >= kMaximumSnapshotCount) {
-    co_return make_error(ErrorCode::kNoSpace, "the cluster has the maximum of {} snapshots",
-                         kMaximumSnapshotCount);
-  }
+  CO_RETURN_IF_ERROR(check_snapshot_count(get_map_().snapshot_catalog, schedule_name));
   // The changes that one attempt has delayed finish before the next.
   Backoff backoff(500ms, 2s);
   while (true) {
@@ -189,8 +208,11 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
     if (map.shards.size() != shard_count || catalog.has_epoch_ended(snapshot.epoch)) {
       return make_error(ErrorCode::kConflict, "shards were added during the barrier");
     }
+    RETURN_IF_ERROR(check_snapshot_count(catalog, snapshot.schedule_name));
+    if (map.feature_version >= kFeatureVersion3) snapshot.shard_count = shard_count;
     catalog.has_pending_attempt = false;
     catalog.last_tag = snapshot.tag;
+    std::erase(catalog.released_tags, snapshot.tag);
     catalog.snapshots.push_back(snapshot);
     remove_expired_snapshots(map, snapshot.schedule_name);
     return {};

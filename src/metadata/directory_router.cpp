@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/damage.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -10,7 +11,35 @@ namespace {
 constexpr size_t kLayoutCacheCapacity = 4096;
 constexpr Duration kLayoutRetryDelay = 2ms;
 
+bool is_layout_owner(const DirectoryLayout& layout, NameHash hash, ShardId shard) {
+  return !layout.empty() && find_owner(layout, hash) == shard;
+}
+
+Error report_missing_partition(InodeId directory, ShardId shard) {
+  // The shards remove a deleted snapshot at different times.
+  if (is_snapshot_inode(directory)) return {ErrorCode::kStaleInode};
+  return report_damage(
+             fmt::format("shard {} lacks a range that the layout of directory {} assigns to it",
+                         shard, directory))
+      .value();
+}
+
 }  // namespace
+
+Task<Error> explain_missing_partition(ShardRouter& router, InodeId directory, ShardId shard) {
+  const GetDirectoryLayoutRequest request{directory};
+  const auto lists_shard = [shard](const Result<DirectoryLayout>& layout) {
+    return layout && std::ranges::count(*layout, shard, &DirectoryLayout::value_type::shard) > 0;
+  };
+  // The caller's layout may have been uncommitted, so the partition is read between two others.
+  if (!lists_shard(co_await router.call_leader(get_home_shard(directory), request)))
+    co_return Error{ErrorCode::kConflict};
+  const auto counters = co_await router.call_leader(shard, ReadCountersRequest{directory});
+  const auto layout = co_await router.call_leader(get_home_shard(directory), request);
+  if (!has_error(counters, ErrorCode::kStaleInode) || !lists_shard(layout))
+    co_return Error{ErrorCode::kConflict};
+  co_return report_missing_partition(directory, shard);
+}
 
 DirectoryRouter::DirectoryRouter(ShardRouter& router)
     : router_(router),
@@ -35,9 +64,22 @@ Task<Status> DirectoryRouter::correct_layout(InodeId directory, NameHash hash, S
                          directory);
   }
   if (find_owner(directory, hash) != wrong_shard) co_return {};
-  CO_RETURN_IF_ERROR(co_await read_layout(directory));
+  CO_ASSIGN_OR_RETURN(const DirectoryLayout layout, co_await read_layout(directory));
+  // An earlier release answers kWrongShard without confirming its leadership.
+  if (is_layout_owner(layout, hash, wrong_shard) &&
+      router_.get_map().feature_version >= kFeatureVersion3)
+    CO_RETURN_IF_ERROR(co_await verify_owner(directory, hash, wrong_shard));
   if (find_owner(directory, hash) == wrong_shard) co_await sleep_for(kLayoutRetryDelay);
   co_return {};
+}
+
+// Both reads wait for the intents of a split, and a hash never returns to a previous owner.
+Task<Status> DirectoryRouter::verify_owner(InodeId directory, NameHash hash, ShardId owner) {
+  const PeekEntryRequest probe{{directory, hash}};
+  if (!has_error(co_await router_.call_leader(owner, probe), ErrorCode::kWrongShard)) co_return {};
+  CO_ASSIGN_OR_RETURN(const DirectoryLayout layout, co_await read_layout(directory));
+  if (!is_layout_owner(layout, hash, owner)) co_return {};
+  co_return make_error(report_missing_partition(directory, owner));
 }
 
 Task<Result<DirectoryLayout>> DirectoryRouter::fetch_layout(InodeId directory) {

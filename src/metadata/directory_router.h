@@ -10,6 +10,10 @@
 
 namespace reelfs::metadata {
 
+// Returns the error for a `shard` that a layout of `directory` has listed, and that then had no
+// partition. It is kConflict if the directory has been removed, so that the caller reads it again.
+Task<Error> explain_missing_partition(ShardRouter& router, InodeId directory, ShardId shard);
+
 // Sends requests to the shard that owns a name, from one lane. Cached layouts are only hints: a
 // shard that no longer owns the name answers kWrongShard.
 class DirectoryRouter {
@@ -51,6 +55,8 @@ class DirectoryRouter {
   // Returns when the cached owner of `hash` is worth a new attempt.
   Task<Status> correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
                               TimePoint deadline);
+  // Fails if `owner`, to which the layout has just assigned `hash`, will never accept it.
+  Task<Status> verify_owner(InodeId directory, NameHash hash, ShardId owner);
   Task<Result<DirectoryLayout>> fetch_layout(InodeId directory);
 
   ShardRouter& router_;

@@ -29,6 +29,8 @@ struct SnapshotInfo {
   WallTime creation_time;
   // Empty unless a schedule created it.
   std::string schedule_name;
+  // The shards from this id on were added later. 0 if it was created before feature version 3.
+  uint32_t shard_count = 0;
 
   friend bool operator==(const SnapshotInfo&, const SnapshotInfo&) = default;
 };
@@ -52,6 +54,8 @@ struct SnapshotCatalog {
   // True while the attempt of last_epoch can still succeed.
   bool has_pending_attempt = false;
   SnapshotTag last_tag;
+  // The unused tags of deleted snapshots, in the order of deletion. From feature version 3.
+  std::vector<SnapshotTag> released_tags;
 
   // Returns nullptr for an unknown name.
   [[nodiscard]] const SnapshotInfo* find_snapshot(std::string_view name) const;

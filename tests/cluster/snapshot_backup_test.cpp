@@ -31,5 +31,42 @@ TEST_F(SnapshotBackupTest, DiffBringsACopyUpToDate) {
   )sh"));
 }
 
+TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    config=(--config "$PWD"/cluster/client.toml)
+    describe_tree() { (cd "$1" && find . -printf '%p %M %T@\n' ! -type d -printf '%p %n %s\n' | sort); }
+    update_backup() {
+      reelfs snapshot create "${config[@]}" --name "$2"
+      diff=(reelfs snapshot diff "${config[@]}" --from "$1" --to "$2" --null)
+      "${diff[@]}" --removed | (cd backup && xargs -0 rm -rf)
+      "${diff[@]}" | rsync -aHSX --modify-window=-1 --ignore-times --from0 --files-from=- "studio/.snapshot/$2" backup
+      diff <(describe_tree "studio/.snapshot/$2") <(describe_tree backup)
+    }
+    mkdir -p studio/{wip/shot,final,library}
+    echo texture >studio/library/texture
+    echo notes >studio/library/notes
+    mkfifo studio/library/pipe
+    ln studio/library/{texture,pipe} studio/wip/shot
+    ln studio/library/notes studio
+    truncate --size 64M studio/wip/sparse
+    reelfs snapshot create "${config[@]}" --name initial
+    rsync -aHSX --modify-window=-1 studio/.snapshot/initial/ backup
+
+    mv studio/wip/shot studio/final
+    echo end >>studio/wip/sparse
+    update_backup initial moved
+    test "$(stat --format %b backup/wip/sparse)" -lt 2048
+    chmod 751 studio
+    update_backup moved restricted
+    rm studio/library/pipe
+    mkfifo studio/library/pipe
+    update_backup restricted replaced
+    if reelfs snapshot diff "${config[@]}" --from initial --to moved >/dev/full; then exit 1; fi
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

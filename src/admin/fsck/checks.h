@@ -16,7 +16,7 @@ Task<Status> check_blocks(Context& context);
 Task<Status> check_sessions(Context& context);
 // The replicas of each shard have the same rows at one log index.
 Task<Status> check_replicas(Context& context);
-// Every member of its group has an intact copy of each referenced chunk.
+// Every member of its group has an intact copy of each chunk of a live file or a snapshot.
 Task<Status> check_chunks(Context& context);
 
 }  // namespace reelfs::admin::fsck

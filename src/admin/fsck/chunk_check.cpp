@@ -1,10 +1,13 @@
 #include <algorithm>
 #include <array>
+#include <ranges>
+#include <set>
 
 #include "admin/fsck/checks.h"
 #include "chunk/erasure/stripe.h"
 #include "chunk/inspection.h"
 #include "metadata/file/content_rows.h"
+#include "metadata/snapshot/history.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -12,11 +15,15 @@ namespace {
 using metadata::file::ExtentList;
 
 constexpr size_t kMaximumSuspectChunkCount = 100'000;
+// The epoch of a row of the live tree.
+constexpr SnapshotEpoch kLiveEpoch{UINT64_MAX};
 
 // A chunk and the block row that refers to it.
 struct ChunkUse {
   std::string block_key;
   chunk::ChunkReference chunk;
+  // No later snapshot reads the block row.
+  SnapshotEpoch epoch;
   // Set for a suspect.
   Finding finding;
 };
@@ -60,9 +67,14 @@ class ChunkCheck {
   ChunkCheck(Context& context, ShardId shard) : context_(context), shard_(shard) {}
 
   Task<Status> check_blocks() {
-    CO_RETURN_IF_ERROR(co_await context_.scan_pages(
-        shard_, metadata::Table::kBlock,
-        [this](std::vector<storage::Row> rows) { return check_page(std::move(rows)); }));
+    using metadata::Key;
+    using metadata::Table;
+    // The history is last, so the scan finds the rows that enter it meanwhile.
+    for (const Key prefix : std::array{Key(Table::kBlock), Key(Table::kHistory, Table::kBlock)}) {
+      CO_RETURN_IF_ERROR(co_await context_.scan_range_pages(
+          shard_, prefix, prefix.get_prefix_end(),
+          [this](std::vector<storage::Row> rows) { return check_page(std::move(rows)); }));
+    }
     const TimePoint deadline = get_loop().get_time() + context_.get_options().settle_timeout;
     while (!suspects_.empty()) {
       co_await sleep_for(context_.get_options().recheck_delay);
@@ -82,11 +94,22 @@ class ChunkCheck {
  private:
   Task<> check_page(std::vector<storage::Row> rows) {
     std::vector<ChunkUse> uses;
-    for (const storage::Row& row : rows) {
+    // The versions of a block share most chunks. The newest one stands for all of them.
+    std::set<std::pair<std::string, uint64_t>> known_uses;
+    for (storage::Row& row : std::views::reverse(rows)) {
+      SnapshotEpoch epoch = kLiveEpoch;
+      if (row.key.starts_with(std::string_view(metadata::Key(metadata::Table::kHistory)))) {
+        auto version = metadata::snapshot::HistoryRow::parse_row(row);
+        if (!version.value) continue;
+        row = {std::move(version.key), std::move(*version.value)};
+        epoch = version.epoch;
+      }
       const ExtentList extents =
           context_.decode_row<ExtentList>(shard_, row, 2).value_or(ExtentList());
-      for (const chunk::ChunkReference& chunk : metadata::file::list_chunks(extents))
-        uses.push_back({row.key, chunk});
+      for (const chunk::ChunkReference& chunk : metadata::file::list_chunks(extents)) {
+        if (known_uses.emplace(row.key, chunk.id.nonce).second)
+          uses.push_back({row.key, chunk, epoch});
+      }
     }
     context_.get_report().chunk_count += uses.size();
     co_await verify_chunks(std::move(uses));
@@ -124,19 +147,39 @@ class ChunkCheck {
     co_return Status();
   }
 
+  // If only snapshots have the chunk, adds the name of the newest to the finding.
+  Task<Result<bool>> is_still_referenced(ChunkUse& use) {
+    if (use.epoch == kLiveEpoch) {
+      CO_ASSIGN_OR_RETURN(const bool is_live, co_await is_referenced_in(SnapshotTag(), use));
+      if (is_live) co_return true;
+    }
+    const std::shared_ptr<const ClusterMap> map = context_.get_connection().share_map();
+    for (const SnapshotInfo& snapshot : std::views::reverse(map->snapshot_catalog.snapshots)) {
+      if (snapshot.epoch > use.epoch) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_retained, co_await is_referenced_in(snapshot.tag, use));
+      if (!is_retained) continue;
+      use.finding.description +=
+          fmt::format("; the newest snapshot that has it is {:?}", snapshot.name);
+      co_return true;
+    }
+    co_return false;
+  }
+
   // The chunks of an unlinked inode, or of blocks that are being erased, may be collected already.
-  Task<Result<bool>> is_still_referenced(const ChunkUse& use) {
-    const InodeId inode(metadata::Key::parse_integer(use.block_key, 0));
+  Task<Result<bool>> is_referenced_in(SnapshotTag tag, const ChunkUse& use) {
+    const InodeId inode =
+        assign_snapshot_tag(InodeId(metadata::Key::parse_integer(use.block_key, 0)), tag);
+    const uint64_t block_index = metadata::Key::parse_integer(use.block_key, 1);
+    const metadata::Key block_key(metadata::Table::kBlock, inode.value, block_index);
     CO_ASSIGN_OR_RETURN(const auto erasure,
                         co_await context_.read_row<metadata::file::BlockRange>(
                             shard_, metadata::file::make_erasure_key(inode), 1));
-    if (erasure && erasure->contains_block(metadata::Key::parse_integer(use.block_key, 1)))
-      co_return false;
+    if (erasure && erasure->contains_block(block_index)) co_return false;
     CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<metadata::InodeRow>(
                                             shard_, metadata::make_inode_key(inode), 1));
     if (!row || row->link_count == 0) co_return false;
     CO_ASSIGN_OR_RETURN(const auto extents,
-                        co_await context_.read_row<ExtentList>(shard_, use.block_key, 2));
+                        co_await context_.read_row<ExtentList>(shard_, block_key, 2));
     co_return extents&& std::ranges::count(*extents, use.chunk, &metadata::file::Extent::chunk) > 0;
   }
 

@@ -68,6 +68,8 @@ class Context {
     const metadata::Key prefix(table);
     return scan_range_pages(shard, prefix, prefix.get_prefix_end(), std::move(visitor));
   }
+  Task<Status> scan_range_pages(ShardId shard, metadata::Key begin, metadata::Key end,
+                                PageVisitor visitor);
 
   // Calls `visitor(key, row)` for each row with begin <= key < end that has `integer_count` key
   // integers and a value of type Row, and reports the others.
@@ -88,12 +90,12 @@ class Context {
 
   // Returns nullopt if the row is absent or malformed.
   template <typename Row>
-  Task<Result<std::optional<Row>>> read_row(ShardId shard, std::string_view key,
+  Task<Result<std::optional<Row>>> read_row(ShardId shard, metadata::Key key,
                                             size_t integer_count) {
     CO_ASSIGN_OR_RETURN(
         const server::RowPage page,
         co_await connection_.get_router().call_leader(
-            shard, server::ScanRowsRequest{std::string(key), storage::get_successor_key(key)},
+            shard, server::ScanRowsRequest{std::string(key), std::string(key.get_prefix_end())},
             kShardCallTimeout));
     if (page.rows.empty()) co_return std::nullopt;
     co_return decode_row<Row>(shard, page.rows.front(), integer_count);
@@ -109,8 +111,6 @@ class Context {
   }
 
  private:
-  Task<Status> scan_range_pages(ShardId shard, metadata::Key begin, metadata::Key end,
-                                PageVisitor visitor);
   template <typename Row, typename Visitor>
   Task<> visit_page(ShardId shard, std::vector<storage::Row> rows, size_t integer_count,
                     Visitor& visitor) {

@@ -102,8 +102,10 @@ class TreeScanner {
     }
     co_return co_await context_.scan_table<metadata::LayoutRow>(
         shard, Table::kLayout, 1, [&](std::string_view key, const metadata::LayoutRow& layout) {
-          if (index_.find_directory(parse_inode(key)) != nullptr)
-            layouts_[parse_inode(key)] = layout;
+          if (index_.find_directory(parse_inode(key)) == nullptr) return;
+          layouts_[parse_inode(key)] = layout;
+          for (const metadata::LayoutEntry& entry : layout)
+            unfound_partitions_[parse_inode(key)].push_back(entry.shard);
         });
   }
 
@@ -165,6 +167,7 @@ class TreeScanner {
       return;
     }
     ++directory->found_partition_count;
+    if (layouts_.contains(id)) std::erase(unfound_partitions_[id], shard);
     const NameHash start = entry == layout.begin() ? NameHash() : entry->start;
     const NameHash end = entry + 1 == layout.end() ? kNameHashEnd : (entry + 1)->start;
     if (row.start != start || row.end != end || entry->start != start || start >= end) {
@@ -183,7 +186,10 @@ class TreeScanner {
   void check_partition_count(const InodeIndex::Directory& directory) {
     const size_t expected_count = std::max<size_t>(get_layout(directory.id).size(), 1);
     if (directory.found_partition_count == expected_count) return;
-    add_suspect(DamageKind::kWrongPartitionRanges, {locate_inode(directory.id)},
+    std::vector<RowAddress> witnesses = {locate_inode(directory.id)};
+    for (const ShardId shard : unfound_partitions_[directory.id])
+      witnesses.push_back({shard, Table::kPartition, directory.id});
+    add_suspect(DamageKind::kWrongPartitionRanges, std::move(witnesses),
                 "directory {} has {} of its {} partitions", directory.id,
                 directory.found_partition_count, expected_count);
   }
@@ -311,6 +317,8 @@ class TreeScanner {
   std::shared_ptr<const ClusterMap> map_;
   InodeIndex index_;
   std::map<InodeId, metadata::LayoutRow> layouts_;
+  // The shards of each layout on which the scan has not found a partition yet.
+  std::map<InodeId, std::vector<ShardId>> unfound_partitions_;
   // See handle_unknown_target. The key is the shard of the target.
   std::map<ShardId, std::pair<InodeId, metadata::BucketEntry>> lowest_new_entries_;
   size_t new_target_count_ = 0;

@@ -27,7 +27,9 @@ Status recover_cluster(const RecoverArguments& arguments) {
     fmt::print("shard {} {} from its replica on node {}\n", admin::format_shard_name(plan.shard),
                arguments.accepts_data_loss ? "continues" : "would continue", plan.survivor);
   }
+  Status survivor_status = admin::check_survivors(status, lost_nodes);
   if (!arguments.accepts_data_loss) {
+    if (!survivor_status) fmt::print("{}\n", describe_error(survivor_status.error()));
     return make_error(
         ErrorCode::kNotPermitted,
         "nothing was changed. Acknowledged changes that only node {} had would be lost; "
@@ -36,7 +38,7 @@ Status recover_cluster(const RecoverArguments& arguments) {
   }
   fmt::print("Never start node {} with its old data directory. Run 'reelfs fsck' next.\n",
              fmt::join(lost_nodes, " or node "));
-  return {};
+  return survivor_status;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "admin/display_text.h"
+#include "admin/snapshot_completeness.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshot_history.h"
 #include "admin/snapshots.h"
@@ -41,6 +42,8 @@ Task<Status> print_snapshots(admin::ClusterConnection& connection,
                schedule.retained_count);
   }
   CO_RETURN_IF_ERROR(held_bytes);
+  CO_ASSIGN_OR_RETURN(const auto incomplete, co_await admin::find_incomplete_snapshots(connection));
+  for (const auto& [epoch, description] : incomplete) fmt::print("{}\n", description);
   co_return Status();
 }
 
@@ -60,6 +63,8 @@ Task<Status> print_diff(admin::ClusterConnection& connection, const SnapshotArgu
   // rsync takes a line that begins with '#' or ';' for a comment.
   for (const std::string& path : paths)
     fmt::print("./{}{}", path, arguments.uses_null_separator ? '\0' : '\n');
+  if (std::fflush(stdout) != 0)
+    co_return make_error(ErrorCode::kIoError, "cannot write the paths to standard output");
   co_return Status();
 }
 

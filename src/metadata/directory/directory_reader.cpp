@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/directory_router.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -134,12 +135,18 @@ Task<Result<Attributes>> DirectoryReader::merge_partitions(InodeId directory) {
   CO_RETURN_IF_ERROR(state);
   std::vector<Task<Result<PartitionCounters>>> calls;
   bool has_overridden_time = false;
-  for (const ShardId shard : std::exchange(state->active_shards, {})) {
+  const std::vector<ShardId> shards = std::exchange(state->active_shards, {});
+  calls.reserve(shards.size());
+  for (const ShardId shard : shards) {
     calls.push_back(leader_.get_router().call_leader(shard, ReadCountersRequest{directory}));
   }
-  for (const Result<PartitionCounters>& counters : co_await wait_for_all(std::move(calls))) {
-    // A missing partition means that the directory was removed meanwhile, so a resend succeeds.
-    if (has_error(counters, ErrorCode::kStaleInode)) co_return make_error(ErrorCode::kConflict);
+  const std::vector<Result<PartitionCounters>> replies = co_await wait_for_all(std::move(calls));
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const Result<PartitionCounters>& counters = replies[index];
+    if (has_error(counters, ErrorCode::kStaleInode)) {
+      co_return make_error(
+          co_await explain_missing_partition(leader_.get_router(), directory, shards[index]));
+    }
     CO_RETURN_IF_ERROR(counters);
     has_overridden_time |= counters->is_time_overridden;
     state->merge_partition(*counters);

@@ -43,7 +43,7 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
     if (request.is_exclusive) co_return make_error(ErrorCode::kAlreadyExists);
     co_return CreateResponse{{.inode = target->inode, .type = target->type}, false};
   }
-  CO_RETURN_IF_ERROR(check_insertion(request.credentials, entry));
+  CO_RETURN_IF_ERROR(check_insertion(planner, request.credentials, entry));
   const bool is_device =
       request.type == FileType::kBlockDevice || request.type == FileType::kCharacterDevice;
   if (is_device && request.credentials.user != kRootUser)

@@ -1,5 +1,6 @@
 #include "metadata/operations/entry_rules.h"
 
+#include "metadata/directory_router.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -25,7 +26,7 @@ Task<Result<std::optional<ShardId>>> find_occupied_partition(ShardRouter& router
   const std::vector<Result<PartitionCounters>> counters = co_await wait_for_all(std::move(calls));
   for (size_t index = 0; index < shards.size(); ++index) {
     if (has_error(counters[index], ErrorCode::kStaleInode))
-      co_return make_error(ErrorCode::kConflict);
+      co_return make_error(co_await explain_missing_partition(router, directory, shards[index]));
     CO_RETURN_IF_ERROR(counters[index]);
     if (counters[index]->entry_count > 0) co_return shards[index];
   }
@@ -39,7 +40,13 @@ Status check_search_access(const Credentials& credentials, const ObservedEntry& 
                       kAccessExecute);
 }
 
-Status check_insertion(const Credentials& credentials, const ObservedEntry& entry) {
+Status check_insertion(const Planner& planner, const Credentials& credentials,
+                       const ObservedEntry& entry) {
+  // A stored entry of this name hides the snapshots. Root may add one, in order to restore it.
+  if (entry.name.name == kSnapshotDirectoryName && credentials.user != kRootUser &&
+      !planner.get_leader().get_router().get_map().snapshot_catalog.snapshots.empty()) {
+    return make_error(ErrorCode::kAlreadyExists);
+  }
   RETURN_IF_ERROR(check_write_access(credentials, entry));
   if (entry.state.is_bucket_full) {
     return make_error(ErrorCode::kNoSpace, "{} names in directory {} have the same hash",

@@ -7,7 +7,8 @@ namespace reelfs::metadata {
 
 Status check_search_access(const Credentials& credentials, const ObservedEntry& entry);
 // Requires that the entry does not exist.
-Status check_insertion(const Credentials& credentials, const ObservedEntry& entry);
+Status check_insertion(const Planner& planner, const Credentials& credentials,
+                       const ObservedEntry& entry);
 // Checks write access to the directory and its sticky bit. Requires that the entry exists.
 Task<Status> check_removal(Planner& planner, const Credentials& credentials,
                            const ObservedEntry& entry);

@@ -9,7 +9,7 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
                                    const ObservedEntry& entry) {
   CO_RETURN_IF_ERROR(check_search_access(request.credentials, entry));
   if (entry.state.target) co_return make_error(ErrorCode::kAlreadyExists);
-  CO_RETURN_IF_ERROR(check_insertion(request.credentials, entry));
+  CO_RETURN_IF_ERROR(check_insertion(planner, request.credentials, entry));
   CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot, co_await planner.read_inode(request.inode));
   InodeRow& row = snapshot.row;
   if (row.type == FileType::kDirectory) co_return make_error(ErrorCode::kNotPermitted);

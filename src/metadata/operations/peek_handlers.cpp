@@ -12,14 +12,16 @@ namespace {
 // because it would often be stale by then.
 constexpr Duration kStableParentAge = 10s;
 
-// Runs `body` after the intents on `claims`. Only a final error waits for confirmation.
+// Runs `body` after the intents on `claims`. Only a final error waits for confirmation, and
+// kWrongShard, from which DirectoryRouter concludes that a partition is damaged.
 template <typename Body>
 Task<std::invoke_result_t<Body&, storage::View&>> peek_rows(ShardLeader& leader, LockClaims claims,
                                                             Body body) {
   CO_RETURN_IF_ERROR(co_await leader.get_locks().wait_for_intents(std::move(claims)));
   storage::StepReceipt receipt;
   auto result = co_await leader.get_leadership().evaluate_step(std::move(body), &receipt);
-  if (!result.has_value() && !has_transient_error(result)) {
+  if (has_error(result, ErrorCode::kWrongShard) ||
+      (!result.has_value() && !has_transient_error(result))) {
     CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step(receipt));
   }
   co_return result;

@@ -38,7 +38,8 @@ Task<Status> check_ancestry(Planner& planner, const ObservedEntry& source,
 
 Task<Status> check_destination(Planner& planner, const RenameRequest& request,
                                const EntryTarget& moved, const ObservedEntry& destination) {
-  if (!destination.state.target) co_return check_insertion(request.credentials, destination);
+  if (!destination.state.target)
+    co_return check_insertion(planner, request.credentials, destination);
   CO_RETURN_IF_ERROR(co_await check_removal(planner, request.credentials, destination));
   const bool replaces_directory = is_directory_target(destination.state.target);
   if (request.mode == RenameMode::kExchange || replaces_directory == is_directory_target(moved)) {
@@ -70,7 +71,8 @@ Task<Result<ObservedEntry>> read_source(Planner& planner, const RenameRequest& r
   HashedName name = hash_entry(planner.get_leader(), request.source);
   // A replaced inode or an idle partition can add a participant.
   if (request.mode == RenameMode::kExchange || destination.state.target ||
-      destination.state.is_partition_idle || !check_insertion(request.credentials, destination)) {
+      destination.state.is_partition_idle ||
+      !check_insertion(planner, request.credentials, destination)) {
     return planner.read_entry(std::move(name));
   }
   return planner.read_rename_source(std::move(name), request.credentials);

@@ -43,8 +43,9 @@ struct RepairLinksRequest {
   bool is_in_loop = false;
 };
 
-// Sets the counts and the permissions of the shard's partition of `directory`, or removes the
-// partition if the directory is removed. Returns false if the shard has no such partition.
+// Makes the shard's partition of `directory` agree with the directory's layout and permissions and
+// with its entries, which can create or remove it. Returns false if there is none, and should be
+// none.
 struct RepairPartitionRequest {
   static constexpr MethodId kMethod{491};
   using Response = bool;

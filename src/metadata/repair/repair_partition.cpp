@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "metadata/repair/handlers.h"
 #include "metadata/transaction/coordinator.h"
 
@@ -25,6 +27,27 @@ Task<Result<PartitionCounters>> count_entries(ShardLeader& leader, InodeId direc
   }
 }
 
+// Returns the partition that the layout assigns to the leader's shard. A CheckInode of `inode`
+// fails if the layout has changed since that was read.
+Task<Result<std::optional<PartitionRow>>> read_expected_partition(ShardLeader& leader,
+                                                                  InodeId directory,
+                                                                  const InodeSnapshot& inode) {
+  const ShardId shard = leader.get_shard_id();
+  if (inode.row.link_count == 0 || std::ranges::count(inode.partition_shards, shard) == 0)
+    co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const DirectoryLayout layout,
+                      co_await leader.get_router().call_leader(
+                          get_home_shard(directory), GetDirectoryLayoutRequest{directory}));
+  const auto entry = std::ranges::find(layout, shard, &DirectoryLayout::value_type::shard);
+  if (entry == layout.end()) {
+    co_return make_error(ErrorCode::kStaleInode, "directory {} has no partition on its home shard",
+                         directory);
+  }
+  co_return PartitionRow{entry->start,
+                         entry + 1 == layout.end() ? kNameHashEnd : (entry + 1)->start,
+                         inode.row.permissions};
+}
+
 }  // namespace
 
 Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest request) {
@@ -34,6 +57,10 @@ Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest 
   const Result<InodeSnapshot> inode =
       co_await leader.get_router().call_leader(home_shard, PeekInodeRequest{directory});
   if (!has_error(inode, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(inode);
+  std::optional<PartitionRow> expected;
+  if (inode) {
+    CO_ASSIGN_OR_RETURN(expected, co_await read_expected_partition(leader, directory, *inode));
+  }
 
   LockHolder locks(leader.get_locks(), leader.make_age());
   CO_RETURN_IF_ERROR(co_await locks.acquire_locks(
@@ -44,11 +71,15 @@ Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest 
       co_await leader.get_leadership().execute_step([&](storage::View& view) {
         return Result<bool>(view.get_value(make_partition_key(directory)).has_value());
       }));
-  if (!has_partition) co_return false;
+  if (!has_partition && !expected) co_return false;
 
   Plan plan(own_shard);
   if (inode) plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode->row)});
-  if (inode && inode->row.link_count > 0) {
+  if (expected) {
+    if (!has_partition) {
+      plan.add_effect(own_shard, AdoptPartition{directory, *expected});
+      plan.add_effect(home_shard, SetIdleCounters{directory, own_shard});
+    }
     CO_ASSIGN_OR_RETURN(const PartitionCounters counts, co_await count_entries(leader, directory));
     plan.add_effect(own_shard,
                     SetEntryCounts{directory, counts.entry_count, counts.subdirectory_count});
@@ -57,7 +88,17 @@ Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest 
     // Its entries stay, and are then reconnected as misplaced ones.
     plan.add_effect(own_shard, RemovePartition{directory});
   }
-  CO_RETURN_IF_ERROR(co_await leader.get_coordinator().commit_plan(plan, locks));
+  // The entries outside the new range become misplaced ones too.
+  const auto correct_range = [&](storage::View& view) {
+    auto row = view.get_row<PartitionRow>(make_partition_key(directory));
+    if (row && expected) {
+      row->start = expected->start;
+      row->end = expected->end;
+      view.put_row(make_partition_key(directory), *row);
+    }
+    return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await leader.get_coordinator().commit_plan(plan, locks, correct_range));
   co_return true;
 }
 

@@ -74,6 +74,14 @@ class FsckTest : public ClusterTest {
   void store_row_on_all_replicas(ShardId shard, std::string_view key, std::string_view value) {
     for (const NodeInfo& node : connection_->get_map().nodes) store_row(node.id, shard, key, value);
   }
+  void corrupt_all_copies() {
+    for (const NodeInfo& node : connection_->get_map().nodes) {
+      SimulatedDisk& disk = cluster_->get_host(node.id).get_data_disk();
+      for (const std::string& path : disk.list_file_paths()) {
+        if (path.starts_with("chunks/")) disk.corrupt_byte(path, kChunkedFileSize - 100);
+      }
+    }
+  }
 
   Task<FsckReport> start_fsck(bool repairs_damage) {
     return run_fsck(

@@ -85,6 +85,47 @@ class FsckRepairTest : public FsckTest {
   std::vector<std::string> moved_names_;
 };
 
+// These three are what a forced recovery leaves if it discards a split on one of its shards.
+TEST_F(FsckRepairTest, MissingPartitionGivesAnErrorUntilItIsCreatedAgain) {
+  for (const std::string& name : list_names("/shot")) {
+    if (name == moved_names_[0]) continue;
+    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {shot_, name}))));
+    published_files_.erase("/shot/" + name);
+  }
+  apply_effect(find_name_owner(moved_names_[0]), metadata::RemovePartition{shot_});
+  const auto is_reported_as_damage = [&](auto task) {
+    const auto reply = start_on_loop(client_->process.get_main_loop(), std::move(task));
+    simulator_.run_for(2s);
+    return reply.is_ready() &&
+           has_error(simulator_.run_task(reply.get_value()), ErrorCode::kCorruptData);
+  };
+  EXPECT_TRUE(is_reported_as_damage(session_->call(GetAttributesRequest{shot_})));
+  EXPECT_TRUE(is_reported_as_damage(client::list_directory(*session_, {}, shot_)));
+  EXPECT_TRUE(is_reported_as_damage(session_->remove_entry({}, {shot_, moved_names_[0]})));
+  ASSERT_TRUE(is_reported_as_damage(
+      session_->remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory)));
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, RemovesAPartitionThatTheLayoutLacks) {
+  const metadata::HashedName name = hash_name(inner_, "frame");
+  const ShardId shard((get_home_shard(inner_).value + 1) % connection_->get_map().shards.size());
+  apply_effect(inner_, metadata::ShrinkPartition{inner_, name.hash, 1});
+  apply_effect(shard, metadata::AdoptPartition{
+                          inner_, {.start = name.hash}, {{name.hash, {{"frame", {file_}}}}}});
+  repair_damage();
+  ASSERT_TRUE(report_.is_clean()) << format_fsck_text(report_);
+  expect_intact_files();
+}
+
+TEST_F(FsckRepairTest, ShrinksAPartitionThatOverlapsTheNextOne) {
+  const NameHash hash = hash_name(inner_, "frame").hash;
+  const ShardId shard((get_home_shard(inner_).value + 1) % connection_->get_map().shards.size());
+  apply_effect(shard, metadata::AdoptPartition{inner_, {.start = hash}});
+  apply_effect(inner_, metadata::ExtendLayout{inner_, {{hash, shard}}});
+  expect_complete_repair();
+}
+
 TEST_F(FsckRepairTest, ReconnectsMisplacedFilesAndDirectoriesUnderTheirNames) {
   const std::string subdirectory = choose_moved_name("layer-");
   ASSERT_TRUE(is_ok(run_client(publish_file("/shot/" + subdirectory + "/frame", 100))));

@@ -119,12 +119,7 @@ TEST_F(FsckTest, TheScrubberFindsADivergentFollowerAndStatusNamesItUntilItIsRebu
 }
 
 TEST_F(FsckTest, DetectsAChunkWithoutAnIntactCopy) {
-  for (const NodeInfo& node : connection_->get_map().nodes) {
-    SimulatedDisk& disk = cluster_->get_host(node.id).get_data_disk();
-    for (const std::string& path : disk.list_file_paths()) {
-      if (path.starts_with("chunks/")) disk.corrupt_byte(path, kChunkedFileSize - 100);
-    }
-  }
+  corrupt_all_copies();
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kUnreadableChunk));
 }
 

@@ -1,0 +1,18 @@
+# The documented backup was not an exact copy
+
+**Found by** the independent tests of snapshots, find 8, and of NFS, find 18.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Hard links became separate files, and holes were filled | `rsync` lacked `-H` and `-S` | The documented commands have them |
+| The same for a link in a moved directory | The diff printed only the moved link | It prints all links of each printed file |
+| The root kept its old mode | The diff printed only entries | It prints `./`. `rsync` then copies the root's files, so they and their links are printed too. |
+| A failed diff could exit with 0 (by reading) | No `pipefail`, and no check of the last write to standard output | Both are added |
+| A replaced FIFO would stay linked to the old one (by reading) | `rsync` keeps an equal special file | `--removed` prints every replaced entry that was not a regular file |
+
+**Test.** `SnapshotBackupTest.CopyHasTheHardLinksHolesAndAttributes`. It failed without the changes of the diff, although it had the new `rsync` options.
+
+**Cost.** The files directly in the root are copied whenever the root changes. A moved directory with a link to a file outside it makes the diff list the whole tree.
+
+**Remains.** `cp -a` of a real entry `.snapshot` still fails with "File exists", because the kernel finds the virtual directory before it sends `mkdir`.
+The documents give a procedure for root, and the report's script was changed to use it and the new options.

@@ -1,0 +1,150 @@
+// The snapshot catalog, access through `.snapshot`, and damaged snapshots.
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "admin/snapshot_diff.h"
+#include "admin/snapshot_history.h"
+#include "admin/snapshots.h"
+#include "client/directory_reader.h"
+#include "unit/admin/fsck_fixture.h"
+
+namespace reelfs::admin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class SnapshotAdministrationTest : public FsckTest {
+ protected:
+  ClusterConnection& get_connection() { return cluster_->get_admin_connection(); }
+  SnapshotInfo create_snapshot(const std::string& name) {
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), name))));
+    return get_connection().get_map().snapshot_catalog.snapshots.back();
+  }
+  void delete_snapshot(const std::string& name) {
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), name))));
+  }
+  Result<Attributes> resolve_path(const std::string& path, const Credentials& credentials = {}) {
+    return run_client(client::resolve_path(*session_, credentials, path));
+  }
+  void set_mode(InodeId inode, uint16_t mode) {
+    EXPECT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode, .mode = mode}))));
+  }
+  void expect_damage_only_in_snapshot(const std::string& name) {
+    EXPECT_THAT(find_damage(), IsEmpty());
+    corrupt_all_copies();
+    ASSERT_THAT(find_damage(), ElementsAre(DamageKind::kUnreadableChunk));
+    EXPECT_THAT(report_.findings[0].description, HasSubstr(name));
+    delete_snapshot(name);
+    EXPECT_THAT(find_damage(), IsEmpty());
+  }
+
+  const Credentials artist_{UserId(1000), GroupId(1000)};
+};
+
+TEST_F(SnapshotAdministrationTest, FsckReadsTheChunksOfAReclaimedFile) {
+  create_snapshot("delivery");
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {inner_, "frame"}))));
+  simulator_.run_for(1min);
+  expect_damage_only_in_snapshot("delivery");
+}
+
+TEST_F(SnapshotAdministrationTest, FsckReadsTheChunksOfAnUnlinkedOpenFile) {
+  create_snapshot("delivery");
+  client_->process.adopt_object(
+      run_client(client::open_path(*session_, {}, "/outer/inner/frame")).value());
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {inner_, "frame"}))));
+  expect_damage_only_in_snapshot("delivery");
+}
+
+TEST_F(SnapshotAdministrationTest, OnlyRootCanHideTheSnapshotsOfADirectory) {
+  set_mode(inner_, 0777);
+  create_snapshot("night");
+  const EntryName source{inner_, "forged"};
+  const EntryName reserved{inner_, ".snapshot"};
+  ASSERT_TRUE(is_ok(run_client(session_->create_directory(artist_, source))));
+  ASSERT_TRUE(has_error(run_client(session_->rename_entry(artist_, source, reserved)),
+                        ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(run_client(session_->create_directory(artist_, reserved)),
+                        ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(run_client(session_->link_inode(artist_, file_, reserved)),
+                        ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(is_ok(resolve_path("/outer/inner/.snapshot/night/frame")));
+  EXPECT_TRUE(is_ok(run_client(session_->rename_entry({}, source, reserved))));
+}
+
+TEST_F(SnapshotAdministrationTest, HeldBytesPassToTheEarlierSnapshot) {
+  const SnapshotEpoch oldest = create_snapshot("oldest").epoch;
+  const auto truncate_file = [&](uint64_t size) {
+    EXPECT_TRUE(is_ok(run_client(session_->set_attributes({.inode = file_, .size = size}))));
+  };
+  truncate_file(kChunkedFileSize - 1);
+  create_snapshot("middle");
+  truncate_file(0);
+  delete_snapshot("middle");
+  // Before and after the purge of the history.
+  for (const Duration delay : {0s, 10s}) {
+    simulator_.run_for(delay);
+    EXPECT_EQ(simulator_.run_task(measure_held_bytes(get_connection())).value().at(oldest),
+              kChunkedFileSize);
+  }
+}
+
+class IncompleteSnapshotTest : public ClusterTest {
+ protected:
+  IncompleteSnapshotTest() {
+    simulation::ClusterOptions options = make_options(4);
+    options.specification.shards_per_node = 4;
+    start_cluster(options);
+    create_snapshot("sunday");
+    simulator_.run_for(1s);
+  }
+
+  void create_snapshot(const std::string& name) {
+    EXPECT_TRUE(
+        is_ok(simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), name))));
+  }
+  Result<SnapshotDiff> compute_diff(const std::string& earlier, const std::string& later) {
+    return simulator_.run_task(compare_snapshots(cluster_->get_admin_connection(), earlier, later));
+  }
+};
+
+TEST_F(IncompleteSnapshotTest, SnapshotThatARecoveredShardLacksFailsDiffAndFsck) {
+  const std::vector<NodeId> voters = collect_status().shards[1].voters;
+  cluster_->get_host(voters[0]).kill_process();
+  create_snapshot("monday");
+  for (const NodeId node : {voters[1], voters[2]}) {
+    cluster_->get_host(node).cut_power();
+    cluster_->get_host(node).get_data_disk().wipe_content();
+  }
+  for (const NodeId node : voters) cluster_->start_node(node);
+  simulator_.run_for(5s);
+  const auto plans = plan_recovery(collect_status(), {voters[1], voters[2]}).value();
+  for (const RecoveryPlan& plan : plans)
+    ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  create_snapshot("tuesday");
+
+  EXPECT_TRUE(has_error(compute_diff("monday", "tuesday"), ErrorCode::kCorruptData));
+  EXPECT_TRUE(has_error(compute_diff("sunday", "monday"), ErrorCode::kCorruptData));
+  EXPECT_TRUE(is_ok(compute_diff("sunday", "tuesday")));
+  EXPECT_THAT(format_fsck_text(cluster_->run_fsck()), HasSubstr("incomplete_snapshot"));
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(delete_snapshot(cluster_->get_admin_connection(), "monday"))));
+  EXPECT_TRUE(cluster_->run_fsck().is_clean());
+}
+
+TEST_F(IncompleteSnapshotTest, LaterShardsNeedNotHaveASnapshot) {
+  const size_t shard_count = collect_status().shards.size();
+  ASSERT_TRUE(is_ok(cluster_->add_node()));
+  ASSERT_TRUE(
+      wait_for_status([&](const auto& status) { return status.shards.size() > shard_count; }));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  create_snapshot("monday");
+  EXPECT_TRUE(is_ok(compute_diff("sunday", "monday")));
+  EXPECT_TRUE(cluster_->run_fsck().is_clean());
+}
+
+}  // namespace
+}  // namespace reelfs::admin
