@@ -44,7 +44,10 @@ GroupPlanner::GroupPlanner(ClusterMap& map, std::span<const NodeStatus* const> s
   }
   for (const TargetStatus& status : targets_.list_targets())
     budgets_.push_back({static_cast<int64_t>(status.writable_bytes)});
-  for (const ChunkGroupInfo& group : map.chunk_groups) count_unfinished_moves(group);
+  for (const ChunkGroupInfo& group : map.chunk_groups) {
+    count_unfinished_moves(group);
+    count_unreported_bytes(group);
+  }
 }
 
 void GroupPlanner::add_groups() {
@@ -420,6 +423,19 @@ void GroupPlanner::start_move(ChunkGroupInfo& group, size_t index, StorageTarget
   get_placement(group).move_member(group, index, destination, member_sizes_[group.id.value]);
   count_move(group, group.get_successor_index(group.leaving_members.size() - 1), source,
              /*is_new=*/true);
+}
+
+void GroupPlanner::count_unreported_bytes(const ChunkGroupInfo& group) {
+  std::vector<uint64_t> sizes(group.members.size());
+  for (const size_t index : list_member_indexes(group))
+    sizes[index] =
+        get_member_status(group, index).get_group_size(chunk::get_stored_group(group, index));
+  const uint64_t expected_size = std::ranges::max(sizes);
+  for (const size_t index : list_member_indexes(group)) {
+    if (group.is_member_receiving(index)) continue;
+    get_budget(group.get_member_target(index)).remaining_bytes -=
+        static_cast<int64_t>(expected_size - sizes[index]);
+  }
 }
 
 void GroupPlanner::count_unfinished_moves(const ChunkGroupInfo& group) {

@@ -91,6 +91,9 @@ class GroupPlanner {
   // none, or if it has no capacity for another move.
   bool try_move(ChunkGroupInfo& group, size_t index, const TargetFilter& is_allowed);
   void start_move(ChunkGroupInfo& group, size_t index, StorageTarget destination);
+  // Charges each member that is not receiving for the bytes that it reports less than the others.
+  // Its report can be older than the end of its handover.
+  void count_unreported_bytes(const ChunkGroupInfo& group);
   void count_unfinished_moves(const ChunkGroupInfo& group);
   void count_move(const ChunkGroupInfo& group, size_t index, StorageTarget source, bool is_new);
 

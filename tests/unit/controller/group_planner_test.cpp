@@ -350,6 +350,8 @@ TEST_F(GroupPlannerTest, DrainOrRebuildThatDoesNotFitItsRackLeavesSpaceForWrites
     }
     plan_until_stable();
     EXPECT_GT(get_capacity().available_bytes, kDiskBytes / 4) << "is_drain=" << is_drain;
+    for (const NodeStatus& status : statuses_)
+      EXPECT_GE(status.data_disks[0].usage.available_bytes, kDiskBytes / 10);
     // The drain pauses, and the rebuild uses other racks.
     EXPECT_EQ(count_encoded_memberships().contains(kFirstDisk), is_drain);
   }
