@@ -48,19 +48,6 @@ TEST_F(PartialConnectivityTest, LeaderThatAcceptsNoNewConnectionResigns) {
   expect_service_without_faulty_leader();
 }
 
-TEST_F(PartialConnectivityTest, LeaderResignsIfItsFollowersAnswerOnlyOnItsOwnConnections) {
-  start_cluster(make_options(3));
-  simulator_.get_network().partition_hosts({&client_->process.get_host()},
-                                           {&cluster_->get_host(kFaultyNode)});
-  simulator_.get_network().block_new_connections(cluster_->get_host(kFaultyNode));
-  for (const NodeId node : {NodeId(0), NodeId(2)}) {
-    cluster_->get_host(node).kill_process();
-    cluster_->start_node(node);
-    simulator_.run_for(1s);
-  }
-  expect_service_without_faulty_leader();
-}
-
 TEST_F(PartialConnectivityTest, NodeThatReachesFewOthersBlocksNoTransaction) {
   start_cluster(make_options(9));
   const admin::ClusterStatus status = collect_status();

@@ -324,8 +324,11 @@ TEST_F(HostTest, HungRecipientsDoNotDelaySnapshotTransfersToOthers) {
   for (const ShardId shard : shards) ASSERT_TRUE(cluster_.commit_payload(shard, "missed"));
   outgrow_log();
   outgrow_log();
+  cluster_.get_network().isolate_host(cluster_.get_machine(3));
   cluster_.start_node(3);
+  run_for(200ms);
   cluster_.get_machine(3).set_disk_stalled(true);
+  cluster_.get_network().heal_partitions();
   run_for(1s);
   cluster_.start_node(4);
   run_for(20s);
@@ -465,6 +468,18 @@ TEST_F(HostTest, NodesThatReturnAfterAForcedRecoveryReportTheirDiscardedEntries)
   for (const size_t node : {1, 2}) cluster_.start_node(node);
   ASSERT_TRUE(wait_for_convergence());
   EXPECT_EQ(cluster_.get_coverage_count("raft.report_forced_recovery"), 2);
+}
+
+TEST_F(HostTest, LeaderResignsIfItsFollowersAnswerOnlyOnItsOwnConnections) {
+  cluster_.get_network().block_new_connections(cluster_.get_machine(0));
+  for (const size_t node : {1, 2}) {
+    EXPECT_TRUE(is_leader(0));
+    cluster_.get_machine(node).kill_process();
+    cluster_.start_node(node);
+    run_for(4s);
+  }
+  EXPECT_FALSE(is_leader(0));
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "entry"));
 }
 
 TEST_F(HostTest, FailingDiskThatAlsoHangsDoesNotCampaign) {

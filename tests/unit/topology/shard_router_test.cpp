@@ -117,6 +117,13 @@ CO_TEST_F(ShardRouterTest, WaitingCallsShareOneSearchAndResumeRightAfterTheElect
   EXPECT_LE(model_.search_count, 4);
 }
 
+CO_TEST_F(ShardRouterTest, RelaysThroughAnotherNodeIfItReachesNoReplica) {
+  ShardRouter router(endpoint_, map_holder_, NodeId(2));
+  simulator_.get_network().partition_hosts({&simulator_.get_test_process().get_host()},
+                                           {hosts_[0], hosts_[1]});
+  CO_ASSERT_OK(co_await router.call_leader(ShardId(), IdentifyRequest{}));
+}
+
 CO_TEST_F(ShardRouterTest, LeavesAPausedLeader) {
   CO_ASSERT_OK(co_await identify_leader());
   hosts_[0]->get_process()->set_paused(true);
