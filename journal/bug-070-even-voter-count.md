@@ -9,6 +9,7 @@ or three machines of one rack, were half of them. Growing from three voters to f
 **Fix.** From feature version 3 these changes use Raft's joint consensus, called a transitional configuration because "joint" already names an election.
 Commits, reads, check-quorum and both kinds of election need their quorum among the old and among the new voters. The controller adds or removes two
 replicas at once. Removing the old voter first was rejected: with two voters left, the failure of either stops the shard.
+`status` and `recover` use the same quorum rules.
 
 **Model.** The exhaustive model of [joint elections](joint-elections.md) has two elections, two terms and one restored disk. Each election got its own
 configuration, equal or adjacent. That no other pair competes is Raft's usual argument, which only the random test exercises.

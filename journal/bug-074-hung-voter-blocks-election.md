@@ -5,7 +5,7 @@
 **Cause.** The hung voter had the best log. It could not campaign, and each of its refusals restarted the 30 s for which the others wait for an absent voter.
 
 **Fix.** A replica that cannot campaign withholds its refusal, which is as safe as a lost message. It still refuses if it knows a later term, a leader, or a committed entry
-that the candidate lacks. It drops its outdated list of awaited voters, which `status` had printed. A disk that returned errors and also hung counted only as failing, and
+that the candidate lacks. It drops its outdated list of awaited voters, which `status` had printed, and `status` counts it as absent. A disk that returned errors and also hung counted only as failing, and
 campaigned in vain; Raft now treats it as stalled.
 
 **Tests.** `FiveVoterTest.HungVoterWithABetterLogCountsAsAbsent` and `HostTest.FailingDiskThatAlsoHangsDoesNotCampaign` failed with the fix disabled. The script passes.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/display_text.h"
 #include "controller/node_merge.h"
@@ -24,7 +25,15 @@ constexpr std::string_view kAbsentDataRemedy =
 
 class Diagnosis {
  public:
-  explicit Diagnosis(const ClusterStatus& status) : status_(status), map_(*status.map) {}
+  explicit Diagnosis(const ClusterStatus& status) : status_(status), map_(*status.map) {
+    for (const ShardHealth& shard : status.shards) {
+      if (!shard.leader) continue;
+      for (const NodeId node : shard.disconnected_replicas) {
+        disconnected_peers_[node].insert(*shard.leader);
+        disconnected_peers_[*shard.leader].insert(node);
+      }
+    }
+  }
 
   void examine_shard(const ShardHealth& shard) {
     if (!shard.leader) {
@@ -45,8 +54,11 @@ class Diagnosis {
     for (const NodeId node : info.replicas) {
       const bool is_receiving =
           is_moving && node == info.replicas.back() && status_.is_serving({node});
-      if (!is_receiving && std::ranges::count(shard.current_replicas, node) == 0)
+      if (std::ranges::count(shard.disconnected_replicas, node) > 0) {
+        diagnose_broken_link(*shard.leader, node).shards.push_back(shard.shard);
+      } else if (!is_receiving && std::ranges::count(shard.current_replicas, node) == 0) {
         diagnose_incomplete_member({node}).shards.push_back(shard.shard);
+      }
     }
   }
 
@@ -270,6 +282,16 @@ class Diagnosis {
                         node, map_.replica_count));
   }
 
+  // Names the end that has more broken links.
+  Problem& diagnose_broken_link(NodeId leader, NodeId follower) {
+    const NodeId node = std::ranges::max(
+        follower, leader, {}, [this](NodeId end) { return disconnected_peers_.at(end).size(); });
+    return get_problem(Health::kDegraded,
+                       fmt::format("{} has no working connection with node {}", describe_node(node),
+                                   fmt::join(disconnected_peers_.at(node), " and node ")),
+                       "check the network and the firewalls between those nodes");
+  }
+
   Problem& diagnose_spread() {
     return get_problem(Health::kDegraded, "copies or fragments are in too few racks or machines",
                        "start or replace the nodes that do not answer, and add space to full "
@@ -353,6 +375,7 @@ class Diagnosis {
   const ClusterMap& map_;
   ErasurePolicy policy_{map_};
   size_t voter_count_ = controller::choose_voter_count(map_);
+  std::map<NodeId, std::set<NodeId>> disconnected_peers_;
   // By cause.
   std::map<std::string, Problem> problems_;
 };

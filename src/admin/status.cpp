@@ -19,6 +19,8 @@ using controller::ReplicaStatus;
 constexpr uint64_t kCurrentReplicaLag = 4096;
 constexpr Duration kChunkComparisonTimeout = 10s;
 constexpr Duration kLeadershipTransferTime = 150ms;
+// A leader may not have reached a node that started more recently.
+constexpr Duration kReconnectionTime = 5s;
 constexpr int kStatusAttemptLimit = 3;
 
 // Returns nullptr unless `node` answered and has a replica of `shard`.
@@ -58,6 +60,15 @@ const raft::GroupStatus* find_best_replica(const ClusterStatus& status, const Sh
   return best;
 }
 
+bool is_voter_present(const ClusterStatus& status, const raft::GroupStatus& candidate,
+                      raft::Member voter) {
+  if (voter.node.value >= status.nodes.size()) return false;
+  const Result<NodeStatus>& node = status.nodes[voter.node.value];
+  return node && node->disk == voter.disk &&
+         (find_replica(status, voter.node, candidate.shard) != nullptr ||
+          std::ranges::count(candidate.awaited_voters, voter) == 0);
+}
+
 // A replica's list of awaited voters is as old as its last election round. Voters that do answer
 // the administrator therefore count only if nothing else explains the wait, as in a partition.
 ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardInfo& shard) {
@@ -75,30 +86,34 @@ ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardIn
     return health;
   }
   const std::vector<raft::Member>& voters = best->configuration.voters;
-  size_t present_count = 0;
-  size_t verified_count = 0;
   for (const raft::Member& voter : voters) {
-    if (!is_answering(voter.node) || status.nodes[voter.node.value]->disk != voter.disk) {
-      nodes.insert(voter.node);
-      continue;
-    }
-    const ReplicaStatus* replica = find_replica(status, voter.node, shard.id);
-    if (replica == nullptr && std::ranges::count(best->awaited_voters, voter) > 0) {
-      nodes.insert(voter.node);
-      continue;
-    }
-    ++present_count;
-    if (replica != nullptr && replica->group.is_verified) ++verified_count;
+    if (!is_voter_present(status, *best, voter)) nodes.insert(voter.node);
   }
-  const size_t joint_quorum_size =
-      raft::get_joint_quorum_size(voters.size(), status.map->get_restored_disk_limit());
+  std::set<NodeId> stalled_nodes;
+  for (const raft::Member& voter : voters) {
+    if (nodes.empty() &&
+        status.nodes[voter.node.value]->get_disk_condition() == DiskCondition::kStalled)
+      stalled_nodes.insert(voter.node);
+  }
+  nodes.insert(stalled_nodes.begin(), stalled_nodes.end());
+  const auto can_vote = [&](raft::Member voter) {
+    return is_voter_present(status, *best, voter) && !stalled_nodes.contains(voter.node);
+  };
+  const auto has_verified_vote = [&](raft::Member voter) {
+    const ReplicaStatus* replica = find_replica(status, voter.node, shard.id);
+    return can_vote(voter) && replica != nullptr && replica->group.is_verified;
+  };
+  const size_t restored_disk_limit = status.map->get_restored_disk_limit();
   if (nodes.empty()) {
     for (const raft::Member& voter : best->awaited_voters) nodes.insert(voter.node);
-  } else if (verified_count >= raft::get_quorum_size(voters.size()) ||
-             present_count >= joint_quorum_size) {
+  } else if (raft::is_quorum(best->configuration, has_verified_vote) ||
+             raft::is_joint_quorum(best->configuration, restored_disk_limit, can_vote)) {
     // The absent nodes are not needed, so a forced recovery would be the wrong remedy.
     return health;
-  } else {
+  } else if (!best->configuration.is_transitional()) {
+    const size_t joint_quorum_size =
+        raft::get_joint_quorum_size(voters.size(), restored_disk_limit);
+    const size_t verified_count = std::ranges::count_if(voters, has_verified_vote);
     health.dispensable_node_count = std::min(voters.size() - joint_quorum_size, nodes.size() - 1);
     health.missing_verified_count = raft::get_quorum_size(voters.size()) - verified_count;
   }
@@ -118,6 +133,14 @@ ShardHealth evaluate_shard(const ClusterStatus& status, const ShardInfo& shard,
     if (std::ranges::count(voters, voter.node, &raft::Member::node) == 1 &&
         is_voter_current(status, leader->group, voter)) {
       health.current_replicas.push_back(voter.node);
+    }
+  }
+  for (const raft::FollowerStatus& follower : leader->group.followers) {
+    const NodeId node = follower.member.node;
+    const ReplicaStatus* replica = find_replica(status, node, shard.id);
+    if (!follower.is_reachable && replica != nullptr && replica->group.self == follower.member &&
+        status.nodes[node.value]->uptime >= kReconnectionTime) {
+      health.disconnected_replicas.push_back(node);
     }
   }
   return health;

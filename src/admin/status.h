@@ -37,6 +37,8 @@ struct ShardHealth {
   std::optional<NodeId> leader;
   // The voters that answer, are verified and keep up with the leader.
   std::vector<NodeId> current_replicas;
+  // The members that answer the administrator, but not the leader.
+  std::vector<NodeId> disconnected_replicas;
   // The leader's voters, or without a leader the replicas that the map names.
   std::vector<NodeId> voters;
   // Without a leader: the nodes whose return would end the wait.

@@ -71,6 +71,40 @@ TEST_F(StatusTest, IsDegradedWhileAReplacedDiskIsStillAVoter) {
   EXPECT_THAT(format_status_text(status), HasSubstr("node 2 (node2:7000) is catching up"));
 }
 
+TEST_F(StatusTest, NamesAPartlyConnectedNode) {
+  for (const NodeId node : {NodeId(0), NodeId(2)}) {
+    simulator_.get_network().partition_hosts({&cluster_->get_host(NodeId(1))},
+                                             {&cluster_->get_host(node)});
+  }
+  simulator_.run_for(5s);
+  EXPECT_THAT(format_status_text(collect_status()),
+              HasSubstr("node 1 (node1:7000) has no working connection with node 0 and node 2"));
+}
+
+TEST_F(StatusTest, NamesTheHungVoterForWhichAnElectionWaits) {
+  ClusterStatus status = collect_status();
+  for (auto& node : status.nodes) {
+    for (auto& replica : node->replicas) replica.is_serving = replica.group.is_verified = false;
+  }
+  status.nodes[2]->disk_report.condition = DiskCondition::kStalled;
+  status = evaluate_status(status.map, status.nodes, {});
+  EXPECT_THAT(status.shards[0].awaited_nodes, ElementsAre(NodeId(2)));
+}
+
+TEST_F(StatusTest, OffersRecoveryIfATransitionHasLostItsOldVoters) {
+  ClusterStatus status = collect_status();
+  for (auto& node : status.nodes) {
+    for (auto& replica : node->replicas) {
+      raft::Configuration& configuration = replica.group.configuration;
+      configuration.incoming_voters = {configuration.voters[1], configuration.voters[2]};
+      replica.is_serving = false;
+    }
+  }
+  status.nodes[0] = make_error(ErrorCode::kUnavailable);
+  status = evaluate_status(status.map, status.nodes, {});
+  EXPECT_TRUE(is_ok(plan_recovery(status, {NodeId(0)})));
+}
+
 TEST_F(StatusTest, DoesNotSuggestRecoveryDuringAnElection) {
   ClusterStatus status = collect_status();
   status.nodes[1] = make_error(ErrorCode::kUnavailable);
