@@ -324,11 +324,9 @@ TEST_F(HostTest, HungRecipientsDoNotDelaySnapshotTransfersToOthers) {
   for (const ShardId shard : shards) ASSERT_TRUE(cluster_.commit_payload(shard, "missed"));
   outgrow_log();
   outgrow_log();
-  cluster_.get_network().isolate_host(cluster_.get_machine(3));
   cluster_.start_node(3);
-  run_for(200ms);
-  cluster_.get_machine(3).set_disk_stalled(true);
-  cluster_.get_network().heal_partitions();
+  for (const ShardId shard : shards)
+    cluster_.find_replica(3, shard)->set_snapshot_write_delay(60min);
   run_for(1s);
   cluster_.start_node(4);
   run_for(20s);

@@ -49,7 +49,7 @@ class ListWriter final : public SnapshotWriter {
   explicit ListWriter(ListStateMachine& state_machine) : state_machine_(state_machine) {}
 
   Task<Status> write_chunk(Bytes chunk) override {
-    co_await sleep_for(kListOperationDelay);
+    co_await sleep_for(kListOperationDelay + state_machine_.get_snapshot_write_delay());
     content_.append(chunk.get_view());
     co_return Status();
   }

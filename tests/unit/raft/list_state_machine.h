@@ -38,6 +38,8 @@ class ListStateMachine final : public StateMachine {
 
   Group& get_group() { return group_; }
   [[nodiscard]] const std::vector<std::string>& get_payloads() const { return state_.payloads; }
+  void set_snapshot_write_delay(Duration delay) { snapshot_write_delay_ = delay; }
+  [[nodiscard]] Duration get_snapshot_write_delay() const { return snapshot_write_delay_; }
   void set_snapshot_chunk_delay(Duration delay) { snapshot_chunk_delay_ = delay; }
   void set_apply_blocked(bool is_blocked) { is_apply_blocked_ = is_blocked; }
   // Requires get_group().is_leader().
@@ -71,6 +73,7 @@ class ListStateMachine final : public StateMachine {
   std::map<LogIndex, std::string> proposals_;
   bool is_apply_blocked_ = false;
   Duration snapshot_chunk_delay_ = 500us;
+  Duration snapshot_write_delay_{};
 };
 
 class ListFactory final : public StateMachineFactory {
