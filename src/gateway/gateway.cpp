@@ -105,6 +105,18 @@ Task<Result<rpc::Empty>> Gateway::execute_request(CheckAccessRequest request) {
   co_return rpc::Empty();
 }
 
+// No shard stores a `.snapshot` directory.
+Task<Result<std::string>> Gateway::execute_request(GetExtendedAttributeRequest request) {
+  if (is_snapshot_directory(request.inode)) co_return make_error(ErrorCode::kNoAttribute);
+  co_return co_await forward_request(std::move(request));
+}
+
+Task<Result<std::vector<std::string>>> Gateway::execute_request(
+    ListExtendedAttributesRequest request) {
+  if (is_snapshot_directory(request.inode)) co_return std::vector<std::string>();
+  co_return co_await forward_request(std::move(request));
+}
+
 // Nobody gets an exclusive lock in a snapshot, so the shared ones need no record.
 Task<Result<SetLockRequest::Response>> Gateway::execute_request(SetLockRequest request) {
   if (is_snapshot_inode(request.inode) && request.lock.type != LockType::kExclusive)

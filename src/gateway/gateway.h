@@ -42,6 +42,8 @@ class Gateway {
   Task<Result<Attributes>> execute_request(GetAttributesRequest request);
   Task<Result<Attributes>> execute_request(SetAttributesRequest request);
   Task<Result<rpc::Empty>> execute_request(CheckAccessRequest request);
+  Task<Result<std::string>> execute_request(GetExtendedAttributeRequest request);
+  Task<Result<std::vector<std::string>>> execute_request(ListExtendedAttributesRequest request);
   Task<Result<SetLockRequest::Response>> execute_request(SetLockRequest request);
   Task<Result<OpenResponse>> execute_request(OpenRequest request);
   Task<Result<ReadResponse>> execute_request(ReadRequest request);

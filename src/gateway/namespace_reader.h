@@ -64,8 +64,11 @@ class NamespaceReader {
   // Returns nothing if the cluster has no snapshot.
   Task<Result<std::optional<Attributes>>> find_snapshot_directory(InodeId parent);
   Task<Result<metadata::EntryDetails>> look_up_snapshot(EntryName entry);
-  // False also if the snapshot of `directory` has been deleted.
-  Task<Result<bool>> is_snapshot_exported(InodeId directory, InodeId export_root);
+  // Fails with kNotFound if `directory` was not below `export_root` in its snapshot, or that has
+  // been deleted, and with kAccessDenied if `credentials` could not search an ancestor up to
+  // `export_root`.
+  Task<Status> check_snapshot_path(const Credentials& credentials, InodeId directory,
+                                   InodeId export_root);
 
   // Returns the entry, with attributes if it exists.
   Task<Result<metadata::EntryDetails>> fetch_entry(NameKey key);

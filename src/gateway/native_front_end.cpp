@@ -87,8 +87,10 @@ template <typename Request>
 auto start_request(Gateway& gateway, Request request, [[maybe_unused]] const ClientAccess* access,
                    rpc::CallContext /*call*/) {
   if constexpr (requires { get_read_directory(get_operation(request)); }) {
-    if (access != nullptr && is_snapshot_directory(get_read_directory(get_operation(request))))
-      return execute_confined_request(gateway, std::move(request), access->get_export_root());
+    if (is_snapshot_directory(get_read_directory(get_operation(request)))) {
+      return execute_confined_request(gateway, std::move(request),
+                                      access != nullptr ? access->get_export_root() : kRootInode);
+    }
   }
   return gateway.execute_request(std::move(request));
 }

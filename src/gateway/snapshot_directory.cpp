@@ -1,10 +1,14 @@
 // The directory `.snapshot`, which no shard stores.
+#include <set>
+
 #include "gateway/namespace_reader.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
 namespace {
 
 constexpr uint16_t kSnapshotDirectoryModeMask = 0555;
+constexpr size_t kConcurrentPathCheckCount = 64;
 
 }  // namespace
 
@@ -47,31 +51,42 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::look_up_snapshot(EntryName
   co_return details;
 }
 
-Task<Result<bool>> NamespaceReader::is_snapshot_exported(InodeId directory, InodeId export_root) {
-  const auto read_ancestor = [this](InodeId inode) { return read_partial_attributes(inode); };
-  Result<bool> is_inside = co_await is_inside_export(directory, export_root, read_ancestor);
-  if (has_error(is_inside, ErrorCode::kStaleInode)) co_return false;
-  co_return is_inside;
+Task<Status> NamespaceReader::check_snapshot_path(const Credentials& credentials, InodeId directory,
+                                                  InodeId export_root) {
+  Status access;
+  if (export_root == kRootInode && credentials.user == kRootUser) co_return access;
+  // The root is its own parent.
+  std::set<InodeId> visited_inodes;
+  for (InodeId inode = directory; visited_inodes.insert(inode).second;) {
+    const Result<Attributes> attributes = co_await read_partial_attributes(inode);
+    if (has_error(attributes, ErrorCode::kStaleInode)) break;
+    CO_RETURN_IF_ERROR(attributes);
+    if (access && inode != directory)
+      access =
+          check_access(credentials, get_permissions(*attributes), attributes->type, kAccessExecute);
+    if (get_live_inode(inode) == export_root) co_return access;
+    inode = attributes->parent;
+  }
+  co_return make_error(ErrorCode::kNotFound);
 }
 
 Task<Result<Attributes>> NamespaceReader::read_snapshot_directory(
     ConfinedRequest<LookupRequest> request) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await look_up_entry(static_cast<const LookupRequest&>(request)));
-  CO_ASSIGN_OR_RETURN(const bool is_exported,
-                      co_await is_snapshot_exported(attributes.inode, request.export_root));
-  if (!is_exported) co_return make_error(ErrorCode::kNotFound);
+  CO_RETURN_IF_ERROR(
+      co_await check_snapshot_path(request.credentials, attributes.inode, request.export_root));
   co_return attributes;
 }
 
-// Omits the snapshots that are older than the directory.
+// Omits the snapshots that are older than the directory, and those whose lookup would fail.
 Task<Result<ReadDirectoryResponse>> NamespaceReader::read_snapshot_directory(
     ConfinedRequest<ReadDirectoryRequest> request) {
   CO_ASSIGN_OR_RETURN(const Attributes directory,
                       co_await describe_snapshot_directory(request.directory));
   CO_RETURN_IF_ERROR(
       check_access(request.credentials, get_permissions(directory), directory.type, kAccessRead));
-  ReadDirectoryResponse page{.is_last_page = true};
+  ReadDirectoryResponse page;
   metadata::ReadInodesRequest query;
   std::vector<DirectoryEntry> candidates;
   for (const SnapshotInfo& snapshot : router_.get_map().snapshot_catalog.snapshots) {
@@ -83,14 +98,28 @@ Task<Result<ReadDirectoryResponse>> NamespaceReader::read_snapshot_directory(
   CO_ASSIGN_OR_RETURN(
       const auto attributes,
       co_await router_.call_leader(get_home_shard(request.directory), std::move(query)));
-  for (size_t index = 0; index < candidates.size() && page.is_last_page; ++index) {
-    if (!attributes.at(index)) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_exported, co_await is_snapshot_exported(
-                                                    candidates[index].inode, request.export_root));
-    if (!is_exported) continue;
-    page.is_last_page = page.entries.size() < std::max(request.entry_limit, 1U);
-    if (page.is_last_page) page.entries.push_back(std::move(candidates[index]));
+  const size_t entry_limit = std::max(request.entry_limit, 1U);
+  // One entry beyond the limit shows that the page is not the last.
+  for (size_t next = 0; next < candidates.size() && page.entries.size() <= entry_limit;) {
+    std::vector<DirectoryEntry> entries;
+    std::vector<Task<Status>> checks;
+    for (; next < candidates.size() && checks.size() < kConcurrentPathCheckCount; ++next) {
+      if (!attributes.at(next)) continue;
+      entries.push_back(std::move(candidates[next]));
+      checks.push_back(
+          check_snapshot_path(request.credentials, entries.back().inode, request.export_root));
+    }
+    const std::vector<Status> results = co_await wait_for_all(std::move(checks));
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (has_error(results[index], ErrorCode::kNotFound) ||
+          has_error(results[index], ErrorCode::kAccessDenied))
+        continue;
+      CO_RETURN_IF_ERROR(results[index]);
+      page.entries.push_back(std::move(entries[index]));
+    }
   }
+  page.is_last_page = page.entries.size() <= entry_limit;
+  if (!page.is_last_page) page.entries.resize(entry_limit);
   co_return page;
 }
 

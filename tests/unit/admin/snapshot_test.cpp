@@ -74,6 +74,38 @@ TEST_F(SnapshotAdministrationTest, OnlyRootCanHideTheSnapshotsOfADirectory) {
   EXPECT_TRUE(is_ok(run_client(session_->rename_entry({}, source, reserved))));
 }
 
+TEST_F(SnapshotAdministrationTest, MovedDirectoryRequiresSearchAccessToItsFormerAncestors) {
+  const auto list_snapshot_names = [&](const Credentials& credentials) {
+    const InodeId directory = resolve_path("/shared/.snapshot").value().inode;
+    const auto entries =
+        run_client(client::list_directory(*session_, credentials, directory)).value();
+    std::set<std::string> names;
+    for (const DirectoryEntry& entry : entries) names.insert(entry.name);
+    return names;
+  };
+  create_snapshot("public");
+  set_mode(outer_, 0700);
+  create_snapshot("private");
+  ASSERT_TRUE(
+      is_ok(run_client(session_->rename_entry({}, {outer_, "inner"}, {kRootInode, "shared"}))));
+  EXPECT_TRUE(has_error(resolve_path("/shared/.snapshot/private/frame", artist_),
+                        ErrorCode::kAccessDenied));
+  EXPECT_TRUE(is_ok(resolve_path("/shared/.snapshot/public/frame", artist_)));
+  EXPECT_TRUE(is_ok(resolve_path("/shared/.snapshot/private/frame")));
+  EXPECT_THAT(list_snapshot_names(artist_), ElementsAre("public"));
+  EXPECT_THAT(list_snapshot_names({}), ElementsAre("private", "public"));
+}
+
+TEST_F(SnapshotAdministrationTest, SnapshotDirectoryHasNoExtendedAttributes) {
+  create_snapshot("night");
+  const InodeId inode = resolve_path("/outer/.snapshot").value().inode;
+  EXPECT_EQ(run_client(session_->call(ListExtendedAttributesRequest{{}, inode})),
+            std::vector<std::string>());
+  EXPECT_TRUE(
+      has_error(run_client(session_->call(GetExtendedAttributeRequest{{}, inode, "user.note"})),
+                ErrorCode::kNoAttribute));
+}
+
 TEST_F(SnapshotAdministrationTest, HeldBytesPassToTheEarlierSnapshot) {
   const SnapshotEpoch oldest = create_snapshot("oldest").epoch;
   const auto truncate_file = [&](uint64_t size) {
