@@ -12,4 +12,5 @@
 
 **Cost** (not measured). One more round trip, with one shared read per ancestor, for each such request below an export other than `/`. It needs the shards of those ancestors.
 
-**Remains.** A file has no parent pointer, so one that the client reached before the move stays accessible.
+**Remains.** A file has no parent pointer, so one that the client reached before the move stays accessible
+(`KnownIssueFileIsStaleWhileItIsOutsideTheExport`).

@@ -6,8 +6,8 @@
 
 **Cause.** Only incoming connections were checked.
 
-**Fix.** A node closes its outgoing connections to a revoked peer, and checks each new one before it sends a frame.
+**Fix.** A node closes its outgoing connections to a revoked peer, and checks each new one before it sends a frame. `status` names the revocation.
 
-**Tests.** `ExportChangeTest.RevokedNodeGetsNoFileData` failed before the fix. `RevokedNodeTest` covers the TLS handshake.
+**Tests.** `ExportChangeTest.RevokedNodeGetsNoFileData` and `StatusNamesARevokedNode` failed before the fix. `RevokedNodeTest` covers the TLS handshake.
 
 **Remains.** Clients do not know the revocations, and can still send their requests to that node.

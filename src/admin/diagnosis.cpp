@@ -269,6 +269,13 @@ class Diagnosis {
   }
 
   Problem& diagnose_silent_node(NodeId node, Health severity) {
+    if (has_error(status_.nodes[node.value], ErrorCode::kAccessDenied)) {
+      return get_problem(
+          severity, fmt::format("the certificate of {} is revoked", describe_node(node)),
+          fmt::format("restart it with a certificate from 'reelfs renew-credentials'; if its name "
+                      "is revoked, run 'reelfs node remove --node {}'",
+                      node));
+    }
     const bool is_active = map_.nodes[node.value].state == NodeState::kActive;
     return get_problem(
         severity,

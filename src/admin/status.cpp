@@ -152,7 +152,11 @@ Task<Result<NodeStatus>> fetch_node_status(ClusterConnection& connection, NodeId
     co_return make_error(ErrorCode::kNotFound, "removed");
   const server::GetNodeStatusRequest request{map.cluster_id, node};
   rpc::Channel& channel = connection.get_channel(node);
-  co_return co_await call_with_reconnect([&] { return channel.call(request, kNodeCallTimeout); });
+  Result<NodeStatus> status =
+      co_await call_with_reconnect([&] { return channel.call(request, kNodeCallTimeout); });
+  if (is_revoked(connection.get_map().revocations, channel.get_peer_identity()))
+    co_return make_error(ErrorCode::kAccessDenied, "its certificate is revoked");
+  co_return status;
 }
 
 Task<std::vector<server::DivergentReplica>> fetch_divergent_replicas(

@@ -78,6 +78,10 @@ class Channel {
   // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail
   // at the end of the current tick, unless data arrives during it.
   void assume_health(bool is_peer_healthy);
+  // Has an empty name while the channel is not connected.
+  [[nodiscard]] PeerIdentity get_peer_identity() const {
+    return connection_ ? connection_->get_peer_identity() : PeerIdentity();
+  }
   // Fails, and closes the connection, if the endpoint's admission check refuses the peer.
   Status disconnect_refused_peer();
   // When the transmission of a backlog of bulk requests last advanced.

@@ -119,6 +119,13 @@ TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kOk);
 }
 
+TEST_F(NfsExportChange, KnownIssueFileIsStaleWhileItIsOutsideTheExport) {
+  native_.create_file(show_, "frame");
+  const std::string frame = look_up_handle("show", "frame");
+  rename_natively({show_, "frame"}, {kRootInode, "frame"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kStale), "write_file");
+}
+
 TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");

@@ -176,6 +176,12 @@ TEST_F(ExportChangeTest, RevokedNodeGetsNoFileData) {
   EXPECT_EQ(count_chunk_bytes(), expected);
 }
 
+TEST_F(ExportChangeTest, StatusNamesARevokedNode) {
+  revoke_credential({cluster_->get_host(NodeId(2)).get_name()});
+  EXPECT_THAT(admin::format_status_text(collect_status()),
+              testing::ContainsRegex("certificate of node 2 .* is revoked"));
+}
+
 class ExportWithoutControllerTest : public ExportChangeTest {
  protected:
   void SetUp() override { start_cluster(make_options(7)); }
