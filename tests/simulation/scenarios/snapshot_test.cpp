@@ -18,7 +18,16 @@ class SnapshotTest : public FileSystemTest {
 
   static constexpr size_t kLargestFileSize = 400'000;
 
-  SnapshotTest() : FileSystemTest(3) { EXPECT_TRUE(is_ok(cluster_.wait_until_healthy())); }
+  SnapshotTest() : FileSystemTest(make_uncached_options()) {
+    EXPECT_TRUE(is_ok(cluster_.wait_until_healthy()));
+  }
+
+  // A gateway's cache would hide a chunk that is no longer stored.
+  static ClusterOptions make_uncached_options() {
+    ClusterOptions options = make_cluster_options(3);
+    options.node.chunks.cache_bytes = 0;
+    return options;
+  }
 
   Status create_snapshot(const std::string& name) {
     return simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), name));
