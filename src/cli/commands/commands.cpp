@@ -65,7 +65,9 @@ void add_config_option(CLI::App& command, std::string& path, const std::string& 
 
 void add_specification_options(CLI::App& command, controller::ClusterSpecification& specification) {
   const CLI::Range count_range(1, 64);
-  command.add_option("--replicas", specification.replica_count, "Copies of all data and metadata")
+  command
+      .add_option("--replicas", specification.replica_count,
+                  "Copies of file data, and the least for metadata")
       ->check(CLI::IsMember({1, 3, 5}));
   command
       .add_option("--metadata-lanes", specification.metadata_lane_count,

@@ -73,7 +73,7 @@ void add_inspection_commands(CLI::App& app) {
   top->add_option("--rows", arguments->row_limit, "The length of each list")
       ->check(CLI::Range(size_t{1}, kMaximumTopRowCount))
       ->capture_default_str();
-  add_command("evict", "End a session: its locks are released and its open files fail.",
+  add_command("evict", "End a session: its locks are released and its unflushed writes are lost.",
               evict_named_session)
       ->add_option("--session", arguments->session, "The id that 'reelfs sessions' shows")
       ->required();

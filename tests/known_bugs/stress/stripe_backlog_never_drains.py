@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""24 mounts each write one 16 MiB frame as stripes, to seven nodes whose data disks take 3 MiB/s. That needs about 30 s, but
+writes are given up and repeated, and few frames are stored.
+
+--control writes the same frames one after another.
+"""
+import os
+import time
+
+from fixture import ChildCall, Cluster, build_slow_disk_prefix, run_scenario, write_file
+
+DISK_MIB_PER_SECOND, MOUNT_COUNT, FRAME_MIB = 3, 24, 16
+TIMEOUT_SECONDS = 100
+
+
+def write_frames(binary, work_directory, is_control):
+    cluster = Cluster(binary, work_directory, disk_size="1g", node_count=7, data_disk_count=1,
+                      command_prefix=build_slow_disk_prefix(work_directory, DISK_MIB_PER_SECOND))
+    time.sleep(8)
+    paths = [f"{cluster.start_mount(f'mount-{index}')}/frame{index}" for index in range(MOUNT_COUNT)]
+    content, start_time = os.urandom(FRAME_MIB << 20), time.monotonic()
+    writers = (ChildCall(write_file, path, content) for path in paths)
+    results = [writer.get_result(max(0, start_time + TIMEOUT_SECONDS - time.monotonic()))
+               for writer in (writers if is_control else list(writers))]
+    elapsed_seconds = time.monotonic() - start_time
+    print(cluster.run_admin_command("status", check=False).stdout.split("\n\n")[0])
+    return any(results), f"{results.count(None)} of {MOUNT_COUNT} frames stored after {elapsed_seconds:.0f} s"
+
+
+run_scenario(write_frames)
