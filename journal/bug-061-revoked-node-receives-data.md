@@ -10,4 +10,4 @@
 
 **Tests.** `ExportChangeTest.RevokedNodeGetsNoFileData` and `StatusNamesARevokedNode` failed before the fix. `RevokedNodeTest` covers the TLS handshake.
 
-**Remains.** Clients do not know the revocations, and can still send their requests to that node.
+**Remains.** Clients do not know the revocations, and can still send their requests to that node (`KnownIssueClientRefusesARevokedNode`).

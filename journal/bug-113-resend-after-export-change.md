@@ -8,4 +8,5 @@
 
 **Test.** `AccessControlTest.EveryCopyOfAMutationGetsTheSameReplyAfterItsExportHasChanged` failed without the fix.
 
-**Cost.** One commit per refusal. **Remains:** if another directory is at that path or export, the proofs of the client no longer match, and the refusal is not recorded.
+**Cost.** One commit per refusal. **Remains:** if another directory is at that path or export, the proofs of the client no longer match, and the refusal is not recorded
+(`ExportChangeTest.KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExported`).

@@ -1,4 +1,6 @@
 // Changes of exports, snapshots and revocations, and nodes that miss them.
+#include <gtest/gtest-spi.h>
+
 #include "admin/exports.h"
 #include "admin/map_change.h"
 #include "controller/snapshot_requests.h"
@@ -180,6 +182,31 @@ TEST_F(ExportChangeTest, StatusNamesARevokedNode) {
   revoke_credential({cluster_->get_host(NodeId(2)).get_name()});
   EXPECT_THAT(admin::format_status_text(collect_status()),
               testing::ContainsRegex("certificate of node 2 .* is revoked"));
+}
+
+TEST_F(ExportChangeTest, KnownIssueClientRefusesARevokedNode) {
+  revoke_credential({cluster_->get_host(NodeId(0)).get_name()});
+  simulator_.run_for(5s);
+  const bool is_answered = start_worker().send_raw(ListNodesRequest()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+TEST_F(ExportChangeTest, KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
+  RestrictedClient worker = start_worker();
+  const SessionId session = worker.session->get_id();
+  const InodeId shot =
+      worker.run_task(client::resolve_path(*worker.session, {}, "/shot")).value().inode;
+  const CreateRequest request{
+      .id = {session, SlotIndex(100), SequenceNumber(1)},
+      .entry = {shot, "new"},
+      .proofs = {worker.host.client.get_proofs().find_session(session), {worker.get_proof(shot)}}};
+  ASSERT_TRUE(is_ok(worker.send_raw(request)));
+  ASSERT_TRUE(is_ok(remove_show_export()));
+  rename_entry({kRootInode, "show"}, {kRootInode, "delivered"});
+  rename_entry({kRootInode, "private"}, {kRootInode, "show"});
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false)));
+  const auto reply = worker.send_raw(request);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(reply)), "not reached through the export");
 }
 
 class ExportWithoutControllerTest : public ExportChangeTest {
