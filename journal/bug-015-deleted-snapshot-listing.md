@@ -10,4 +10,4 @@
 
 **Test.** `MountListingTest.DirectoryOfADeletedSnapshotIsStaleAndNotEmpty` failed before the fix.
 
-**Cost.** Listing a directory that another client has removed gives `ESTALE` once it has been reclaimed.
+**Cost.** Listing a directory that another client has removed gives `ESTALE` once it has been reclaimed. [A later fix](bug-new-removed-directory-listing.md) removed that.

@@ -10,6 +10,6 @@
 
 **Test.** `MountLostWriteTest.DirectoryRenameCommitsItsOpenFiles` failed before the fix. The report's script passes.
 
-**Cost.** It waits for every file of the mount with buffered writes, also if that file's shard is unavailable.
+**Cost.** It waits for every file of the mount with buffered writes, also if that file's shard is unavailable. [A later fix](bug-new-directory-rename-waits.md) removed that.
 
 **Still open.** It does not return the loss of a closed file whose inode the kernel has evicted.

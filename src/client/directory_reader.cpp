@@ -10,6 +10,7 @@ namespace reelfs::client {
 namespace {
 
 constexpr uint32_t kForcedEntryLimit = 2;
+constexpr size_t kReadAheadDivisorAfterRelease = 4;
 // Bounds the work for names that are exchanged again and again.
 constexpr size_t kMaximumAdditionalRereadCount = 256;
 
@@ -67,7 +68,7 @@ DirectoryReader::DirectoryReader(Session& session, Credentials credentials, Inod
       request_{.credentials = std::move(credentials),
                .directory = directory,
                .with_attributes = with_attributes},
-      read_ahead_count_(read_ahead_count) {}
+      initial_read_ahead_count_(read_ahead_count) {}
 
 Task<Result<std::span<const DirectoryEntry>>> DirectoryReader::read_next_entries() {
   if (has_page_ && is_last_page_) co_return std::span<const DirectoryEntry>();
@@ -84,6 +85,7 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryReader::read_entries_afte
   } else if (!released_links_.empty()) {
     discard_entries(cookie);
   }
+  if (cookie == DirectoryCookie()) read_ahead_count_ = initial_read_ahead_count_;
   position_ = cookie;
   while (true) {
     const auto first_entry =
@@ -105,6 +107,8 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryReader::read_entries_afte
 
 void DirectoryReader::release_entries(DirectoryCookie last_used_cookie) {
   if (entries_.empty()) return;
+  read_ahead_count_ =
+      std::clamp<size_t>(entries_.size() / kReadAheadDivisorAfterRelease, 1, read_ahead_count_);
   std::vector<ReleasedLink> links;
   for (const DirectoryEntry& entry : entries_) {
     if (entry.cookie > position_ && entry.cookie <= last_used_cookie)

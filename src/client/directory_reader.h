@@ -38,7 +38,8 @@ class DirectoryReader {
 
   [[nodiscard]] size_t get_buffered_count() const { return entries_.size(); }
   // Frees the buffered entries, which the next call reads again. The caller has used none after
-  // `last_used_cookie`. It may overlap another call.
+  // `last_used_cookie`. It may overlap another call. The rest of the listing has smaller batches,
+  // so that readers which share a memory limit do not free and read full batches for each call.
   void release_entries(DirectoryCookie last_used_cookie);
 
  private:
@@ -63,7 +64,8 @@ class DirectoryReader {
   DirectoryCookie position_;
   // The links after position_ that the caller may have used before release_entries.
   std::vector<ReleasedLink> released_links_;
-  size_t read_ahead_count_;
+  size_t initial_read_ahead_count_;
+  size_t read_ahead_count_ = initial_read_ahead_count_;
   bool has_page_ = false;
   bool is_last_page_ = false;
   // Those before entries_.

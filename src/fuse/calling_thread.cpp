@@ -112,6 +112,11 @@ bool is_thread_visible(pid_t thread_id) {
   return thread_id > 0 && kIsProcUsable;
 }
 
+bool is_thread_hidden(pid_t thread_id) {
+  const std::string path = format_thread_path(thread_id, "status");
+  return access(path.c_str(), R_OK) != 0 && (errno == ENOENT || errno == EACCES || errno == EPERM);
+}
+
 Task<std::string> read_line_unless_blocked(std::string path) {
   const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
   std::packaged_task read_line([path = std::move(path), reader_id] {

@@ -18,6 +18,8 @@ namespace reelfs::fuse {
 // False for a thread outside the daemon's PID namespace, whose id is 0, and for every thread if
 // /proc belongs to another namespace.
 [[nodiscard]] bool is_thread_visible(pid_t thread_id);
+// True if /proc denies the daemon access to a visible thread, as with the option hidepid.
+[[nodiscard]] bool is_thread_hidden(pid_t thread_id);
 
 // Reads the first line of `path` on a new thread. Returns an empty string if the read blocks.
 Task<std::string> read_line_unless_blocked(std::string path);

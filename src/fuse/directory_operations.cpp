@@ -103,6 +103,37 @@ Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandl
   co_return co_await handle.reader.read_entries_after(cookie);
 }
 
+// True if the name of the directory `id`, or that of a stale ancestor, no longer refers to it. The
+// names of the directories of an abandoned shard remain.
+Task<bool> is_directory_unlinked(Request& request, KernelNodeId id) {
+  const NodeTable& nodes = request.get_state().nodes;
+  for (const KernelNodeId ancestor : nodes.list_possible_ancestors(id)) {
+    const KernelDirectory* directory = nodes.find_directory_state(ancestor);
+    if (directory == nullptr || ancestor == kRootNode) continue;
+    const InodeId inode = directory->attributes.inode;
+    const EntryName entry{directory->parent_inode, directory->location.name};
+    const Result<Attributes> found = co_await request.get_session()->lookup_entry(
+        request.get_session()->squashes_root() ? request.read_credentials()
+                                               : Credentials{kRootUser},
+        entry, client::LookupDetail::kDirectoryIdentity);
+    if (has_error(found, ErrorCode::kStaleInode)) continue;
+    co_return found ? found->inode != inode : has_error(found, ErrorCode::kNotFound);
+  }
+  co_return false;
+}
+
+Task<Result<bool>> is_directory_removed(Request& request, KernelNodeId id) {
+  const InodeId inode = request.get_inode(id);
+  const Result<Attributes> attributes = co_await request.get_session()->get_attributes(inode);
+  if (attributes) co_return attributes->link_count == 0;
+  // A shard reports a missing inode without a message. The refusal of an export has one.
+  if (!has_error(attributes, ErrorCode::kStaleInode) || !attributes.error().message.empty() ||
+      is_snapshot_inode(inode)) {
+    co_return make_error(attributes.error());
+  }
+  co_return co_await is_directory_unlinked(request, id);
+}
+
 Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId id, size_t capacity,
                                   off_t offset) {
   DirectoryHandle& handle = request.get_state().directories.get_handle(id);
@@ -113,9 +144,8 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   // The C library takes ENOENT for the end of a listing. That is right only for a removed
   // directory, and not for one of a deleted snapshot or of a replaced export.
   if (has_error(entries, ErrorCode::kStaleInode)) {
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await handle.session->get_attributes(request.get_inode(node)));
-    if (attributes.link_count == 0) co_return make_error(ErrorCode::kNotFound);
+    CO_ASSIGN_OR_RETURN(const bool is_removed, co_await is_directory_removed(request, node));
+    if (is_removed) co_return make_error(ErrorCode::kNotFound);
   }
   CO_RETURN_IF_ERROR(entries);
 

@@ -46,7 +46,10 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
       status = co_await state.killed_callers.watch_operation(
           request, has_caller, request.get_session()->refresh_root_squashing());
     }
-    if (status) status = request.load_required_groups(opcode);
+    if (status && request.requires_groups(opcode)) {
+      status =
+          co_await state.killed_callers.watch_operation(request, has_caller, request.load_groups());
+    }
   }
   if (status && relocation) {
     status = co_await state.killed_callers.watch_operation(

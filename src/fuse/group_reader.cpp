@@ -15,10 +15,7 @@ constexpr Duration kNameServiceRetryInterval = 100ms;
 }  // namespace
 
 Result<std::vector<GroupId>> GroupReader::read_groups(pid_t thread_id) {
-  const std::string_view status = status_files_.read_file(thread_id);
-  if (status.empty())
-    spdlog::error("cannot read the groups of a caller from /proc/{}/status", thread_id);
-  return parse_status_groups(status);
+  return parse_status_groups(status_files_.read_file(thread_id));
 }
 
 Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_service,

@@ -25,6 +25,10 @@ class KernelStack {
     return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+")) &&
            !is_path_walk();
   }
+  // True for the lookup of a name that has a dentry. No reply to it moves a dentry.
+  [[nodiscard]] bool is_revalidation() const {
+    return absl::StrContains(frames_, " fuse_dentry_revalidate+");
+  }
   // True for the lookup of the last component of an open, if that has no dentry.
   [[nodiscard]] bool is_atomic_open() const {
     return absl::StrContains(frames_, " fuse_atomic_open+");

@@ -101,9 +101,15 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
   co_return Status();
 }
 
-std::optional<KernelNodeId> find_directory_in_use(NodeTable& nodes, const KernelName& name) {
+bool has_directory_in_use(NodeTable& nodes, const KernelName& name) {
   const std::optional<KernelNodeId> id = nodes.find_directory(name);
-  return id && nodes.get_node(*id).may_be_directory_in_use() ? id : std::nullopt;
+  return id && nodes.get_node(*id).may_be_directory_in_use();
+}
+
+Task<bool> is_revalidating_dentry(pid_t thread_id) {
+  // This waits until the thread sleeps. The stack of a running thread is incomplete.
+  co_await read_system_call(thread_id);
+  co_return KernelStack(read_kernel_stack(thread_id)).is_revalidation();
 }
 
 // The kernel refuses a rename by its own ancestors of the two parents. No lookup has confirmed
@@ -171,26 +177,33 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
   const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
-  const std::optional<KernelNodeId> id = find_directory_in_use(state.nodes, name);
-  if (!id || !call.is_known() || state.nodes.get_directory(*id).may_be_mount_point) co_return false;
+  const std::optional<KernelNodeId> id = state.nodes.find_recent_directory(name);
+  if (!id || !state.nodes.get_node(*id).may_be_directory_in_use() || !call.is_known() ||
+      state.nodes.get_directory(*id).may_be_mount_point) {
+    co_return false;
+  }
   if (!call.sends_final_getattr() && !KernelStack(read_kernel_stack(thread_id)).is_path_walk())
     co_return false;
   const Result<Attributes> attributes = co_await read_directory_permissions(request, *id);
   if (!attributes) co_return false;
-  const bool needs_alias = co_await state.lookups.record_lookup(thread_id, name, *attributes);
-  if (needs_alias || state.nodes.find_directory(name) != id ||
-      state.nodes.needs_move(attributes->inode, name.parent)) {
+  if (co_await state.lookups.record_lookup(thread_id, name, *attributes)) co_return false;
+  if (state.nodes.find_directory(name) == id &&
+      !state.nodes.needs_move(attributes->inode, name.parent)) {
+    request.reply_with_unlisted_entry(name, *attributes);
+  } else if (co_await is_revalidating_dentry(thread_id) && state.nodes.find_node(*id) != nullptr) {
+    // The kernel would drop the dentry even after its relocation.
+    request.reply_with_node(*id, *attributes);
+  } else {
     co_return false;
   }
   state.lookups.record_refusal(thread_id, code);
-  request.reply_with_unlisted_entry(name, *attributes);
   co_return true;
 }
 
 Task<Status> refuse_lookup(Request& request, const KernelName& name, ErrorCode code) {
   if (co_await try_defer_lookup_error(request, name, code)) co_return Status();
   request.get_state().lookups.record_failed_lookup(request.get_thread_id(), name);
-  if (!find_directory_in_use(request.get_state().nodes, name)) co_return make_error(code);
+  if (!has_directory_in_use(request.get_state().nodes, name)) co_return make_error(code);
   request.abort_lookup();
   co_return Status();
 }

@@ -39,7 +39,7 @@ Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
 // Answers a lookup of a moved directory's old `name` without detaching the mounts below it.
 Task<bool> try_keep_moved_dentry(Request& request, const KernelName& name) {
   MountState& state = request.get_state();
-  const std::optional<KernelNodeId> id = state.nodes.find_directory(name);
+  const std::optional<KernelNodeId> id = state.nodes.find_recent_directory(name);
   if (!id || state.nodes.is_alias(*id) ||
       state.nodes.get_directory(*id).last_relocation != RelocationOutcome::kRelocated) {
     co_return false;
@@ -71,8 +71,7 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     co_return make_error(ErrorCode::kStaleInode);
   if (!attributes && !has_error(convert_stale_to_not_found(attributes), ErrorCode::kNotFound))
     co_return co_await refuse_lookup(request, name, attributes.error().code);
-  if (!attributes && known_directory && co_await try_keep_moved_dentry(request, name))
-    co_return Status();
+  if (!attributes && co_await try_keep_moved_dentry(request, name)) co_return Status();
   if (known_directory &&
       (!attributes || state.nodes.find_directory(attributes->inode) != known_directory)) {
     record_displacement(request, *known_directory, name);
@@ -155,9 +154,12 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
   const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
   const InodeId directory = lookups.resolve_name(destination).directory.value_or(InodeId());
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
-  CO_RETURN_IF_ERROR(co_await commit_before_rename(request, source, lookups.find_inode(source)));
+  CO_ASSIGN_OR_RETURN(const InodeId source_inode,
+                      co_await commit_before_rename(request, source, lookups.find_inode(source)));
+  InodeId exchanged_inode;
   if (mode == RenameMode::kExchange) {
-    CO_RETURN_IF_ERROR(
+    CO_ASSIGN_OR_RETURN(
+        exchanged_inode,
         co_await commit_before_rename(request, destination, lookups.find_inode(destination)));
   }
   if (directory != InodeId() && mode == RenameMode::kReplace) {
@@ -182,8 +184,10 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
   request.get_state().nodes.apply_rename(lookups.resolve_name(source),
                                          lookups.resolve_name(destination),
                                          mode == RenameMode::kExchange);
-  if (const auto file = request.get_state().nodes.find_file(lookups.find_inode(source)))
+  if (const auto file = request.get_state().nodes.find_file(source_inode))
     request.get_state().nodes.get_node(*file).last_file_name = destination;
+  if (const auto file = request.get_state().nodes.find_file(exchanged_inode))
+    request.get_state().nodes.get_node(*file).last_file_name = source;
   follow_alias(request, lookups.find_inode(source), destination);
   if (mode == RenameMode::kExchange) follow_alias(request, lookups.find_inode(destination), source);
   co_return Status();

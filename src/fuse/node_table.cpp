@@ -54,7 +54,11 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
     get_directory(*id).attributes = attributes;
     set_location(*id, name, /*has_kernel_moved=*/false);
   } else {
-    get_node(*id).last_file_name = name;
+    KernelNode& file = get_node(*id);
+    file.may_have_other_parent |=
+        attributes.link_count > 1 ||
+        (file.lookup_count > 1 && file.last_file_name.parent != name.parent);
+    file.last_file_name = name;
     remove_name(name);
   }
   return *id;
@@ -146,6 +150,17 @@ bool NodeTable::may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) 
   return std::ranges::count(list_possible_ancestors(descendant), ancestor) > 0;
 }
 
+bool NodeTable::may_contain_file(InodeId directory, KernelNodeId file) const {
+  const KernelNode& node = nodes_.at(file.value);
+  const auto may_be_directory = [&](KernelNodeId id) {
+    const KernelDirectory* ancestor = find_directory_state(id);
+    return ancestor == nullptr || ancestor->attributes.inode == directory ||
+           find_inode(ancestor->attributes.inode) != id;
+  };
+  return node.may_have_other_parent ||
+         std::ranges::any_of(list_possible_ancestors(node.last_file_name.parent), may_be_directory);
+}
+
 std::optional<KernelNodeId> NodeTable::expect_location(InodeId inode, const KernelName& name) {
   const std::optional<KernelNodeId> id = find_directory(inode);
   const std::optional<KernelNodeId> parent = find_directory(get_node(name.parent).inode);
@@ -231,6 +246,13 @@ std::optional<KernelNodeId> NodeTable::find_directory(const KernelName& name) co
   return position->second;
 }
 
+std::optional<KernelNodeId> NodeTable::find_recent_directory(const KernelName& name) const {
+  if (const std::optional<KernelNodeId> id = find_directory(name)) return id;
+  const auto position = directories_by_previous_name_.find(name);
+  if (position == directories_by_previous_name_.end()) return std::nullopt;
+  return position->second;
+}
+
 std::optional<KernelNodeId> NodeTable::find_inode(InodeId inode) const {
   const auto position = ids_by_inode_.find(inode);
   if (position == ids_by_inode_.end()) return std::nullopt;
@@ -255,6 +277,11 @@ void NodeTable::set_location(KernelNodeId id, const KernelName& name, bool has_k
     directory.parent_inode = get_node(name.parent).inode;
     if (get_node(id).may_have_hidden_reference) mark_hidden_reference(name.parent);
   }
+  if (directory.location != name) {
+    erase_if_mapped_to(directories_by_previous_name_, directory.previous_location, id);
+    directory.previous_location = directory.location;
+    directories_by_previous_name_[directory.location] = id;
+  }
   directory.location = name;
   directories_by_name_[name] = id;
 }
@@ -271,6 +298,7 @@ void NodeTable::remove_from_indexes(KernelNodeId id) {
   const KernelNode& node = get_node(id);
   erase_if_mapped_to(ids_by_inode_, node.inode, id);
   if (!node.directory) return;
+  erase_if_mapped_to(directories_by_previous_name_, node.directory->previous_location, id);
   erase_if_mapped_to(directories_by_name_, node.directory->location, id);
   remove_former_locations(id, std::nullopt);
 }

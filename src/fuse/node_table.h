@@ -72,6 +72,8 @@ struct KernelDirectory {
   KernelName location;
   // Names under other parents, at any of which the kernel may still have its only dentry.
   std::vector<KernelName> former_locations;
+  // The value of `location` before its last change.
+  KernelName previous_location;
   LocationVersion version;
   RelocationOutcome last_relocation = RelocationOutcome::kRelocated;
   // The last threads that got a reply with which the kernel can move or detach the dentry.
@@ -104,6 +106,8 @@ struct KernelNode {
   bool may_have_hidden_reference = false;
   // Unused for a directory.
   KernelName last_file_name;
+  // It has had several links, or a lookup has found it outside the parent of last_file_name.
+  bool may_have_other_parent = false;
   // Null for other types.
   std::unique_ptr<KernelDirectory> directory;
   // Null unless the node is a symbolic link that stands for a directory; see moved_directory.h.
@@ -145,6 +149,8 @@ class NodeTable {
   // Includes `id`, and may include forgotten nodes.
   [[nodiscard]] std::vector<KernelNodeId> list_possible_ancestors(KernelNodeId id) const;
   [[nodiscard]] bool may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
+  // False only if the table has the whole path of `file`, and that does not include `directory`.
+  [[nodiscard]] bool may_contain_file(InodeId directory, KernelNodeId file) const;
   // Records that the directory `inode` belongs at `name`, or below the proper node of a parent that
   // is an alias. Returns its node, or nothing if it or that parent has none.
   std::optional<KernelNodeId> expect_location(InodeId inode, const KernelName& name);
@@ -165,6 +171,9 @@ class NodeTable {
   [[nodiscard]] std::optional<KernelNodeId> find_directory(InodeId inode) const;
   // Returns the node that was last seen at `name`, if it may still be there.
   [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
+  // Returns that node, or else the last one that has left `name`. A lookup can still hold its
+  // dentry.
+  [[nodiscard]] std::optional<KernelNodeId> find_recent_directory(const KernelName& name) const;
   [[nodiscard]] const KernelDirectory* find_directory_state(KernelNodeId id) const;
   [[nodiscard]] bool is_alias(KernelNodeId id) { return find_inode(get_node(id).inode) != id; }
   [[nodiscard]] std::vector<KernelNodeId> list_nodes() const;
@@ -182,6 +191,7 @@ class NodeTable {
   std::unordered_map<uint64_t, KernelNode> nodes_;
   absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
+  absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
   KernelNodeId last_id_ = kRootNode;
 };
 

@@ -31,6 +31,11 @@ Task<Status> commit_directory(Request& request, InodeId directory) {
   std::vector<Task<Status>> commits;
   for (const auto& [key, handle] : state.writable_handles) {
     if (!nodes.empty() && nodes.back() == handle->node) continue;
+    // The kernel can forget a node before the release of its handle is complete.
+    if (state.nodes.find_node(handle->node) != nullptr &&
+        !state.nodes.may_contain_file(directory, handle->node)) {
+      continue;
+    }
     nodes.push_back(handle->node);
     const InodeId inode = request.get_inode(handle->node);
     commits.push_back(
@@ -58,23 +63,26 @@ Task<Status> commit_before_link(Request& request, KernelNodeId node) {
   co_return request.get_session()->get_lost_writes().report_loss(inode);
 }
 
-Task<Status> commit_before_rename(Request& request, const KernelName& name, InodeId inode) {
+Task<Result<InodeId>> commit_before_rename(Request& request, const KernelName& name,
+                                           InodeId inode) {
   MountState& state = request.get_state();
   if (state.writable_handles.empty() && request.get_session()->get_lost_writes().is_empty()) {
-    co_return Status();
+    co_return inode;
   }
   if (inode == InodeId()) {
     const Result<Attributes> target = co_await request.get_session()->lookup_entry(
         request.read_credentials(), request.get_entry(name),
         client::LookupDetail::kDirectoryIdentity);
     // The rename reports its own error.
-    if (!target) co_return Status();
+    if (!target) co_return inode;
     inode = target->inode;
   }
   if (const std::optional<KernelNodeId> node = state.nodes.find_file(inode)) {
-    co_return co_await commit_before_link(request, *node);
+    CO_RETURN_IF_ERROR(co_await commit_before_link(request, *node));
+  } else {
+    CO_RETURN_IF_ERROR(co_await commit_directory(request, inode));
   }
-  co_return co_await commit_directory(request, inode);
+  co_return inode;
 }
 
 }  // namespace reelfs::fuse

@@ -10,9 +10,10 @@ namespace reelfs::fuse {
 // client::LostWrites.
 Task<Status> commit_before_link(Request& request, KernelNodeId node);
 
-// The same for the target of `name`. For a directory, it commits the writes and write-backs of all
-// files, and treats those that were last seen below it like the source of a link. `inode` is what
-// the kernel's lookup of `name` has found, or InodeId() if that is unknown.
-Task<Status> commit_before_rename(Request& request, const KernelName& name, InodeId inode);
+// The same for the target of `name`. For a directory, it commits the writes and write-backs of the
+// files that may be below it, and treats those that were last seen there like the source of a link.
+// `inode` is what the kernel's lookup of `name` has found, or InodeId() if that is unknown. Returns
+// `inode`, or the target if it had to look that up.
+Task<Result<InodeId>> commit_before_rename(Request& request, const KernelName& name, InodeId inode);
 
 }  // namespace reelfs::fuse

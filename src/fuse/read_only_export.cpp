@@ -14,8 +14,9 @@ constexpr Duration kExportPollInterval = 5s;
 
 // Returns 0 or an errno.
 int remount_writable(const std::string& mount_point, dev_t device) {
-  // statvfs has the same values.
-  constexpr uint64_t kRetainedFlags = MS_NOSUID | MS_NODEV | MS_NOEXEC | MS_NOATIME;
+  // statvfs has the same values. A remount cannot change MS_DIRSYNC.
+  constexpr uint64_t kRetainedFlags =
+      MS_NOSUID | MS_NODEV | MS_NOEXEC | MS_NOATIME | MS_SYNCHRONOUS;
   constexpr uint64_t kStatvfsNoSymlinkFollow = 0x2000;
   if (find_device_number(AT_FDCWD, mount_point) != device) return EXDEV;
   struct statvfs usage = {};

@@ -44,7 +44,7 @@ Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name
     co_return *conflict;
   auto reply = session.find_entry_without_groups(request.get_primary_credentials(),
                                                  request.get_entry(name), kDetail);
-  if (!reply) CO_RETURN_IF_ERROR(request.load_groups());
+  if (!reply) CO_RETURN_IF_ERROR(co_await request.load_groups());
   if (!reply && (lookups.repeats_miss(request.get_thread_id(), name) ||
                  co_await is_lookup_redundant(request, name))) {
     reply = make_error(ErrorCode::kNotFound);

@@ -87,15 +87,23 @@ Credentials Request::get_primary_credentials() const {
   return {UserId(caller.uid), GroupId(caller.gid)};
 }
 
-Status Request::load_groups() {
-  if (groups_ || !is_caller_visible() || !may_use_groups(*this)) return {};
-  ASSIGN_OR_RETURN(groups_, state_.groups.read_groups(get_thread_id()));
-  return {};
+Task<Status> Request::load_groups() {
+  if (groups_ || !is_caller_visible() || !may_use_groups(*this)) co_return Status();
+  Result<std::vector<GroupId>> groups = state_.groups.read_groups(get_thread_id());
+  if (has_error(groups, ErrorCode::kIoError)) {
+    if (is_thread_hidden(get_thread_id())) {
+      groups = co_await resolve_user_groups(state_.name_service, get_primary_credentials().user);
+    } else {
+      spdlog::error("cannot read the groups of a caller from /proc/{}/status", get_thread_id());
+    }
+  }
+  CO_ASSIGN_OR_RETURN(groups_, std::move(groups));
+  co_return Status();
 }
 
-Status Request::load_required_groups(uint32_t opcode) {
+bool Request::requires_groups(uint32_t opcode) const {
   // Most cached lookups need none.
-  return needs_groups(opcode) && opcode != FUSE_LOOKUP ? load_groups() : Status();
+  return needs_groups(opcode) && opcode != FUSE_LOOKUP && may_use_groups(*this);
 }
 
 Credentials Request::read_credentials() const {
@@ -149,6 +157,13 @@ KernelNodeId Request::reply_with_alias(const KernelName& name, const Attributes&
 void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes) {
   send_entry({.ino = state_.nodes.add_lookup(name, attributes).value,
               .attr = convert_to_stat(attributes)});
+}
+
+void Request::reply_with_node(KernelNodeId id, const Attributes& attributes) {
+  KernelNode& node = state_.nodes.get_node(id);
+  ++node.lookup_count;
+  node.permissions.observe_attributes(attributes);
+  send_entry({.ino = id.value, .attr = convert_to_stat(attributes)});
 }
 
 void Request::send_entry(fuse_entry_param entry) {

@@ -34,9 +34,10 @@ class Request {
   // Omits the supplementary groups, whose reading costs more than a cached lookup.
   [[nodiscard]] Credentials get_primary_credentials() const;
   // Reads the groups of a visible caller. It must have succeeded before a reply depends on them.
-  Status load_groups();
-  // Calls load_groups for a request of `opcode` that always checks a permission.
-  Status load_required_groups(uint32_t opcode);
+  // A caller that /proc hides gets those of the name service.
+  Task<Status> load_groups();
+  // True if every request of `opcode` by this caller needs load_groups.
+  [[nodiscard]] bool requires_groups(uint32_t opcode) const;
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
   [[nodiscard]] bool is_caller_visible() const { return is_thread_visible(get_thread_id()); }
@@ -73,6 +74,8 @@ class Request {
   KernelNodeId reply_with_alias(const KernelName& name, const Attributes& attributes);
   // Like reply_with_entry, but `name` need not be a link.
   void reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes);
+  // Answers a lookup with the node `id`, whose location in the node table stays unchanged.
+  void reply_with_node(KernelNodeId id, const Attributes& attributes);
   void reply_with_attributes(KernelNodeId id, const Attributes& attributes);
   // Fails with ENOMEM, the only error of a lookup after which every kernel keeps its dentry.
   void abort_lookup() { fuse_reply_err(take_handle(), ENOMEM); }

@@ -27,7 +27,7 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   }
   // The daemon enters its own root in order to open file handles.
   if (is_own_thread(thread_id)) co_return Status();
-  CO_RETURN_IF_ERROR(request.load_groups());
+  CO_RETURN_IF_ERROR(co_await request.load_groups());
   Status status = co_await request.get_session()->check_access(request.read_credentials(),
                                                                request.get_inode(id), access_mask);
   co_return has_error(status, ErrorCode::kAccessDenied) ? status : Status();

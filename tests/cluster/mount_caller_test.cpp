@@ -232,6 +232,21 @@ TEST_F(MountSemanticsTest, GroupsApplyWithTheProcOfAnyPidNamespace) {
   )sh"));
 }
 
+// Without CAP_SYS_PTRACE and outside the group 4000, the daemon sees no other user's process.
+TEST_F(MountSemanticsTest, CallerThatProcHidesHasTheGroupsOfTheNameService) {
+  EXPECT_TRUE(run_script(std::string(kNameServiceScript) + R"sh(
+    chmod 755 .; mkdir inner; install -d -m 770 -g 2001 b/show
+    unshare --pid --fork --mount bash -euxc '
+      replace_name_service
+      for level in 1 2; do
+        mount -t proc -o hidepid=$level,gid=4000 proc /proc
+        setpriv --bounding-set -sys_ptrace reelfs mount --config cluster/client.toml inner
+        setpriv --reuid 1000 --regid 1000 --groups 2001 sh -ec "cd inner/show; echo >frame; ls"
+        umount inner
+      done'
+  )sh"));
+}
+
 // The parameter is an option of unshare.
 class PidNamespaceTest : public ClusterFixture, public testing::WithParamInterface<const char*> {
  protected:

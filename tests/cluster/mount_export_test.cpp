@@ -65,6 +65,26 @@ TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildStaysUsable) {
   EXPECT_TRUE(run_script("ls show/shot/take"));
 }
 
+TEST_F(MountExportTest, DirectoryThatLeftTheExportIsStaleAndNotEmpty) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir a/show/shot; touch a/show/shot/frame
+    perl -e 'opendir(D, "show/shot") && rename("a/show/shot", "a/shot") or die $!;
+      do { rewinddir(D); $! = 0 } while defined(readdir(D));
+      $!{ESTALE} or die "readdir: $!"'
+  )sh"));
+}
+
+TEST_F(MountExportTest, MountKeepsItsSyncFlagWhenItBecomesWritable) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    mount --internal-only -o remount,ro,sync show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until test -w show; do ((SECONDS < 60)); sleep 0.2; done
+    findmnt -no FS-OPTIONS show | grep -w sync
+  )sh"));
+}
+
 TEST_F(MountExportTest, MountBecomesWritableWithItsExport) {
   ASSERT_TRUE(mount_export(""));
   EXPECT_TRUE(run_script(R"sh(

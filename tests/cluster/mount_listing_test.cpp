@@ -26,6 +26,18 @@ TEST_F(MountListingTest, DirectoryOfADeletedSnapshotIsStaleAndNotEmpty) {
   )sh"));
 }
 
+TEST_F(MountListingTest, RemovedDirectoryIsEmptyAfterItIsReclaimed) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -p a/shot/take
+    perl -e 'opendir(SHOT, "a/shot") && opendir(TAKE, "a/shot/take") or die $!;
+      rmdir("b/shot/take") && rmdir("b/shot") or die $!;
+      for $handle (*SHOT, *TAKE) {
+        1 until system("sleep 0.2; getfattr -d /proc/$$/fd/" . fileno($handle));
+      }
+      $! = 0, defined(readdir($_)) || $! and die "readdir of $_: $!" for *SHOT, *TAKE'
+  )sh"));
+}
+
 TEST_F(MountListingTest, ReplacedFramesAppearUnderOneName) {
   constexpr int kFrameCount = 1100;
   constexpr int kRenameCount = 400;

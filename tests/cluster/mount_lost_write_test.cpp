@@ -2,6 +2,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
+
 #include "cluster/mount_open_files_fixture.h"
 #include "runtime/real/wait_until.h"
 
@@ -145,6 +147,32 @@ TEST_F(MountLostWriteTest, DirectoryRenameCommitsItsOpenFiles) {
   ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
   EXPECT_EQ(read_file_text(open_file("b/final/shot/written")), "pixels");
   EXPECT_EQ(read_file_text(open_file("b/final/shot/mapped")), "stored");
+}
+
+TEST_F(MountLostWriteTest, DirectoryRenameCommitsOpenFilesThatWereMovedOrLinked) {
+  ASSERT_TRUE(run_script("mkdir -p a/{wip,other/shot}; touch a/wip/exchanged"));
+  const std::array files = {open_file("a/other/moved"), open_file("a/other/exchanged"),
+                            open_file("a/other/shot/frame"), open_file("a/wip/linked")};
+  ASSERT_TRUE(run_script("mv a/other/{moved,shot} a/wip; ln a/wip/linked a/other"));
+  ASSERT_EQ(rename_path("a/wip/exchanged", "a/other/exchanged", RENAME_EXCHANGE), 0);
+  for (const FileDescriptor& file : files) ASSERT_TRUE(write_file_text(file, "pixels"));
+  ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
+  for (const std::string name : {"moved", "exchanged", "shot/frame", "linked"})
+    EXPECT_EQ(read_file_text(open_file("b/final/" + name)), "pixels") << name;
+}
+
+// The timer of the write buffer can commit the write of any one attempt.
+TEST_F(MountLostWriteTest, DirectoryRenameDoesNotWaitForUnrelatedWrites) {
+  ASSERT_TRUE(run_script("mkdir a/{logs,0}"));
+  const FileDescriptor writer = open_file("a/logs/log");
+  const FileDescriptor reader = open_file("b/logs/log", O_RDONLY);
+  bool is_write_committed = true;
+  for (int index = 0; is_write_committed && index < 200; ++index) {
+    ASSERT_TRUE(write_file_text(writer, "x", index));
+    ASSERT_EQ(rename_path(fmt::format("a/{}", index), fmt::format("a/{}", index + 1)), 0);
+    is_write_committed = lseek(reader.get_value(), 0, SEEK_END) > index;
+  }
+  EXPECT_FALSE(is_write_committed);
 }
 
 TEST_F(MountLostWriteTest, ChangeByAUserThroughADescriptorOfRootClearsSetuid) {

@@ -134,6 +134,25 @@ CO_TEST_F(SessionTest, ListingReadsReleasedEntriesAgainAndOmitsThoseThatWereUsed
   EXPECT_THAT(get_entry_names(page), ElementsAre("c"));
 }
 
+CO_TEST_F(SessionTest, ListingReadsLessAheadAfterAReleaseUntilItRestarts) {
+  constexpr size_t kEntryCount = 32;
+  state.entries.clear();
+  for (size_t index = 0; index < kEntryCount; ++index)
+    state.entries.push_back(make_entry(std::to_string(index), 10 + index, 3 + index));
+  DirectoryReader reader(*session_, {}, kRootInode, /*with_attributes=*/false,
+                         DirectoryReader::kMaximumReadAheadCount);
+  CO_ASSERT_OK(co_await reader.read_next_entries());
+  size_t reread_count = 0;
+  for (DirectoryCookie cookie(3); cookie.value < 10; ++cookie.value) {
+    reader.release_entries(cookie);
+    CO_ASSERT_OK(co_await reader.read_entries_after(cookie));
+    reread_count += reader.get_buffered_count();
+  }
+  EXPECT_LT(reread_count, kEntryCount);
+  CO_ASSERT_OK(co_await reader.read_entries_after(DirectoryCookie()));
+  EXPECT_EQ(reader.get_buffered_count(), kEntryCount);
+}
+
 // The check is expected to fail, because the temporary name has already been returned.
 CO_TEST_F(SessionTest, ReplacingLinkAppearsInOnlyOneBatch) {
   state.entries = {make_entry("temporary", 10, 3), make_entry("b", 11, 4),
