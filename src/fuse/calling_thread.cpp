@@ -161,6 +161,11 @@ std::string read_kernel_stack(pid_t thread_id) {
   return std::string(stack_files.read_file(thread_id));
 }
 
+Task<std::string> read_sleeping_stack(pid_t thread_id) {
+  co_await read_system_call(thread_id);
+  co_return read_kernel_stack(thread_id);
+}
+
 Task<bool> may_follow_symlinks(WorkerPool& pool, pid_t thread_id, dev_t device) {
   return run_blocking(pool, [thread_id, device] {
     constexpr size_t kDeviceIndex = 2;

@@ -31,6 +31,9 @@ Task<std::string> read_system_call(pid_t thread_id);
 // Returns the text of /proc/<thread_id>/stack, which only root may read. It needs the same lock as
 // read_system_call, which must have succeeded during the thread's current request.
 std::string read_kernel_stack(pid_t thread_id);
+// Like read_kernel_stack, but first waits until the thread sleeps. Until then its stack is
+// incomplete.
+Task<std::string> read_sleeping_stack(pid_t thread_id);
 
 // False if any mount of the file system `device` in the thread's mount namespace has the option
 // nosymfollow. A request does not identify the bind mount that its caller uses.

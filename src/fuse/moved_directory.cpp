@@ -106,12 +106,6 @@ bool has_directory_in_use(NodeTable& nodes, const KernelName& name) {
   return id && nodes.get_node(*id).may_be_directory_in_use();
 }
 
-Task<bool> is_revalidating_dentry(pid_t thread_id) {
-  // This waits until the thread sleeps. The stack of a running thread is incomplete.
-  co_await read_system_call(thread_id);
-  co_return KernelStack(read_kernel_stack(thread_id)).is_revalidation();
-}
-
 // The kernel refuses a rename by its own ancestors of the two parents. No lookup has confirmed
 // those above the directory `id`, at which a path starts.
 Task<Status> follow_moves_before_rename(Request& request, KernelNodeId id) {
@@ -182,7 +176,8 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
       state.nodes.get_directory(*id).may_be_mount_point) {
     co_return false;
   }
-  if (!call.sends_final_getattr() && !KernelStack(read_kernel_stack(thread_id)).is_path_walk())
+  if (!call.sends_final_getattr() &&
+      !KernelStack(co_await read_sleeping_stack(thread_id)).is_path_walk())
     co_return false;
   const Result<Attributes> attributes = co_await read_directory_permissions(request, *id);
   if (!attributes) co_return false;
@@ -190,7 +185,8 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
   if (state.nodes.find_directory(name) == id &&
       !state.nodes.needs_move(attributes->inode, name.parent)) {
     request.reply_with_unlisted_entry(name, *attributes);
-  } else if (co_await is_revalidating_dentry(thread_id) && state.nodes.find_node(*id) != nullptr) {
+  } else if (KernelStack(co_await read_sleeping_stack(thread_id)).is_revalidation() &&
+             state.nodes.find_node(*id) != nullptr) {
     // The kernel would drop the dentry even after its relocation.
     request.reply_with_node(*id, *attributes);
   } else {

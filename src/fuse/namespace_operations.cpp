@@ -61,7 +61,8 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   const SystemCall call = co_await state.lookups.obtain_system_call(request.get_thread_id());
   if (call.may_keep_hidden_reference()) {
     const bool is_intermediate =
-        call.is_known() && KernelStack(read_kernel_stack(request.get_thread_id())).is_path_walk();
+        call.is_known() &&
+        KernelStack(co_await read_sleeping_stack(request.get_thread_id())).is_path_walk();
     request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
   }
   Result<Attributes> attributes = co_await resolve_lookup(request, name);

@@ -237,6 +237,27 @@ TEST_F(MovedDirectoryTest, RenameThroughADescriptorSeesItsCurrentAncestors) {
       0);
 }
 
+TEST_F(MovedDirectoryTest, PollersOfTheOldPathKeepTheMountsInsideAMovedDirectory) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -p b/{wip/shot{1..16}/cache,final}
+    parents=(wip final)
+    for index in {1..16}; do
+      mount -t tmpfs tmpfs a/wip/shot$index/cache
+      new_path=${parents[index % 2]}/approved$index
+      perl -e '($old_path, $new_path) = @ARGV;
+        for (1..4) {
+          next if fork;
+          1 while -e "a/$old_path";
+          -e "a/$old_path" || !$!{ENOENT} and die "stat: $!" for 1..100;
+          exit;
+        }
+        rename("b/$old_path", "b/$new_path") or die $!;
+        $? and die while wait > 0' wip/shot$index $new_path
+      umount a/$new_path/cache
+    done
+  )sh"));
+}
+
 TEST_F(MovedDirectoryTest, LookupOfTheOldPathKeepsTheMountsInsideAMovedDirectory) {
   EXPECT_TRUE(run_script(R"sh(
     mkdir -p b/{wip/shot/cache,final}
