@@ -80,8 +80,7 @@ class FileSystemTest : public SimulatedTest {
   static constexpr Duration kIdleTimeout = 5s;
 
   explicit FileSystemTest(size_t node_count = 5)
-      : FileSystemTest(make_cluster_options(node_count)) {}
-  explicit FileSystemTest(ClusterOptions options) : cluster_(simulator_, std::move(options)) {}
+      : cluster_(simulator_, make_cluster_options(node_count)) {}
 
   // Ends every test with a check of the whole cluster.
   void TearDown() override {

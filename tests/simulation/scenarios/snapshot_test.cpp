@@ -18,16 +18,7 @@ class SnapshotTest : public FileSystemTest {
 
   static constexpr size_t kLargestFileSize = 400'000;
 
-  SnapshotTest() : FileSystemTest(make_uncached_options()) {
-    EXPECT_TRUE(is_ok(cluster_.wait_until_healthy()));
-  }
-
-  // A gateway's cache would hide a chunk that is no longer stored.
-  static ClusterOptions make_uncached_options() {
-    ClusterOptions options = make_cluster_options(3);
-    options.node.chunks.cache_bytes = 0;
-    return options;
-  }
+  SnapshotTest() : FileSystemTest(3) { EXPECT_TRUE(is_ok(cluster_.wait_until_healthy())); }
 
   Status create_snapshot(const std::string& name) {
     return simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), name));
@@ -212,6 +203,9 @@ TEST_F(SnapshotTest, ModelFindsHistoryInTheWrongEpoch) {
 TEST_F(SnapshotTest, ModelFindsACollectedChunk) {
   simulator_.get_hooks().plant_bug("snapshot.collect_retained_chunk");
   EXPECT_FALSE(compare_snapshots_with_model());
+  EXPECT_FALSE(cluster_.run_fsck().is_clean());
+  // Only the snapshots may be damaged.
+  for (const auto& [name, tree] : expected_trees_) ASSERT_TRUE(is_ok(delete_snapshot(name)));
 }
 
 TEST_F(SnapshotTest, IsConsistentAcrossShards) {
