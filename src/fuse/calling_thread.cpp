@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -59,7 +60,7 @@ std::optional<Duration> read_runnable_cpu_time(pid_t thread_id) {
   return std::chrono::nanoseconds(nanosecond_count);
 }
 
-uint64_t read_signal_set(pid_t thread_id, std::string_view line_prefix) {
+uint64_t read_status_mask(pid_t thread_id, std::string_view line_prefix) {
   return std::strtoull(read_status_field(thread_id, line_prefix).c_str(), nullptr, 16);
 }
 
@@ -72,13 +73,13 @@ constexpr uint64_t make_signal_set(std::initializer_list<int> signal_numbers) {
 // A fatal signal makes SIGKILL pending in every thread, unless it dumps core or another signal is
 // pending already. A tracer can discard any signal but SIGKILL.
 std::optional<KilledThread> find_fatal_signal(pid_t thread_id) {
-  const uint64_t own_signals = read_signal_set(thread_id, "SigPnd:");
+  const uint64_t own_signals = read_status_mask(thread_id, "SigPnd:");
   if ((own_signals & make_signal_set({SIGKILL})) != 0) return KilledThread{thread_id};
   uint64_t signals =
-      (own_signals | read_signal_set(thread_id, "ShdPnd:")) &
+      (own_signals | read_status_mask(thread_id, "ShdPnd:")) &
       ~make_signal_set({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
   for (const std::string_view line_prefix : {"SigBlk:", "SigIgn:", "SigCgt:"}) {
-    if (signals != 0) signals &= ~read_signal_set(thread_id, line_prefix);
+    if (signals != 0) signals &= ~read_status_mask(thread_id, line_prefix);
   }
   if (signals == 0 || read_status_field(thread_id, "TracerPid:\t") != "0") return std::nullopt;
   return KilledThread{
@@ -115,6 +116,11 @@ bool is_thread_visible(pid_t thread_id) {
 bool is_thread_hidden(pid_t thread_id) {
   const std::string path = format_thread_path(thread_id, "status");
   return access(path.c_str(), R_OK) != 0 && (errno == ENOENT || errno == EACCES || errno == EPERM);
+}
+
+bool has_search_capability(pid_t thread_id) {
+  return (read_status_mask(thread_id, "CapEff:") &
+          (CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH))) != 0;
 }
 
 Task<std::string> read_line_unless_blocked(std::string path) {

@@ -20,6 +20,8 @@ namespace reelfs::fuse {
 [[nodiscard]] bool is_thread_visible(pid_t thread_id);
 // True if /proc denies the daemon access to a visible thread, as with the option hidepid.
 [[nodiscard]] bool is_thread_hidden(pid_t thread_id);
+// True if the thread is known to have CAP_DAC_OVERRIDE or CAP_DAC_READ_SEARCH.
+[[nodiscard]] bool has_search_capability(pid_t thread_id);
 
 // Reads the first line of `path` on a new thread. Returns an empty string if the read blocks.
 Task<std::string> read_line_unless_blocked(std::string path);

@@ -200,6 +200,10 @@ Task<Status> refuse_lookup(Request& request, const KernelName& name, ErrorCode c
   if (co_await try_defer_lookup_error(request, name, code)) co_return Status();
   request.get_state().lookups.record_failed_lookup(request.get_thread_id(), name);
   if (!has_directory_in_use(request.get_state().nodes, name)) co_return make_error(code);
+  if (code == ErrorCode::kAccessDenied && request.get_primary_credentials().user != kRootUser &&
+      !has_search_capability(request.get_thread_id())) {
+    co_return make_error(code);
+  }
   request.abort_lookup();
   co_return Status();
 }

@@ -24,7 +24,9 @@ Task<Status> reply_with_directory(Request& request, const KernelName& name,
 Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, ErrorCode code);
 
 // Fails a lookup with a `code` that concerns only its caller, such as kAccessDenied. If that would
-// drop a dentry that may be in use, the error is ENOMEM instead.
+// drop a dentry that may be in use, the error is ENOMEM instead. An unprivileged caller always gets
+// EACCES for kAccessDenied: it has passed the check of the kernel only by an old mode, or by a
+// group that the name service lacks.
 Task<Status> refuse_lookup(Request& request, const KernelName& name, ErrorCode code);
 
 // Must begin a lookup of `name` in the directory `node`, and with an empty `name` a getattr of it.

@@ -315,6 +315,14 @@ TEST_P(PidNamespaceTest, PassedCheckOfTheKernelGrantsNoGroup) {
                              1, "secret: Permission denied"));
 }
 
+TEST_P(PidNamespaceTest, UnknownGroupGivesAccessDeniedForACachedSubdirectory) {
+  EXPECT_TRUE(expect_failure(R"sh(
+    install -d -m 770 -g 2009 mounts/a/show{,/shot}
+    setpriv --reuid 1000 --regid 1000 --groups 2009 stat mounts/a/show/shot
+  )sh",
+                             1, "Permission denied"));
+}
+
 TEST_P(PidNamespaceTest, OneOfTwoEqualRenamesSucceeds) {
   constexpr int kRenameCount = 600;
   ASSERT_TRUE(run_script("cd mounts/a; touch {0..399}; mkdir {400..599}"));
