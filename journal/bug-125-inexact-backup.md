@@ -16,5 +16,6 @@
 
 **Cost.** The files directly in the root are copied whenever the root changes. A moved directory with a link to a file outside it makes the diff list the whole tree.
 
-**Remains.** `cp -a` of a real entry `.snapshot` still fails with "File exists", because the kernel finds the virtual directory before it sends `mkdir`.
+**Remains.** `cp -a` of a real entry `.snapshot` still fails with "File exists", because the kernel finds the virtual directory before it sends `mkdir`
+(`KnownIssueNewDirectoryHasNoEntryThatPreventsARestore`).
 The documents give a procedure for root, and the report's script was changed to use it and the new options.

@@ -9,4 +9,4 @@
 
 **Test.** `RecoveryPlanTest.ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers`, which failed without the fix.
 
-**Remains.** Calls that need a shard without a survivor wait, and no command replaces that shard. Nothing is recovered if the controller has no survivor.
+**Remains.** Calls that need a shard without a survivor wait, and no command replaces that shard (`KnownIssueCallToAShardWithoutASurvivorReturns`). Nothing is recovered if the controller has no survivor.

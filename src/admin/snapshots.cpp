@@ -4,6 +4,7 @@
 
 #include "admin/map_change.h"
 #include "controller/snapshot_requests.h"
+#include "topology/snapshot_schedule.h"
 
 namespace reelfs::admin {
 namespace {
@@ -38,6 +39,20 @@ Task<Status> remove_snapshot_schedule(ClusterConnection& connection, std::string
     co_return make_error(ErrorCode::kNotFound, "no schedule has that name");
   co_return co_await change_cluster_map(
       connection, controller::ChangeSnapshotsRequest{.removed_schedule = std::move(name)});
+}
+
+std::vector<std::string> list_overdue_snapshots(const SnapshotCatalog& catalog, WallTime now) {
+  std::vector<std::string> names;
+  for (const SnapshotSchedule& schedule : catalog.schedules) {
+    const auto is_served = [&](WallTime time) {
+      const std::string name = make_scheduled_name(schedule, time);
+      return catalog.find_snapshot(name) != nullptr ||
+             is_name_retired(catalog, schedule.name, name);
+    };
+    if (!is_served(now) && !is_served(now - kSnapshotRequestTimeout))
+      names.push_back(make_scheduled_name(schedule, now));
+  }
+  return names;
 }
 
 }  // namespace reelfs::admin

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "admin/diagnosis.h"
+#include "admin/snapshots.h"
 #include "controller/observation.h"
 #include "raft/quorum.h"
 #include "runtime/concurrency_limit.h"
@@ -290,8 +291,17 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection) {
   const std::vector<chunk::DegradedGroup> degraded_groups = co_await chunk::find_degraded_groups(
       connection.get_router().get_endpoint(), *map, kChunkComparisonTimeout);
   auto divergent_replicas = co_await fetch_divergent_replicas(connection, nodes);
-  co_return evaluate_status(std::move(map), std::move(nodes), degraded_groups,
-                            std::move(divergent_replicas));
+  ClusterStatus status = evaluate_status(std::move(map), std::move(nodes), degraded_groups,
+                                         std::move(divergent_replicas));
+  const WallTime now = connection.get_router().get_endpoint().get_clock().get_time();
+  for (const std::string& name : list_overdue_snapshots(status.map->snapshot_catalog, now)) {
+    status.problems.push_back(
+        {Health::kHealthy, fmt::format("the scheduled snapshot {:?} has not been created", name),
+         fmt::format("if this lasts, check that every shard has a leader and that fewer than {} "
+                     "snapshots exist",
+                     kMaximumSnapshotCount)});
+  }
+  co_return status;
 }
 
 }  // namespace reelfs::admin

@@ -1,6 +1,5 @@
 #include "controller/snapshot_coordinator.h"
 
-#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
+#include "topology/snapshot_schedule.h"
 
 namespace reelfs::controller {
 namespace {
@@ -68,15 +68,6 @@ void retire_name(SnapshotCatalog& catalog, const SnapshotInfo& snapshot) {
     if (schedule.retired_names.size() > kRetiredNameCount)
       schedule.retired_names.erase(schedule.retired_names.begin());
   }
-}
-
-bool is_name_retired(const SnapshotCatalog& catalog, const std::string& schedule_name,
-                     const std::string& name) {
-  const auto schedule =
-      std::ranges::find(catalog.schedules, schedule_name, &SnapshotSchedule::name);
-  return schedule != catalog.schedules.end() &&
-         std::ranges::any_of(schedule->retired_names,
-                             [&](const auto& entry) { return entry.second == name; });
 }
 
 void erase_snapshot(ClusterMap& map, std::string name) {
@@ -238,10 +229,7 @@ Task<> SnapshotCoordinator::run_schedules() {
   while (true) {
     co_await sleep_for(kSchedulePollInterval);
     for (const SnapshotSchedule& schedule : std::vector(get_map_().snapshot_catalog.schedules)) {
-      const Duration now = get_time().time_since_epoch();
-      const std::string name =
-          fmt::format("{}-{:%Y-%m-%dT%H%MZ}", schedule.name,
-                      fmt::gmtime(time_t{(now - now % schedule.interval) / 1s}));
+      const std::string name = make_scheduled_name(schedule, get_time());
       // An existing snapshot of this name is a success.
       if (const Status status = co_await create_snapshot({name}, schedule.name); !status) {
         spdlog::warn("a scheduled snapshot failed: {}", describe_error(status.error()));

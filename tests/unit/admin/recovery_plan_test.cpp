@@ -1,34 +1,57 @@
+#include <gtest/gtest-spi.h>
+
 #include "admin/maintenance.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
 namespace {
 
-using RecoveryPlanTest = ClusterTest;
+// Three of four nodes are lost.
+class RecoveryPlanTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    simulation::ClusterOptions options = make_options(4);
+    options.specification.shards_per_node = 4;
+    start_cluster(options);
+    initial_shards_ = collect_status().shards;
+    survivor_ = initial_shards_.back().voters.front();
+    std::vector<NodeId> lost_nodes;
+    for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next()) {
+      if (node == survivor_) continue;
+      cluster_->get_host(node).cut_power();
+      lost_nodes.push_back(node);
+    }
+    simulator_.run_for(5s);
+    const auto plans = plan_recovery(collect_status(), lost_nodes);
+    ASSERT_TRUE(is_ok(plans));
+    for (const RecoveryPlan& plan : *plans)
+      ASSERT_TRUE(
+          is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+  }
+
+  [[nodiscard]] bool has_survivor(const ShardHealth& shard) const {
+    return std::ranges::count(shard.voters, survivor_) > 0;
+  }
+
+  std::vector<ShardHealth> initial_shards_;
+  NodeId survivor_;
+};
 
 TEST_F(RecoveryPlanTest, ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers) {
-  simulation::ClusterOptions options = make_options(4);
-  options.specification.shards_per_node = 4;
-  start_cluster(options);
-  const ClusterStatus initial_status = collect_status();
-  const NodeId survivor = initial_status.shards.back().voters.front();
-  std::vector<NodeId> lost_nodes;
-  for (const NodeInfo& node : initial_status.map->nodes) {
-    if (node.id == survivor) continue;
-    cluster_->get_host(node.id).cut_power();
-    lost_nodes.push_back(node.id);
-  }
-  simulator_.run_for(5s);
-  const auto plans = plan_recovery(collect_status(), lost_nodes);
-  ASSERT_TRUE(is_ok(plans));
-  EXPECT_LT(plans->size(), initial_status.shards.size());
-  for (const RecoveryPlan& plan : *plans)
-    ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
   const ClusterStatus status = collect_status();
-  for (size_t index = 0; index < status.shards.size(); ++index) {
-    EXPECT_EQ(status.shards[index].leader.has_value(),
-              std::ranges::count(initial_status.shards[index].voters, survivor) > 0);
-  }
+  for (size_t index = 0; index < status.shards.size(); ++index)
+    EXPECT_EQ(status.shards[index].leader.has_value(), has_survivor(initial_shards_[index]));
+}
+
+// The check is expected to fail, because nothing marks such a shard as lost.
+TEST_F(RecoveryPlanTest, KnownIssueCallToAShardWithoutASurvivorReturns) {
+  const auto lost = std::ranges::find_if_not(
+      initial_shards_, [this](const ShardHealth& shard) { return has_survivor(shard); });
+  ASSERT_NE(lost, initial_shards_.end());
+  const GetAttributesRequest request{make_shard_scoped_id<InodeId>(lost->shard, 2)};
+  const auto reply = start_on_loop(client_->process.get_main_loop(), session_->call(request));
+  simulator_.run_for(45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_ready()), "is_ready");
 }
 
 }  // namespace

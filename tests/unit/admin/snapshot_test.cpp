@@ -1,5 +1,6 @@
 // The snapshot catalog, access through `.snapshot`, and damaged snapshots.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
 #include "admin/snapshot_diff.h"
@@ -104,6 +105,41 @@ TEST_F(SnapshotAdministrationTest, SnapshotDirectoryHasNoExtendedAttributes) {
   EXPECT_TRUE(
       has_error(run_client(session_->call(GetExtendedAttributeRequest{{}, inode, "user.note"})),
                 ErrorCode::kNoAttribute));
+}
+
+TEST_F(SnapshotAdministrationTest, StatusNamesAnOverdueSchedule) {
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(set_snapshot_schedule(get_connection(), {"often", 1min, 1}))));
+  simulator_.run_for(10s);
+  for (int count = 0; count < 30; ++count) {
+    EXPECT_THAT(collect_status().problems, IsEmpty());
+    simulator_.run_for(2s);
+  }
+  for (const NodeId node : {NodeId(1), NodeId(2)}) cluster_->get_host(node).kill_process();
+  simulator_.run_for(2min);
+  EXPECT_THAT(format_status_text(collect_status()), HasSubstr("scheduled snapshot \"often-"));
+}
+
+// The check is expected to fail, because a native request has only the tag of its snapshot.
+TEST_F(SnapshotAdministrationTest, KnownIssueInodeOfADeletedSnapshotStaysStale) {
+  create_snapshot("daily");
+  const InodeId inode = resolve_path("/.snapshot/daily/outer").value().inode;
+  for (int count = 1; count < kSnapshotDirectoryTag.value; ++count) {
+    delete_snapshot("daily");
+    create_snapshot("daily");
+  }
+  const bool is_stale =
+      has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
+}
+
+// The check is expected to fail. `cp -a` cannot restore a real `.snapshot`, because the kernel
+// sends mkdir only after a lookup has found no entry.
+TEST_F(SnapshotAdministrationTest, KnownIssueNewDirectoryHasNoEntryThatPreventsARestore) {
+  create_snapshot("daily");
+  ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {kRootInode, "restored"}))));
+  const bool is_name_free = has_error(resolve_path("/restored/.snapshot"), ErrorCode::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_name_free), "is_name_free");
 }
 
 TEST_F(SnapshotAdministrationTest, HeldBytesPassToTheEarlierSnapshot) {
