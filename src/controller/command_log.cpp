@@ -1,5 +1,7 @@
 #include "controller/command_log.h"
 
+#include <algorithm>
+
 #include "runtime/test_hooks.h"
 
 namespace reelfs::controller {
@@ -27,9 +29,10 @@ std::optional<Status> CommandLog::find_outcome(CommandId command) const {
 
 void CommandLog::record_outcome(CommandId command, const Status& outcome) {
   outcomes[command] = outcome ? std::nullopt : std::optional(outcome.error());
-  if (outcome) last_successful_command = command;
+  if (outcome) last_successful_command = std::max(last_successful_command, command);
   if (outcomes.size() > kMaximumCommandOutcomeCount)
-    last_forgotten_command = outcomes.extract(outcomes.begin()).key();
+    last_forgotten_command =
+        std::max(last_forgotten_command, outcomes.extract(outcomes.begin()).key());
 }
 
 }  // namespace reelfs::controller

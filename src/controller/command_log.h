@@ -1,4 +1,4 @@
-// Makes each administrative command run at most once, and never after a later one.
+// Makes each administrative command run at most once, and never start after a later one.
 #pragma once
 
 #include <compare>
@@ -26,6 +26,10 @@ struct IssueCommandIdRequest {
   static constexpr MethodId kMethod{170};
   using Response = CommandId;
 };
+
+// kStarted is a command for which CommandLog::find_outcome has returned nothing, and whose other
+// copies wait for its end. Later commands do not supersede it.
+enum class CommandStage { kReceived, kStarted };
 
 // A row of the controller shard.
 struct CommandLog {

@@ -73,7 +73,8 @@ class Leader {
   Task<Status> change_map_and_rows(std::function<Status(ClusterMap&)> change,
                                    std::function<void(storage::View&)> store_rows);
   // Like change_map, unless the CommandLog has an outcome for `command`.
-  Task<Status> run_command(CommandId command, std::function<Status(ClusterMap&)> change);
+  Task<Status> run_command(CommandId command, std::function<Status(ClusterMap&)> change,
+                           CommandStage stage = CommandStage::kReceived);
   [[nodiscard]] std::optional<Status> find_command_outcome(CommandId command) const;
   // Like run_command, for a change that depends on the reports of the nodes.
   Task<Result<rpc::Empty>> change_membership(

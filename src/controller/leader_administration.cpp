@@ -14,10 +14,13 @@ std::optional<Status> Leader::find_command_outcome(CommandId command) const {
   return command == CommandId() ? std::nullopt : command_log_.find_outcome(command);
 }
 
-Task<Status> Leader::run_command(CommandId command, std::function<Status(ClusterMap&)> change) {
+Task<Status> Leader::run_command(CommandId command, std::function<Status(ClusterMap&)> change,
+                                 CommandStage stage) {
   if (command == CommandId()) co_return co_await change_map(std::move(change));
   const Semaphore::Permit permit = co_await command_mutex_.acquire();
-  if (const std::optional<Status> outcome = find_command_outcome(command)) co_return *outcome;
+  if (stage == CommandStage::kReceived) {
+    if (const std::optional<Status> outcome = find_command_outcome(command)) co_return *outcome;
+  }
   Status outcome;
   std::optional<CommandLog> new_log;
   const auto store_outcome = [&](storage::View& view) {

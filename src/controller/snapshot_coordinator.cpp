@@ -135,8 +135,9 @@ Task<Status> SnapshotCoordinator::create_snapshot(CreateSnapshotRequest request,
   const Semaphore::Permit permit = co_await creation_mutex_.acquire();
   if (const std::optional<Status> outcome = find_outcome_(request.command)) co_return *outcome;
   Status status = co_await repeat_attempts(request, std::move(schedule_name), deadline);
-  // Records a failure. A success was recorded with the snapshot.
-  co_return co_await run_command_(request.command, [&](ClusterMap& /*map*/) { return status; });
+  // A success was recorded with the snapshot.
+  if (status) co_return status;
+  co_return co_await run_command(request.command, [&](ClusterMap& /*map*/) { return status; });
 }
 
 Task<Status> SnapshotCoordinator::repeat_attempts(CreateSnapshotRequest request,
@@ -154,8 +155,7 @@ Task<Status> SnapshotCoordinator::repeat_attempts(CreateSnapshotRequest request,
         request.command, {.name = request.name, .schedule_name = schedule_name});
     if (status) co_return status;
     record_coverage("snapshot.attempt_failed");
-    CO_RETURN_IF_ERROR(co_await run_command_(CommandId(), abandon_attempt));
-    if (const std::optional<Status> outcome = find_outcome_(request.command)) co_return *outcome;
+    CO_RETURN_IF_ERROR(co_await run_command(CommandId(), abandon_attempt));
     if (get_loop().get_time() >= deadline) {
       co_return make_error(ErrorCode::kIoError, "no attempt succeeded within {} s: {}",
                            kSnapshotCreationTimeout / 1s, describe_error(status.error()));
@@ -178,7 +178,7 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
   namespace barrier = metadata::snapshot;
   // Finds the leaders and connects to them, and spares the clients a barrier that cannot succeed.
   CO_RETURN_IF_ERROR(co_await call_shards(metadata::ProbeShardRequest(), kDefaultShardTimeout));
-  CO_RETURN_IF_ERROR(co_await run_command_(CommandId(), [&](ClusterMap& map) {
+  CO_RETURN_IF_ERROR(co_await run_command(CommandId(), [&](ClusterMap& map) {
     SnapshotCatalog& catalog = map.snapshot_catalog;
     snapshot.epoch = catalog.last_epoch = catalog.last_epoch.get_next();
     snapshot.tag = choose_tag(catalog);
@@ -194,7 +194,7 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
                            entry_status ? kDefaultShardTimeout : barrier::kMaximumSuspension);
   CO_RETURN_IF_ERROR(entry_status);
   CO_RETURN_IF_ERROR(exit_status);
-  co_return co_await run_command_(command, [&](ClusterMap& map) -> Status {
+  co_return co_await run_command(command, [&](ClusterMap& map) -> Status {
     SnapshotCatalog& catalog = map.snapshot_catalog;
     if (map.shards.size() != shard_count || catalog.has_epoch_ended(snapshot.epoch)) {
       return make_error(ErrorCode::kConflict, "shards were added during the barrier");
@@ -211,20 +211,24 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
 }
 
 Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request) {
-  co_return co_await run_command_(request.command, [&](ClusterMap& map) -> Status {
-    RETURN_IF_ERROR(check_snapshot_support(map));
-    SnapshotCatalog& catalog = map.snapshot_catalog;
-    erase_snapshot(map, request.deleted_snapshot);
-    std::erase_if(catalog.schedules,
-                  [&](const auto& schedule) { return schedule.name == request.removed_schedule; });
-    return request.added_schedule ? add_schedule(catalog, *request.added_schedule) : Status();
-  });
+  co_return co_await run_command(
+      request.command,
+      [&](ClusterMap& map) -> Status {
+        RETURN_IF_ERROR(check_snapshot_support(map));
+        SnapshotCatalog& catalog = map.snapshot_catalog;
+        erase_snapshot(map, request.deleted_snapshot);
+        std::erase_if(catalog.schedules, [&](const auto& schedule) {
+          return schedule.name == request.removed_schedule;
+        });
+        return request.added_schedule ? add_schedule(catalog, *request.added_schedule) : Status();
+      },
+      CommandStage::kReceived);
 }
 
 Task<> SnapshotCoordinator::run_schedules() {
   if (get_map_().snapshot_catalog.has_pending_attempt) {
     const Semaphore::Permit permit = co_await creation_mutex_.acquire();
-    static_cast<void>(co_await run_command_(CommandId(), abandon_attempt));
+    static_cast<void>(co_await run_command(CommandId(), abandon_attempt));
   }
   while (true) {
     co_await sleep_for(kSchedulePollInterval);

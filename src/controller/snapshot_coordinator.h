@@ -16,7 +16,7 @@ class SnapshotCoordinator {
   // `get_map` returns the newest committed map, and `run_command` commits the next one.
   // `find_outcome` is CommandLog::find_outcome.
   SnapshotCoordinator(ShardRouter& router, std::function<const ClusterMap&()> get_map,
-                      std::function<Task<Status>(CommandId, MapChange)> run_command,
+                      std::function<Task<Status>(CommandId, MapChange, CommandStage)> run_command,
                       std::function<std::optional<Status>(CommandId)> find_outcome)
       : router_(router),
         get_map_(std::move(get_map)),
@@ -29,6 +29,10 @@ class SnapshotCoordinator {
   Task<> run_schedules();
 
  private:
+  Task<Status> run_command(CommandId command, MapChange change,
+                           CommandStage stage = CommandStage::kStarted) {
+    return run_command_(command, std::move(change), stage);
+  }
   Task<Status> repeat_attempts(CreateSnapshotRequest request, std::string schedule_name,
                                TimePoint deadline);
   Task<Status> attempt_snapshot(CommandId command, SnapshotInfo snapshot);
@@ -39,7 +43,7 @@ class SnapshotCoordinator {
 
   ShardRouter& router_;
   std::function<const ClusterMap&()> get_map_;
-  std::function<Task<Status>(CommandId, MapChange)> run_command_;
+  std::function<Task<Status>(CommandId, MapChange, CommandStage)> run_command_;
   std::function<std::optional<Status>(CommandId)> find_outcome_;
   Semaphore creation_mutex_{1};
 };

@@ -107,6 +107,18 @@ TEST_F(LateCommandTest, ConcurrentCommandsAllSucceed) {
   EXPECT_EQ(get_connection().get_map().snapshot_catalog.snapshots.size(), 10);
 }
 
+Task<> repeat_resume_command(admin::ClusterConnection& connection, Future<Status> end_signal) {
+  while (!end_signal.is_ready())
+    EXPECT_TRUE(is_ok(co_await admin::set_node_state(connection, NodeId(3), NodeState::kActive)));
+}
+
+TEST_F(LateCommandTest, StreamOfCommandsDoesNotStarveACreation) {
+  const Future<Status> creation = start_on_loop(simulator_.get_test_process().get_main_loop(),
+                                                create_snapshot(get_connection()));
+  simulator_.run_task(repeat_resume_command(get_connection(), creation));
+  EXPECT_TRUE(is_ok(wait_for_value(creation)));
+}
+
 TEST_F(LateCommandTest, ScheduleDoesNotRestoreADeletedSnapshot) {
   const auto list_snapshots = [&] {
     simulator_.run_for(20s);

@@ -18,7 +18,8 @@ class SnapshotCoordinatorTest : public ClusterTest {
         [](CommandId /*command*/) { return std::optional<Status>(); });
   }
 
-  Task<Status> run_command(CommandId /*command*/, SnapshotCoordinator::MapChange change) {
+  Task<Status> run_command(CommandId /*command*/, SnapshotCoordinator::MapChange change,
+                           CommandStage /*stage*/) {
     co_return change(map_);
   }
   Status create_snapshot(const std::string& name, const std::string& schedule_name = {}) {
