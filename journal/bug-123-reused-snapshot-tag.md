@@ -12,4 +12,5 @@ between a deletion and the reuse of its tag, and about 2,000 if few are kept.
 **Cost.** Up to 4 KiB in the cluster map.
 
 **Remains.** This is a partial fix. A descriptor, working directory or NFS handle that is kept for all that time, six weeks or more with an hourly schedule,
-then names the later snapshot.
+then names the later snapshot (`KnownIssueInodeOfADeletedSnapshotStaysStale`; also seen on a real mount).
+The fix that is left to try is to add the epoch to NFS handles, those of OPEN included, and to the requests of mounts.
