@@ -16,6 +16,6 @@ A deadline in wall time was rejected, because a wrong clock would stop all remov
 **Tests.** `NfsAbandonedRequest`: the four tests of late requests failed without the fix. The script passes: 0 of 128 frames.
 
 **Cost.** One more commit before each of these requests, and a read afterwards. One commit per new connection, which also waits for the shards of the pending mutations.
-A refused request waits 100 ms in Linux; with `nconnect` that happens once per connection after another one is first used.
+A refused request waits 100 ms in Linux. For `nconnect`, see `bug-new-nconnect-delays-unlink.md`.
 
 **Remains.** The window of about 0.8 s, plus any election of the home shard. Linux keeps resending a killed `rename` or `open` by itself (`nfs_async_rename`, `nfs4_run_open_task`), which no server can tell from a waiting caller.

@@ -4,9 +4,10 @@
 
 **Cause.** A read before or after the recorded mutation failed because the inode was gone, and Linux repeated the system call.
 
-**Fix.** GETATTR after a mutation falls back to the attributes of its reply. SETXATTR reads nothing. An OPEN that has created its file succeeds even if that was reclaimed.
+**Fix.** GETATTR after a mutation falls back to the attributes of its reply. SETXATTR reads nothing. An exclusive OPEN that has created its file succeeds even if that was reclaimed.
 If the initial owner or size of a new inode is refused, the creation succeeds and omits them from its set attributes.
 
 **Tests.** `NfsRecordedOutcome.ResentChangesOfADirectorySucceedAfterItsRemoval` and `ResentCreateSucceedsAfterItsFileWasReclaimed` failed without the fix. The three scripts pass.
 
-**Remains.** The descriptor of a file that was reclaimed before the reply returns `ESTALE`.
+**Remains.** If the file was reclaimed before the reply, the descriptor of an exclusive OPEN returns `ESTALE`.
+Any other OPEN is repeated and creates the file again, as in 0.3.0: the independent retest of NFS noticed that the first fix had made its descriptor stale too.

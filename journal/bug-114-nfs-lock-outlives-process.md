@@ -11,3 +11,4 @@ An overtaken lock stays in the copy, so CLOSE releases it in any case. LOCKU, CL
 **Tests.** `NfsLockState.LockWithTheHighestSequenceIsHeld`, `UnlockWithTheHighestSequenceLeavesNoLock` and `NfsRecordedOutcome.ClientWithoutAnExportCanOnlyReleaseItsState` failed without the fix. Both scripts pass.
 
 **Cost.** Threads that change the locks of one owner concurrently repeat some requests.
+The front end now does that; see `bug-new-killed-nfs-threads-leave-lock.md`.

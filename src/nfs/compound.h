@@ -27,7 +27,7 @@ struct LaneServices {
   BackChannels back_channels;
   LockWaiters lock_waiters{gateway, back_channels};
   GroupResolver groups{node.name_service_pool, node.look_up_groups};
-  SessionCache sessions{router};
+  SessionCache sessions{router, node.slot_epochs};
   DirectoryChanges directory_changes{gateway, router};
   ExportViewCache export_views;
   MutationTimeouts mutation_timeouts;

@@ -130,7 +130,7 @@ Task<Status> Compound::execute_next_operation() {
     status = {};
   }
   if (needs_announcement() && !metadata::has_transient_error(status))
-    services_.mutation_timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay));
+    services_.node.raised_timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay));
   if (claim_ && has_later_mutation() && is_resolution(opcode)) {
     status = co_await pin_resolution(std::move(status));
   }

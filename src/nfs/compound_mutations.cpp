@@ -59,12 +59,13 @@ bool Compound::needs_announcement() const {
 }
 
 Task<Status> Compound::announce_mutation(RequestId id, metadata::MutationTarget target) {
-  const Duration timeout = services_.mutation_timeouts.get_timeout(digest_);
+  const Duration timeout = services_.node.raised_timeouts.get_timeout(digest_);
   CO_ASSIGN_OR_RETURN(const home::ConnectionEpoch epoch,
                       co_await call_home(home::AnnounceMutationRequest{
                           id, std::move(target), claim_->connection_epoch, timeout}));
   reach_crash_point("nfs.mutation_announced");
-  get_session().set_connection_epoch(connection_, epoch);
+  claim_->attachment->raise_epoch(claim_->slot_index, static_cast<uint32_t>(claim_->slot->sequence),
+                                  epoch);
   if (epoch == claim_->connection_epoch && get_loop().get_time() < arrival_time_ + timeout)
     co_return Status();
   record_coverage("nfs.mutation_delayed");

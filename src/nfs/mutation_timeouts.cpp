@@ -28,13 +28,15 @@ TimePoint MutationTimeouts::estimate_arrival_time() const {
   return std::min(get_loop().get_time(), previous_sample_time_ + 2 * kTimeSamplingInterval);
 }
 
-Duration MutationTimeouts::get_timeout(RequestDigest digest) const {
+Duration RaisedTimeouts::get_timeout(RequestDigest digest) const {
+  const std::scoped_lock lock(mutex_);
   const auto position = raised_timeouts_.find(digest);
   return position == raised_timeouts_.end() ? kInitialMutationTimeout : position->second;
 }
 
-void MutationTimeouts::record_reply(RequestDigest digest, bool was_delayed) {
+void RaisedTimeouts::record_reply(RequestDigest digest, bool was_delayed) {
   const Duration timeout = get_timeout(digest);
+  const std::scoped_lock lock(mutex_);
   raised_timeouts_.erase(digest);
   if (!was_delayed) return;
   if (raised_timeouts_.size() >= kMaximumRaisedTimeoutCount) raised_timeouts_.clear();

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <mutex>
+
 #include "base/time.h"
 #include "protocol/types.h"
 #include "runtime/task_scope.h"
@@ -23,9 +25,6 @@ class MutationTimeouts {
   // Returns when a record arrived that the lane reads now. After a pause of the lane, that is the
   // start of the pause.
   [[nodiscard]] TimePoint estimate_arrival_time() const;
-  // Doubles with each repetition of a request, so that a slow one finishes.
-  [[nodiscard]] Duration get_timeout(RequestDigest digest) const;
-  void record_reply(RequestDigest digest, bool was_delayed);
 
  private:
   Task<> sample_time();
@@ -35,8 +34,20 @@ class MutationTimeouts {
   // be read after the next sample.
   TimePoint previous_sample_time_;
   TimePoint last_sample_time_;
-  absl::flat_hash_map<RequestDigest, Duration> raised_timeouts_;
   TaskScope sampling_;
+};
+
+// The timeouts of the destructive requests of one node. Thread-safe, because a client with several
+// connections sends each repetition to another lane.
+class RaisedTimeouts {
+ public:
+  // Doubles with each repetition of a request, so that a slow one finishes.
+  [[nodiscard]] Duration get_timeout(RequestDigest digest) const;
+  void record_reply(RequestDigest digest, bool was_delayed);
+
+ private:
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<RequestDigest, Duration> raised_timeouts_;
 };
 
 }  // namespace reelfs::nfs

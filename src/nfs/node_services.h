@@ -5,7 +5,9 @@
 #include "nfs/back_channels.h"
 #include "nfs/group_resolver.h"
 #include "nfs/listing_table.h"
+#include "nfs/mutation_timeouts.h"
 #include "nfs/owner_names.h"
+#include "nfs/slot_epochs.h"
 #include "runtime/process.h"
 
 namespace reelfs::nfs {
@@ -24,6 +26,8 @@ struct NodeServices {
   const OwnerLookup look_up_owner;
   ListingTable listings;
   BackChannelDirectory back_channels;
+  SlotEpochDirectory slot_epochs;
+  RaisedTimeouts raised_timeouts;
   // The bytes of the large requests and replies that are in memory.
   std::atomic<size_t> transfer_memory = 0;
 };

@@ -63,6 +63,7 @@ class Server::ClientConnection {
   ~ClientConnection() {
     server_.services_->mutation_timeouts.remove_connection();
     server_.services_->back_channels.unbind_connection(ConnectionId(id_));
+    server_.services_->sessions.forget_connection(ConnectionId(id_));
   }
 
   void send_record(std::string record) {

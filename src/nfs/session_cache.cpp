@@ -13,8 +13,8 @@ constexpr Duration kRenewalValidity = 60s;
 // No slot advances by 2^30 requests in this time, so cached checkpoints are recent enough.
 constexpr Duration kLoadValidity = 10min;
 constexpr uint64_t kCheckpointDistance = uint64_t{1} << 29;
-// Linux has at most 16. A connection that was dropped from the list is attached again.
-constexpr size_t kMaximumAttachedConnectionCount = 64;
+// A session that was dropped from a connection's list is attached again.
+constexpr size_t kMaximumSessionsPerConnection = 64;
 
 uint64_t get_checkpoint(const home::SessionRecord& record, uint32_t slot) {
   return slot < record.slot_checkpoints.size() ? record.slot_checkpoints[slot] : 0;
@@ -38,14 +38,22 @@ uint64_t extend_sequence(uint64_t checkpoint, uint32_t sequence) {
   return std::max<int64_t>(static_cast<int64_t>(checkpoint) + distance, 0);
 }
 
-void CachedSession::set_connection_epoch(ConnectionId connection, home::ConnectionEpoch epoch) {
-  connection_epochs_[connection] = std::max(connection_epochs_[connection], epoch);
-  if (connection_epochs_.size() > kMaximumAttachedConnectionCount)
-    connection_epochs_ = {{connection, epoch}};
+std::optional<home::ConnectionEpoch> Attachment::find_request_epoch(
+    const SequenceOperation& operation) const {
+  if (!epoch) return std::nullopt;
+  return std::max(*epoch, slot_epochs->get_epoch(operation.slot, operation.sequence));
 }
 
-SessionCache::SessionCache(ShardRouter& router)
+void Attachment::raise_epoch(uint32_t slot, uint32_t sequence, home::ConnectionEpoch new_epoch) {
+  // The request arrived before feature version 3.
+  if (!epoch) return;
+  epoch = std::max(*epoch, new_epoch);
+  slot_epochs->raise_epoch(slot, sequence, new_epoch);
+}
+
+SessionCache::SessionCache(ShardRouter& router, SlotEpochDirectory& slot_epochs)
     : router_(router),
+      slot_epochs_(slot_epochs),
       front_end_id_(get_loop().generate_random() | 1),
       loads_([this](NfsSessionId id) { return fetch_session(id); }) {
   tasks_.spawn_task(run_renewals());
@@ -54,7 +62,10 @@ SessionCache::SessionCache(ShardRouter& router)
 Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
                                                  CompoundProperties properties,
                                                  ConnectionId connection) {
-  SlotClaim claim{.session = find_fresh_session(operation.session), .slot_index = operation.slot};
+  SlotClaim claim{.session = find_fresh_session(operation.session),
+                  .slot_index = operation.slot,
+                  .attachment = get_attachment(connection, operation.session)};
+  std::optional<home::ConnectionEpoch> epoch = claim.attachment->find_request_epoch(operation);
   if (!claim.session) {
     CO_ASSIGN_OR_RETURN(claim.session, co_await load_session(operation.session));
   }
@@ -62,9 +73,10 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
   CO_RETURN_IF_ERROR(
       check_channel_limits(session.get_record().fore_channel, operation.slot, properties));
   session.needs_renewal_ = true;
-  if (router_.get_map().feature_version >= kFeatureVersion3) {
-    CO_ASSIGN_OR_RETURN(claim.connection_epoch, co_await attach_connection(session, connection));
+  if (!epoch && router_.get_map().feature_version >= kFeatureVersion3) {
+    CO_ASSIGN_OR_RETURN(epoch, co_await attach_connection(*claim.attachment, operation));
   }
+  claim.connection_epoch = epoch.value_or(home::ConnectionEpoch());
   // The client has abandoned its requests above highest_slot, and this one must not overtake them.
   for (auto position = session.slots_.upper_bound(std::max(operation.highest_slot, operation.slot));
        position != session.slots_.end(); ++position) {
@@ -79,6 +91,7 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
   if (sequence != slot.sequence + 1 || sequence > checkpoint + kCheckpointDistance) {
     CO_RETURN_IF_ERROR(co_await admit_sequence(session, operation, sequence));
   }
+  claim.attachment->raise_epoch(operation.slot, operation.sequence, claim.connection_epoch);
   claim.follows_other_lane = sequence > slot.sequence + 1;
   // A client resends only after it has lost its connection.
   claim.may_be_resend = std::exchange(slot.connection, connection) != connection;
@@ -95,21 +108,29 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
   co_return claim;
 }
 
+std::shared_ptr<Attachment> SessionCache::get_attachment(ConnectionId connection,
+                                                         const NfsSessionId& id) {
+  auto& attachments = attachments_[connection];
+  if (attachments.size() >= kMaximumSessionsPerConnection && !attachments.contains(id))
+    attachments.clear();
+  std::shared_ptr<Attachment>& attachment = attachments[id];
+  if (!attachment) attachment = std::make_shared<Attachment>();
+  return attachment;
+}
+
 // A new connection may replace one whose node still has requests that the client has abandoned.
-Task<Result<home::ConnectionEpoch>> SessionCache::attach_connection(CachedSession& session,
-                                                                    ConnectionId connection) {
-  Semaphore::Permit permit;
-  if (!session.connection_epochs_.contains(connection))
-    permit = co_await session.attachment_mutex_.acquire();
-  if (!session.connection_epochs_.contains(connection)) {
-    const SessionId client = session.get_record().id.client;
+Task<Result<home::ConnectionEpoch>> SessionCache::attach_connection(Attachment& attachment,
+                                                                    SequenceOperation operation) {
+  const Semaphore::Permit permit = co_await attachment.mutex.acquire();
+  if (!attachment.epoch) {
+    const SessionId client = operation.session.client;
     const Result<home::ConnectionEpoch> epoch =
         co_await call_shard(router_, get_home_shard(client), home::AttachConnectionRequest{client});
     if (has_error(epoch, ErrorCode::kSessionExpired)) co_return make_error(NfsStatus::kBadSession);
-    CO_RETURN_IF_ERROR(epoch);
-    session.set_connection_epoch(connection, *epoch);
+    CO_ASSIGN_OR_RETURN(attachment.epoch, epoch);
+    attachment.slot_epochs = slot_epochs_.get_slot_epochs(operation.session);
   }
-  co_return session.connection_epochs_.at(connection);
+  co_return attachment.find_request_epoch(operation).value();
 }
 
 // Compounds that change nothing are not logged, so a lane cannot know which sequences other lanes

@@ -4,9 +4,11 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "metadata/nfs/messages.h"
+#include "nfs/slot_epochs.h"
 #include "nfs/wire/session_operations.h"
 #include "runtime/read_coalescer.h"
 #include "runtime/semaphore.h"
@@ -39,8 +41,6 @@ class CachedSession {
   [[nodiscard]] const home::SessionRecord& get_record() const { return loaded_.session; }
   [[nodiscard]] bool has_completed_reclaim() const { return loaded_.has_completed_reclaim; }
   void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
-  // Applies to the requests that `connection` receives from now on.
-  void set_connection_epoch(ConnectionId connection, home::ConnectionEpoch epoch);
 
  private:
   friend class SessionCache;
@@ -51,8 +51,20 @@ class CachedSession {
   TimePoint renewal_time_;
   bool needs_renewal_ = false;
   std::map<uint32_t, Slot> slots_;
-  Semaphore attachment_mutex_{1};
-  std::map<ConnectionId, home::ConnectionEpoch> connection_epochs_;
+};
+
+// The use of one connection by one session.
+struct Attachment {
+  // Returns the latest epoch that is known to have begun before the request was sent.
+  [[nodiscard]] std::optional<home::ConnectionEpoch> find_request_epoch(
+      const SequenceOperation& operation) const;
+  // Applies to the later requests of the connection, and to those of `slot` after `sequence`.
+  void raise_epoch(uint32_t slot, uint32_t sequence, home::ConnectionEpoch new_epoch);
+
+  Semaphore mutex{1};
+  // Unset until the home shard has attached the connection.
+  std::optional<home::ConnectionEpoch> epoch;
+  std::shared_ptr<SlotEpochs> slot_epochs;
 };
 
 struct CompoundProperties {
@@ -72,7 +84,8 @@ struct SlotClaim {
   bool may_be_resend = true;
   // True if another lane served the slot's previous request, as with several connections.
   bool follows_other_lane = false;
-  // That of the connection when the request arrived.
+  std::shared_ptr<Attachment> attachment;
+  // The result of Attachment::find_request_epoch when the request arrived.
   home::ConnectionEpoch connection_epoch;
   Semaphore::Permit permit;
 };
@@ -82,7 +95,7 @@ struct SlotClaim {
 // batches.
 class SessionCache {
  public:
-  explicit SessionCache(ShardRouter& router);
+  SessionCache(ShardRouter& router, SlotEpochDirectory& slot_epochs);
 
   // Waits until no earlier copy of the request runs on this lane. Fails with the status of
   // SEQUENCE.
@@ -92,20 +105,25 @@ class SessionCache {
   Task<Result<std::shared_ptr<CachedSession>>> load_session(NfsSessionId id);
   void forget_session(const NfsSessionId& id) { sessions_.erase(id); }
   void forget_client(SessionId client);
+  void forget_connection(ConnectionId connection) { attachments_.erase(connection); }
 
  private:
   [[nodiscard]] std::shared_ptr<CachedSession> find_fresh_session(const NfsSessionId& id) const;
   Task<Result<std::shared_ptr<CachedSession>>> fetch_session(NfsSessionId id);
-  Task<Result<home::ConnectionEpoch>> attach_connection(CachedSession& session,
-                                                        ConnectionId connection);
+  std::shared_ptr<Attachment> get_attachment(ConnectionId connection, const NfsSessionId& id);
+  Task<Result<home::ConnectionEpoch>> attach_connection(Attachment& attachment,
+                                                        SequenceOperation operation);
   Task<Status> admit_sequence(CachedSession& session, const SequenceOperation& operation,
                               uint64_t sequence);
   Task<> run_renewals();
   Task<> renew_sessions(ShardId shard, std::vector<NfsSessionId> ids);
 
   ShardRouter& router_;
+  SlotEpochDirectory& slot_epochs_;
   home::FrontEndId front_end_id_;
   absl::btree_map<NfsSessionId, std::shared_ptr<CachedSession>> sessions_;
+  // An attachment outlives the CachedSession of an idle client.
+  std::map<ConnectionId, std::map<NfsSessionId, std::shared_ptr<Attachment>>> attachments_;
   WaitList first_session_waiter_;
   ReadCoalescer<NfsSessionId, Result<std::shared_ptr<CachedSession>>> loads_;
   TaskScope tasks_;

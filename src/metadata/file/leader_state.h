@@ -5,6 +5,7 @@
 #include "metadata/file/background_encoder.h"
 #include "metadata/file/content_maintenance.h"
 #include "metadata/file/lock_reader.h"
+#include "metadata/file/lock_reservations.h"
 #include "metadata/file/release_auditor.h"
 #include "metadata/file/write_epochs.h"
 
@@ -37,6 +38,7 @@ class LeaderState {
   ChunkClassifier& get_classifier() { return classifier_; }
   ReleaseAuditor& get_auditor() { return auditor_; }
   LockReader& get_lock_reader() { return lock_reader_; }
+  LockReservations& get_lock_reservations() { return lock_reservations_; }
   LockSignal& get_lock_signal(InodeId inode) {
     return lock_signals_[inode.value % lock_signals_.size()];
   }
@@ -49,6 +51,8 @@ class LeaderState {
   BackgroundEncoder encoder_;
   std::array<LockSignal, 64> lock_signals_;
   LockReader lock_reader_{leader_};
+  LockReservations lock_reservations_{
+      leader_, [this](InodeId inode) { get_lock_signal(inode).notify_change(); }};
 };
 
 }  // namespace reelfs::metadata::file

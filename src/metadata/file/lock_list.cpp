@@ -10,9 +10,6 @@ bool has_same_owner(const FileLock& left, const FileLock& right) {
 }
 
 bool can_families_conflict(const FileLock& left, const FileLock& right) {
-  const auto is_nfs_lock = [](const FileLock& lock) {
-    return lock.family == LockFamily::kByteRange && lock.process_id == kNfsProcessId;
-  };
   // A gateway of release 0.2.0 leaves a native process id of 0, so the sessions are compared too.
   return left.family == right.family ||
          (left.session != right.session && (is_nfs_lock(left) || is_nfs_lock(right)));
@@ -28,14 +25,19 @@ bool is_directly_before(const FileLock& left, const FileLock& right) {
 
 }  // namespace
 
+bool is_nfs_lock(const FileLock& lock) {
+  return lock.family == LockFamily::kByteRange && lock.process_id == kNfsProcessId;
+}
+
+bool do_locks_conflict(const FileLock& held, const FileLock& lock) {
+  return lock.type != LockType::kUnlock && can_families_conflict(held, lock) &&
+         !has_same_owner(held, lock) && has_overlap(held, lock) &&
+         (held.type == LockType::kExclusive || lock.type == LockType::kExclusive);
+}
+
 std::optional<FileLock> find_conflicting_lock(const LockList& locks, const FileLock& lock) {
-  if (lock.type == LockType::kUnlock) return std::nullopt;
   for (const FileLock& held : locks) {
-    if (can_families_conflict(held, lock) && !has_same_owner(held, lock) &&
-        has_overlap(held, lock) &&
-        (held.type == LockType::kExclusive || lock.type == LockType::kExclusive)) {
-      return held;
-    }
+    if (do_locks_conflict(held, lock)) return held;
   }
   return std::nullopt;
 }

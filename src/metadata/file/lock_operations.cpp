@@ -47,11 +47,15 @@ Task<LockReply> set_lock(ShardLeader& leader, SetLockRequest request) {
     co_return make_error(ErrorCode::kInvalidArgument, "lock.session={} differs from id.session={}",
                          request.lock.session, request.id.session);
   }
+  LockReservations& reservations = leader.get_files().get_lock_reservations();
+  co_await reservations.wait_for_nfs_reservations(request.inode, request.lock);
   LockReply reply =
       co_await leader.mutate_inode(request.id, request.inode, [&](storage::View& view) {
         return change_lock(view, request, leader.get_options().files.lock_limit_per_inode);
       });
-  if (reply && !*reply && request.lock.type != LockType::kExclusive) {
+  const bool is_applied = reply && !*reply;
+  reservations.end_reservations(request.inode, request.lock, is_applied);
+  if (is_applied && request.lock.type != LockType::kExclusive) {
     leader.get_files().get_lock_signal(request.inode).notify_change();
   }
   co_return reply;
@@ -62,6 +66,7 @@ Task<LockReply> test_lock(ShardLeader& leader, TestLockRequest request) {
   const TimePoint deadline =
       get_loop().get_time() + std::clamp(request.wait_timeout, Duration(), kMaximumLockWait);
   LockSignal& signal = leader.get_files().get_lock_signal(request.inode);
+  LockReservations& reservations = leader.get_files().get_lock_reservations();
   std::optional<FileLock> conflict;
   while (true) {
     const uint64_t change_count = signal.change_count;
@@ -70,7 +75,8 @@ Task<LockReply> test_lock(ShardLeader& leader, TestLockRequest request) {
     conflict = locks->find_conflict(request.lock, conflict);
     const Duration remaining = deadline - get_loop().get_time();
     // Of waiters that exclude each other, all but one would only log a refusal.
-    if (remaining <= Duration() || (!conflict && locks->try_select_waiter(request.lock)))
+    if (remaining <= Duration() ||
+        (!conflict && reservations.try_reserve_lock(request.inode, request.lock)))
       co_return conflict;
     locks.reset();
     if (signal.change_count == change_count && !co_await signal.waiters.wait_for(remaining))

@@ -29,12 +29,6 @@ std::optional<FileLock> LockSnapshot::find_conflict(
   return find_conflicting_lock(sorted_locks_, lock);
 }
 
-bool LockSnapshot::try_select_waiter(const FileLock& lock) {
-  if (find_conflicting_lock(selected_waiters_, lock)) return false;
-  selected_waiters_.push_back(lock);
-  return true;
-}
-
 LockReader::LockReader(LeaderContext& leader)
     : reads_([&leader](InodeId inode) {
         return leader.read_inode(inode, [inode](storage::View& view) -> SharedSnapshot {

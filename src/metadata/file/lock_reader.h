@@ -20,12 +20,9 @@ class LockSnapshot {
   // Takes logarithmic time if `previous_conflict` is still held.
   [[nodiscard]] std::optional<FileLock> find_conflict(
       const FileLock& lock, const std::optional<FileLock>& previous_conflict) const;
-  // Fails if an earlier call has selected a waiter whose lock conflicts with `lock`.
-  bool try_select_waiter(const FileLock& lock);
 
  private:
   LockList sorted_locks_;
-  LockList selected_waiters_;
 };
 
 class LockReader {

@@ -1,6 +1,7 @@
 #include "metadata/nfs/file_states.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "runtime/event_loop.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t kMaximumOpensPerFile = 1024;
 constexpr size_t kMaximumLockStatesPerFile = size_t{1} << kLockStateIndexBits;
+constexpr size_t kMaximumChangedRangeCount = 16;
 
 // Returns nullptr if no element of `states` has `number`.
 template <typename States>
@@ -51,10 +53,36 @@ NfsStateId generate_state_id(const FileStates& states, InodeId inode) {
   }
 }
 
+bool may_have_changed_since(const LockState& state, const FileLock& lock, uint32_t sequence) {
+  if (state.changed_ranges.empty()) return sequence != state.id.sequence;
+  return std::ranges::any_of(state.changed_ranges, [&](const ChangedRange& range) {
+    // Compares the distances from the current sequence, because sequences wrap.
+    return state.id.sequence - range.sequence < state.id.sequence - sequence &&
+           range.first_byte <= lock.last_byte && lock.first_byte <= range.last_byte;
+  });
+}
+
+// `state` has the sequence that resulted from `lock`.
+void add_changed_range(LockState& state, const FileLock& lock) {
+  std::vector<ChangedRange>& ranges = state.changed_ranges;
+  // The ranges of the changes before feature version 3 are unknown.
+  if (ranges.empty() && state.id.sequence > 1)
+    ranges.push_back({0, std::numeric_limits<uint64_t>::max(), state.id.sequence - 1});
+  std::erase_if(ranges, [&](const ChangedRange& range) {
+    return lock.first_byte <= range.first_byte && range.last_byte <= lock.last_byte;
+  });
+  if (ranges.size() == kMaximumChangedRangeCount) {
+    ranges[1].first_byte = std::min(ranges[0].first_byte, ranges[1].first_byte);
+    ranges[1].last_byte = std::max(ranges[0].last_byte, ranges[1].last_byte);
+    ranges.erase(ranges.begin());
+  }
+  ranges.push_back({lock.first_byte, lock.last_byte, state.id.sequence});
+}
+
 // An overtaken lock invalidates only unlocks, so one of several concurrent changes succeeds.
 bool is_overtaken(const LockState& state, const RecordLockRequest& request) {
   const std::optional<LockStateVersion>& expected = request.expected_version;
-  return expected && (expected->sequence != state.id.sequence ||
+  return expected && (may_have_changed_since(state, request.lock, expected->sequence) ||
                       (request.lock.type == LockType::kUnlock &&
                        expected->overtaken_lock_count != state.overtaken_lock_count));
 }
@@ -158,7 +186,7 @@ Result<NfsStateId> FileStates::record_lock(const RecordLockRequest& request) {
         generate_state_id(*this, request.inode),
         LockTarget{request.open_number, request.lock.owner, request.owner_name});
   } else if (is_overtaken(*state, request)) {
-    // CLOSE must release the range if the client does not repeat the lock.
+    // CLOSE must release the range if the lock is not repeated.
     if (request.lock.type != LockType::kUnlock) {
       file::apply_lock(state->locks, request.lock);
       ++state->overtaken_lock_count;
@@ -166,7 +194,10 @@ Result<NfsStateId> FileStates::record_lock(const RecordLockRequest& request) {
     return make_error(NfsStatus::kOldStateId);
   }
   file::apply_lock(state->locks, request.lock);
-  return advance_sequence(state->id);
+  advance_sequence(state->id);
+  if (request.expected_version || !state->changed_ranges.empty())
+    add_changed_range(*state, request.lock);
+  return state->id;
 }
 
 Status FileStates::free_lock_state(const NfsStateId& state) {

@@ -8,14 +8,24 @@
 
 namespace reelfs::metadata::nfs {
 
+// The last change of any of these bytes resulted in `sequence` or an earlier one.
+struct ChangedRange {
+  uint64_t first_byte = 0;
+  uint64_t last_byte = 0;
+  uint32_t sequence = 0;
+};
+
 struct LockState {
   NfsStateId id;
   LockTarget target;
-  // A copy of the owner's locks at the inode's shard. It may have more until the client has
+  // A copy of the owner's locks at the inode's shard. It may have more until the front end has
   // repeated an overtaken change.
   file::LockList locks;
   // From feature version 3.
   uint32_t overtaken_lock_count = 0;
+  // Covers every change since the first with an expected_version, oldest first. From feature
+  // version 3.
+  std::vector<ChangedRange> changed_ranges;
 };
 
 // The methods that fail change nothing, except record_lock for an overtaken lock.

@@ -335,9 +335,9 @@ struct RecordLockRequest {
   FileLock lock;
   // See LockTarget.
   std::string owner_name;
-  // From before the change. If another change was recorded since, the inode's shard may have made
-  // the two in either order. The request then fails with NFS4ERR_OLD_STATEID, and the client must
-  // repeat its change. From feature version 3.
+  // From before the change. If a change of the same bytes was recorded since, the inode's shard may
+  // have made the two in either order. The request then fails with NFS4ERR_OLD_STATEID, and the
+  // sender must repeat its change. From feature version 3.
   std::optional<LockStateVersion> expected_version;
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 // The name is stored with each lock state. That of Linux has 20 bytes.
 constexpr size_t kMaximumNotifiedOwnerLength = 128;
+constexpr uint32_t kMaximumLockAttemptCount = 64;
 
 Result<FileLock> make_file_lock(const Compound& compound, RangeLockType type, uint64_t offset,
                                 uint64_t length) {
@@ -48,40 +49,61 @@ void request_notification(Compound& compound, const FileLock& lock, const StateO
 }
 
 // Each of the three steps is recorded, so a resend continues where the last execution stopped. A
-// blocking lock does not wait here, because its caller may be killed meanwhile.
-Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
-                         bool should_wait) {
-  CO_ASSIGN_OR_RETURN(preparation.state, compound.resolve_file_state(preparation.state));
+// blocking lock does not wait here, because its caller may be killed meanwhile. Returns false if
+// another change of the owner has overtaken this one.
+Task<Result<bool>> try_change_lock(Compound& compound, const home::PrepareLockRequest& preparation,
+                                   FileLock lock, bool should_wait, uint32_t attempt_index) {
   const InodeId inode = preparation.state.inode;
-  preparation.id = compound.make_request_id(Step::kPrepare);
-  preparation.type = lock.type;
-  preparation.returns_version = compound.get_map().feature_version >= kFeatureVersion3;
   CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
   lock.owner = target.owner;
   CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
-                      co_await compound.call_gateway(
-                          SetLockRequest{compound.make_request_id(Step::kExecute), inode, lock}));
+                      co_await compound.call_gateway(SetLockRequest{
+                          compound.make_request_id(Step::kExecute, attempt_index), inode, lock}));
   if (conflict && should_wait && !target.owner_name.empty())
     request_notification(compound, lock, {lock.session, target.owner_name});
-  if (conflict) co_return report_conflict(compound, *conflict);
+  if (conflict) co_return make_error(report_conflict(compound, *conflict).error());
   reach_crash_point("nfs.lock_changed");
   const Result<NfsStateId> state = co_await compound.call_home(
-      home::RecordLockRequest{compound.make_request_id(Step::kSettle), inode, target.open_number,
-                              lock, target.owner_name, target.version});
-  // Only a client that has named a sequence of the lock state repeats a change after that status.
+      home::RecordLockRequest{compound.make_request_id(Step::kSettle, attempt_index), inode,
+                              target.open_number, lock, target.owner_name, target.version});
   if (has_nfs_status(state, NfsStatus::kOldStateId)) {
-    const bool has_sequence = !preparation.new_owner && preparation.state.sequence != 0;
-    co_return make_error(has_sequence ? NfsStatus::kOldStateId : NfsStatus::kDelay);
+    record_coverage("nfs.lock_change_overtaken");
+    co_return false;
   }
   // The open was closed meanwhile, so no state id remains with which the client could unlock.
   if (!state && find_nfs_status(state.error())) {
     lock.type = LockType::kUnlock;
     CO_RETURN_IF_ERROR(co_await compound.call_gateway(
-        SetLockRequest{compound.make_request_id(Step::kFinish), inode, lock}));
+        SetLockRequest{compound.make_request_id(Step::kFinish, attempt_index), inode, lock}));
   }
   CO_ASSIGN_OR_RETURN(compound.current_file->state, state);
   compound.get_output().write_values(*state);
-  co_return Status();
+  co_return true;
+}
+
+// Repeats an overtaken change. An error would leave its lock held, because Linux neither repeats
+// the LOCK of a killed thread nor undoes one that has failed.
+Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
+                         bool should_wait) {
+  CO_ASSIGN_OR_RETURN(preparation.state, compound.resolve_file_state(preparation.state));
+  preparation.type = lock.type;
+  preparation.returns_version = compound.get_map().feature_version >= kFeatureVersion3;
+  Result<bool> is_recorded = false;
+  for (uint32_t index = 0; index < kMaximumLockAttemptCount; ++index) {
+    preparation.id = compound.make_request_id(Step::kPrepare, index);
+    is_recorded = co_await try_change_lock(compound, preparation, lock, should_wait, index);
+    if (has_error(is_recorded, ErrorCode::kSupersededRequest)) {
+      // Another execution has started a later attempt only if it has superseded the first step.
+      const Result<home::LockTarget> target = co_await compound.call_home(preparation);
+      if (metadata::has_transient_error(target)) co_return make_error(target.error());
+      if (!has_error(target, ErrorCode::kSupersededRequest)) break;
+    } else if (!is_recorded || *is_recorded) {
+      break;
+    }
+    preparation.state.sequence = 0;
+  }
+  CO_RETURN_IF_ERROR(is_recorded);
+  co_return *is_recorded ? Status() : make_error(NfsStatus::kDelay);
 }
 
 }  // namespace

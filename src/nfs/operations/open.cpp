@@ -251,14 +251,14 @@ class OpenExecution {
 
   // For an open that may have been logged after its inode was unlinked. If the inode is already
   // reclaimed, the open is undone, and NFS4ERR_DELAY makes the client send a new OPEN. That
-  // would repeat a creation, so an open that has created the inode succeeds.
+  // would repeat a creation, so an exclusive open that has created the inode succeeds.
   Task<Status> retain_inode(NfsStateId state) {
     const auto retained =
         co_await call_shard(compound_.get_services().router, get_home_shard(state.inode),
                             metadata::session::RetainInodeRequest{state.inode});
     if (retained) co_return Status();
     if (!has_error(retained, ErrorCode::kStaleInode)) co_return make_error(retained.error());
-    if (is_own_creation_) co_return Status();
+    if (is_own_creation_ && operation_.create_mode != CreateMode::kUnchecked) co_return Status();
     record_coverage("nfs.open_undone");
     state.sequence = 0;
     const auto closed = co_await compound_.call_home(

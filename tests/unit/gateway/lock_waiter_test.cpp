@@ -16,12 +16,13 @@ class LockWaiterTest : public FileClusterTest {
     EXPECT_FALSE((co_await session_->call(SetLockRequest{.inode = inode, .lock = lock})).value());
   }
   // The owners 1 to kWaiterCount wait for byte 0, which owner 0 holds.
-  Task<> start_waiters(InodeId inode, LockType type) {
+  Task<> start_waiters(InodeId inode, LockType type, Duration interval = {}) {
     co_await set_lock(inode, make_lock(0, LockType::kExclusive));
     for (uint64_t owner = 1; owner <= kWaiterCount; ++owner) {
       replies_.push_back(
           start_on_loop(simulator_.get_test_process().get_main_loop(),
                         send_request(TestLockRequest{inode, make_lock(owner, type), 1s})));
+      if (interval > Duration()) co_await sleep_for(interval);
     }
     co_await sleep_for(100ms);
   }
@@ -52,6 +53,19 @@ CO_TEST_F(LockWaiterTest, ReleaseAnswersFewOfTheWaitersThatExcludeEachOther) {
   EXPECT_LE(count_replies(), 2);
   // None of those takes the lock, so the others learn at their timeout that it is free.
   for (const Reply& reply : replies_) EXPECT_FALSE((co_await reply.get_value()).value());
+}
+
+CO_TEST_F(LockWaiterTest, WaitersAreAnsweredInTheOrderOfTheirRequests) {
+  const InodeId inode = co_await create_file();
+  co_await start_waiters(inode, LockType::kExclusive, /*interval=*/2ms);
+  for (uint64_t owner = 1; owner <= 5; ++owner) {
+    co_await set_lock(inode, make_lock(owner - 1, LockType::kUnlock));
+    co_await sleep_for(20ms);
+    EXPECT_EQ(count_replies(), owner);
+    EXPECT_TRUE(replies_[owner - 1].is_ready());
+    co_await set_lock(inode, make_lock(owner, LockType::kExclusive));
+  }
+  for (const Reply& reply : replies_) EXPECT_TRUE(is_ok(co_await reply.get_value()));
 }
 
 CO_TEST_F(LockWaiterTest, ReleaseAnswersAllSharedWaiters) {

@@ -1,4 +1,6 @@
 // Requests whose callers were killed. The client neither resends them nor waits for their replies.
+#include <gtest/gtest-spi.h>
+
 #include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
@@ -109,6 +111,81 @@ TEST_F(NfsAbandonedRequest, IsNotOvertakenByALaterRequestOfItsConnection) {
     statuses.push_back(decoder.read_value<NfsStatus>());
   }
   EXPECT_THAT(statuses, testing::ElementsAre(NfsStatus::kOk, NfsStatus::kNotFound));
+}
+
+// The check is expected to fail, because the pause is shorter than the request's timeout.
+TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunAfterAShortPause) {
+  set_first_node_paused(true);
+  send_abandoned(PutRootHandleOperation(), RemoveOperation{"frame"});
+  simulator_.run_for(100ms);
+  set_first_node_paused(false);
+  simulator_.run_for(1s);
+  ASSERT_TRUE(nfs_.receive_record());
+  const NfsStatus status =
+      nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"}).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kNotFound), "status");
+}
+
+// Like Linux with nconnect, sends each request on the next connection.
+class NfsMultipleConnections : public NfsAbandonedRequest {
+ protected:
+  static constexpr size_t kConnectionCount = 4;
+
+  void SetUp() override {
+    NfsAbandonedRequest::SetUp();
+    for (size_t index = 0; index < kConnectionCount; ++index)
+      connections_.emplace_back(cluster_, fmt::format("127.0.1.{}", index));
+  }
+  NfsClient& get_next_connection() { return connections_[call_count_++ % kConnectionCount]; }
+  void use_all_connections(uint32_t slot, uint32_t& sequence) {
+    for (NfsClient& connection : connections_) {
+      const auto call = nfs_.make_raw_call(SequenceOperation{nfs_.session, ++sequence, slot, slot});
+      ASSERT_EQ(connection.send_call(call).status, NfsStatus::kOk);
+    }
+  }
+  // Removes one file per connection, and returns the number of NFS4ERR_DELAY replies.
+  size_t count_removal_delays() {
+    size_t delay_count = 0;
+    for (size_t index = 0; index < kConnectionCount; ++index) {
+      native_.create_file(kRootInode, "removed");
+      NfsStatus status = NfsStatus::kDelay;
+      while (status == NfsStatus::kDelay && delay_count <= kConnectionCount) {
+        const auto call = nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"removed"});
+        status = get_next_connection().send_call(call).status;
+        if (status == NfsStatus::kDelay) ++delay_count;
+      }
+      EXPECT_EQ(status, NfsStatus::kOk);
+    }
+    return delay_count;
+  }
+
+  std::deque<NfsClient> connections_;
+  size_t call_count_ = 0;
+};
+
+TEST_F(NfsMultipleConnections, RemovalsOnTheSlotThatAttachedTheConnectionsAreNotDelayed) {
+  use_all_connections(0, nfs_.sequence);
+  EXPECT_EQ(count_removal_delays(), 0);
+}
+
+TEST_F(NfsMultipleConnections, RemovalsOnAnotherSlotAreDelayedOnce) {
+  use_all_connections(1, second_slot_sequence_);
+  EXPECT_EQ(count_removal_delays(), 1);
+}
+
+TEST_F(NfsMultipleConnections, IdleConnectionsStayAttached) {
+  use_all_connections(0, nfs_.sequence);
+  simulator_.run_for(75s);
+  use_all_connections(1, second_slot_sequence_);
+  EXPECT_EQ(count_removal_delays(), 0);
+}
+
+// A proxy can deliver a request arbitrarily late, so no timeout of the server applies.
+TEST_F(NfsMultipleConnections, RemovalThatWasSentBeforeTheAttachmentIsRefused) {
+  const auto call = nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"});
+  ASSERT_EQ(get_next_connection().send_call(nfs_.make_call()).status, NfsStatus::kOk);
+  nfs_.send_record(call.record);
+  expect_intact_frame();
 }
 
 }  // namespace

@@ -83,6 +83,33 @@ TEST_F(NfsCallback, BlockingLockIsDeniedWithoutAWait) {
   EXPECT_LT(simulator_.get_time() - start_time, 200ms);
 }
 
+class NfsLockReservation : public NfsCallback {
+ protected:
+  void SetUp() override {
+    NfsCallback::SetUp();
+    wait_behind_native_lock();
+    simulator_.run_for(100ms);
+    set_native_lock(LockType::kUnlock);
+    receive_notification(NfsStatus::kOk);
+  }
+};
+
+TEST_F(NfsLockReservation, NotifiedWaiterPrecedesANativeRequest) {
+  // The lookups make the LOCK reach the inode's shard after the native request.
+  const PutRootHandleOperation root;
+  const LookupOperation lookup{"file"};
+  nfs_.send_record(
+      nfs_.make_call(root, lookup, root, lookup, NfsClient::make_first_lock(file_, 0, 1)).record);
+  EXPECT_TRUE(native_.run_task(holder_->set_lock({.type = LockType::kExclusive})).value());
+}
+
+TEST_F(NfsLockReservation, KilledWaiterCausesNoConflict) {
+  const Duration start_time = simulator_.get_time();
+  EXPECT_FALSE(find_lock_natively(file_));
+  set_native_lock(LockType::kExclusive);
+  EXPECT_LT(simulator_.get_time() - start_time, 200ms);
+}
+
 TEST_F(NfsCallback, WaitForAnotherRangeKeepsTheFirstNotification) {
   wait_behind_native_lock();
   wait_behind_native_lock(/*offset=*/10);

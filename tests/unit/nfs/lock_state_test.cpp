@@ -70,6 +70,30 @@ TEST_F(NfsLockState, UnlockWithTheHighestSequenceLeavesNoLock) {
   EXPECT_FALSE(find_lock_natively(file_));
 }
 
+// Linux neither repeats the LOCK of a killed thread nor undoes one that has failed.
+TEST_F(NfsLockState, OvertakenLockSucceedsWithoutARepetitionByTheClient) {
+  const auto call = nfs_.make_call(handle_, LockOperation{.is_new_owner = false, .state = state_});
+  crash_during_call(call, "nfs.lock_changed");
+  state_ = run_on_second_slot(handle_, UnlockOperation{.state = state_}).get_result();
+  for (int send_count = 0; send_count < 2; ++send_count) {
+    const auto reply = nfs_.send_call(call);
+    ASSERT_EQ(reply.status, NfsStatus::kOk);
+    EXPECT_EQ(reply.get_result().sequence, state_.sequence + 1);
+    EXPECT_TRUE(find_lock_natively(file_));
+    nfs_.connect_to(NodeId(2));
+  }
+}
+
+TEST_F(NfsLockState, ChangesOfDisjointRangesDoNotOvertakeEachOther) {
+  LockOperation lock{.offset = 1000, .length = 1, .is_new_owner = false, .state = state_};
+  const auto call = nfs_.make_call(handle_, lock);
+  crash_during_call(call, "nfs.lock_changed");
+  for (lock.offset = 100; lock.offset < 200; lock.offset += 2)
+    lock.state = run_on_second_slot(handle_, lock).get_result();
+  EXPECT_EQ(nfs_.send_call(call).status, NfsStatus::kOk);
+  EXPECT_EQ(get_coverage("nfs.lock_change_overtaken"), 0);
+}
+
 // The check is expected to fail, because one row has all lock states of a client on a file.
 TEST_F(NfsLockState, KnownIssueOneClientHasMoreThan1024LockOwners) {
   NfsStatus status = NfsStatus::kOk;
@@ -102,6 +126,22 @@ TEST_F(NfsLockState, MachineWithTheSameNameAndAddressIsAnotherClientWhileTheFirs
   nfs_.start_session(2);
   expect_first_machine_keeps_lock(nfs_);
   EXPECT_EQ(renew_first_lease(), NfsStatus::kOk);
+}
+
+// The check is expected to fail: the server cannot distinguish this from a reboot.
+TEST_F(NfsLockState, KnownIssueSilentMachineKeepsItsLockBesideACloneAtItsAddress) {
+  nfs_.start_session(2);
+  simulator_.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_lock_natively(file_)), "find_lock_natively");
+}
+
+// The check is expected to fail: the server cannot distinguish this from a second machine.
+TEST_F(NfsLockState, KnownIssueRebootWithAnotherAddressReleasesTheLock) {
+  NfsClient rebooted(cluster_, "127.0.0.10");
+  rebooted.owner = nfs_.owner;
+  rebooted.start_session(2);
+  simulator_.run_for(2 * kNfsLeaseDuration);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(find_lock_natively(file_)), "find_lock_natively");
 }
 
 }  // namespace

@@ -34,11 +34,11 @@ void NfsClient::start_session(uint64_t boot_verifier) {
   ASSERT_EQ(reply.status, NfsStatus::kOk);
   client = reply.get_result().client;
   creation_sequence_ = reply.get_result().sequence;
-  create_session();
+  create_session(boot_verifier == 1 ? Duration() : kNfsLeaseDuration);
   ASSERT_EQ(run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
 }
 
-void NfsClient::create_session() {
+void NfsClient::create_session(Duration maximum_delay) {
   const auto call = make_raw_call(CreateSessionOperation{client,
                                                          creation_sequence_++,
                                                          session_flags,
@@ -47,8 +47,7 @@ void NfsClient::create_session() {
                                                          kCallbackProgram,
                                                          {CallbackSecurity()}});
   auto reply = send_call(call);
-  for (Duration delay{}; reply.status == NfsStatus::kDelay && delay < 2 * kNfsLeaseDuration;
-       delay += 1s) {
+  for (Duration delay{}; reply.status == NfsStatus::kDelay && delay < maximum_delay; delay += 1s) {
     cluster_.get_simulator().run_for(1s);
     on_delay();
     reply = send_call(call);

@@ -1,4 +1,6 @@
 // The request record decides the answer to a compound, whatever has changed since it was sent.
+#include <gtest/gtest-spi.h>
+
 #include "admin/exports.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -150,6 +152,21 @@ TEST_F(NfsRecordedOutcome, ResentCreateSucceedsAfterItsFileWasReclaimed) {
                               CloseOperation{.state = reply.get_result<2>().state})
                 .status,
             NfsStatus::kOk);
+}
+
+// The check is expected to fail, because no open was logged when the inode was reclaimed.
+TEST_F(NfsRecordedOutcome, KnownIssueDelayedExclusiveCreateOfARemovedFileIsWritable) {
+  OpenOperation open = NfsClient::make_open("frame");
+  open.create_mode = OpenOperation::CreateMode::kExclusive;
+  const auto call = nfs_.make_call(PutRootHandleOperation(), open, GetHandleOperation());
+  crash_during_call(call, "nfs.open_found_file");
+  remove_natively("frame");
+  simulator_.run_for(30s);
+  const auto reply = nfs_.send_call(call);
+  ASSERT_EQ(reply.status, NfsStatus::kOk);
+  const WriteOperation write{.state = reply.get_result<1>().state, .data = "pixels"};
+  const NfsStatus status = nfs_.run_compound(PutHandleOperation{reply.get_result()}, write).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kStale), "status");
 }
 
 // Its input is not in the request, so two executions could write different data.

@@ -72,10 +72,14 @@ TEST_F(NfsResend, OpenWithoutCreateSucceedsAgainAfterTheNameIsRemoved) {
 }
 
 // The delays cover every phase of a reclamation cycle.
-TEST_F(NfsResend, DelayedOpenOfARemovedFileIsUsableOrRepeated) {
+// The parameter is true if the file exists before the OPEN.
+class NfsResentOpen : public NfsResend, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, NfsResentOpen, testing::Bool());
+
+TEST_P(NfsResentOpen, DelayedOpenOfARemovedFileIsUsableOrRepeated) {
   std::set<NfsStatus> statuses;
   for (Duration delay = 3s; delay < 12s; delay += 1s) {
-    native_.create_file(kRootInode, "frame");
+    if (GetParam()) native_.create_file(kRootInode, "frame");
     const auto call = nfs_.make_call(PutRootHandleOperation(), NfsClient::make_open("frame"),
                                      GetHandleOperation());
     crash_during_call(call, "nfs.open_found_file");
