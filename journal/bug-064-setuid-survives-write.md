@@ -12,4 +12,4 @@ again.
 **Test.** `MountLostWriteTest.ChangeByAUserThroughADescriptorOfRootClearsSetuid` failed before the fix. The report's script passes.
 
 **Still open.** Root's `chown(-1, -1)` of such a file can undo another client's simultaneous `chown`. A user's store to a mapping clears the bits,
-unlike on ext4.
+unlike on ext4. [A later fix](bug-new-empty-chown.md) removed the first.

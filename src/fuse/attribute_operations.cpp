@@ -9,7 +9,6 @@
 #include "fuse/size_refresh.h"
 #include "fuse/squashed_access.h"
 #include "fuse/write_back.h"
-#include "protocol/permissions.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -103,24 +102,6 @@ Task<Status> serve_size_setattr(Request& request, KernelNodeId node) {
   co_return Status();
 }
 
-// The kernel sends a setattr without a field for chown(-1, -1), which must clear setuid and setgid.
-// It also sends one before a write that clears them, whose caller need not be the owner.
-Task<Status> complete_empty_changes(Request& request, SetAttributesRequest& changes) {
-  if (changes.mode || changes.user || changes.group || changes.size || changes.access_time ||
-      changes.modification_time) {
-    co_return Status();
-  }
-  client::Session& session = *request.get_session();
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(changes.inode));
-  Credentials credentials = changes.credentials;
-  if (session.squashes_root()) squash_root(credentials);
-  if ((attributes.mode & (S_ISUID | S_ISGID)) != 0 &&
-      has_owner_rights(credentials, attributes.user)) {
-    changes.user = attributes.user;
-  }
-  co_return Status();
-}
-
 Task<Result<Attributes>> change_attributes(Request& request, SetAttributesRequest changes,
                                            std::optional<HandleId> handle) {
   if (!handle || !changes.size) {
@@ -134,7 +115,6 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
                                   std::optional<HandleId> handle) {
   changes.credentials = request.read_credentials();
   changes.inode = request.get_inode(node);
-  CO_RETURN_IF_ERROR(co_await complete_empty_changes(request, changes));
   const bool truncates = changes.size.has_value();
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await change_attributes(request, std::move(changes), handle));

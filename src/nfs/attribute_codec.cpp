@@ -283,9 +283,4 @@ Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list,
   return request;
 }
 
-bool has_attribute_changes(const SetAttributesRequest& request) {
-  return request.size || request.mode || request.user || request.group || request.access_time ||
-         request.modification_time;
-}
-
 }  // namespace reelfs::nfs

@@ -43,6 +43,5 @@ void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSou
 // in `names` instead, or fails with NFS4ERR_BADOWNER if `names` is null.
 Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list,
                                                       OwnerNames* names = nullptr);
-[[nodiscard]] bool has_attribute_changes(const SetAttributesRequest& request);
 
 }  // namespace reelfs::nfs

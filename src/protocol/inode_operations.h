@@ -43,6 +43,11 @@ struct SetAttributesRequest {
   RequestProofs proofs;
 };
 
+[[nodiscard]] inline bool has_attribute_changes(const SetAttributesRequest& request) {
+  return request.size || request.mode || request.user || request.group || request.access_time ||
+         request.modification_time;
+}
+
 struct CheckAccessRequest {
   static constexpr MethodId kMethod{312};
   using Response = rpc::Empty;

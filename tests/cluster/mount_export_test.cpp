@@ -123,6 +123,39 @@ TEST_F(MountExportTest, WorkingDirectoryFollowsIntoAParentThatWasNotLookedUp) {
   )sh"));
 }
 
+// The check is expected to fail, because a daemon without CAP_SYS_PTRACE cannot decode the chdir.
+TEST_F(MountExportTest, UninspectableSquashedRootCannotEnterAPrivateDirectory) {
+  ASSERT_TRUE(mount_export(""));
+  ASSERT_TRUE(run_script(R"sh(
+    install -d -o 4001 -m 700 a/show/private
+    umount show
+    setpriv --bounding-set -sys_ptrace reelfs mount --config worker/client.toml show
+  )sh"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_script("cd show/private")), "show/private");
+}
+
+// The check is expected to fail, because a bind mount has its own read-only flag.
+TEST_F(MountExportTest, BindMountBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  const Outcome outcome = run_script(R"sh(
+    mkdir bound; mount --bind show bound; trap 'umount -l bound' EXIT
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until test -w show; do ((SECONDS < 60)); sleep 0.2; done
+    touch bound/frame
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
+}
+
+// The check is expected to fail, because the kernel's mount stays writable.
+TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script(R"sh(
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
+    while touch show/frame; do ((SECONDS < 60)); sleep 0.1; done
+  )sh"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_script("setpriv --reuid 4001 test -w show")), "test -w");
+}
+
 // The check is expected to fail, because the mount cannot act as root.
 TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
   ASSERT_TRUE(mount_export(""));

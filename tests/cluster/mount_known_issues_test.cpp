@@ -2,7 +2,9 @@
 #include <gtest/gtest-spi.h>
 #include <sys/mount.h>
 
-#include "cluster/mount_semantics_fixture.h"
+#include "cluster/guest_mount_fixture.h"
+#include "cluster/mount_open_files_fixture.h"
+#include "cluster/starved_reader.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -33,6 +35,109 @@ TEST_F(MountKnownIssueTest, MountFollowsADirectoryWhoseOldNameIsReusedAtOnce) {
   const int error_number = get_error_number(umount(get_path("a/other/cache").c_str()));
   if (error_number == 0) GTEST_SKIP() << "the mount has followed the move before the lookup";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+}
+
+// Linux 6.1 does not wait for the reply to the write-back of an exiting process.
+TEST_F(GuestMountTest, KilledProcessExitsOnlyAfterItsMappedStoresAreCommitted) {
+  const Outcome outcome = run_in_guest(R"sh(
+    echo old >a/frame
+    exec 3< <(exec perl -e '($read_call, $mmap_call, $read_write, $shared) = (0, 9, 3, 1); $| = 1;
+      open(F, "+<a/frame") && open(ZERO, "</dev/zero") or die $!;
+      $address = syscall($mmap_call, 0, 3, $read_write, $shared, fileno(F), 0);
+      close(F) && syscall($read_call, fileno(ZERO), $address, 3) == 3 or die $!;
+      print "\n"; sleep')
+    read -r _ <&3
+    ip route add blackhole 10.0.2.2
+    trap 'ip route flush type blackhole' EXIT
+    kill -KILL $!
+    timeout 30 tail --pid=$! -s 0.1 -f /dev/null || exit 0
+    echo "the job has exited"; exit 1
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the job has exited");
+}
+
+// These tests depend on timing, and are skipped if they miss their bug.
+class MountKnownRaceTest : public MountOpenFilesTest {
+ protected:
+  // The new daemon of `a` cannot inspect callers that have CAP_SYS_PTRACE.
+  [[nodiscard]] Outcome remount_without_inspection() const {
+    return run_script(
+        "umount a; setpriv --bounding-set -sys_ptrace reelfs mount --config cluster/client.toml a");
+  }
+
+  static void expect_failure_or_skip(const Outcome& outcome, const std::string& text) {
+    if (outcome) GTEST_SKIP() << "the race did not occur";
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), text);
+  }
+
+  // Starts a job that caches c/frame, pauses the node and runs the Perl code `call` with the handle
+  // F. Then it runs `script`, with the variables job_pid, node_pid and daemon_pid.
+  [[nodiscard]] Outcome run_beside_blocked_job(const std::string& call,
+                                               const std::string& script) const {
+    return run_script(fmt::format("export node_pid={} call='{}'", get_node(0).pid, call) + R"sh(
+      source functions
+      head -c 4M /dev/urandom >b/frame
+      start_daemon c
+      trap 'kill -CONT $node_pid; umount -l c' EXIT
+      ulimit -c 0
+      exec 3< <(exec perl -Mthreads -e '$SIG{QUIT} = "DEFAULT"; $| = 1;
+        threads->create(sub { sleep })->detach();
+        chdir("c") && open(F, "<frame") or die $!;
+        stat("frame"), select(undef, undef, undef, 0.05) for 1..40;
+        kill("STOP", $ENV{node_pid}); print "\n"; eval $ENV{call}')
+      job_pid=$!
+      read -r _ <&3
+      sleep 0.2
+    )sh" + script);
+  }
+};
+
+TEST_F(MountKnownRaceTest, NoChangeAppliesAfterTheDaemonHasDied) {
+  expect_failure_or_skip(run_beside_blocked_job(R"(unlink("frame"))", R"sh(
+    kill -KILL $daemon_pid
+    wait $job_pid || true
+    kill -CONT $node_pid
+    sleep 1
+    stat b/frame
+  )sh"),
+                         "b/frame': No such file");
+}
+
+TEST_F(MountKnownRaceTest, CoreSignalEndsABufferedReadOfAProcessWithThreads) {
+  expect_failure_or_skip(run_beside_blocked_job("sysread(F, $data, 1); sleep", R"sh(
+    kill -QUIT $job_pid
+    timeout 3 tail --pid=$job_pid -s 0.1 -f /dev/null || { echo "the read is blocked"; exit 1; }
+  )sh"),
+                         "the read is blocked");
+}
+
+TEST_F(MountKnownRaceTest, AppendDoesNotWaitForAnUninspectableReader) {
+  ASSERT_TRUE(remount_without_inspection());
+  const bool has_waited = do_appends_wait_for_reader(get_path("a/log"), /*attempt_count=*/1);
+  expect_failure_or_skip(Outcome(!has_waited) << "the append has waited", "the append has waited");
+}
+
+TEST_F(MountKnownRaceTest, UninspectableRenameSeesItsCurrentAncestors) {
+  ASSERT_TRUE(remount_without_inspection());
+  expect_failure_or_skip(run_script(R"sh(
+    mkdir -p a/shot/take
+    perl -e 'chdir("a/shot/take") && rename("$ENV{PWD}/b/shot/take", "$ENV{PWD}/b/take") or die $!;
+      rename("$ENV{PWD}/a/shot", "shot") or die "rename: $!"'
+  )sh"),
+                         "rename: Invalid argument");
+}
+
+TEST_F(MountKnownRaceTest, UninspectableCreateSucceedsBesideAChangingSymbolicLink) {
+  ASSERT_TRUE(remount_without_inspection());
+  ASSERT_TRUE(mount_through_node(0, "c"));
+  expect_failure_or_skip(run_script(R"sh(
+    trap 'touch stop; wait' EXIT
+    for mount in b c; do
+      perl -e '$_ = shift; unlink, symlink("target", $_) until -e "stop"' $mount/latest &
+    done
+    perl -e 'open(F, ">a/latest") or die "open: $!" until time > $^T + 4'
+  )sh"),
+                         "open: Stale file handle");
 }
 
 }  // namespace

@@ -90,7 +90,11 @@ Status apply_attribute_changes(const SetAttributesRequest& request, const Change
     record_inode_change(row, context);
   }
   Permissions& permissions = row.permissions;
-  if ((request.user || request.group) && row.type != FileType::kDirectory) {
+  // A mount's kernel sends an empty request for chown(-1, -1). It also sends one before a write
+  // that clears setuid or setgid, whose caller need not be the owner.
+  const bool is_empty_chown =
+      !has_attribute_changes(request) && has_owner_rights(request.credentials, permissions.user);
+  if ((request.user || request.group || is_empty_chown) && row.type != FileType::kDirectory) {
     clear_privilege_bits(permissions, request.credentials);
   }
   permissions.user = request.user.value_or(permissions.user);

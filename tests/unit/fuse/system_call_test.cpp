@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 
@@ -55,6 +56,12 @@ TEST(SystemCallTest, FlagsDecideWhetherADirectoryIsDeleted) {
   EXPECT_FALSE(make_system_call(SYS_unlinkat).may_delete_directory());
   EXPECT_TRUE(make_system_call(SYS_renameat, 0, RENAME_NOREPLACE).may_delete_directory());
   EXPECT_FALSE(make_system_call(SYS_renameat2, 0, RENAME_NOREPLACE).may_delete_directory());
+}
+
+// The check is expected to fail: int 0x80 has the numbers of a 32-bit program, where 195 is stat64.
+TEST(SystemCallTest, NumberOfA32BitCallInA64BitProgramIsIgnored) {
+  const SystemCall call("195 0x804a000 0x804b000 0x0 0x0 0x0 0x0 0x7ffc00001000 0x401000");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(call.needs_only_permissions()), "needs_only_permissions");
 }
 
 // 195 is stat64 there, and llistxattr here.

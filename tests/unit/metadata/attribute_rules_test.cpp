@@ -52,6 +52,14 @@ TEST_F(AttributeRulesTest, OwnerChangeClearsPrivilegeBitsExceptOnDirectories) {
   EXPECT_EQ(row_.permissions.mode, 0775);
 }
 
+TEST_F(AttributeRulesTest, EmptyChangeClearsPrivilegeBitsOnlyWithOwnerRights) {
+  EXPECT_EQ(apply_changes(group_member_, {}), 0);
+  EXPECT_EQ(row_.permissions.mode, 06775);
+  EXPECT_EQ(apply_changes(root_, {}), 0);
+  EXPECT_EQ(row_.permissions.mode, 0775);
+  EXPECT_EQ(row_.permissions.user, owner_.user);
+}
+
 TEST_F(AttributeRulesTest, ExplicitTimeNeedsOwnershipAndCurrentTimeNeedsWriteAccess) {
   EXPECT_EQ(apply_changes(group_member_, {.modification_time = TimeUpdate{WallTime(5s)}}), EPERM);
   EXPECT_EQ(apply_changes(other_, {.modification_time = TimeUpdate()}), EACCES);
