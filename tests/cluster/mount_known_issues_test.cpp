@@ -111,6 +111,16 @@ TEST_F(MountKnownRaceTest, CoreSignalEndsABufferedReadOfAProcessWithThreads) {
                          "the read is blocked");
 }
 
+TEST_F(MountKnownRaceTest, DirectoryRenameCommitsAFileThatAnotherMountMovedThere) {
+  expect_failure_or_skip(run_script(R"sh(
+    mkdir a/wip
+    perl -e 'open(F, ">a/frame") && rename("b/frame", "b/wip/frame") or die $!;
+      syswrite(F, "pixels") && rename("a/wip", "a/final") or die $!;
+      -z "b/final/frame" and die "the frame is empty"'
+  )sh"),
+                         "the frame is empty");
+}
+
 TEST_F(MountKnownRaceTest, AppendDoesNotWaitForAnUninspectableReader) {
   ASSERT_TRUE(remount_without_inspection());
   const bool has_waited = do_appends_wait_for_reader(get_path("a/log"), /*attempt_count=*/1);
