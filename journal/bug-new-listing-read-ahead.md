@@ -8,7 +8,7 @@
 
 **Fix.** After each release, a listing reads a quarter as many entries ahead, and at least one page. The same listings receive 25 MB in 2 s.
 
-**Test.** `SessionTest.ListingReadsLessAheadAfterAReleaseUntilItRestarts`. The script passes.
+**Test.** `SessionTest.ListingReadsLessAheadAfterAReleaseUntilItRestarts` fails without the reduction. The script passes.
 
 **Cost.** Such a listing has more boundaries between batches, at which a replacing link can appear under two names. Beyond 256 active listings, each
 reply can still read one page.
