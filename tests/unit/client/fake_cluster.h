@@ -47,6 +47,11 @@ struct FakeState {
   // Uploads to this address take ten times as long.
   std::string slow_upload_address;
   std::map<std::string, int> upload_counts;
+  uint32_t upload_size = 0;
+  // A receipt is an index into this.
+  std::vector<UploadRequest> uploads;
+  size_t pending_upload_count = 0;
+  size_t maximum_pending_upload_count = 0;
 
   std::optional<FileLock> conflicting_lock;
   std::optional<ErrorCode> lock_error;
@@ -164,10 +169,14 @@ class FakeNode {
         Bytes::copy_from(content.substr(std::min(request.offset, content.size()), request.length)),
         content.size(), state_.change_counter};
   }
-  Task<UploadResponse> answer_request(UploadRequest /*request*/) {
+  Task<UploadResponse> answer_request(UploadRequest request) {
+    state_.maximum_pending_upload_count =
+        std::max(state_.maximum_pending_upload_count, ++state_.pending_upload_count);
     ++state_.upload_counts[address_];
     co_await sleep_for(address_ == state_.slow_upload_address ? 500ms : 50ms);
-    co_return {};
+    --state_.pending_upload_count;
+    state_.uploads.push_back(std::move(request));
+    co_return UploadResponse{std::to_string(state_.uploads.size() - 1), state_.upload_size};
   }
   Task<Result<WriteResponse>> answer_request(WriteRequest request) {
     const uint64_t offset = request.offset.value_or(state_.content.size());

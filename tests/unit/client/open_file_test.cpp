@@ -76,20 +76,46 @@ CO_TEST_F(OpenFileTest, BufferedWritesAreVisibleAndWrittenBackWhenIdle) {
   EXPECT_TRUE(co_await wait_until([&] { return state.content == "firstsecond"; }, 1s));
 }
 
-CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
-  // Without uploads, the writes that extend a file are sent one at a time.
-  state.replace_content(std::string(40 * kMebibyte, '.'));
-  state.mutation_delay = 50ms;
-  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+size_t count_committed_uploads(const FakeState& state) {
+  size_t upload_count = 0;
+  for (const WriteRequest& write : state.writes) upload_count += write.upload_receipts.size();
+  return upload_count;
+}
+
+// Writes 40 MiB sequentially, and closes `file`.
+Task<> write_stream_in_bounded_memory(Client& client, OpenFile& file, const FakeState& state) {
   const Bytes piece(std::string(kMebibyte / 8, 'x'));
   for (uint64_t offset = 0; offset < 40 * kMebibyte; offset += piece.size()) {
-    CO_ASSERT_OK(co_await file->write_at(offset, piece));
-    EXPECT_LT(client_.get_write_budget().get_used_bytes(), WriteBuffer::kMinimumUnstoredBytes);
+    CO_ASSERT_OK(co_await file.write_at(offset, piece));
+    // An uploaded piece stays in memory until its commit.
+    EXPECT_LT(client.get_write_budget().get_used_bytes(),
+              WriteBuffer::kMinimumUnstoredBytes +
+                  (state.uploads.size() - count_committed_uploads(state)) * kMebibyte);
   }
-  CO_ASSERT_OK(co_await file->close_file());
-  EXPECT_EQ(state.writes.size(), 40);
+  CO_ASSERT_OK(co_await file.close_file());
+  EXPECT_EQ(client.get_write_budget().get_used_bytes(), 0);
+}
+
+CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
+  state.mutation_delay = 50ms;
+  state.upload_size = kMebibyte;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  client_.set_upload_size(state.upload_size);
+  co_await write_stream_in_bounded_memory(client_, *file, state);
+  EXPECT_EQ(count_committed_uploads(state), 40);
+  EXPECT_GT(state.maximum_pending_upload_count, 4);
+}
+
+CO_TEST_F(OpenFileTest, StreamWithoutUploadsIsSerialWhileItExtendsAndPipelinedWhileItOverwrites) {
+  state.mutation_delay = 50ms;
+  for (const bool overwrites : {false, true}) {
+    state.writes.clear();
+    CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+    co_await write_stream_in_bounded_memory(client_, *file, state);
+    EXPECT_EQ(state.writes.size(), 40);
+    if (!overwrites) EXPECT_EQ(state.maximum_pending_write_count, 1);
+  }
   EXPECT_GT(state.maximum_pending_write_count, 4);
-  EXPECT_EQ(client_.get_write_budget().get_used_bytes(), 0);
 }
 
 CO_TEST_F(OpenFileTest, LargeUploadsAvoidASlowGatewayUntilItRecovers) {
