@@ -8,6 +8,6 @@
 
 **Fix.** `OverflowPool` starts a further thread while its permanent ones are busy. Size lookups use it too.
 
-**Test.** `ClusterFixture.UnavailableFilesDoNotBlockTheLockOfAnAvailableOne` failed before the fix. The report's script passes.
+**Test.** `MountUnavailableFilesTest.UnavailableFilesDoNotBlockTheLockOfAnAvailableOne` failed before the fix. The report's script passes.
 
 **Cost.** One thread per waiting call. At the limit of threads, calls queue as before.

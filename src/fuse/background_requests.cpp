@@ -3,24 +3,34 @@
 #include <linux/fuse.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "fuse/kernel_request.h"
 
 namespace reelfs::fuse {
+namespace {
+
+// Only a direct read has a lock owner, and its caller waits for it.
+bool may_be_background_request(const char* request) {
+  switch (parse_request_header(request).opcode) {
+    case FUSE_READ:
+      return (parse_request_body<fuse_read_in>(request).read_flags & FUSE_READ_LOCKOWNER) == 0;
+    case FUSE_WRITE:
+      return (parse_request_body<fuse_write_in>(request).write_flags & FUSE_WRITE_CACHE) != 0;
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
 
 BackgroundRequests::Registration::Registration(BackgroundRequests& requests) : requests_(requests) {
-  fuse_in_header header = {};
-  std::memcpy(&header, requests.kernel_.get_request(), sizeof(header));
-  if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE && header.opcode != FUSE_RELEASE &&
-      header.opcode != FUSE_RELEASEDIR) {
-    return;
-  }
+  if (!may_be_background_request(requests.kernel_.get_request())) return;
   sequence_ = ++requests.dispatched_count_;
-  if (header.opcode == FUSE_WRITE &&
-      (parse_request_body<fuse_write_in>(requests.kernel_.get_request()).write_flags &
-       FUSE_WRITE_CACHE) != 0)
-    written_node_ = KernelNodeId(header.nodeid);
+  const fuse_in_header header = parse_request_header(requests.kernel_.get_request());
+  if (header.opcode == FUSE_WRITE) written_node_ = KernelNodeId(header.nodeid);
   requests.unanswered_requests_.push_back(*this);
 }
 

@@ -150,6 +150,7 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
   if (is_cached) {
     transfer.emplace(get_page_cache(request, node), ByteSpan{offset, offset + length});
     get_page_cache(request, node).record_read(request.get_thread_id(), transfer->get_span());
+    co_await get_page_cache(request, node).wait_for_pending_write(transfer->get_span());
   }
   Result<Bytes> result;
   do {

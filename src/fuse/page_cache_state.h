@@ -112,9 +112,21 @@ class PageCacheState {
     reads_of_thread_ = reads_of_other_threads_ = {};
   }
 
-  // What a write that bypasses the pages is changing. A write-back has older content there.
-  [[nodiscard]] ByteSpan get_direct_write() const { return direct_write_; }
-  void set_direct_write(ByteSpan span) { direct_write_ = span; }
+  // What the holder of the kernel's inode lock is changing, where the pages may lack that change. A
+  // write-back has older content there.
+  [[nodiscard]] ByteSpan get_replaced_span() const { return replaced_span_; }
+  void set_replaced_span(ByteSpan span) { replaced_span_ = span; }
+
+  // What the kernel has copied to its pages, and the session has not yet buffered or committed.
+  void set_pending_write(ByteSpan span) {
+    pending_write_ = span;
+    pending_write_waiters_.notify_all();
+  }
+  Task<> wait_for_pending_write(ByteSpan span) {
+    while (!pending_write_.compute_intersection(span).is_empty()) {
+      co_await pending_write_waiters_.wait();
+    }
+  }
 
   [[nodiscard]] PageBaselines& get_baselines() { return baselines_; }
 
@@ -133,7 +145,9 @@ class PageCacheState {
   pid_t thread_id_ = 0;
   ByteSpan reads_of_thread_;
   ByteSpan reads_of_other_threads_;
-  ByteSpan direct_write_;
+  ByteSpan replaced_span_;
+  ByteSpan pending_write_;
+  WaitList pending_write_waiters_;
   uint64_t populated_end_ = 0;
   boost::intrusive::list<Transfer, boost::intrusive::constant_time_size<false>> transfers_;
   PageBaselines baselines_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/kernel_version.h"
 #include "fuse/session_recovery.h"
 
 namespace reelfs::fuse {
@@ -45,7 +46,7 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
       // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
       span = span.compute_intersection({0, open->file->get_known_size()});
       if (span.is_empty()) break;
-      ByteSpan replaced = span.compute_intersection(page_cache.get_direct_write());
+      ByteSpan replaced = span.compute_intersection(page_cache.get_replaced_span());
       if (replaced.is_empty()) replaced = {span.end, span.end};
       CO_RETURN_IF_ERROR(co_await open->file->buffer_write(
           span.begin, data.get_slice(span.begin - offset, replaced.begin - span.begin)));
@@ -69,7 +70,16 @@ bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
   if (!may_have_dirty_pages(state, node)) co_return Status();
   co_await state.file_notifier.invalidate_pages(node);
-  co_return co_await collect_write_backs(state, {node});
+  co_return co_await collect_invalidated_pages(state, node);
+}
+
+Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node) {
+  // An older kernel writes back a copy of the page, and an invalidation does not wait for that.
+  static const bool kWritesBackCopies = is_kernel_older_than("6.16");
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  if (kWritesBackCopies) co_return co_await collect_write_backs(state, {node});
+  co_await state.background_requests.wait_for_writes(node);
+  co_return Status();
 }
 
 Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes) {

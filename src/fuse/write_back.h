@@ -15,6 +15,8 @@ namespace reelfs::fuse {
 // Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
 // session has buffered those writes, or has recorded their loss.
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
+// The same wait for the pages that the caller has just invalidated.
+Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node);
 // The same for the write-backs of `nodes` that the kernel has already started.
 Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes);
 

@@ -58,21 +58,28 @@ Task<Status> perform_cached_write(Request& request, KernelNodeId id, client::Ope
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
   const ByteSpan span = write.get_span();
+  const ByteSpan refilled_span = span.compute_intersection(
+      node.page_cache.take_reads_of_other_threads(request.get_thread_id()));
+  if ((write.flags & O_APPEND) == 0) node.page_cache.set_replaced_span(refilled_span);
+  const absl::Cleanup end_replacement = [&node] { node.page_cache.set_replaced_span({}); };
+  node.page_cache.set_pending_write(span);
+  absl::Cleanup end_pending_write = [&node] { node.page_cache.set_pending_write({}); };
   CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
-  const ByteSpan read_span = node.page_cache.take_reads_of_other_threads(request.get_thread_id());
+  std::move(end_pending_write).Invoke();
   co_await retire_padding(state, id, {node.file_size.get_size(), write.offset});
   // With O_APPEND from fcntl, the kernel has cached the data at its own offset.
-  const ByteSpan stale_span = offset == write.offset ? span.compute_intersection(read_span) : span;
-  if (!stale_span.is_empty()) co_await invalidate_unlocked_pages(state, id, stale_span);
-  co_return Status();
+  const ByteSpan stale_span = offset == write.offset ? refilled_span : span;
+  if (stale_span.is_empty()) co_return Status();
+  co_await invalidate_unlocked_pages(state, id, stale_span);
+  co_return co_await collect_invalidated_pages(state, id);
 }
 
 Task<Status> perform_direct_write(Request& request, KernelNodeId id, client::OpenFile& file,
                                   const KernelWrite& write) {
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
-  if ((write.flags & O_APPEND) == 0) node.page_cache.set_direct_write(write.get_span());
-  const absl::Cleanup end_direct_write = [&node] { node.page_cache.set_direct_write({}); };
+  if ((write.flags & O_APPEND) == 0) node.page_cache.set_replaced_span(write.get_span());
+  const absl::Cleanup end_replacement = [&node] { node.page_cache.set_replaced_span({}); };
   CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
   // Another handle may have cached these bytes, or zeros where the file has now grown.
   const uint64_t old_size = node.file_size.get_size();
@@ -84,8 +91,7 @@ Task<Status> perform_direct_write(Request& request, KernelNodeId id, client::Ope
   } else {
     co_await state.file_notifier.invalidate_pages(id, stale_span);
   }
-  if (may_have_dirty_pages(state, id)) co_return co_await collect_write_backs(state, {id});
-  co_return Status();
+  co_return co_await collect_invalidated_pages(state, id);
 }
 
 Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
@@ -113,8 +119,15 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
                       convert_to_allocation(mode, offset, length));
   KernelNode& node = request.get_state().nodes.get_node(id);
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, handle));
-  CO_RETURN_IF_ERROR(co_await open->file->allocate_range(allocation));
   const ByteSpan span{allocation.offset, allocation.offset + allocation.length};
+  if (allocation.zeroes_range) node.page_cache.set_replaced_span(span);
+  const absl::Cleanup end_replacement = [&node] { node.page_cache.set_replaced_span({}); };
+  CO_RETURN_IF_ERROR(co_await open->file->allocate_range(allocation));
+  // The kernel zeroes its pages only after the reply, and can write them back until then.
+  if (allocation.zeroes_range && may_have_dirty_pages(request.get_state(), id)) {
+    co_await request.get_state().file_notifier.invalidate_pages(id, span);
+    CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), id));
+  }
   if (!allocation.keeps_size) {
     co_await retire_padding(request.get_state(), id, {node.file_size.get_size(), span.end});
     node.file_size.record_extension(span.end, open->file->get_known_size());

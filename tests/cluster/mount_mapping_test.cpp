@@ -2,11 +2,14 @@
 #include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <functional>
+#include <future>
 #include <map>
 #include <thread>
 
 #include "cluster/mount_open_files_fixture.h"
+#include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -29,6 +32,44 @@ class MountMappingTest : public MountOpenFilesTest {
 
   FileDescriptor local_;
   FileDescriptor remote_;
+};
+
+using MountExpiredHolderTest = MountMappingTest;
+
+class MountConcurrentStoreTest : public MountMappingTest {
+ protected:
+  // Stores "S" at offset 0 and starts its write-back, while the request of
+  // `change_file` waits for the stopped node. Returns the committed content.
+  std::string store_during_change(const std::function<bool()>& change_file, bool refills_page) {
+    const SharedMapping mapping(local_, 1);
+    // The open fetches the content, so a read through `reader` needs no node.
+    const FileDescriptor reader = open_file("a/file", O_RDONLY);
+    const auto fill_page = [&] {
+      char byte = 0;
+      EXPECT_EQ(pread(reader.get_value(), &byte, 1, 0), 1);
+    };
+    fill_page();
+    EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+    auto is_changed = std::async(std::launch::async, change_file);
+    is_changed.wait_for(std::chrono::milliseconds(200));
+    // A lock call drops the pages before it contacts the node.
+    auto lock_result = std::async(std::launch::async, [&] {
+      return refills_page ? lock_range(local_, F_OFD_SETLK, F_UNLCK) : 0;
+    });
+    lock_result.wait_for(std::chrono::milliseconds(200));
+    auto store = std::async(std::launch::async, [&] {
+      fill_page();
+      mapping.store_text(0, "S");
+      EXPECT_EQ(sync_file_range(local_.get_value(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+    });
+    store.wait_for(std::chrono::milliseconds(200));
+    EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
+    EXPECT_TRUE(is_changed.get());
+    EXPECT_EQ(lock_result.get(), 0);
+    store.get();
+    EXPECT_EQ(mapping.synchronize_pages(), 0);
+    return read_file_text(remote_);
+  }
 };
 
 TEST_F(MountMappingTest, UnlockAndDowngradeCommitTheStores) {
@@ -88,6 +129,35 @@ TEST_F(MountMappingTest, WriteBackKeepsAWriteThatBypassedItsPage) {
     ASSERT_EQ(fsync(writer.get_value()), 0);
     ASSERT_EQ(read_file_text(remote_).substr(1), digit);
   }
+}
+
+TEST_F(MountConcurrentStoreTest, StoreDuringASynchronousWriteDoesNotRevertIt) {
+  create_file(".old");
+  const FileDescriptor writer = open_file("a/file", O_RDWR | O_SYNC);
+  EXPECT_EQ(
+      store_during_change([&] { return write_file_text(writer, "new", 1); }, /*refills_page=*/true),
+      "Snew");
+}
+
+TEST_F(MountConcurrentStoreTest, StoreDuringAHolePunchDoesNotRevertIt) {
+  create_file(".old");
+  const auto punch_hole = [&] {
+    return fallocate(local_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1, 3) == 0;
+  };
+  EXPECT_EQ(store_during_change(punch_hole, /*refills_page=*/false), "S" + std::string(3, '\0'));
+}
+
+// The check is expected to fail, because a write-back does not identify the mapping of its stores.
+TEST_F(MountExpiredHolderTest, KnownIssueStoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen) {
+  create_file("old");
+  ASSERT_EQ(lock_range(local_, F_OFD_SETLK, F_WRLCK), 0);
+  ASSERT_TRUE(replace_session());
+  const FileDescriptor file = open_file("a/file");
+  ASSERT_TRUE(wait_until([&] { return lock_range(file, F_OFD_SETLK, F_WRLCK) == 0; }));
+  const SharedMapping mapping(file, 3);
+  mapping.store_text(0, "new");
+  const int error_number = mapping.synchronize_pages();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
 }
 
 TEST_F(MountMappingTest, StoresAreNotReportedAsHoles) {

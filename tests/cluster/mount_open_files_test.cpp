@@ -170,19 +170,34 @@ TEST_F(MountOpenFilesTest, EvictionDropsOnlyUnusedInodes) {
   )sh"));
 }
 
-// On Linux 6.1, munmap returns before its write-backs are answered.
-TEST_F(LinuxGuestFixture, OpenFilesOfAMountWorkOnAnOlderKernel) {
+class MountOlderKernelTest : public LinuxGuestFixture {
+ protected:
+  // Runs the tests of this program that match `filter` in the guest.
+  void run_guest_tests(std::string_view filter, int test_count) {
 #if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
-  GTEST_SKIP() << "the sanitizers do not work in a Linux guest";
+    GTEST_SKIP() << "the sanitizers do not work in a Linux guest";
 #endif
-  EXPECT_TRUE(run_script(fmt::format(R"sh(
-    "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
-      modprobe fuse
-      filter="MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*"
-      TMPDIR=/mnt "{}" --gtest_filter="$filter:MountMapping*:*.ReplyToAStarvedSetattr*:*HasRefilled*"'
-  )sh",
-                                     std::filesystem::read_symlink("/proc/self/exe").native()),
-                         "[  PASSED  ] 14 tests"));
+    EXPECT_TRUE(
+        run_script(fmt::format(R"sh(
+      "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
+        modprobe fuse
+        TMPDIR=/mnt "{}" --gtest_filter="{}"'
+    )sh",
+                               std::filesystem::read_symlink("/proc/self/exe").native(), filter),
+                   fmt::format("[  PASSED  ] {} tests", test_count)));
+  }
+};
+
+// On Linux 6.1, munmap returns before its write-backs are answered.
+TEST_F(MountOlderKernelTest, OpenFilesOfAMountWorkOnAnOlderKernel) {
+  run_guest_tests(
+      "MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*:"
+      "MountMapping*:*.ReplyToAStarvedSetattr*:*HasRefilled*",
+      14);
+}
+
+TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
+  run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 3);
 }
 
 }  // namespace

@@ -126,24 +126,50 @@ TEST_F(MountSizeOrderTest, AppendDoesNotWaitForAStarvedThreadWhoseReadHasReturne
   EXPECT_FALSE(has_reader_run);
 }
 
-TEST_F(ClusterFixture, UnavailableFilesDoNotBlockTheLockOfAnAvailableOne) {
-  ASSERT_TRUE(run_script("reelfs cluster start --directory cluster --nodes 3 --disks 2"));
-  ASSERT_TRUE(mount_through_node(0, "a"));
+class MountUnavailableFilesTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(run_script("reelfs cluster start --directory cluster --nodes 3 --disks 2"));
+    ASSERT_TRUE(mount_through_node(0, "a"));
+  }
+
+  // Runs `script` while the reads of a/large1 to a/large5 block, and a/small is available.
+  [[nodiscard]] Outcome run_without_data_disks(const std::string& script) const {
+    return run_script(R"sh(
+      for index in {1..5}; do head -c 1M /dev/urandom >a/large$index; done
+      echo small >a/small
+      disks=(cluster/node-*/disk-*)
+      for disk in "${disks[@]}"; do mv $disk $disk.lost; done
+      trap 'for disk in "${disks[@]}"; do mv $disk.lost $disk; done; wait' EXIT
+      until (($(reelfs disk list --config cluster/client.toml | grep -c unavailable) == 6)); do
+        sleep 0.1
+      done
+    )sh" + script);
+  }
+};
+
+TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailableOne) {
   // Each lock call waits for the pages of a read.
-  EXPECT_TRUE(run_script(R"sh(
-    for index in {1..5}; do head -c 1M /dev/urandom >a/large$index; done
-    echo small >a/small
-    disks=(cluster/node-*/disk-*)
-    for disk in "${disks[@]}"; do mv $disk $disk.lost; done
-    trap 'for disk in "${disks[@]}"; do mv $disk.lost $disk; done; wait' EXIT
-    until (($(reelfs disk list --config cluster/client.toml | grep -c unavailable) == 6)); do
-      sleep 0.1
-    done
+  EXPECT_TRUE(run_without_data_disks(R"sh(
     for file in a/large*; do { sleep 0.5; flock 0; } <$file & done
     sleep 0.2
     for file in a/large*; do cat $file >/dev/null & done
     sleep 0.8
     { cat; timeout -s KILL 30 flock --nonblock 0; } <a/small
+  )sh"));
+}
+
+TEST_F(MountUnavailableFilesTest, BlockedDirectReadsDoNotDelayTheLockOrRenameOfAWritableFile) {
+  EXPECT_TRUE(run_without_data_disks(R"sh(
+    mkdir a/source
+    mv a/small a/source
+    for index in {1..300}; do dd if=a/large1 of=/dev/null iflag=direct count=1 status=none & done
+    sleep 2
+    {
+      cat
+      timeout -s KILL 30 flock --nonblock 0
+      timeout -s KILL 30 mv a/source a/destination
+    } <>a/source/small
   )sh"));
 }
 

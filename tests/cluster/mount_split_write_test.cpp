@@ -81,6 +81,19 @@ TEST_F(MountSplitWriteTest, WriterReadsItsWriteAfterAnotherThreadHasRefilledTheP
   EXPECT_EQ(read_first_byte(file), 'n');
 }
 
+TEST_F(MountSplitWriteTest, StoreToARefilledPageDoesNotRevertTheWrite) {
+  const FileDescriptor file = open_file("a/file");
+  ASSERT_TRUE(write_file_text(file, std::string(2 * kMappedPageSize, 'o')));
+  const SharedMapping mapping(file, 1);
+  FileDescriptor reader;
+  write_with_pause(file, std::string(kMappedPageSize, 'n'), [&] {
+    reader = open_file("a/file", O_RDONLY);
+    mapping.store_text(0, "n");
+  });
+  ASSERT_EQ(fsync(file.get_value()), 0);
+  EXPECT_EQ(read_file_text(open_file("b/file")).substr(0, 3), "nnn");
+}
+
 TEST_F(MountSplitWriteTest, AppendFlagFromFcntlIsAtomicForAWriteOnlyDescriptor) {
   EXPECT_TRUE(is_append_atomic(O_WRONLY));
 }

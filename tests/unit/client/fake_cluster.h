@@ -26,6 +26,7 @@ struct FakeState {
   std::vector<KeepAliveRequest> keep_alives;
   // Keep-alives that arrive meanwhile are never answered.
   bool drops_keep_alives = false;
+  uint32_t upload_size = 0;
 
   // Applies to creates, removes and writes.
   Duration mutation_delay{};
@@ -47,7 +48,6 @@ struct FakeState {
   // Uploads to this address take ten times as long.
   std::string slow_upload_address;
   std::map<std::string, int> upload_counts;
-  uint32_t upload_size = 0;
   // A receipt is an index into this.
   std::vector<UploadRequest> uploads;
   size_t pending_upload_count = 0;
