@@ -48,9 +48,13 @@ Task<Status> commit_directory(Request& request, InodeId directory) {
   client::LostWrites& losses = request.get_session()->get_lost_writes();
   Status status;
   for (const InodeId inode : losses.list_inodes()) {
-    if (inode == directory || was_seen_below(state, inode, directory)) {
-      status = losses.report_loss(inode);
+    if (inode != directory) {
+      if (!was_seen_below(state, inode, directory)) continue;
+      // The rename does not publish a file without links.
+      const Result<Attributes> file = co_await request.get_session()->get_attributes(inode);
+      if (has_error(file, ErrorCode::kStaleInode) || (file && file->link_count == 0)) continue;
     }
+    if (Status loss = losses.report_loss(inode); !loss) status = std::move(loss);
   }
   co_return status;
 }

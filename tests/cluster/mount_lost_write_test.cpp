@@ -89,6 +89,19 @@ TEST_F(MountLostWriteTest, ExpiredLockHolderCannotWriteThroughAnotherMapping) {
   EXPECT_EQ(read_file_text(open_file("b/file")), "written");
 }
 
+TEST_F(MountLostWriteTest, LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALink) {
+  ASSERT_TRUE(run_script("mkdir a/source; printf old >a/source/file"));
+  const FileDescriptor expired_file = open_file("a/source/file");
+  ASSERT_EQ(lock_range(expired_file, F_OFD_SETLK, F_WRLCK), 0);
+  ASSERT_TRUE(replace_session());
+  const SharedMapping mapping(open_file("a/source/file"), 1);
+  mapping.store_text(0, "x");
+  ASSERT_EQ(mapping.synchronize_pages(), EIO);
+  EXPECT_EQ(rename_path("a/source", "a/destination"), EIO);
+  ASSERT_EQ(unlink(get_path("a/source/file").c_str()), 0);
+  EXPECT_EQ(rename_path("a/source", "a/destination"), 0);
+}
+
 TEST_F(MountLostWriteTest, OnlyDescriptorsThatLostALockFailAfterAnExpiry) {
   ASSERT_TRUE(run_script("printf old | tee b/{locked,unlocked,shared}"));
   const FileDescriptor locked_file = open_file("a/locked");
