@@ -17,7 +17,8 @@ namespace {
 
 constexpr Duration kHighDiskLatency = 100ms;
 constexpr std::string_view kDrainPauseNote =
-    "a drain pauses while no suitable rack and machine would keep 10% of a disk available";
+    "a drain pauses while no suitable rack and machine would keep 10% of a disk available, and "
+    "the drained space takes no new data; if space runs low, add disks or run";
 constexpr std::string_view kAbsentDataRemedy =
     "start the nodes that do not answer, and mount the disks that are unavailable; if they are "
     "lost for ever, remove them with --accept-data-loss, and delete the files that 'reelfs fsck' "
@@ -129,8 +130,9 @@ class Diagnosis {
     }
     if (node.state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
-                  fmt::format("when it is empty, run 'reelfs node remove --node {}'; {}", node.id,
-                              kDrainPauseNote));
+                  fmt::format("when it is empty, run 'reelfs node remove --node {0}'; {1} "
+                              "'reelfs node resume --node {0}'",
+                              node.id, kDrainPauseNote));
     }
   }
 
@@ -373,8 +375,9 @@ class Diagnosis {
     }
     if (state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", name),
-                  fmt::format("when it is empty, run {}; {}",
-                              format_disk_command("remove", node, disk.index), kDrainPauseNote));
+                  fmt::format("when it is empty, run {}; {} {}",
+                              format_disk_command("remove", node, disk.index), kDrainPauseNote,
+                              format_disk_command("resume", node, disk.index)));
     }
   }
 

@@ -249,7 +249,10 @@ Status check_removal(ClusterMap& map, const Observation& observation, NodeId nod
         return has_node(group.members) || has_node(group.leaving_members);
       });
   const NodeStatus* status = observation.nodes[node.value].status;
-  const uint64_t chunk_count = status == nullptr ? 0 : status->sum_disk_usage().chunk_count;
+  // A node that is dead or has a hung metadata disk may answer, but deletes no rebuilt chunks.
+  const bool has_failed = status == nullptr || map.nodes[node.value].state == NodeState::kDead ||
+                          status->disk_report.condition == DiskCondition::kStalled;
+  const uint64_t chunk_count = has_failed ? 0 : status->sum_disk_usage().chunk_count;
   const bool are_groups_released = group_count == 0 || (status == nullptr && accepts_data_loss);
   if (shard_count == 0 && are_groups_released && chunk_count == 0) return {};
   // Another node may have failed since the drain was accepted.

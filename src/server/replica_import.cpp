@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "chunk/store/index_keys.h"
 #include "raft/log/log_identity.h"
 #include "runtime/task_scope.h"
@@ -10,31 +12,55 @@
 namespace reelfs::server {
 namespace {
 
-// A hung data disk must not prevent the start.
-constexpr Duration kFormerDirectoryTimeout = 1s;
+constexpr Duration kIdentityRetryInterval = 1s;
+constexpr Duration kUnidentifiedDiskWarningInterval = 5s;
 constexpr Duration kFormerDirectoryPollInterval = 5ms;
 constexpr size_t kCopiedFilePieceSize = size_t{4} << 20;
 
+// Returns whether `identity` is based on the content of the disk, and not on a failed read.
+bool is_identity_conclusive(const Result<DiskIdentity>& identity) {
+  return identity || has_error(identity, ErrorCode::kNotFound) ||
+         has_error(identity, ErrorCode::kInvalidArgument) ||
+         has_error(identity, ErrorCode::kCorruptData);
+}
+
+// Erases `path` from `pending_paths` once it is known whether it is the former data directory.
 Task<> examine_data_disk(Process& process, const NodeOptions& options, std::string path,
+                         std::set<std::string>& pending_paths,
                          std::optional<std::string>& former_path) {
   const std::shared_ptr<Disk> disk = process.create_disk(path);
+  WorkerPool& pool = process.create_disk_pool(*disk, "disk-import", 1);
   const auto read_identity = [disk, &options] {
     return read_disk_identity(*disk, options.cluster_id, options.node);
   };
-  const Result<DiskIdentity> identity =
-      co_await run_blocking(process.create_disk_pool(*disk, "disk-import", 1), read_identity);
-  if (identity && !identity->is_labeled && identity->label.former_node == options.node)
-    former_path = std::move(path);
+  while (true) {
+    const Result<DiskIdentity> identity = co_await run_blocking(pool, read_identity);
+    if (identity && !identity->is_labeled && identity->label.former_node == options.node)
+      former_path = path;
+    if (is_identity_conclusive(identity)) break;
+    spdlog::warn("the data disk {} cannot be read: {}", path, describe_error(identity.error()));
+    co_await sleep_for(kIdentityRetryInterval);
+  }
+  pending_paths.erase(path);
 }
 
+// Has no timeout, because a start without the former replicas discards the node's votes.
 Task<std::optional<std::string>> find_former_directory(Process& process,
                                                        const NodeOptions& options) {
   std::optional<std::string> former_path;
+  std::set<std::string> pending_paths(options.data_disks.begin(), options.data_disks.end());
   TaskScope tasks;
   for (const std::string& path : options.data_disks)
-    tasks.spawn_task(examine_data_disk(process, options, path, former_path));
-  for (Duration wait_time{}; !tasks.is_empty() && wait_time < kFormerDirectoryTimeout;
-       wait_time += kFormerDirectoryPollInterval) {
+    tasks.spawn_task(examine_data_disk(process, options, path, pending_paths, former_path));
+  TimePoint warning_time = get_loop().get_time() + kUnidentifiedDiskWarningInterval;
+  while (!former_path && !pending_paths.empty()) {
+    if (get_loop().get_time() >= warning_time) {
+      warning_time = get_loop().get_time() + kUnidentifiedDiskWarningInterval;
+      spdlog::warn(
+          "the data directory is empty, so the start waits for the data disk {}, which may be the "
+          "former data directory; if that disk is lost, restart without its path in data_disks",
+          *pending_paths.begin());
+    }
     co_await sleep_for(kFormerDirectoryPollInterval);
   }
   co_return former_path;

@@ -9,6 +9,7 @@ namespace reelfs::server {
 
 // Requires a data directory without a manifest. Stores and returns the manifest, or nothing if no
 // data disk is the node's former data directory. May be repeated after a crash. Blocks the loop.
+// Waits while a data disk that may be that directory hangs or fails its reads.
 Task<Result<std::optional<Manifest>>> import_former_replicas(Process& process,
                                                              const NodeOptions& options);
 

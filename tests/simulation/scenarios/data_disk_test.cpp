@@ -243,6 +243,11 @@ TEST_F(DataDiskTest, ReplacedDiskIsRebuiltWithoutTheTimeout) {
   expect_intact_files();
 }
 
+TEST_F(DataDiskTest, StatusNamesTheCommandThatCancelsADrain) {
+  ASSERT_TRUE(is_ok(set_disk_state(DiskIndex(1), NodeState::kDraining)));
+  expect_status_text("reelfs disk resume --node 1 --disk 1");
+}
+
 TEST_F(DataDiskTest, DrainedDiskIsRemovedWithItsIndex) {
   cluster_->add_data_disk(kNode);
   const controller::DataDiskStatus disk = get_disk_status(0);

@@ -139,6 +139,21 @@ TEST_F(HandoverTest, NodeWithAHungMetadataDiskIsRebuiltAndReturns) {
   expect_recovery();
 }
 
+TEST_F(HandoverTest, NodeWithAHungMetadataDiskIsRemovedAfterItsRebuild) {
+  constexpr NodeId kStalledNode{3};
+  start_with_files(make_disk_options(4, 0, 10s));
+  const auto request_state = [&](NodeState state) {
+    return simulator_.run_task(
+        admin::set_node_state(cluster_->get_admin_connection(), kStalledNode, state));
+  };
+  get_host(3).set_disk_stalled(true);
+  simulator_.run_for(1min);
+  ASSERT_EQ(count_held_groups({kStalledNode}), 0);
+  ASSERT_GT(collect_status().nodes[3].value().sum_disk_usage().chunk_count, 0);
+  EXPECT_TRUE(is_ok(request_state(NodeState::kRemoved)));
+  expect_intact_files();
+}
+
 TEST_F(HandoverTest, RebuildLeavesAHungSuccessorThatIsDrained) {
   ClusterOptions options = make_disk_options(3, 1, 5min);
   options.node.chunks.maintenance.repair_bytes_per_second = 2 * kChunkedFileSize;

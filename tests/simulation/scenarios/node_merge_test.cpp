@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
+#include "server/data_directory.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::simulation {
@@ -58,11 +59,13 @@ class NodeMergeTest : public testing::WithParamInterface<uint64_t>, public Clust
   // The node starts without its former data directory, and so with a new log.
   void reconfigure_node_with_late_disk(NodeId node) {
     ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
-    cluster_->get_data_disk(node, 0).set_offline(true);
+    SimulatedDisk& mount_point = cluster_->get_data_disk(node, 0);
+    const DiskImage former_directory = mount_point.copy_image();
+    mount_point.wipe_content();
     SimulatedDisk& disk = cluster_->get_host(node).get_data_disk();
     ASSERT_TRUE(simulator_.run_until(
         [&] { return disk.open_file("manifest", OpenMode::kExisting).has_value(); }, 10s));
-    cluster_->get_data_disk(node, 0).set_offline(false);
+    mount_point.restore_image(former_directory);
   }
   Status advance_merge(NodeId node) {
     return simulator_.run_task(admin::advance_merge(cluster_->get_admin_connection(), node));
@@ -211,6 +214,27 @@ TEST_P(ReplicaImportTest, ImportIsRepeatedAfterAPowerCutAtEachSync) {
   }
   start_machine(NodeId(1));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_P(ReplicaImportTest, StalledOrUnreadableFormerDirectoryIsAwaited) {
+  for (const bool is_stalled : {true, false}) {
+    SCOPED_TRACE(is_stalled ? "stalled" : "unreadable");
+    const NodeId node(is_stalled ? 0 : 1);
+    ASSERT_NO_FATAL_FAILURE(reconfigure_node(node));
+    SimulatedHost& host = cluster_->get_host(node);
+    SimulatedDisk& former_directory = cluster_->get_data_disk(node, 0);
+    const Bytes expected_identity =
+        server::read_whole_file(former_directory, "raft/identity").value();
+    host.set_disk_stalled(former_directory, is_stalled);
+    if (!is_stalled) former_directory.set_read_error(ErrorCode::kIoError);
+    simulator_.run_for(10s);
+    host.set_disk_stalled(former_directory, false);
+    former_directory.set_read_error(std::nullopt);
+    ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+    EXPECT_EQ(server::read_whole_file(host.get_data_disk(), "raft/identity").value(),
+              expected_identity);
+  }
   expect_intact_files();
 }
 
