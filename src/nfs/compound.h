@@ -41,6 +41,9 @@ struct SelectedFile {
   std::optional<Attributes> attributes;
   // The root of the export whose rules apply. The handle may be older than that export.
   InodeId covering_root = handle.export_root;
+  // The export root in the handles of a directory's files. It is `covering_root` only if that of
+  // `handle` would give them other rules, because a client caches each handle separately.
+  InodeId file_export_root = handle.export_root;
 };
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
@@ -122,8 +125,8 @@ class Compound {
     co_return co_await forward_to_gateway(std::move(request));
   }
 
-  // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
-  Task<Result<InodeId>> find_covering_root(FileHandle handle);
+  // Fails with NFS4ERR_STALE if the file is outside the peer's exports.
+  Task<Result<SelectedFile>> resolve_handle(FileHandle handle);
   // Makes `handle` the current file. Calls refuse_access if the peer may no longer use it.
   Task<Status> select_file(FileHandle handle);
   // Returns an entry of the current directory. The root of another export enters that export.
@@ -184,6 +187,8 @@ class Compound {
   Status check_position(Opcode opcode) const;
   Status check_reply_size(size_t added_size = 0) const;
   Task<Status> pin_resolution(Status status);
+  // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
+  Task<Result<InodeId>> find_covering_root(FileHandle handle);
   [[nodiscard]] ExportRules get_export_rules() const;
 
   LaneServices& services_;

@@ -28,27 +28,43 @@ Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
   co_return **root;
 }
 
-Task<Status> Compound::select_file(FileHandle handle) {
-  Result<InodeId> root = handle.export_root;
-  if (!handle.is_pseudo_directory()) {
-    root = co_await find_covering_root(handle);
-  } else if (exports_->find_pseudo_directory(handle.inode) == nullptr) {
-    root = make_error(NfsStatus::kStale);
+Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
+  SelectedFile file{handle};
+  if (handle.is_pseudo_directory()) {
+    if (exports_->find_pseudo_directory(handle.inode) == nullptr)
+      co_return make_error(NfsStatus::kStale);
+    co_return file;
   }
-  if (metadata::has_transient_error(root)) co_return make_error(root.error());
-  if (!root) CO_RETURN_IF_ERROR(refuse_access(root.error()));
-  current_file = {.handle = handle, .covering_root = root.value_or(handle.export_root)};
+  CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));
+  if (handle.type != FileType::kDirectory || file.covering_root == handle.export_root)
+    co_return file;
+  const Result<InodeId> inherited_root =
+      co_await find_covering_root({handle.export_root, handle.export_root});
+  if (metadata::has_transient_error(inherited_root)) co_return make_error(inherited_root.error());
+  if (!inherited_root ||
+      *exports_->find_rules(*inherited_root) != *exports_->find_rules(file.covering_root)) {
+    file.file_export_root = file.covering_root;
+  }
+  co_return file;
+}
+
+Task<Status> Compound::select_file(FileHandle handle) {
+  const Result<SelectedFile> file = co_await resolve_handle(handle);
+  if (metadata::has_transient_error(file)) co_return make_error(file.error());
+  if (!file) CO_RETURN_IF_ERROR(refuse_access(file.error()));
+  current_file = file.value_or(SelectedFile{handle});
   co_return Status();
 }
 
 // A directory inherits the export root of its parent's handle, which is also its file system id.
 SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
   const FileHandle& parent = current_file->handle;
-  SelectedFile child{{current_file->covering_root, inode, type}};
+  SelectedFile child{.handle = {current_file->file_export_root, inode, type},
+                     .covering_root = current_file->covering_root};
   if (type != FileType::kDirectory) return child;
   child.handle.export_root = parent.export_root;
   if (exports_->is_export_root(get_live_inode(inode)))
-    child.covering_root = child.handle.export_root = get_live_inode(inode);
+    child.file_export_root = child.covering_root = child.handle.export_root = get_live_inode(inode);
   child.handle.snapshot_origin =
       is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
   return child;

@@ -24,15 +24,16 @@ ExportView::ExportView(const ClusterMap& map, std::string_view peer_address)
   pseudo_directories_[kPseudoRoot];
   ExportViewKey key(map, peer_address);
   const SelectedExports selected = select_exports(map.exports, std::move(key.matches));
-  for (const auto& [path, root] : selected.roots_by_path) {
-    const ExportRules& rules = selected.rules_by_root.at(root);
+  for (const auto& [root, rules] : selected.rules_by_root) {
     if (!key.has_privileged_port && !rules.allows_unprivileged_ports) {
       refused_roots_.insert(root);
       continue;
     }
     rules_.emplace(root, rules);
     has_group_resolution_ |= rules.resolves_groups;
-    add_path(path, root);
+  }
+  for (const auto& [path, root] : selected.roots_by_path) {
+    if (rules_.contains(root)) add_path(path, root);
   }
 }
 

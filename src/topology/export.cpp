@@ -168,6 +168,11 @@ SelectedExports select_exports(const std::vector<Export>& exports,
     restrict_rules(selected.rules_by_root.try_emplace(root, kUnrestrictedRules).first->second,
                    entry);
   }
+  std::erase_if(matches, [&](const ExportMatch& match) {
+    return selected.rules_by_root.contains(exports[match.export_index].root);
+  });
+  if (!matches.empty())
+    selected.rules_by_root.merge(select_exports(exports, std::move(matches)).rules_by_root);
   return selected;
 }
 

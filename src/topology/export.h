@@ -47,6 +47,8 @@ struct ExportRules {
   bool squashes_root = true;
   bool allows_unprivileged_ports = false;
   bool resolves_groups = false;
+
+  friend bool operator==(const ExportRules&, const ExportRules&) = default;
 };
 
 // An export that has a network with a given client.
@@ -61,6 +63,7 @@ struct ExportMatch {
 // What one client may use.
 struct SelectedExports {
   std::map<std::string, InodeId> roots_by_path;
+  // Also has the directories whose path leads to another one. Earlier NFS mounts still use them.
   std::map<InodeId, ExportRules> rules_by_root;
 };
 

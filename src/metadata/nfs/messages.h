@@ -202,6 +202,8 @@ struct OpenState {
   NfsStateId id;
   LockOwnerId owner;
   ShareMode mode;
+  // That of the AddOpenRequest that created the open.
+  InodeId export_root;
 };
 
 struct AddOpenResponse {
@@ -221,6 +223,9 @@ struct AddOpenRequest {
   InodeId inode;
   LockOwnerId owner;
   ShareMode mode;
+  // From feature version 3: that of the file handle, because each handle of an inode has its own
+  // opens (RFC 8881, section 9.9). InodeId() matches any handle.
+  InodeId export_root;
 };
 
 // Records `error` as the outcome of an open, unless an AddOpenRequest with this id came first.

@@ -6,8 +6,7 @@ namespace reelfs::nfs {
 namespace {
 
 Task<Status> select_parent(Compound& compound, FileHandle parent) {
-  CO_ASSIGN_OR_RETURN(const InodeId root, co_await compound.find_covering_root(parent));
-  compound.current_file = {.handle = parent, .covering_root = root};
+  CO_ASSIGN_OR_RETURN(compound.current_file, co_await compound.resolve_handle(parent));
   co_return Status();
 }
 

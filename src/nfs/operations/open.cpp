@@ -77,8 +77,10 @@ class OpenExecution {
     reach_crash_point("nfs.open_logged");
 
     const NfsStateId& state = added.open.id;
-    SelectedFile file{{compound_.current_file->covering_root, state.inode, FileType::kRegular},
-                      state};
+    SelectedFile file = compound_.make_child_file(state.inode, FileType::kRegular);
+    file.state = state;
+    // The exports may have changed since the first execution of a resent request.
+    if (added.open.export_root != InodeId()) file.handle.export_root = added.open.export_root;
     if (found && found->inode == state.inode) file.attributes = *found;
     // The recorded reply of a create says nothing about how recently the inode was linked.
     if (!file.attributes || file.attributes->link_count == 0 ||
@@ -229,8 +231,11 @@ class OpenExecution {
   Task<Result<home::AddOpenResponse>> log_open(const Result<Attributes>& found) {
     const RequestId id = compound_.make_request_id(Step::kExecute);
     if (found) {
-      co_return co_await compound_.call_home(home::AddOpenRequest{
-          id, found->inode, hash_state_owner(compound_.get_map(), operation_.owner), mode_});
+      home::AddOpenRequest request{id, found->inode,
+                                   hash_state_owner(compound_.get_map(), operation_.owner), mode_};
+      if (compound_.get_map().feature_version >= kFeatureVersion3)
+        request.export_root = compound_.current_file->file_export_root;
+      co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {
       co_return make_error(found.error());

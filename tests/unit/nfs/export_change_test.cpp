@@ -39,6 +39,12 @@ class NfsExportChange : public NfsTest {
   NfsStatus create_file(std::string_view directory) {
     return farm_.run_compound(PutHandleOperation{directory}, NfsClient::make_open("new")).status;
   }
+  OpenedFile open_frame(std::string_view directory) {
+    const auto reply = farm_.run_compound(PutHandleOperation{directory},
+                                          NfsClient::make_open("frame"), GetHandleOperation());
+    EXPECT_EQ(reply.status, NfsStatus::kOk);
+    return {std::string(reply.get_result()), reply.get_result<1>().state};
+  }
   NfsStatus write_file(std::string_view file) {
     return farm_.run_compound(PutHandleOperation{file}, WriteOperation()).status;
   }
@@ -73,6 +79,41 @@ TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
   const auto opened = farm_.run_compound(PutHandleOperation{shot}, OpenOperation{.name = "frame"},
                                          GetHandleOperation());
   EXPECT_EQ(write_file(opened.get_result()), NfsStatus::kReadOnly);
+}
+
+// Linux has one inode, with its own cache and open count, for each handle.
+TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
+  const std::string outer_shot = look_up_handle("show", "final", "shot");
+  const std::string outer_frame = open_frame(outer_shot).handle;
+  set_export("/show/final", /*is_read_only=*/false);
+  EXPECT_EQ(open_frame(outer_shot).handle, outer_frame);
+  EXPECT_EQ(farm_
+                .run_compound(PutHandleOperation{outer_frame}, SaveHandleOperation(),
+                              PutHandleOperation{outer_shot}, LinkOperation{"link"})
+                .status,
+            NfsStatus::kOk);
+
+  const std::string inner_shot = look_up_handle("show", "final", "shot");
+  const std::string inner_frame = open_frame(inner_shot).handle;
+  remove_export("/show/final");
+  EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
+  set_export("/show/final", /*is_read_only=*/false);
+  rename_natively({final_, "shot"}, {show_, "shot"});
+  EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
+}
+
+TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
+  const OpenedFile first = open_frame(look_up_handle("show", "final", "shot"));
+  ASSERT_EQ(
+      farm_.run_compound(PutHandleOperation{first.handle}, NfsClient::make_first_lock(first, 0, 1))
+          .status,
+      NfsStatus::kOk);
+  set_export("/show/final", /*is_read_only=*/false);
+  const OpenedFile second = open_frame(look_up_handle("show", "final", "shot"));
+  ASSERT_NE(second.handle, first.handle);
+  farm_.close_file(second);
+  EXPECT_TRUE(find_lock_natively(first));
+  farm_.close_file(first);
 }
 
 TEST_F(NfsExportChange, KnownIssueNewInnerExportAppliesToEarlierFileHandles) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "admin/exports.h"
 #include "admin/snapshots.h"
 #include "nfs/export_view.h"
@@ -62,6 +64,28 @@ TEST(ExportView, StoredDuplicatesGiveTheRestrictionsOfBoth) {
     const ExportRules rules = *ExportView(map, "10.0.0.1:700").find_rules(root);
     EXPECT_TRUE(rules.is_read_only && rules.squashes_root) << second_path;
   }
+}
+
+TEST(ExportView, RenamedDirectoryStaysExportedIfAStoredExportReusesItsPath) {
+  const InodeId renamed_root(7);
+  const InodeId new_root(8);
+  ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", renamed_root),
+                             make_export("/shots", "10.0.0.0/24", new_root)}};
+  map.exports.front().is_read_only = false;
+  const ExportView view(map, "10.0.0.1:700");
+  ASSERT_NE(view.find_rules(renamed_root), nullptr);
+  EXPECT_FALSE(view.find_rules(renamed_root)->is_read_only);
+  EXPECT_TRUE(view.find_rules(new_root)->is_read_only);
+  EXPECT_EQ(view.find_pseudo_directory(view.get_root().inode)->entries.at("shots").inode, new_root);
+}
+
+TEST(ExportView, KnownIssueStoredWritableExportOverridesAWiderOneOfAFormerPath) {
+  const InodeId root(7);
+  ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
+                             make_export("/final", "10.0.0.0/24", root)}};
+  map.exports.back().is_read_only = false;
+  const bool is_read_only = ExportView(map, "10.0.0.1:700").find_rules(root)->is_read_only;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_only), "is_read_only");
 }
 
 TEST(ExportView, Ipv6NetworkAdmitsNoIpv4Peer) {

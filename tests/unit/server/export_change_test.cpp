@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/exports.h"
+#include "admin/maintenance.h"
 #include "admin/map_change.h"
 #include "controller/snapshot_requests.h"
 #include "restricted_client.h"
@@ -207,6 +208,57 @@ TEST_F(ExportChangeTest, KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExp
   ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false)));
   const auto reply = worker.send_raw(request);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(reply)), "not reached through the export");
+}
+
+class MapConfirmationTest : public ExportChangeTest {
+ protected:
+  void SetUp() override {
+    ExportChangeTest::SetUp();
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::send_command(
+        cluster_->get_admin_connection(), controller::CreateSnapshotRequest{"first"}))));
+    simulator_.run_for(1s);
+  }
+  void recover_to_first_node() {
+    for (const NodeId node : {NodeId(1), NodeId(2)}) cluster_->get_host(node).cut_power();
+    simulator_.run_for(5s);
+    const auto plans = admin::plan_recovery(collect_status(), {NodeId(1), NodeId(2)}).value();
+    for (const admin::RecoveryPlan& plan : plans) {
+      ASSERT_TRUE(
+          is_ok(simulator_.run_task(admin::recover_shard(cluster_->get_admin_connection(), plan))));
+    }
+    simulator_.run_for(8s);
+  }
+  Duration measure_snapshot_lookup(RestrictedClient& reader) {
+    const Duration start_time = simulator_.get_time();
+    EXPECT_TRUE(is_ok(reader.send_raw(LookupRequest{{}, {kRootInode, ".snapshot"}})));
+    return simulator_.get_time() - start_time;
+  }
+};
+
+TEST_F(MapConfirmationTest, KnownIssueDoesNotWaitForASilentMinority) {
+  RestrictedClient reader = connect_client({PeerRole::kAdministrator});
+  measure_snapshot_lookup(reader);
+  const ClusterMap& map = cluster_->get_admin_connection().get_map();
+  const NodeId leader = map.shards[get_home_shard(kRootInode).value].replicas.front();
+  simulator_.get_network().isolate_host(cluster_->get_host(NodeId(leader == NodeId(1) ? 2 : 1)));
+  // Excludes the shard's own reaction to the failure from the measurement.
+  ASSERT_TRUE(is_ok(reader.send_raw(GetAttributesRequest{kRootInode})));
+  const Duration latency = measure_snapshot_lookup(reader);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 50ms), "latency");
+}
+
+TEST_F(MapConfirmationTest, KnownIssueDoesNotWaitForTheLostNodesOfAForcedRecovery) {
+  RestrictedClient reader = connect_client({PeerRole::kAdministrator});
+  recover_to_first_node();
+  measure_snapshot_lookup(reader);
+  const Duration latency = measure_snapshot_lookup(reader);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 50ms), "latency");
+}
+
+TEST_F(MapConfirmationTest, KnownIssueExportChangeIsConfirmedAfterAForcedRecovery) {
+  recover_to_first_node();
+  const Status status = set_export("/show", /*is_read_only=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(status)), "the change is stored");
 }
 
 class ExportWithoutControllerTest : public ExportChangeTest {
