@@ -49,13 +49,13 @@ TEST_F(FullDiskTest, RemovingSmallFilesFreesAFullCluster) {
     # The log shrinks after the first ENOSPC.
     for ((round = 1; $(stat -f -c %a mount) > 0; ++round)); do
       for writer in {1..8}; do
-        split --bytes 50000 -d -a 5 /dev/urandom mount/files/$round-$writer- 2>>errors &
+        split --bytes 50000 -d -a 5 /dev/urandom mount/files/$round-$writer- 2>>errors.$writer &
       done
       wait
       sleep 2
     done
-    grep -q 'No space left' errors
-    if grep -v 'No space left' errors; then exit 1; fi
+    grep -q 'No space left' errors.*
+    if grep -v 'No space left' errors.*; then exit 1; fi
     # Every blob file keeps some live values, and the oldest keep all of them.
     find mount/files -type f \( -name '*0' -o -name '1-?-000??' \) | xargs md5sum >kept.md5
   )sh"));
