@@ -47,6 +47,6 @@ function(add_reelfs_test name)
     gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          PROPERTIES PROCESSORS ${ARG_CORES_PER_CASE})
   else()
-    add_test(NAME ${name} COMMAND ${name})
+    add_test(NAME ${name} COMMAND ${name} --gtest_brief=1)
   endif()
 endfunction()

@@ -104,7 +104,8 @@ void TlsTransport::request_frames() {
 void TlsTransport::handle_readable_socket() {
   const std::shared_ptr<Transport> self = shared_from_this();
   if (Status status = receive_input(); !status) close_with_error(std::move(status.error()));
-  if (session_ && is_key_update_due()) flush_frames();
+  // A read can produce output: the answer to a request for a key update.
+  if (session_ && (!output_.empty() || is_key_update_due())) flush_frames();
   deliver_frames();
 }
 

@@ -358,6 +358,18 @@ TEST_F(KeyUpdateTest, ReceiverThatSendsNoFrameMakesItsPeerReplaceItsKey) {
       server_.wait_for_condition([&] { return end.frames.size() == kKeyUpdateRecordCount + 1; }));
 }
 
+// OpenSSL answers the first request while it reads the second one.
+TEST_F(KeyUpdateTest, RecordThatAReadProducesIsSent) {
+  const RecordedConnection& end = server_.wait_for_end(0);
+  for (int request_count = 0; request_count < 2; ++request_count) {
+    ASSERT_EQ(SSL_key_update(ssl_, SSL_KEY_UPDATE_REQUESTED), 1);
+    ASSERT_EQ(SSL_do_handshake(ssl_), 1);
+  }
+  write_record();
+  ASSERT_TRUE(server_.wait_for_condition([&] { return end.frames.size() == 1; }));
+  server_.run_function([&] { EXPECT_EQ(end.connection->get_unsent_byte_count(), 0); });
+}
+
 TEST_F(TlsNetworkTest, FramesQueuedWhileResolvingAHostNameArrive) {
   RecordedConnection& end =
       client_.connect_to(fmt::format("localhost:{}", parse_address(address_)->port));
