@@ -5,4 +5,5 @@
 - **Cause:** A segment's live chunks did not fit in the reserve, and space returned only with a whole segment.
 - **Fix:** When an evacuation runs out of space, the compactor flushes the index and punches holes for the deleted and relocated chunks of the sparse segments. A rebuilt index omits them.
 - **Tests:** `SmallDiskTest.DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks`, which failed without the fix.
-- **Cost and limits:** Chunks of up to 64 KiB are not punched, so a small disk that has only those can still stay full.
+- **Second fix:** Chunks of up to 64 KiB are not punched. A segment is now sealed at a quarter of the reserve, so its live chunks fit. That affects disks under 8 GiB. `SmallSimulatedDiskTest.DeletedSpaceOfSingleBlockChunksReturns` failed without it.
+- **Cost and limits:** Larger segments from earlier releases that have only such chunks can still keep a small disk full.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/display_text.h"
+#include "controller/group_planner.h"
 #include "controller/node_merge.h"
 #include "controller/voter_count.h"
 #include "topology/erasure_policy.h"
@@ -149,6 +150,16 @@ class Diagnosis {
         is_full ? Health::kDegraded : Health::kHealthy,
         is_full ? "the cluster is full, and refuses new data" : "the cluster is nearly full",
         std::move(remedy));
+  }
+
+  void examine_evacuation() {
+    std::vector<const controller::NodeStatus*> answers;
+    answers.reserve(status_.nodes.size());
+    for (const auto& node : status_.nodes) answers.push_back(node ? &*node : nullptr);
+    if (controller::can_finish_evacuation(map_, {map_, answers})) return;
+    get_problem(Health::kDegraded, "the remaining disks lack the space for a rebuild or a drain",
+                "add disks or delete files, or cancel the drain with 'reelfs disk resume' or "
+                "'reelfs node resume'");
   }
 
   // A disk is slow only in comparison with the others, so none is if most have a high latency.
@@ -395,6 +406,7 @@ class Diagnosis {
 std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   Diagnosis diagnosis(status);
   diagnosis.examine_capacity();
+  diagnosis.examine_evacuation();
   for (const ShardHealth& shard : status.shards) diagnosis.examine_shard(shard);
   for (const ChunkGroupHealth& group : status.chunk_groups) diagnosis.examine_chunk_group(group);
   for (const NodeInfo& node : status.map->nodes) diagnosis.examine_node(node);

@@ -41,7 +41,7 @@ struct WriteChunkRequest {
 struct WriteProgress {
   // True if the chunk is queued or being written.
   bool is_pending = false;
-  // The number of chunks that have left the disk's queue so far.
+  // The number of chunks and of pieces of batches that the disk has finished.
   uint64_t finished_count = 0;
 };
 

@@ -8,6 +8,9 @@
 
 namespace reelfs::chunk {
 
+// Replaces StoreOptions::compaction_live_percent on a disk that is low on space.
+inline constexpr uint32_t kLowSpaceLivePercent = 90;
+
 struct StoreOptions {
   uint64_t segment_bytes = uint64_t{256} << 20;
   // Each writer has one fdatasync per batch.

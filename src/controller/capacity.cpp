@@ -1,8 +1,10 @@
 #include "controller/capacity.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "controller/placement.h"
 #include "topology/erasure_policy.h"
@@ -34,11 +36,13 @@ class DomainSpace {
  public:
   // Counts `byte_count` of the active disks of `storage_class`. Without `code`, they store copies.
   DomainSpace(const ClusterMap& map, const TargetTable& targets, StorageClass storage_class,
-              uint64_t TargetStatus::* byte_count, std::optional<ErasureCode> code = std::nullopt) {
+              uint64_t TargetStatus::* byte_count, std::optional<ErasureCode> code = std::nullopt,
+              std::optional<uint32_t> omitted_rack = std::nullopt) {
     const std::vector<uint32_t> outer = number_failure_domains(map.nodes, DomainLevel::kOuter);
     const std::vector<uint32_t> inner = number_failure_domains(map.nodes, DomainLevel::kInner);
-    const std::map<NodeId, uint64_t> node_bytes =
-        sum_node_bytes(targets, storage_class, byte_count);
+    std::map<NodeId, uint64_t> node_bytes = sum_node_bytes(targets, storage_class, byte_count);
+    std::erase_if(node_bytes,
+                  [&](const auto& entry) { return outer[entry.first.value] == omitted_rack; });
     uint64_t inner_domain_count = 0;
     for (const auto& [node, bytes] : node_bytes) {
       std::vector<uint64_t>& nodes = domains_[outer[node.value]][inner[node.value]];
@@ -57,6 +61,11 @@ class DomainSpace {
     if (domains_.size() > 1) outer_limit_ = code->parity_count;
     inner_limit_ = std::min<uint64_t>(inner_limit_, code->parity_count / (map.replica_count - 1));
     node_limit_ = inner_limit_;
+  }
+
+  // True if `copy_count` copies can be on different machines, and in more than one rack.
+  [[nodiscard]] bool can_spread_copies(size_t copy_count) const {
+    return domains_.size() > 1 && member_count_ == copy_count && inner_limit_ == 1;
   }
 
   // Returns the largest size of files that fit.
@@ -133,6 +142,33 @@ DomainSpace find_bulk_space(const ClusterMap& map, const TargetTable& targets,
   return std::ranges::max(copies, stripes, {}, &DomainSpace::find_storable_bytes);
 }
 
+// Returns the size of the files whose copies fit without a rack in which a data disk is absent.
+// Otherwise the loss of a part of a rack could stop the writes that survive the loss of all of it.
+uint64_t find_bytes_without_incomplete_rack(const ClusterMap& map, const TargetTable& targets,
+                                            uint64_t TargetStatus::* byte_count) {
+  const std::vector<uint32_t> racks = number_failure_domains(map.nodes, DomainLevel::kOuter);
+  std::set<uint32_t> serving_racks;
+  std::set<uint32_t> incomplete_racks;
+  for (const TargetStatus& status : targets.list_targets()) {
+    if (status.is_alive && status.state == NodeState::kActive)
+      serving_racks.insert(racks[status.target.node.value]);
+    if (status.target.disk != kMetadataDisk && status.state != NodeState::kRemoved &&
+        (!status.is_alive || status.is_lost())) {
+      incomplete_racks.insert(racks[status.target.node.value]);
+    }
+  }
+  // With more racks than copies, no single rack is required.
+  if (serving_racks.size() > map.replica_count) return 0;
+  uint64_t storable_bytes = 0;
+  for (const uint32_t rack : incomplete_racks) {
+    const DomainSpace space(map, targets, StorageClass::kBulkReplicated, byte_count, std::nullopt,
+                            rack);
+    if (space.can_spread_copies(map.replica_count))
+      storable_bytes = std::max(storable_bytes, space.find_storable_bytes());
+  }
+  return storable_bytes;
+}
+
 uint64_t compute_uniform_capacity(ClusterMap map) {
   const NodeStatus status{.disk_usage = {.total_bytes = uint64_t{1} << 30}};
   for (NodeInfo& node : map.nodes) node.data_disks.clear();
@@ -148,7 +184,9 @@ bool is_nearly_full(const NodeStatus& status) {
 bool has_space_for_copies(const ClusterMap& map, const TargetTable& targets,
                           StorageClass storage_class) {
   return DomainSpace(map, targets, storage_class, &TargetStatus::writable_bytes)
-             .find_storable_bytes() > 0;
+                 .find_storable_bytes() > 0 ||
+         (storage_class == StorageClass::kBulkReplicated &&
+          find_bytes_without_incomplete_rack(map, targets, &TargetStatus::writable_bytes) > 0);
 }
 
 ClusterCapacity compute_capacity(const ClusterMap& map,
@@ -162,6 +200,14 @@ ClusterCapacity compute_capacity(const ClusterMap& map,
   ClusterCapacity capacity{
       find_bulk_space(map, targets, &TargetStatus::total_bytes).find_storable_bytes(),
       available.find_storable_bytes()};
+  if (const uint64_t available_bytes =
+          find_bytes_without_incomplete_rack(map, targets, &TargetStatus::writable_bytes);
+      available_bytes > capacity.available_bytes && flash.find_storable_bytes() > 0) {
+    capacity.available_bytes = available_bytes;
+    capacity.total_bytes =
+        std::max(capacity.total_bytes,
+                 find_bytes_without_incomplete_rack(map, targets, &TargetStatus::total_bytes));
+  }
   // The number of a domain is the id of its first node.
   for (const uint32_t domain : available.list_limiting_domains()) {
     const std::string& name = map.nodes[domain].failure_domain;
@@ -170,6 +216,20 @@ ClusterCapacity compute_capacity(const ClusterMap& map,
   }
   std::ranges::sort(capacity.limiting_domains);
   return capacity;
+}
+
+bool leaves_space_for_writes(const ClusterMap& map, const TargetTable& current,
+                             const TargetTable& forecast) {
+  return std::ranges::all_of(std::array{true, false}, [&](bool is_flash) {
+    const auto count_bytes = [&](const TargetTable& targets, uint64_t TargetStatus::* byte_count) {
+      return (is_flash ? DomainSpace(map, targets, StorageClass::kFlashReplicated, byte_count)
+                       : find_bulk_space(map, targets, byte_count))
+          .find_storable_bytes();
+    };
+    return count_bytes(forecast, &TargetStatus::writable_bytes) >=
+           std::min(2 * count_bytes(forecast, &TargetStatus::total_bytes) / kNearlyFullDivisor,
+                    count_bytes(current, &TargetStatus::writable_bytes) / 2);
+  });
 }
 
 Status check_capacity_with_node(ClusterMap map, const std::string& failure_domain) {

@@ -30,6 +30,12 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map,
                                                std::span<const NodeStatus* const> statuses);
 
+// True if moves that turn `current` into `forecast` leave a tenth of the capacity available, or
+// half of what is available now. That must hold with the full spread, for metadata and for large
+// files.
+[[nodiscard]] bool leaves_space_for_writes(const ClusterMap& map, const TargetTable& current,
+                                           const TargetTable& forecast);
+
 // Fails if a node in `failure_domain` would be the first of a rack, and the capacity would shrink
 // because the data must then be spread over that rack too. Assumes nodes of equal size.
 Status check_capacity_with_node(ClusterMap map, const std::string& failure_domain);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "controller/group_planner.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::controller {
@@ -108,7 +109,9 @@ Status set_disk_state(ClusterMap& map, const Observation& observation, StorageTa
                       "no disk can be drained, because replica_count is 1");
   if (state == NodeState::kRemoved) {
     RETURN_IF_ERROR(check_disk_removal(map, observation, target, disk, accepts_data_loss));
-  } else if (state != NodeState::kActive && state != NodeState::kDraining) {
+  } else if (state == NodeState::kDraining) {
+    RETURN_IF_ERROR(check_drain_space(map, observation.list_statuses(), target));
+  } else if (state != NodeState::kActive) {
     return make_error(ErrorCode::kInvalidArgument, "disk state {} cannot be requested",
                       static_cast<int>(state));
   }

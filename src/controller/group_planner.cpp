@@ -1,7 +1,7 @@
 #include "controller/group_planner.h"
 
 #include <algorithm>
-#include <numeric>
+#include <limits>
 #include <ranges>
 #include <tuple>
 
@@ -30,11 +30,10 @@ auto list_member_indexes(const ChunkGroupInfo& group) {
 
 }  // namespace
 
-GroupPlanner::GroupPlanner(ClusterMap& map, std::span<const NodeStatus* const> statuses,
-                           uint32_t maximum_moves_per_disk)
+GroupPlanner::GroupPlanner(ClusterMap& map, TargetTable targets, uint32_t maximum_moves_per_disk)
     : map_(map),
       maximum_moves_per_disk_(maximum_moves_per_disk),
-      targets_(map, statuses),
+      targets_(std::move(targets)),
       policy_(map),
       member_sizes_(list_member_sizes(targets_, map.chunk_groups.size())) {
   for (const StorageClass storage_class :
@@ -161,7 +160,7 @@ void GroupPlanner::readmit_former_member(ChunkGroupInfo& group, const TargetStat
   }
 }
 
-void GroupPlanner::evacuate_disks() {
+std::vector<ChunkGroupId> GroupPlanner::list_groups_to_evacuate() const {
   // Members that are silent, but not yet dead, decide among equal priorities.
   std::vector<std::tuple<RepairPriority, size_t, ChunkGroupId>> queue;
   for (const ChunkGroupInfo& group : map_.chunk_groups) {
@@ -172,59 +171,57 @@ void GroupPlanner::evacuate_disks() {
                        alive_count - std::min(alive_count, group.get_required_member_count()),
                        group.id);
   }
-  if (queue.empty()) return;
   std::ranges::sort(queue);
-  const std::vector<bool> is_rack_overcommitted = find_overcommitted_racks();
-  for (const auto& [priority, spare_count, id] : queue) {
-    ChunkGroupInfo& group = map_.chunk_groups[id.value];
-    for (const bool is_lost : {true, false}) {
-      for (const size_t index : list_member_indexes(group)) {
-        if (!must_leave(group, index) || get_member_status(group, index).is_lost() != is_lost ||
-            !can_start_handover(group, index)) {
-          continue;
-        }
-        try_move(group, index, [&](StorageTarget target) {
-          // One full rack can make the cluster refuse all writes.
-          const bool needs_margin =
-              member_sizes_[group.id.value] > 0 &&
-              (!is_lost || is_rack_overcommitted[policy_.get_rack(target.node)]);
-          return can_hold(target, group, needs_margin ? 2 * get_nearly_full_limit(target) : 0) &&
-                 (is_lost || !breaks_spread(group, index, target));
-        });
+  const auto ids = std::views::elements<2>(queue);
+  return {ids.begin(), ids.end()};
+}
+
+void GroupPlanner::evacuate_disks() {
+  const std::vector<ChunkGroupId> groups = list_groups_to_evacuate();
+  if (groups.empty()) return;
+  const bool keeps_margin = !can_finish_evacuation(map_, targets_);
+  for (const ChunkGroupId id : groups) evacuate_group(map_.chunk_groups[id.value], keeps_margin);
+}
+
+void GroupPlanner::evacuate_group(ChunkGroupInfo& group, bool keeps_margin) {
+  int64_t margin_factor = 0;
+  if (keeps_margin && member_sizes_[group.id.value] > 0)
+    margin_factor =
+        compute_repair_priority(map_, group) == RepairPriority::kMostUrgentRepair ? 1 : 2;
+  for (const bool is_lost : {true, false}) {
+    for (const size_t index : list_member_indexes(group)) {
+      if (!must_leave(group, index) || get_member_status(group, index).is_lost() != is_lost ||
+          !can_start_handover(group, index)) {
+        continue;
       }
+      try_move(group, index, [&](StorageTarget target) {
+        return can_hold(target, group, margin_factor * get_nearly_full_limit(target)) &&
+               (is_lost || !breaks_spread(group, index, target));
+      });
     }
   }
 }
 
-std::vector<bool> GroupPlanner::find_overcommitted_racks() {
-  // The bytes that each rack would have left after rebuilding its own lost members.
-  std::vector<int64_t> remaining_bytes(map_.nodes.size());
-  for (const TargetStatus& status : targets_.list_targets()) {
-    if (status.is_candidate(StorageClass::kBulkReplicated))
-      remaining_bytes[policy_.get_rack(status.target.node)] +=
-          get_budget(status.target).remaining_bytes;
-  }
+TargetTable GroupPlanner::forecast_evacuation(ClusterMap map, TargetTable targets) {
+  GroupPlanner planner(map, targets, std::numeric_limits<uint32_t>::max() / kUnitsPerMove);
+  const std::vector<ChunkGroupId> groups = planner.list_groups_to_evacuate();
+  if (groups.empty()) return targets;
   // The members that went to other racks count too, or the last lost ones would always fit.
-  int64_t displaced_bytes = 0;
-  std::vector<bool> has_lost_members(remaining_bytes.size());
-  for (const ChunkGroupInfo& group : map_.chunk_groups) {
-    if (!policy_.is_group_spread(group))
-      displaced_bytes += static_cast<int64_t>(member_sizes_[group.id.value]);
-    for (const size_t index : list_member_indexes(group)) {
-      const TargetStatus& status = get_member_status(group, index);
-      if (!status.is_lost() || !status.stores_bulk_data) continue;
-      has_lost_members[policy_.get_rack(status.target.node)] = true;
-      remaining_bytes[policy_.get_rack(status.target.node)] -=
-          static_cast<int64_t>(member_sizes_[group.id.value]);
+  for (ChunkGroupInfo& group : map.chunk_groups) {
+    const auto has_space = [&](StorageTarget target) { return planner.can_hold(target, group, 0); };
+    for (size_t index = 0; index < group.members.size() && !planner.policy_.is_group_spread(group);
+         ++index) {
+      if (planner.can_start_handover(group, index))
+        planner.try_widen_spread(group, index, has_space);
     }
   }
-  const int64_t cluster_bytes = std::reduce(remaining_bytes.begin(), remaining_bytes.end());
-  std::vector<bool> is_overcommitted(remaining_bytes.size());
-  for (size_t rack = 0; rack < remaining_bytes.size(); ++rack) {
-    is_overcommitted[rack] =
-        cluster_bytes < 0 || (has_lost_members[rack] && remaining_bytes[rack] < displaced_bytes);
+  for (const ChunkGroupId id : groups)
+    planner.evacuate_group(map.chunk_groups[id.value], /*keeps_margin=*/false);
+  for (const TargetStatus& status : planner.targets_.list_targets()) {
+    targets.set_available_bytes(
+        status.target, std::max<int64_t>(planner.get_budget(status.target).remaining_bytes, 0));
   }
-  return is_overcommitted;
+  return targets;
 }
 
 bool GroupPlanner::breaks_spread(const ChunkGroupInfo& group, size_t index, StorageTarget target) {
@@ -247,32 +244,47 @@ void GroupPlanner::move_members_off_full_disks() {
 }
 
 void GroupPlanner::move_member_off_full_disk(ChunkGroupInfo& group) {
-  // The remaining bytes and the index of each member that should leave.
+  // The bytes without live chunks, and the index of each member that should leave.
   std::vector<std::pair<int64_t, size_t>> sources;
   for (const size_t index : list_member_indexes(group)) {
     const TargetStatus& status = get_member_status(group, index);
     const int64_t remaining_bytes = get_budget(status.target).remaining_bytes;
-    // A move finishes before the next starts, unless its destination has become full.
+    // A move finishes before the next starts, unless its destination has become full. The space of
+    // finished moves returns only with compaction.
     const bool should_leave =
         group.leaving_members.empty()
-            ? status.is_alive && remaining_bytes < get_nearly_full_limit(status.target)
+            ? status.is_alive && remaining_bytes + static_cast<int64_t>(status.reclaimable_bytes) <
+                                     get_nearly_full_limit(status.target)
             : status.is_full() && group.is_member_receiving(index);
-    if (should_leave) sources.emplace_back(remaining_bytes, index);
+    if (should_leave)
+      sources.emplace_back(remaining_bytes + static_cast<int64_t>(status.garbage_bytes), index);
   }
   if (sources.empty() || !is_movable(group)) return;
   std::ranges::sort(sources);
-  const GroupPlacement& placement = get_placement(group);
+  GroupPlacement& placement = get_placement(group);
   for (const auto& source : sources) {
-    // The destination keeps more space than the source had, so the moves end.
-    const int64_t margin_bytes = std::max<int64_t>(source.first, 0);
     const size_t index = source.second;
     // Lack of space never puts more members into one failure domain.
     const auto conflicts = placement.count_conflicts(group, index, group.get_member_target(index));
+    // The destination keeps more space than the source had, so the moves end.
+    const int64_t margin_bytes = std::max<int64_t>(source.first, 0);
     const auto is_allowed = [&](StorageTarget target) {
       return can_hold(target, group, margin_bytes) &&
              placement.count_conflicts(group, index, target) <= conflicts;
     };
-    if (try_move(group, index, is_allowed)) {
+    const auto keeps_margin = [&](StorageTarget target) {
+      return can_hold(target, group, 2 * get_nearly_full_limit(target)) && is_allowed(target);
+    };
+    // Fewer conflicts outrank more space, and would otherwise fill the rack that a rebuild spared.
+    const bool can_keep_margin = placement
+                                     .choose_target(group, index,
+                                                    [&](StorageTarget target) {
+                                                      return keeps_margin(target)
+                                                                 ? std::optional<uint32_t>(0)
+                                                                 : std::nullopt;
+                                                    })
+                                     .has_value();
+    if (try_move(group, index, can_keep_margin ? TargetFilter(keeps_margin) : is_allowed)) {
       record_coverage("controller.move_off_full_disk");
       return;
     }
@@ -305,13 +317,7 @@ void GroupPlanner::rebalance_group(ChunkGroupInfo& group, bool balances_load) {
     return can_hold(target, group, 2 * get_nearly_full_limit(target));
   };
   const auto widen_spread = [&](size_t member_index) {
-    const GroupPlacement::Conflicts member_conflicts =
-        placement.count_conflicts(group, member_index, group.get_member_target(member_index));
-    return member_conflicts != GroupPlacement::Conflicts() &&
-           try_move(group, member_index, [&](StorageTarget target) {
-             return has_space(target) &&
-                    placement.count_conflicts(group, member_index, target) < member_conflicts;
-           });
+    return try_widen_spread(group, member_index, has_space);
   };
   if (widen_spread(index)) return;
   // The conflict of the worst member may be unavoidable, and that of another not.
@@ -324,6 +330,16 @@ void GroupPlanner::rebalance_group(ChunkGroupInfo& group, bool balances_load) {
            has_space(target) && !get_budget(target).serves_repair &&
            placement.count_conflicts(group, index, target) <= conflicts;
   });
+}
+
+bool GroupPlanner::try_widen_spread(ChunkGroupInfo& group, size_t index,
+                                    const TargetFilter& has_space) {
+  const GroupPlacement& placement = get_placement(group);
+  const auto conflicts = placement.count_conflicts(group, index, group.get_member_target(index));
+  return conflicts != GroupPlacement::Conflicts() &&
+         try_move(group, index, [&](StorageTarget target) {
+           return has_space(target) && placement.count_conflicts(group, index, target) < conflicts;
+         });
 }
 
 void GroupPlanner::update_closed_groups() {
@@ -466,6 +482,26 @@ void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, Storage
   if (priority > RepairPriority::kLeastUrgentRepair) return;
   for (const size_t member_index : list_member_indexes(group))
     get_budget(group.get_member_target(member_index)).serves_repair = true;
+}
+
+bool can_finish_evacuation(const ClusterMap& map, const TargetTable& targets) {
+  return leaves_space_for_writes(map, targets, GroupPlanner::forecast_evacuation(map, targets));
+}
+
+Status check_drain_space(ClusterMap map, std::span<const NodeStatus* const> statuses,
+                         StorageTarget target) {
+  const TargetTable current(map, statuses);
+  const TargetStatus& status = current.get_status(target);
+  if (status.state != NodeState::kActive || status.has_failed()) return {};
+  NodeInfo& node = map.nodes[target.node.value];
+  (target.disk == kMetadataDisk ? node.state : node.data_disks[target.disk.value - 1].state) =
+      NodeState::kDraining;
+  if (leaves_space_for_writes(map, current,
+                              GroupPlanner::forecast_evacuation(map, {map, statuses})))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the drain would leave less than 10% of the capacity available; add disks or "
+                    "delete files first");
 }
 
 }  // namespace reelfs::controller

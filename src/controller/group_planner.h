@@ -20,9 +20,14 @@ class GroupPlanner {
  public:
   // `map` and the statuses must outlive this object. See TargetTable.
   GroupPlanner(ClusterMap& map, std::span<const NodeStatus* const> statuses,
-               uint32_t maximum_moves_per_disk);
+               uint32_t maximum_moves_per_disk)
+      : GroupPlanner(map, TargetTable(map, statuses), maximum_moves_per_disk) {}
   GroupPlanner(const GroupPlanner&) = delete;
   GroupPlanner& operator=(const GroupPlanner&) = delete;
+
+  // Returns `targets` with the space that would remain if the rebuilds and drains of `map` could
+  // fill the disks, and went to the best failure domains.
+  static TargetTable forecast_evacuation(ClusterMap map, TargetTable targets);
 
   // Adds the groups that new disks need, or else groups for the disks that have space, but only
   // groups with a full member.
@@ -33,7 +38,8 @@ class GroupPlanner {
   // widens the spread, as after the return of a rack.
   void readmit_former_members();
   // Moves members off the disks that are not active or no longer store their class, in the order of
-  // RepairPriority.
+  // RepairPriority. Each destination keeps a margin, unless all moves together leave space for
+  // writes.
   void evacuate_disks();
   void move_members_off_full_disks();
   // Moves members to other failure domains or less loaded disks. Each `round` examines a bounded
@@ -54,6 +60,8 @@ class GroupPlanner {
     // True for the members of a group that is being repaired.
     bool serves_repair = false;
   };
+
+  GroupPlanner(ClusterMap& map, TargetTable targets, uint32_t maximum_moves_per_disk);
 
   GroupPlacement& get_placement(const ChunkGroupInfo& group) {
     return placements_[static_cast<size_t>(group.storage_class)];
@@ -80,9 +88,11 @@ class GroupPlanner {
   // `stored_group` is `group`, or the fragment group of which `former` has chunks.
   void readmit_former_member(ChunkGroupInfo& group, const TargetStatus& former,
                              ChunkGroupId stored_group);
-  // Returns, indexed by rack, whether its lost bulk data does not fit into it, or that of all racks
-  // not into the cluster. Filling its disks would then not complete the rebuild.
-  std::vector<bool> find_overcommitted_racks();
+  // Returns the groups with a member that must leave, the most urgent first.
+  [[nodiscard]] std::vector<ChunkGroupId> list_groups_to_evacuate() const;
+  void evacuate_group(ChunkGroupInfo& group, bool keeps_margin);
+  // Moves member `index` to a target with fewer conflicts that `has_space` accepts.
+  bool try_widen_spread(ChunkGroupInfo& group, size_t index, const TargetFilter& has_space);
   // True if moving member `index` to `target` leaves the chunks of `group` less protected than they
   // are and than a drain may leave them.
   bool breaks_spread(const ChunkGroupInfo& group, size_t index, StorageTarget target);
@@ -108,5 +118,12 @@ class GroupPlanner {
   // Indexed like TargetTable::list_targets.
   std::vector<MoveBudget> budgets_;
 };
+
+// False if the unfinished rebuilds and drains of `map` wait for space.
+[[nodiscard]] bool can_finish_evacuation(const ClusterMap& map, const TargetTable& targets);
+// Fails if a drain of `target` would leave too little space for writes, unless `target` has failed.
+// A metadata disk stands for its whole node.
+Status check_drain_space(ClusterMap map, std::span<const NodeStatus* const> statuses,
+                         StorageTarget target);
 
 }  // namespace reelfs::controller

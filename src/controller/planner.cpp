@@ -306,6 +306,7 @@ Status set_node_state(ClusterMap& map, const Observation& observation, NodeId no
   }
   if (state == NodeState::kDraining) {
     RETURN_IF_ERROR(check_drain(map, observation, node));
+    RETURN_IF_ERROR(check_drain_space(map, observation.list_statuses(), {node}));
   } else if (state == NodeState::kRemoved) {
     RETURN_IF_ERROR(check_removal(map, observation, node, accepts_data_loss));
   } else if (state != NodeState::kActive) {

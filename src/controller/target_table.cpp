@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/chunk_reference.h"
+#include "chunk/options.h"
 #include "topology/repair_priority.h"
 
 namespace reelfs::controller {
@@ -10,6 +11,14 @@ namespace {
 
 // Less than this does not hold a batch of chunks.
 constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
+
+void copy_garbage_bytes(const chunk::ChunkUsage& usage, TargetStatus& target) {
+  const auto count_excess = [&](uint64_t kept_bytes) {
+    return usage.segment_bytes - std::min(usage.segment_bytes, kept_bytes);
+  };
+  target.garbage_bytes = count_excess(usage.live_bytes);
+  target.reclaimable_bytes = count_excess(usage.live_bytes * 100 / chunk::kLowSpaceLivePercent);
+}
 
 // `targets` are the disks of `node`.
 void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
@@ -19,6 +28,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
   metadata_disk.condition = status.get_disk_condition();
   metadata_disk.total_bytes = status.disk_usage.total_bytes;
   metadata_disk.writable_bytes = get_writable_bytes(status);
+  copy_garbage_bytes(status.disk_usage, metadata_disk);
   metadata_disk.chunk_groups = status.chunk_groups;
   metadata_disk.file_system_id = status.file_system_id;
   for (TargetStatus& target : targets.subspan(1)) {
@@ -29,6 +39,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
     target.condition = std::max(disk->report.condition, metadata_disk.condition);
     target.total_bytes = disk->usage.total_bytes;
     target.writable_bytes = get_writable_bytes(disk->usage);
+    copy_garbage_bytes(disk->usage, target);
     target.chunk_groups = disk->chunk_groups;
     target.file_system_id = disk->file_system_id;
   }

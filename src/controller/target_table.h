@@ -25,6 +25,10 @@ struct TargetStatus {
   uint64_t total_bytes = 0;
   // See get_writable_bytes.
   uint64_t writable_bytes = 0;
+  // The bytes of deleted chunks that segments still contain, and the part of them that compaction
+  // is certain to free on a full disk.
+  uint64_t garbage_bytes = 0;
+  uint64_t reclaimable_bytes = 0;
   std::span<const ChunkGroupSize> chunk_groups;
   uint64_t file_system_id = 0;
 
@@ -64,6 +68,11 @@ class TargetTable {
   }
   [[nodiscard]] const TargetStatus& get_status(StorageTarget target) const {
     return targets_[get_index(target)];
+  }
+  // Replaces the reported value with a forecast.
+  void set_available_bytes(StorageTarget target, uint64_t available_bytes) {
+    targets_[get_index(target)].writable_bytes =
+        get_writable_bytes(chunk::ChunkUsage{.available_bytes = available_bytes});
   }
 
  private:

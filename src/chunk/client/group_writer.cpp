@@ -1,6 +1,7 @@
 #include "chunk/client/group_writer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "chunk/erasure/stripe_durability.h"
 #include "runtime/test_hooks.h"
@@ -15,6 +16,8 @@ using Outcome = WriteAttempt::Outcome;
 constexpr Duration kRepairRequestDelay = 1250ms;
 // A member that lags by this multiple of outstanding_write_bytes is not sent further chunks.
 constexpr size_t kLagLimitFactor = 2;
+// If a majority takes this long, the disks are overloaded, and a second write would add to that.
+constexpr Duration kOverloadLatency = 1s;
 
 }  // namespace
 
@@ -49,13 +52,18 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(ChunkReference c
   co_return attempt;
 }
 
-bool GroupWriter::is_durable(const WriteAttempt& attempt) const {
+bool GroupWriter::is_durable(const WriteAttempt& attempt, bool counts_pending_members) const {
+  const auto is_holder = [&](const WriteAttempt::Member& member) {
+    return member.outcome == Outcome::kStored ||
+           (counts_pending_members && member.outcome == Outcome::kPending);
+  };
   if (!is_stripe(attempt.chunk)) {
-    return attempt.count_members(Outcome::kStored) >= get_majority(attempt.members.size());
+    return std::cmp_greater_equal(std::ranges::count_if(attempt.members, is_holder),
+                                  get_majority(attempt.members.size()));
   }
   std::vector<NodeId> holders;
   for (const WriteAttempt::Member& member : attempt.members) {
-    if (member.outcome == Outcome::kStored) holders.push_back(member.target.node);
+    if (is_holder(member)) holders.push_back(member.target.node);
   }
   return is_stripe_durable(peers_.get_map(), holders, attempt.chunk.data_fragment_count);
 }
@@ -85,6 +93,11 @@ Task<> GroupWriter::wait_for_members(WriteAttempt& attempt, WriteQuorum quorum) 
   };
   while (std::ranges::any_of(attempt.members, is_awaited) && get_loop().get_time() < deadline) {
     co_await attempt.progress.wait_for(deadline - get_loop().get_time());
+  }
+  // A stripe needs more than a majority. MemberWriter fails each member that makes no progress.
+  while (quorum == WriteQuorum::kDurable && majority_time - start_time >= kOverloadLatency &&
+         !is_durable(attempt) && is_durable(attempt, /*counts_pending_members=*/true)) {
+    co_await attempt.progress.wait();
   }
 }
 

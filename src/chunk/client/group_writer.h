@@ -57,7 +57,8 @@ class GroupWriter {
   void accept_attempt(WriteAttempt& attempt);
 
  private:
-  [[nodiscard]] bool is_durable(const WriteAttempt& attempt) const;
+  [[nodiscard]] bool is_durable(const WriteAttempt& attempt,
+                                bool counts_pending_members = false) const;
   Task<> wait_for_members(WriteAttempt& attempt, WriteQuorum quorum);
   Task<> call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index);
   void finish_attempt(WriteAttempt& attempt, WriteExclusions& exclusions);

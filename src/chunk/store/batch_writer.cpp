@@ -49,7 +49,7 @@ Status BatchWriter::enqueue_request(Request request) {
 
 WriteProgress BatchWriter::get_write_progress(const ChunkReference& chunk) {
   const std::lock_guard lock(mutex_);
-  return {pending_chunks_.contains(chunk), finished_count_};
+  return {pending_chunks_.contains(chunk), finished_count_ + limiter_.get_piece_count()};
 }
 
 void BatchWriter::complete_request(Request request, Status status) {
@@ -123,7 +123,7 @@ Status BatchWriter::write_batch(const std::vector<Request>& requests) {
   ASSIGN_OR_RETURN(OpenSegment segment, acquire_segment(is_fragment(requests.front().chunk)));
   Status status = append_to_segment(segment, requests);
   // Recovery cannot read past a partial batch, so nothing is appended behind one.
-  if (!status || segment.size >= options_.segment_bytes ||
+  if (!status || segment.size >= std::min(options_.segment_bytes, space_.get_segment_limit()) ||
       should_force_path("chunk.seal_segment_early")) {
     // Without the file, recovery reads the headers in the segment.
     if (status && options_.stores_header_files)

@@ -37,6 +37,11 @@ class DiskSpace {
     if (purpose == WritePurpose::kRelocation) return reserve_bytes_ / kRelocationReserveDivisor;
     return reserve_bytes_ / (purpose == WritePurpose::kRepair ? kRepairReserveDivisor : 1);
   }
+  // The reserve must hold the live chunks of a segment, or a full disk could not be compacted.
+  [[nodiscard]] uint64_t get_segment_limit() const {
+    return std::max(kMinimumSegmentLimit, (total_bytes_ + reserve_bytes_) /
+                                              kSmallDiskReserveDivisor / kSegmentsPerReserve);
+  }
   // These two exclude the reserve.
   [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
   [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
@@ -45,6 +50,8 @@ class DiskSpace {
   static constexpr uint64_t kSmallDiskReserveDivisor = 8;
   static constexpr uint64_t kRepairReserveDivisor = 2;
   static constexpr uint64_t kRelocationReserveDivisor = 16;
+  static constexpr uint64_t kSegmentsPerReserve = 4;
+  static constexpr uint64_t kMinimumSegmentLimit = uint64_t{1} << 20;
 
   Disk& disk_;
   const uint64_t reserve_limit_;

@@ -9,7 +9,6 @@ namespace {
 
 // When less than an eighth of the disk is available, copying more to gain less is worthwhile.
 constexpr uint64_t kLowSpaceDivisor = 8;
-constexpr uint32_t kLowSpaceLivePercent = 90;
 
 }  // namespace
 

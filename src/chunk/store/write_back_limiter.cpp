@@ -10,6 +10,8 @@ namespace {
 
 // A smaller batch delays the log little, and does not wait for the large ones.
 constexpr uint64_t kMinimumLimitedBytes = uint64_t{128} << 10;
+// Writers fail a disk that finishes no piece within ClientOptions::call_timeout.
+constexpr uint64_t kMaximumPieceBytes = uint64_t{4} << 20;
 constexpr uint64_t kLoadSampleBytes = uint64_t{32} << 20;
 // A stream causes one entry per chunk, and a few per file. More come from other clients.
 constexpr uint64_t kMaximumStreamEntriesPerChunk = 4;
@@ -31,6 +33,7 @@ Status WriteBackLimiter::write_to_cache(File& file, uint64_t offset,
       piece.push_back(buffer.substr(0, piece_end - position));
       buffer.remove_prefix(piece.back().size());
       RETURN_IF_ERROR(file.write_at(offset, piece));
+      ++piece_count_;
       piece.clear();
       offset = position = piece_end;
       piece_end = get_piece_end(offset);
@@ -50,6 +53,7 @@ Status WriteBackLimiter::write_back_range(File& file, uint64_t begin, uint64_t e
     const bool is_last = end - begin < get_piece_bytes() + kMinimumLimitedBytes;
     const uint64_t piece_end = is_last ? end : std::min(get_piece_end(begin), end);
     status = file.write_back_range(begin, piece_end - begin);
+    ++piece_count_;
     begin = piece_end;
   }
   release_permit();
@@ -91,7 +95,7 @@ void WriteBackLimiter::sample_load(uint64_t byte_count) {
 
 void WriteBackLimiter::set_depth(uint64_t depth_bytes) {
   permit_count_ = std::clamp<uint64_t>(depth_bytes / kMaximumChunkSize, 1, options_.writer_count);
-  piece_bytes_ = depth_bytes / permit_count_;
+  piece_bytes_ = std::min(depth_bytes / permit_count_, kMaximumPieceBytes);
 }
 
 uint64_t WriteBackLimiter::get_piece_bytes() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -27,6 +28,8 @@ class WriteBackLimiter {
   Status write_back_range(File& file, uint64_t begin, uint64_t end);
   // Called when no chunk is waiting or being written.
   void record_empty_backlog();
+  // The pieces that have been written or written back, which shows progress within a batch.
+  [[nodiscard]] uint64_t get_piece_count() const { return piece_count_; }
 
  private:
   void acquire_permit(uint64_t byte_count);
@@ -38,6 +41,7 @@ class WriteBackLimiter {
 
   const StoreOptions options_;
   const LogEntryCounter count_log_entries_;
+  std::atomic<uint64_t> piece_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable permit_available_;

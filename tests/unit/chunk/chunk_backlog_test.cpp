@@ -57,6 +57,30 @@ TEST_F(ChunkBacklogTest, WriteSucceedsIfEachBatchOutlastsTheTimeout) {
   while (!run_on_node(0, write_content(0, kChunkSize))) ASSERT_LT(attempt_count++, kAttemptLimit);
 }
 
+TEST_F(ChunkBacklogTest, DataDiskReportsProgressWithinABatch) {
+  options_.store = options_.data_disk_store;
+  start_cluster(3);
+  ChunkStore& store = *nodes_[0]->store;
+  std::vector<Future<Status>> writes;
+  ChunkReference chunk{.size = kMaximumChunkSize};
+  while (writes.size() < options_.store.batch_bytes / kMaximumChunkSize) {
+    ++chunk.id.nonce;
+    writes.push_back(start_on_loop(get_process(0).get_main_loop(),
+                                   store.write_chunk(chunk, generate_content(1, chunk.size))));
+  }
+  // The first syncs create the segment.
+  WriteProgress progress;
+  std::function<void()> record_progress = [&] {
+    progress = store.get_write_progress(chunk);
+    get_disk(0).call_before_next_sync(record_progress);
+  };
+  record_progress();
+  for (const auto& write : writes) EXPECT_TRUE(is_ok(simulator_.run_task(write.get_value())));
+  get_disk(0).call_before_next_sync({});
+  EXPECT_TRUE(progress.is_pending);
+  EXPECT_GE(progress.finished_count, 6);
+}
+
 TEST_F(ChunkBacklogTest, WriteToHungDisksFailsWithinFiveSeconds) {
   start_cluster(3);
   for (SimulatedHost* host : hosts_) host->set_disk_stalled(true);

@@ -9,6 +9,7 @@
 #include "runtime/real/wait_until.h"
 #include "storage/rocksdb_store.h"
 #include "support/temporary_directory.h"
+#include "unit/chunk/chunk_cluster.h"
 #include "unit/chunk/chunk_test_support.h"
 
 namespace reelfs::chunk {
@@ -16,10 +17,11 @@ namespace {
 
 TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
   constexpr uint32_t kChunkSize = 200'000;
+  constexpr uint64_t kUsableBytes = uint64_t{21} << 20;
   const TemporaryDirectory directory;
   const TemporaryDirectory index_directory;
   const std::filesystem::path& path = directory.get_path();
-  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=24M"), 0) << "the test needs root";
+  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=1G"), 0) << "the test needs root";
   const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
   const auto process = RealProcess::create({.data_directory = path}).value();
   const auto index = storage::open_rocksdb_store(index_directory.get_path() / "first").value();
@@ -37,6 +39,10 @@ TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
   std::vector<ChunkReference> kept_chunks;
   std::vector<ChunkReference> deleted_chunks;
   for (uint64_t nonce = 0;; ++nonce) {
+    // The size of the disk limits that of a segment, except in earlier releases.
+    if (nonce + 1 == kUsableBytes / kChunkSize) {
+      ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", MS_REMOUNT, "size=24M"), 0);
+    }
     const ChunkReference chunk{.id = {.nonce = nonce}, .size = kChunkSize};
     if (!run_task_on_loop(loop,
                           first_store->write_chunk(chunk, generate_content(nonce, kChunkSize))))
@@ -57,6 +63,31 @@ TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
   EXPECT_EQ(store->get_usage().chunk_count, kept_chunks.size());
   for (const ChunkReference& chunk : kept_chunks)
     EXPECT_EQ(run_task_on_loop(loop, store->verify_chunk(chunk)), CopyState::kIntact);
+}
+
+using SmallSimulatedDiskTest = ChunkClusterTest;
+
+TEST_F(SmallSimulatedDiskTest, DeletedSpaceOfSingleBlockChunksReturns) {
+  options_.store = {};
+  options_.maintenance.abandoned_write_delay = 60min;
+  start_cluster(3);
+  get_disk(0).set_capacity(uint64_t{32} << 20);
+  ChunkStore& store = *nodes_[0]->store;
+  std::vector<ChunkReference> deleted_chunks;
+  for (uint64_t nonce = 0;; ++nonce) {
+    const ChunkReference chunk{.id = {kRootInode, shard_->get_epoch(), nonce}, .size = kBlockSize};
+    if (!run_on_node(0, store.write_chunk(chunk, generate_content(nonce, kBlockSize)))) break;
+    if (nonce % 3 == 0) {
+      deleted_chunks.push_back(chunk);
+    } else {
+      ASSERT_TRUE(shard_->commit_chunk(chunk));
+    }
+  }
+  ASSERT_TRUE(run_on_node(0, store.delete_chunks(deleted_chunks)));
+  const uint64_t chunk_count = store.get_usage().chunk_count;
+  simulator_.run_for(1min);
+  EXPECT_GT(store.get_available_bytes(), deleted_chunks.size() * kBlockSize / 3);
+  EXPECT_EQ(store.get_usage().chunk_count, chunk_count);
 }
 
 }  // namespace

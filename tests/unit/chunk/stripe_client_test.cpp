@@ -193,6 +193,18 @@ TEST_F(StripeClientTest, HedgedDecodesOfASlowHolderAreLimited) {
   EXPECT_EQ(get_coverage_count("chunk.degraded_read"), 256);
 }
 
+TEST_F(StripeClientTest, OverloadedDisksGetNoCopiesInPlaceOfALateStripe) {
+  for (SimulatedHost* host : hosts_) host->set_disk_stalled(true);
+  const auto write = start_on_loop(get_process(kNodeCount - 1).get_main_loop(),
+                                   get_client().write_data(kRootInode, shard_->get_epoch(), 0,
+                                                           generate_content(1, kStripeSize)));
+  simulator_.run_for(1200ms);
+  for (uint32_t index = 0; index < 7; ++index) hosts_[index]->set_disk_stalled(false);
+  simulator_.run_for(2s);
+  for (SimulatedHost* host : hosts_) host->set_disk_stalled(false);
+  EXPECT_TRUE(is_stripe(simulator_.run_task(write.get_value()).value().front()));
+}
+
 TEST_F(StripeClientTest, StripeIsAcknowledgedOnlyIfItSurvivesTwoFurtherFailures) {
   hosts_[0]->kill_process();
   hosts_[5]->set_disk_stalled(true);

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "chunk/chunk_reference.h"
+#include "controller/disk_states.h"
 #include "controller/group_schedule.h"
 #include "controller/planner.h"
 #include "unit/controller/map_fixtures.h"
@@ -290,6 +291,18 @@ TEST_F(GroupPlannerTest, DrainingDiskAndFullDiskLoseMembers) {
   EXPECT_EQ(find_highest_member_counts(), (std::array{4, 1, 1}));
 }
 
+TEST_F(GroupPlannerTest, FullDiskKeepsItsMembersWhileCompactionCanFreeItsSpace) {
+  create_cluster(12, 3, 2);
+  fill_groups(kDiskBytes / 200);
+  const Observation observation = observe_cluster();
+  statuses_[0].data_disks[0].usage = {
+      .total_bytes = kDiskBytes, .segment_bytes = kDiskBytes, .live_bytes = kDiskBytes / 2};
+  const int member_count = count_encoded_memberships().at(kFirstDisk);
+  GroupPlanner(map_, observation.list_statuses(), options_.maximum_moves_per_node)
+      .move_members_off_full_disks();
+  EXPECT_EQ(count_encoded_memberships().at(kFirstDisk), member_count);
+}
+
 TEST_F(GroupPlannerTest, RepairDoesNotFillASmallDiskWhileOthersHaveSpace) {
   create_cluster(12, 3, 3);
   fill_groups(kDiskBytes / 200);
@@ -344,7 +357,8 @@ TEST_F(GroupPlannerTest, DrainOrRebuildThatDoesNotFitItsRackLeavesSpaceForWrites
     // Each disk is in 96 groups, and thus 80% full.
     fill_groups(kDiskBytes / 120);
     if (is_drain) {
-      ASSERT_TRUE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
+      // The drain was accepted while the cluster had more space.
+      map_.nodes[0].state = NodeState::kDraining;
     } else {
       dead_nodes_ = {NodeId(0)};
     }
@@ -354,6 +368,45 @@ TEST_F(GroupPlannerTest, DrainOrRebuildThatDoesNotFitItsRackLeavesSpaceForWrites
       EXPECT_GE(status.data_disks[0].usage.available_bytes, kDiskBytes / 10);
     // The drain pauses, and the rebuild uses other racks.
     EXPECT_EQ(count_encoded_memberships().contains(kFirstDisk), is_drain);
+  }
+}
+
+TEST_F(GroupPlannerTest, RebuildThatBarelyFitsLeavesSpaceForWrites) {
+  create_cluster(12, 3, 1);
+  // The other disks of the rack would be in 128 groups.
+  fill_groups(kDiskBytes / 130);
+  dead_nodes_ = {NodeId(0)};
+  plan_until_stable();
+  EXPECT_GE(get_capacity().available_bytes, get_capacity().total_bytes / 10);
+}
+
+TEST_F(GroupPlannerTest, DrainThatDoesNotFitIsRefusedUnlessItsDiskHasFailed) {
+  create_cluster(12, 3, 2);
+  fill_groups(kDiskBytes / 110);
+  const ClusterMap initial_map = map_;
+  EXPECT_FALSE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
+  EXPECT_FALSE(set_disk_state(map_, observe_cluster(), kFirstDisk, NodeState::kDraining));
+  EXPECT_TRUE(map_ == initial_map);
+  failed_disks_[kFirstDisk] = 0s;
+  EXPECT_TRUE(set_disk_state(map_, observe_cluster(), kFirstDisk, NodeState::kDraining));
+  dead_nodes_ = {NodeId(0)};
+  EXPECT_TRUE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
+}
+
+TEST_F(GroupPlannerTest, MachineOfANearlyFullClusterIsReplaced) {
+  for (const bool is_drain : {true, false}) {
+    fill_groups(0);
+    create_cluster(12, 3, 1);
+    fill_groups(kDiskBytes / 103);
+    add_machine(0);
+    if (is_drain) {
+      update_disk_states(map_, observe_cluster(), options_.dead_node_timeout);
+      ASSERT_TRUE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
+    } else {
+      dead_nodes_ = {NodeId(0)};
+    }
+    plan_until_stable();
+    EXPECT_FALSE(count_encoded_memberships().contains(kFirstDisk)) << "is_drain=" << is_drain;
   }
 }
 

@@ -1,0 +1,53 @@
+// Rebuilds and drains for which a rack or a machine lacks the space.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/handover_fixture.h"
+
+namespace reelfs::simulation {
+namespace {
+
+class FullRackTest : public HandoverFixture {
+ protected:
+  static constexpr size_t kMebibyte = size_t{1} << 20;
+
+  void fill_disk(uint32_t node) { get_disk(node).set_capacity(get_disk(node).get_used_bytes()); }
+};
+
+TEST_F(FullRackTest, RackThatHasLostAMachineDoesNotStopWrites) {
+  start_with_files(make_rack_options(6));
+  fill_disk(2);
+  get_host(5).kill_process();
+  // The first writes precede the dead node timeout.
+  for (const Duration delay : {5s, 60s}) {
+    simulator_.run_for(delay);
+    ASSERT_NO_FATAL_FAILURE(publish_files(kFileCount));
+  }
+  get_disk(2).set_capacity(SimulatedDisk::kDefaultCapacity);
+  cluster_->start_node(NodeId(5));
+  expect_recovery();
+}
+
+TEST_F(FullRackTest, CompleteRackThatIsFullStopsWrites) {
+  start_with_files(make_rack_options(6));
+  for (const uint32_t node : {2, 5}) fill_disk(node);
+  simulator_.run_for(30s);
+  EXPECT_TRUE(has_error(run_client(publish_file("/new", kChunkedFileSize)), ErrorCode::kNoSpace));
+}
+
+TEST_F(FullRackTest, DrainThatStopsFittingDegradesTheStatus) {
+  start_with_files(make_disk_options(3, 2, 10s), 0);
+  for (size_t index = 0; index < 24; ++index)
+    ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/{}", index), kMebibyte))));
+  // The status of a drain that was accepted while the destination had more space.
+  admin::ClusterStatus status = collect_status();
+  status.nodes[0]->data_disks[1].usage = {.total_bytes = 24 * kMebibyte,
+                                          .available_bytes = 6 * kMebibyte};
+  ClusterMap map = *status.map;
+  map.nodes[0].data_disks[0].state = NodeState::kDraining;
+  status = admin::evaluate_status(std::make_shared<ClusterMap>(map), status.nodes, {}, {});
+  EXPECT_EQ(status.health, admin::Health::kDegraded);
+  EXPECT_THAT(admin::format_status_text(status), testing::HasSubstr("lack the space"));
+}
+
+}  // namespace
+}  // namespace reelfs::simulation
