@@ -302,12 +302,21 @@ TEST(RocksDbStoreTest, CacheOnlyReadsMatchAMapAcrossFilesAndLevels) {
   EXPECT_GT(miss_count, 0);
 }
 
+// A new store deletes this file in the background, which frees an inode and a page.
+bool wait_for_deletion_of_first_manifest(const std::filesystem::path& store_path) {
+  return wait_until([&] {
+    return !std::filesystem::exists(store_path / "MANIFEST-000001") &&
+           !std::filesystem::exists(store_path / "MANIFEST-000001.trash");
+  });
+}
+
 TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterAFullDiskHasSpaceAgain) {
   const TemporaryDirectory directory;
   const std::filesystem::path& path = directory.get_path();
   ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=8M"), 0) << "the test needs root";
   const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
   auto store = open_rocksdb_store(path / "store", size_t{16} << 20).value();
+  ASSERT_TRUE(wait_for_deletion_of_first_manifest(path / "store"));
   const std::string block(4096, 'x');
   for (std::ofstream filler(path / "filler"); filler;) filler << block;
   const auto batch = store->create_batch();
@@ -330,6 +339,7 @@ TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterADiskHasInodesAgain) {
       << "the test needs root";
   const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
   const auto store = open_rocksdb_store(path / "store").value();
+  ASSERT_TRUE(wait_for_deletion_of_first_manifest(path / "store"));
   std::filesystem::create_directory(path / "filler");
   for (int index = 0; std::ofstream(path / "filler" / std::to_string(index));) ++index;
   EXPECT_EQ(PosixDisk(path).get_usage()->available_bytes, 0);
@@ -337,7 +347,9 @@ TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterADiskHasInodesAgain) {
     const auto batch = store->create_batch();
     batch->put_value("key", "value");
     static_cast<void>(batch->commit_writes());
-    ASSERT_TRUE(has_error(store->flush_to_disk(), ErrorCode::kNoSpace));
+    const Status status = store->flush_to_disk();
+    ASSERT_TRUE(has_error(status, ErrorCode::kNoSpace))
+        << "attempt " << attempt << ": " << (status ? "success" : describe_error(status.error()));
   }
   std::filesystem::remove_all(path / "filler");
   EXPECT_TRUE(wait_until([&] { return store->flush_to_disk().has_value(); }));
