@@ -1,20 +1,33 @@
-# Nodes that `recover` declared lost serve a divergent tree if they return (open)
+# Nodes that `recover` declared lost served a divergent tree if they returned (partly fixed)
 
 **Found by** the independent test of suspected bugs, find 9. Two lost nodes started with their old directories while the survivor was stopped. They missed a saved file,
 and a file that they acknowledged disappeared without a message.
 
-**Cause.** Only the survivors know of a recovery.
+**Cause.** Only the survivors know of a recovery, and a restarted majority trusted its membership after any downtime.
 
-**Why it cannot be prevented.** Take two runs. In both, nodes 1 and 2 are killed, node 0 stops later, and nodes 1 and 2 start. Only the second has a `recover` on node 0
-in between. Nodes 1 and 2 have the same disks, clocks and messages in both, so they act alike, and in the first they are a majority that must serve.
+**Fix.** That trust is now a lease. Each lane writes the machine's monotonic time to the volatile directory once a second. After a downtime above 20 s, a replica flags its votes
+until it has had a leader, also across further restarts. A majority of only such votes elects nobody; it needs the quorum of a power cut. `recover` waits 22 s before it acts,
+so a node that it declares lost has had such a downtime. This uses the assumption of the other leases, that clock rates differ by at most 10%. It needs feature version 3.
 
-| Considered | Result |
+The recovering node also logs the position after which each shard continues, and every other replica logs where its own log ended.
+
+**Test.** `LostNodeTest.LostNodesServeNothingUntilTheyReachTheSurvivor` failed without the fix. The report's script passes. Three other `LostNodeTest`s bound the cost.
+
+**Cost.** `recover` takes 22 s longer. If all available voters of a shard were stopped for more than 20 s, two of three or three of five now wait for another voter,
+or for `recover`, as they do after a reboot. One voter that kept running prevents that.
+
+**Remains.** Two cases cannot be fixed without breaking another promise. In each, take two runs that differ only in a `recover` on the unreachable survivor.
+The other nodes have the same disks, clocks and messages in both, so they act alike, and without the recovery they must serve.
+
+| The lost nodes | They must serve because | Expected failure |
+|---|---|---|
+| Are running or paused during the command, behind a partition | A majority continues without a failed minority | `KnownIssueLostNodesThatKeepRunningServeNothing` |
+| Are four of five voters | Four continue after a power cut | `KnownIssueFourLostVotersOfFiveServeNothing` |
+
+By reading, a second survivor that never hears from the recovered one also counts as a running voter.
+
+| Rejected | Why |
 |---|---|
-| Treat a node as rebooted after a time without a leader, and let `recover` wait that long | Two of three nodes would no longer serve after any long outage, without a recovery. |
-| Let clients carry the recovery's epoch | Protects only clients that saw the survivor. The script uses a new mount. |
+| Flag the votes after every restart | With one node dead, a crash of the other two would stop the cluster. |
+| Let clients carry the recovery's epoch | Protects only clients that saw the survivor. |
 | Revoke the lost nodes' certificates | The revocation is also only on the survivor. |
-
-**What changed.** The recovering node logs the position after which each shard continues. Every other replica that learns of the recovery logs where its own log ended,
-and that the entries in between are discarded. It cannot list the acknowledged ones, because a restarted replica does not know its commit index. `status` does not show this.
-
-**Test.** `HostTest.NodesThatReturnAfterAForcedRecoveryReportTheirDiscardedEntries` checks that both nodes reach the report. The script remains the test of the open bug.

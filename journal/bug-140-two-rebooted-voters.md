@@ -8,6 +8,9 @@
 entry and node 1 was restored to an earlier copy. The two disks are the same in both cases. A rule that serves in the first loses the entry in the second, in which only one
 disk was restored, as the guarantees allow. Telling them apart needs a counter outside the disk that a restore cannot roll back.
 
+The argument uses nothing of Raft. It holds for every protocol in which nodes 0 and 1 may acknowledge a change while node 2 is down, whatever they store first:
+a new configuration, a witness record or a mark of a clean shutdown is on those two disks only, of which one is absent and the other restored.
+
 The exhaustive model of [joint elections](joint-elections.md) agrees:
 
 | Electors | Restored disks | Result |

@@ -14,4 +14,5 @@ The script passes.
 
 **Cost.** At feature version 1, an election that needs unverified voters takes one more round of 0.5 s.
 
-**Remaining.** If another voter of that election also runs 0.2.0, it does not enforce the rule.
+**Remaining.** If another voter of that election also runs 0.2.0, it does not enforce the rule. In that trace the upgraded node votes first, and correctly. The candidate and the restored voter then
+form a majority without another message to it, so no new code can prevent it. `KnownIssueTwoVotersOfTheFirstReleaseKeepACommittedEntry` is the expected failure.

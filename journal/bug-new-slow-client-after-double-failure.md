@@ -1,12 +1,12 @@
-# A client stays slow after a double failure (open)
+# A client stayed slow after a double failure
 
-**Found by** the simulation: seed 1444 of 2,000 at 5d5e6d4.
+**Found by** the simulation: seed 1444 of 2,000 at 5d5e6d4, and one seed each of uncommitted builds, as "writes are blocked 10 s after a double failure".
 
-**Symptom.** "writes are blocked 10 s after a double failure". The client's calls complete, but too slowly. The run reports no wrong answer.
+**Cause.** Two of the failing runs were traced in a debugger. Earlier faults and the elections had made the client suspect the working nodes too. Among suspected nodes the dead ones
+kept their rank, so each call waited 250 ms for each of them. A node that is not probed stays suspected for about 10 s, although it answers every call.
 
-**Cause.** Not confirmed. The client keeps trying the dead nodes first, probably because it suspects every node after the failure.
+**Fix.** A final reply ends the suspicion of a node that was already suspected when the attempt started. Replies to earlier attempts do not, because the node may fail for only some shards.
 
-**Test.** None. `reelfs_simulate --seed 1444` shows it only at that commit, because each change of the code changes the random stream.
+**Test.** `FailoverTest.PrefersTheNodeThatAnswersWhileAllAreSuspected`: ten calls took 1.75 s without the fix.
 
-**Possibly related.** Three uncommitted builds each failed one seed after a double failure: twice with blocked writes, once of them for 60 s, and once
-with a shard that had no leader. Their cause was not found.
+The run that was blocked for 60 s had [another cause](bug-new-status-ignores-transitions.md). The [long silence timeout](bug-new-silent-connection-outlasts-session.md) had no part in the traces.

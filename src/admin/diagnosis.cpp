@@ -52,7 +52,8 @@ class Diagnosis {
     if (!policy_.are_replicas_spread(info.replicas))
       diagnose_spread().shards.push_back(shard.shard);
     const bool is_moving = !info.leaving_replicas.empty();
-    if (is_moving) diagnose_move().shards.push_back(shard.shard);
+    if (is_moving || shard.configuration.is_transitional())
+      diagnose_move().shards.push_back(shard.shard);
     for (const NodeId node : info.replicas) {
       const bool is_receiving =
           is_moving && node == info.replicas.back() && status_.is_serving({node});

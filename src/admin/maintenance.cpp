@@ -6,6 +6,7 @@
 #include "admin/map_change.h"
 #include "controller/disk_states.h"
 #include "controller/requests.h"
+#include "raft/quorum.h"
 #include "server/requests.h"
 #include "topology/repair_priority.h"
 
@@ -28,10 +29,11 @@ bool is_disk_working(const ClusterStatus& status, StorageTarget target) {
 }
 
 bool needs_node_for_majority(const ClusterStatus& status, const ShardHealth& shard, NodeId node) {
-  const size_t remaining_count = std::ranges::count_if(shard.current_replicas, [&](NodeId member) {
-    return member != node && is_disk_working(status, {member});
+  if (std::ranges::count(shard.voters, node) == 0) return false;
+  return !shard.leader || !raft::is_quorum(shard.configuration, [&](raft::Member voter) {
+    return voter.node != node && std::ranges::count(shard.current_replicas, voter.node) > 0 &&
+           is_disk_working(status, {voter.node});
   });
-  return std::ranges::count(shard.voters, node) > 0 && 2 * remaining_count <= shard.voters.size();
 }
 
 size_t count_endangered_groups(const ClusterStatus& status,
@@ -207,6 +209,11 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
                     "without disk {} of node {}, {} chunk groups would lack a majority of current "
                     "copies, or a spare fragment, on working disks; see 'reelfs status'",
                     disk.disk, disk.node, group_count);
+}
+
+Task<ClusterStatus> wait_for_lost_node_expiry(ClusterConnection& connection) {
+  co_await sleep_for(kLostNodeExpiryTime);
+  co_return co_await collect_status(connection);
 }
 
 Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {

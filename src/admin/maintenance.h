@@ -31,6 +31,12 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node);
 // The same for one data disk. Also fails for an unavailable disk that may have the last copies.
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
 
+// The lost nodes must have been stopped for this long before recover_shard, so that they elect no
+// leader by themselves if they return. The margin allows for clock rates that differ.
+inline constexpr Duration kLostNodeExpiryTime = raft::kMaximumShortDowntime * 11 / 10;
+// Waits for that time, and returns the status from which to plan the recovery.
+Task<ClusterStatus> wait_for_lost_node_expiry(ClusterConnection& connection);
+
 // What a forced recovery of one shard would do.
 struct RecoveryPlan {
   ShardId shard;

@@ -4,6 +4,7 @@
 
 #include "controller/requests.h"
 #include "runtime/concurrency_limit.h"
+#include "server/requests.h"
 
 namespace reelfs::admin {
 namespace {
@@ -36,6 +37,18 @@ Task<std::set<NodeId>> wait_for_updated_nodes(ClusterConnection& connection, Map
   co_return updated_nodes;
 }
 
+// True if a forced recovery has replaced most of the replicas that the map lists, and the remaining
+// voters are in `nodes`.
+Task<bool> is_recovered_within(ClusterConnection& connection, const ShardInfo& shard,
+                               const std::set<NodeId>& nodes) {
+  const auto leader =
+      co_await connection.get_router().call_leader(shard.id, server::GetLeaderStatusRequest());
+  if (!leader || raft::get_recovery_epoch(leader->term) == 0) co_return false;
+  std::set<NodeId> voter_nodes;
+  for (const raft::Member voter : leader->configuration.voters) voter_nodes.insert(voter.node);
+  co_return !shard.has_majority_in(voter_nodes) && std::ranges::includes(nodes, voter_nodes);
+}
+
 }  // namespace
 
 Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version) {
@@ -50,6 +63,7 @@ Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion 
   shards.push_back(connection.get_map().controller);
   for (const ShardInfo& shard : shards) {
     if (shard.is_abandoned || shard.has_majority_in(updated_nodes)) continue;
+    if (co_await is_recovered_within(connection, shard, updated_nodes)) continue;
     co_return make_error(
         ErrorCode::kUnavailable,
         "the change is stored, but most of the nodes {} have not confirmed it, and "

@@ -104,10 +104,15 @@ ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardIn
     const ReplicaStatus* replica = find_replica(status, voter.node, shard.id);
     return can_vote(voter) && replica != nullptr && replica->group.is_verified;
   };
+  const auto has_current_vote = [&](raft::Member voter) {
+    return has_verified_vote(voter) &&
+           !find_replica(status, voter.node, shard.id)->group.had_long_downtime;
+  };
   const size_t restored_disk_limit = status.map->get_restored_disk_limit();
   if (nodes.empty()) {
     for (const raft::Member& voter : best->awaited_voters) nodes.insert(voter.node);
-  } else if (raft::is_quorum(best->configuration, has_verified_vote) ||
+  } else if ((raft::is_quorum(best->configuration, has_verified_vote) &&
+              std::ranges::any_of(voters, has_current_vote)) ||
              raft::is_joint_quorum(best->configuration, restored_disk_limit, can_vote)) {
     // The absent nodes are not needed, so a forced recovery would be the wrong remedy.
     return health;
@@ -116,7 +121,8 @@ ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardIn
         raft::get_joint_quorum_size(voters.size(), restored_disk_limit);
     const size_t verified_count = std::ranges::count_if(voters, has_verified_vote);
     health.dispensable_node_count = std::min(voters.size() - joint_quorum_size, nodes.size() - 1);
-    health.missing_verified_count = raft::get_quorum_size(voters.size()) - verified_count;
+    health.missing_verified_count =
+        std::max(raft::get_quorum_size(voters.size()), verified_count) - verified_count;
   }
   health.awaited_nodes.assign(nodes.begin(), nodes.end());
   return health;
@@ -125,8 +131,10 @@ ShardHealth evaluate_leaderless_shard(const ClusterStatus& status, const ShardIn
 ShardHealth evaluate_shard(const ClusterStatus& status, const ShardInfo& shard,
                            const ReplicaStatus* leader) {
   if (leader == nullptr) return evaluate_leaderless_shard(status, shard);
-  ShardHealth health{
-      .shard = shard.id, .leader = leader->group.self.node, .byte_count = leader->byte_count};
+  ShardHealth health{.shard = shard.id,
+                     .leader = leader->group.self.node,
+                     .byte_count = leader->byte_count,
+                     .configuration = leader->group.configuration};
   const std::vector<raft::Member>& voters = leader->group.configuration.voters;
   for (const raft::Member& voter : voters) {
     health.voters.push_back(voter.node);

@@ -49,6 +49,8 @@ struct ShardHealth {
   // reboot.
   size_t missing_verified_count = 0;
   uint64_t byte_count = 0;
+  // Empty without a leader.
+  raft::Configuration configuration;
 };
 
 struct ChunkGroupHealth {

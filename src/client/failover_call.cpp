@@ -139,11 +139,14 @@ bool FailoverCall::try_admit_hedge() {
 
 Task<> FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
   rpc::Channel& channel = get_channel(node_index);
+  const bool was_suspected = nodes_.get_selector().is_suspected(node_index);
   Status status = co_await attempt_(channel, attempt_count_++ > 0);
   pending_nodes_.erase(std::ranges::find(pending_nodes_, node_index));
   if (status) {
     const TimePoint now = get_loop().get_time();
     nodes_.get_health(node_index).last_reply_times[traits_.is_bulk ? 1 : 0] = now;
+    // While all nodes are suspected, the failed ones would otherwise keep their rank.
+    if (was_suspected) nodes_.restore_node(node_index);
     handle_final_reply(node_index, now - start_time);
   } else {
     if (channel.has_failed()) {

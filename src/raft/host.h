@@ -10,6 +10,7 @@
 #include "raft/log/shared_log.h"
 #include "raft/state_machine.h"
 #include "rpc/endpoint.h"
+#include "runtime/disk.h"
 #include "runtime/disk_monitor.h"
 
 namespace reelfs::raft {
@@ -38,6 +39,8 @@ struct HostOptions {
   // These are called in each tick. A partly connected lane leads only if no other voter can.
   std::function<bool()> is_partly_connected = [] { return false; };
   std::function<PeerFeatures()> get_peer_features = [] { return PeerFeatures(); };
+  // See DowntimeMarker.
+  Disk* volatile_disk = nullptr;
 };
 
 // The time from the first read of each confirmed ReadIndex round to its confirmation.

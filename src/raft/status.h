@@ -40,6 +40,8 @@ struct GroupStatus {
   // Without a leader: the voters that do not answer this replica's election requests. If they are
   // gone for ever and the group stays without a leader, the remedy is Group::force_recovery.
   std::vector<Member> awaited_voters;
+  // See Core::had_long_downtime. From feature version 3.
+  bool had_long_downtime = false;
 };
 
 }  // namespace reelfs::raft

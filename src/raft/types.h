@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace reelfs::raft {
 
@@ -15,6 +16,9 @@ namespace reelfs::raft {
 inline constexpr uint64_t kTermsPerEpoch = uint64_t{1} << 24;
 
 constexpr uint64_t get_recovery_epoch(Term term) { return term.value / kTermsPerEpoch; }
+
+// A replica whose process was stopped for longer may have missed a forced recovery.
+inline constexpr Duration kMaximumShortDowntime = 20s;
 
 // The identity of a replica. A node with a new disk is a different member.
 struct Member {
@@ -55,6 +59,8 @@ struct PeerFeatures {
   bool reads_transitional_configurations = true;
   // See Heartbeat::has_failed_calls.
   bool reads_call_failures = true;
+  // See VoteResponse::had_long_downtime.
+  bool reads_downtime_flags = true;
 };
 
 enum class EntryType : uint8_t { kData, kNoOp, kConfiguration };

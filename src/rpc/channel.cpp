@@ -15,6 +15,9 @@ constexpr int kProbeTick = 2;
 // A silent connection is kept at first, because a paused peer resumes it without a handshake. It is
 // replaced later, because TCP retransmits slowly after a long partition.
 constexpr int kSilenceTimeoutsPerConnection = 3;
+// One timeout of this length suffices. A silent connection thus lasts at most 48 s, and ends before
+// its client's session would.
+constexpr Duration kFinalSilenceTimeout = 16s;
 // Each silence doubles the timeout, until the peer has answered promptly for kSlowPeerDuration.
 // Otherwise no call to an overloaded peer would last until its answer, and every one be resent.
 constexpr int kMaximumSilenceDoublings = 2;
@@ -279,16 +282,18 @@ void Channel::count_silent_tick() {
   record_coverage("rpc.silent_peer");
   silent_tick_count_ = 0;
   is_answer_expected_ = false;
+  const Duration timeout = environment_.silence_timeout * (1 << silence_doubling_count_);
   const Error error{ErrorCode::kUnavailable,
-                    fmt::format("{} has not answered for {} ms", address_,
-                                (environment_.silence_timeout / 1ms) << silence_doubling_count_)};
+                    fmt::format("{} has not answered for {} ms", address_, timeout / 1ms)};
   failure_ = error;
   calls_.fail_calls(error);
   const bool is_consensus = traffic_class_ == TrafficClass::kConsensus;
   if (!is_consensus && silence_doubling_count_ < kMaximumSilenceDoublings)
     ++silence_doubling_count_;
-  if (++silence_timeout_count_ >=
-      (is_consensus ? kSilenceTimeoutsPerConsensusConnection : kSilenceTimeoutsPerConnection)) {
+  ++silence_timeout_count_;
+  if (timeout >= kFinalSilenceTimeout ||
+      silence_timeout_count_ >=
+          (is_consensus ? kSilenceTimeoutsPerConsensusConnection : kSilenceTimeoutsPerConnection)) {
     drop_connection(error);
   }
 }

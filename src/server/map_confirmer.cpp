@@ -51,24 +51,27 @@ Task<Result<Duration>> MapConfirmer::confirm_unless_recent(Duration maximum_age)
 
 Task<Status> MapConfirmer::confirm_map() {
   const TimePoint start_time = get_loop().get_time();
-  // After a forced recovery, the map still lists the lost replicas.
-  if (!co_await poll_shards()) {
-    CO_RETURN_IF_ERROR(
-        co_await router_.call_leader(kControllerShard, GetShardCountRequest(), kMapPollTimeout));
+  std::set polled_nodes{router_.get_own_node()};
+  std::set answering_nodes = polled_nodes;
+  if (!co_await poll_shards(polled_nodes, answering_nodes, /*polls_failed_nodes=*/false)) {
+    // After a forced recovery, the map still lists the lost replicas.
+    const Result<uint32_t> reply =
+        co_await router_.call_leader(kControllerShard, GetShardCountRequest(), kMapPollTimeout);
+    // The controller's leader may be among the nodes that have answered since.
+    if (!co_await poll_shards(polled_nodes, answering_nodes, /*polls_failed_nodes=*/!reply))
+      CO_RETURN_IF_ERROR(reply);
   }
   confirmation_time_ = start_time;
   co_return Status();
 }
 
-// A poll can install a map with other replicas. Failed nodes are awaited only if they are needed.
-Task<bool> MapConfirmer::poll_shards() {
-  const NodeId own_node = router_.get_own_node();
-  std::set polled_nodes{own_node};
-  std::set answering_nodes{own_node};
-  for (bool polls_failed_nodes = false;;) {
+// A poll can install a map with other replicas.
+Task<bool> MapConfirmer::poll_shards(std::set<NodeId>& polled_nodes,
+                                     std::set<NodeId>& answering_nodes, bool polls_failed_nodes) {
+  while (true) {
     std::vector<Task<>> polls;
     bool has_majority = false;
-    for (const ShardInfo* shard : list_polled_shards(router_.get_map(), own_node)) {
+    for (const ShardInfo* shard : list_polled_shards(router_.get_map(), router_.get_own_node())) {
       has_majority |= shard->has_majority_in(answering_nodes);
       for (const NodeId node : shard->replicas) {
         if ((polls_failed_nodes || router_.is_lane_reachable(node, LaneIndex())) &&
@@ -77,11 +80,8 @@ Task<bool> MapConfirmer::poll_shards() {
         }
       }
     }
-    if (!polls.empty()) {
-      co_await wait_for_all(std::move(polls));
-    } else if (has_majority || std::exchange(polls_failed_nodes, true)) {
-      co_return has_majority;
-    }
+    if (polls.empty()) co_return has_majority;
+    co_await wait_for_all(std::move(polls));
   }
 }
 

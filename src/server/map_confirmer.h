@@ -23,8 +23,9 @@ class MapConfirmer {
  private:
   Task<Result<Duration>> confirm_unless_recent(Duration maximum_age);
   Task<Status> confirm_map();
-  // True if a majority of one shard has answered.
-  Task<bool> poll_shards();
+  // Skips and extends `polled_nodes`. True if `answering_nodes` then has a majority of one shard.
+  Task<bool> poll_shards(std::set<NodeId>& polled_nodes, std::set<NodeId>& answering_nodes,
+                         bool polls_failed_nodes);
   Task<> poll_node(NodeId node, std::set<NodeId>& answering_nodes);
 
   ShardRouter& router_;

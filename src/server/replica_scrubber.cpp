@@ -60,6 +60,11 @@ Task<> ReplicaScrubber::compare_replicas(ShardId shard) {
     spdlog::error("the replica of shard {} on node {} differs from the others", shard,
                   replica.voter.node);
     divergent_voters_[shard].push_back(replica.voter);
+    if (router_.get_map().feature_version < kFeatureVersion3) continue;
+    // The next comparison repeats a failed request.
+    static_cast<void>(
+        co_await router_.call_node(replica.voter.node, router_.get_map().get_lane(shard),
+                                   AvoidLeadershipRequest{shard}, kDefaultShardTimeout));
   }
 }
 

@@ -44,6 +44,7 @@ ReplicaService::ReplicaService(ShardRouter& router, storage::ReplicaSet& replica
   register_handler<ShardRequest<HashRowsRequest>>(PeerRole::kAdministrator);
   register_handler<ShardRequest<ProposeDigestRequest>>(PeerRole::kAdministrator);
   register_handler<GetDigestRequest>(PeerRole::kAdministrator);
+  register_handler<AvoidLeadershipRequest>(PeerRole::kNode);
   register_handler<ForceRecoveryRequest>(PeerRole::kAdministrator);
   replicas_.add_observer({.on_gained = [this](const auto& leadership) {
     router_.set_leader(leadership->get_shard_id(), router_.get_own_node());
@@ -121,6 +122,12 @@ Task<Result<LogIndex>> ReplicaService::handle_request(ShardRequest<ProposeDigest
 Task<Result<storage::RowDigest>> ReplicaService::handle_request(GetDigestRequest request) {
   return replicas_.get_digest(request.shard, request.index,
                               std::min(request.wait_time, kMaximumRequestWaitTime));
+}
+
+Task<Result<rpc::Empty>> ReplicaService::handle_request(AvoidLeadershipRequest request) {
+  if (raft::Group* group = replicas_.get_host().find_group(request.shard))
+    group->avoid_leadership();
+  co_return rpc::Empty{};
 }
 
 Task<Result<rpc::Empty>> ReplicaService::handle_request(ForceRecoveryRequest request) {

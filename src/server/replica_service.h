@@ -24,6 +24,7 @@ class ReplicaService {
   Task<Result<HashRowsRequest::Response>> handle_request(ShardRequest<HashRowsRequest> message);
   Task<Result<LogIndex>> handle_request(ShardRequest<ProposeDigestRequest> message);
   Task<Result<storage::RowDigest>> handle_request(GetDigestRequest request);
+  Task<Result<rpc::Empty>> handle_request(AvoidLeadershipRequest request);
   Task<Result<rpc::Empty>> handle_request(ForceRecoveryRequest request);
 
   ShardRouter& router_;

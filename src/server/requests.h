@@ -80,6 +80,14 @@ struct ListDivergentReplicasRequest {
   using Response = std::vector<DivergentReplica>;
 };
 
+// To the shard's lane of a divergent replica. From feature version 3.
+struct AvoidLeadershipRequest {
+  static constexpr MethodId kMethod{128};
+  using Response = rpc::Empty;
+
+  ShardId shard;
+};
+
 // To the shard's lane of the replica that is to survive. See raft::Group::force_recovery.
 struct ForceRecoveryRequest {
   static constexpr MethodId kMethod{125};

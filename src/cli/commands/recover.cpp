@@ -17,8 +17,14 @@ struct RecoverArguments {
 Status recover_cluster(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   const std::vector<NodeId> lost_nodes(arguments.lost_nodes.begin(), arguments.lost_nodes.end());
-  const admin::ClusterStatus status =
-      client->run_task(admin::collect_status(client->get_connection()));
+  admin::ClusterStatus status = client->run_task(admin::collect_status(client->get_connection()));
+  if (arguments.accepts_data_loss && status.map->feature_version >= kFeatureVersion3 &&
+      admin::plan_recovery(status, lost_nodes)) {
+    fmt::print(stderr,
+               "waiting {} s, during which node {} must not run with its old data directory\n",
+               admin::kLostNodeExpiryTime / 1s, fmt::join(lost_nodes, " or node "));
+    status = client->run_task(admin::wait_for_lost_node_expiry(client->get_connection()));
+  }
   ASSIGN_OR_RETURN(const std::vector<admin::RecoveryPlan> plans,
                    admin::plan_recovery(status, lost_nodes));
   for (const admin::RecoveryPlan& plan : plans) {

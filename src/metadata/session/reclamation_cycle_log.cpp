@@ -1,5 +1,6 @@
 #include "metadata/session/reclamation_cycle_log.h"
 
+#include <algorithm>
 #include <span>
 
 #include "metadata/leader_context.h"
@@ -35,6 +36,9 @@ Task<Result<ReclamationCycle>> ReclamationCycleLog::load_cycle() {
     const auto orphans = storage::decode_row<std::vector<InodeId>>(page.value);
     cycle.orphans.insert(cycle.orphans.end(), orphans.begin(), orphans.end());
   }
+  // An interrupted store_orphans leaves inodes on two pages, which would count as two cycles.
+  std::ranges::sort(cycle.orphans);
+  cycle.orphans.erase(std::ranges::unique(cycle.orphans).begin(), cycle.orphans.end());
   cycle.awaited_reports = std::move(row.awaited_reports);
   co_return cycle;
 }

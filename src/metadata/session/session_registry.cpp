@@ -22,7 +22,8 @@ SessionRegistry::SessionRegistry(LeaderContext& leader) : leader_(leader) {}
 
 Task<Status> SessionRegistry::load_sessions() {
   storage::Leadership& leadership = leader_.get_leadership();
-  round_ = ReportRound(leadership.get_term().value << kRoundCounterBits);
+  // Round 0 stands for no report.
+  round_ = first_round_ = ReportRound((leadership.get_term().value << kRoundCounterBits) + 1);
   CO_ASSIGN_OR_RETURN(
       issued_count_, co_await leadership.evaluate_step([](storage::View& view) -> Result<uint64_t> {
         return view.get_row<uint64_t>(Key(Table::kSessionCounter)).value_or(0);
@@ -317,6 +318,9 @@ Task<Result<ReportRound>> SessionRegistry::begin_round() {
 
 std::optional<CollectedReports> SessionRegistry::find_reports(
     const CollectReportsRequest& request) const {
+  // A higher round precedes a wrap, so all rounds of this term began after it. If it is that of a
+  // later leader, collect_reports fails.
+  const ReportRound round = request.round > round_ ? first_round_ : request.round;
   CollectedReports reports;
   IntervalSet& awaited = reports.awaited_sessions;
   bool has_new_report = false;
@@ -326,7 +330,7 @@ std::optional<CollectedReports> SessionRegistry::find_reports(
          position != sessions_.end() && position->first.value <= interval.last; ++position) {
       const auto& [id, session] = *position;
       const bool is_awaited =
-          (session.row.is_nfs_client ? settled_round_ : session.reported_round) < request.round;
+          (session.row.is_nfs_client ? settled_round_ : session.reported_round) < round;
       if (!is_awaited) {
         has_new_report = true;
         const auto inodes =

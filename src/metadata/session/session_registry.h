@@ -121,8 +121,10 @@ class SessionRegistry {
   // confirmed the leadership. A pause of the process or of the quorum therefore counts as at most
   // one interval.
   Duration expiry_clock_{};
-  // The term is in the high bits, so every round exceeds those of earlier leaders.
+  // The term is in the high bits, so every round exceeds those of earlier leaders, except that the
+  // rounds wrap at every 16th forced recovery.
   ReportRound round_;
+  ReportRound first_round_;
   // The values of round_ at the recent ticks, and the newest that is kLoggedHoldDelay old.
   std::deque<std::pair<TimePoint, ReportRound>> recent_rounds_;
   ReportRound settled_round_;

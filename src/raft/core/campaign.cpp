@@ -94,7 +94,8 @@ void Core::start_election(Role role) {
   election.record_vote(self_, {.election = id,
                                .is_granted = true,
                                .incarnation = incarnation_,
-                               .is_verified = hard_state_.is_verified});
+                               .is_verified = hard_state_.is_verified,
+                               .had_long_downtime = had_long_downtime()});
   request_votes(election);
   conclude_election();
 }
@@ -105,6 +106,7 @@ void Core::count_leaderless_tick() {
   if (has_live_leader() && log_.contains({hard_state_.term, log_.get_commit_index()})) {
     leaderless_ticks_ = 0;
     refusal_ticks_.clear();
+    had_long_downtime_ = false;
   }
 }
 
@@ -121,7 +123,9 @@ bool Core::has_joint_quorum(const Election& election) const {
 }
 
 void Core::conclude_election() {
-  if (!election_ || !(election_->has_verified_majority() || has_joint_quorum(*election_))) return;
+  if (!election_) return;
+  if (!election_->has_current_majority(restored_disk_limit_) && !has_joint_quorum(*election_))
+    return;
   if (role_ == Role::kPreCandidate) {
     start_election(Role::kCandidate);
   } else if (completed_write_count_ >= vote_write_count_) {
@@ -155,7 +159,8 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
   const VoteResponse response{.election = request.election,
                               .is_granted = term >= hard_state_.term && is_log_current && is_free,
                               .incarnation = incarnation_,
-                              .is_verified = hard_state_.is_verified};
+                              .is_verified = hard_state_.is_verified,
+                              .had_long_downtime = had_long_downtime()};
   if (response.is_granted ? !admit_grant(sender, term, request)
                           : should_withhold_refusal(term, request)) {
     return;

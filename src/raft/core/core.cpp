@@ -238,7 +238,8 @@ GroupStatus Core::get_status() const {
                      .base_index = log_.get_base().index,
                      .last_position = log_.get_last_position(),
                      .commit_index = log_.get_commit_index(),
-                     .awaited_voters = awaited_voters_};
+                     .awaited_voters = awaited_voters_,
+                     .had_long_downtime = had_long_downtime()};
   if (leader_member_) status.leader = leader_member_->node;
   if (!leader_) return status;
   for (const Progress& follower : leader_->get_followers()) {

@@ -45,6 +45,12 @@ class Core {
   }
   void set_peer_features(PeerFeatures features) { peer_features_ = features; }
   [[nodiscard]] PeerFeatures get_peer_features() const { return peer_features_; }
+  void record_long_downtime() { had_long_downtime_ = true; }
+  // True if a verified replica has had no leader since a downtime above kMaximumShortDowntime. A
+  // forced recovery may have replaced a majority of such voters, so they need a joint quorum.
+  [[nodiscard]] bool had_long_downtime() const {
+    return had_long_downtime_ && hard_state_.is_verified && peer_features_.reads_downtime_flags;
+  }
   // Ends the leadership without a successor.
   void step_down() { become_follower(std::nullopt); }
 
@@ -139,6 +145,7 @@ class Core {
   uint64_t submitted_write_count_ = 0;
   uint64_t completed_write_count_ = 0;
   bool can_lead_ = true;
+  bool had_long_downtime_ = false;
   PeerFeatures peer_features_;
   std::optional<LogPosition> removal_;
 

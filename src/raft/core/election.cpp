@@ -29,6 +29,14 @@ bool Election::has_verified_majority() const {
          is_quorum(configuration_, [this](Member voter) { return has_verified_grant(voter); });
 }
 
+bool Election::has_current_majority(size_t restored_disk_limit) const {
+  const auto is_current = [this](Member voter) {
+    return has_verified_grant(voter) && !votes_.at(voter).had_long_downtime;
+  };
+  return has_verified_majority() && (std::ranges::any_of(configuration_.voters, is_current) ||
+                                     has_elector_quorum(restored_disk_limit));
+}
+
 bool Election::has_elector_quorum(size_t restored_disk_limit) const {
   const Electors electors = list_electors();
   return is_joint_quorum(configuration_, restored_disk_limit,

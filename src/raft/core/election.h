@@ -29,6 +29,8 @@ class Election {
 
   [[nodiscard]] bool has_answer(Member voter) const { return votes_.contains(voter); }
   [[nodiscard]] bool has_verified_majority() const;
+  // Like has_verified_majority, but requires a joint quorum if all of it has had a long downtime.
+  [[nodiscard]] bool has_current_majority(size_t restored_disk_limit) const;
   [[nodiscard]] bool has_elector_quorum(size_t restored_disk_limit) const;
   // True if verified voters, the candidate among them, have granted half of the votes, and the
   // other half are the former and the new disk of one node, of which one is an elector.

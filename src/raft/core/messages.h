@@ -30,6 +30,8 @@ struct VoteResponse {
   Incarnation incarnation;
   // An unverified vote counts only in a joint election.
   bool is_verified = false;
+  // See Core::had_long_downtime. From feature version 3.
+  bool had_long_downtime = false;
 };
 
 // Allows `incarnation` to become verified once its log matches the leader's up to `index`.

@@ -1,5 +1,6 @@
 #include "raft/host/lane_host.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "runtime/test_hooks.h"
@@ -8,6 +9,7 @@ namespace reelfs::raft {
 namespace {
 
 constexpr TickCount kCompactionPollTicks = 4;
+constexpr TickCount kDowntimeMarkerTicks = 20;
 
 Task<Result<rpc::Empty>> wait_for_chunk_result(Result<Future<Status>> result) {
   if (!result) co_return make_error(std::move(result.error()));
@@ -40,6 +42,7 @@ LaneHost::LaneHost(HostOptions options, rpc::Endpoint& endpoint, SharedLog& log,
                }} {
   register_handlers(endpoint);
   recover_replicas();
+  refresh_downtime_marker();
   scope_.spawn_task(run_ticks());
 }
 
@@ -132,6 +135,17 @@ Task<> LaneHost::run_ticks() {
     }
     peers_.finish_tick();
     if (peers_.has_queued_batches()) schedule_flush();
+    refresh_downtime_marker();
+  }
+}
+
+// A further restart must not hide a long downtime.
+void LaneHost::refresh_downtime_marker() {
+  if (tick_ >= next_marker_tick_ && std::ranges::none_of(replicas_, [](const auto& entry) {
+        return entry.second->get_core().had_long_downtime();
+      })) {
+    downtime_marker_.store_current_time();
+    next_marker_tick_ = tick_ + kDowntimeMarkerTicks;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "raft/host.h"
+#include "raft/host/downtime_marker.h"
 #include "raft/host/replica.h"
 
 namespace reelfs::raft {
@@ -46,6 +47,7 @@ class LaneHost final : public Host {
   Result<Future<Status>> receive_snapshot_chunk(SnapshotChunk chunk);
   void suspect_leaders(NodeId node);
   Task<> run_ticks();
+  void refresh_downtime_marker();
   void schedule_flush();
   void flush_replicas();
   void submit_writes(std::vector<LogWrite> writes, Callback on_durable);
@@ -64,7 +66,9 @@ class LaneHost final : public Host {
   std::shared_ptr<LaneHost*> lifetime_;
   PeerTable peers_;
   ReplicaContext context_;
+  DowntimeMarker downtime_marker_{options_.volatile_disk, context_.self.disk, options_.lane};
   TickCount tick_ = 0;
+  TickCount next_marker_tick_ = 0;
   TickCount partly_connected_ticks_ = 0;
   std::vector<ShardId> unflushed_shards_;
   bool is_flush_scheduled_ = false;

@@ -20,6 +20,8 @@ class LeadershipPolicy {
   void advance_tick(DiskCondition condition, bool has_recent_delay);
   // See Group::abandon_leadership.
   void abandon_leadership() { abandoned_term_ = core_.get_term(); }
+  // See Group::avoid_leadership.
+  void avoid_leadership() { avoids_leadership_ = true; }
 
  private:
   // True if a quorum without the leader has stored entries that the leader's disk has not.
@@ -27,6 +29,7 @@ class LeadershipPolicy {
 
   Core& core_;
   bool is_partly_connected_ = false;
+  bool avoids_leadership_ = false;
   TickCount leaderless_ticks_ = 0;
   LogIndex durable_index_;
   TickCount trailing_ticks_ = 0;

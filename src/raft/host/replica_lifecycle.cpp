@@ -56,8 +56,8 @@ void LaneHost::recover_replicas() {
     if (stored.hard_state.is_removed) {
       tombstones_[shard] = {stored.base.position, stored.hard_state};
       scope_.spawn_task(destroy_state(shard));
-    } else {
-      open_replica(stored);
+    } else if (Replica* replica = open_replica(stored)) {
+      if (downtime_marker_.was_downtime_long()) replica->get_core().record_long_downtime();
     }
   }
 }

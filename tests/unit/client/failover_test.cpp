@@ -55,6 +55,22 @@ CO_TEST_F(FailoverTest, WaitsThroughOutageOfAllNodes) {
   CO_ASSERT_OK(co_await outcome.get_value());
 }
 
+CO_TEST_F(FailoverTest, PrefersTheNodeThatAnswersWhileAllAreSuspected) {
+  const std::string home_address = session_->get_current_address();
+  for (const auto& [address, host] : hosts_) host->kill_process();
+  const Future<Status> outcome =
+      start_on_loop(simulator_.get_test_process().get_main_loop(), remove_file());
+  EXPECT_FALSE(co_await outcome.wait_for(3s));
+  for (size_t index = 0; index < kNodeCount; ++index)
+    CO_ASSERT_TRUE(client_.get_nodes().get_selector().is_suspected(index));
+  for (const auto& [address, host] : hosts_)
+    address == home_address ? host->cut_power() : start_node(address);
+  CO_ASSERT_OK(co_await outcome.get_value());
+  const Duration start_time = simulator_.get_time();
+  for (int index = 0; index < 10; ++index) CO_ASSERT_OK(co_await remove_file());
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+}
+
 CO_TEST_F(FailoverTest, SessionCreationReportsCauseAfterTimeout) {
   for (const auto& [address, host] : hosts_) host->kill_process();
   const auto session = co_await Session::create_session(client_, 2s);

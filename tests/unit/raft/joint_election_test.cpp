@@ -1,5 +1,6 @@
 // Elections that count unverified votes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/raft/core_cluster.h"
 
@@ -85,6 +86,12 @@ TEST(JointElectionTest, VotersStopAPausedCandidateThatTrustsEveryVote) {
   EXPECT_EQ(resume_candidate_beside_restored_disk(kTrustJointVotes,
                                                   {.checks_elector_incarnations = false}),
             "");
+}
+
+// As in release 0.2.0, neither the candidate nor the restored voter checks the incarnation.
+TEST(JointElectionTest, KnownIssueTwoVotersOfTheFirstReleaseKeepACommittedEntry) {
+  const std::string violation = resume_candidate_beside_restored_disk(kTrustJointVotes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "two entries are committed");
 }
 
 TEST(JointElectionTest, RequestsThatWereQueuedBeforeARestoreGetNoVote) {

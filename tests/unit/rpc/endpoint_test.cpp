@@ -247,6 +247,28 @@ CO_TEST_F(EndpointTest, SilentPeerGetsOneProbeBeforeTheCallFails) {
   EXPECT_EQ(server.frame_count, 2);
 }
 
+CO_TEST_F(EndpointTest, SilentConnectionIsReplacedWithinASessionsExpiryTimeout) {
+  server_host_.kill_process();
+  SimulatedProcess& process = server_host_.start_process();
+  auto& connections = process.create_object<std::vector<std::unique_ptr<Connection>>>();
+  process.get_network().accept_connections(LaneIndex(0), [&connections](auto accepted) {
+    connections.emplace_back(std::move(accepted))
+        ->start_receiving({[](const Bytes&) {}, [](const Error&) {}});
+  });
+  CO_ASSERT_OK(process.get_network().listen_on(kServerAddress));
+  for (Duration timeout = 1s; timeout <= 8s; timeout += 1s) {
+    Endpoint endpoint(simulator_.get_test_process().get_network(), {.silence_timeout = timeout});
+    Channel& channel = endpoint.get_channel(kServerAddress, LaneIndex(0), TrafficClass::kMetadata);
+    // The second connection starts with the doubled timeouts of the first.
+    for (const size_t expected_count : {connections.size() + 2, connections.size() + 3}) {
+      const Duration start_time = simulator_.get_time();
+      while (connections.size() < expected_count)
+        EXPECT_FALSE(co_await channel.call(EchoRequest(), 1s));
+      EXPECT_LT(simulator_.get_time() - start_time, 50s) << timeout / 1s;
+    }
+  }
+}
+
 CO_TEST_F(EndpointTest, SilenceTimeoutGrowsForASlowPeerAndShrinksAgain) {
   simulator_.get_network().set_conditions({.minimum_delay = 300ms, .maximum_delay = 300ms});
   EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));

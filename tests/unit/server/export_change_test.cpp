@@ -247,18 +247,19 @@ TEST_F(MapConfirmationTest, KnownIssueDoesNotWaitForASilentMinority) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 50ms), "latency");
 }
 
-TEST_F(MapConfirmationTest, KnownIssueDoesNotWaitForTheLostNodesOfAForcedRecovery) {
+TEST_F(MapConfirmationTest, DoesNotWaitForTheLostNodesOfAForcedRecovery) {
   RestrictedClient reader = connect_client({PeerRole::kAdministrator});
   recover_to_first_node();
   measure_snapshot_lookup(reader);
-  const Duration latency = measure_snapshot_lookup(reader);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 50ms), "latency");
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_LT(measure_snapshot_lookup(reader), 50ms);
+    simulator_.run_for(count * 500ms);
+  }
 }
 
-TEST_F(MapConfirmationTest, KnownIssueExportChangeIsConfirmedAfterAForcedRecovery) {
+TEST_F(MapConfirmationTest, ExportChangeIsConfirmedAfterAForcedRecovery) {
   recover_to_first_node();
-  const Status status = set_export("/show", /*is_read_only=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(status)), "the change is stored");
+  EXPECT_TRUE(is_ok(set_export("/show", /*is_read_only=*/true)));
 }
 
 class ExportWithoutControllerTest : public ExportChangeTest {

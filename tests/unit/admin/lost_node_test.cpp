@@ -1,0 +1,161 @@
+// Nodes that return after a forced recovery has declared them lost, and repeated recoveries.
+#include <gtest/gtest-spi.h>
+
+#include "admin/maintenance.h"
+#include "support/cluster_test.h"
+
+namespace reelfs::admin {
+namespace {
+
+class LostNodeTest : public ClusterTest {
+ protected:
+  static constexpr NodeId kSurvivor{0};
+
+  void start_nodes(size_t node_count) {
+    start_cluster(make_options(node_count));
+    for (NodeId node(1); node.value < node_count; node = node.get_next()) others_.push_back(node);
+  }
+  void kill_other_nodes() {
+    for (const NodeId node : others_) cluster_->get_host(node).kill_process();
+    simulator_.run_for(2s);
+  }
+  void start_other_nodes() {
+    for (const NodeId node : others_) cluster_->start_node(node);
+  }
+  void recover_without(const std::vector<NodeId>& lost_nodes) {
+    const auto plans = plan_recovery(collect_status(), lost_nodes);
+    ASSERT_TRUE(is_ok(plans));
+    for (const RecoveryPlan& plan : *plans) {
+      ASSERT_TRUE(
+          is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+    }
+  }
+  // Leaves every node stopped. Only the survivor has the file "approved".
+  void recover_and_stop_survivor() {
+    kill_other_nodes();
+    simulator_.run_task(wait_for_lost_node_expiry(cluster_->get_admin_connection()));
+    recover_without(others_);
+    EXPECT_TRUE(is_ok(create_file("approved")));
+    cluster_->get_host(kSurvivor).kill_process();
+  }
+  void recover_and_rebuild() {
+    kill_other_nodes();
+    recover_without(others_);
+    start_other_nodes();
+    ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  }
+  Result<Attributes> create_file(const std::string& name) {
+    const auto reply =
+        start_on_loop(client_->process.get_main_loop(),
+                      session_->create_entry({.entry = {kRootInode, name}, .mode = 0644}));
+    if (simulator_.run_until([&] { return reply.is_ready(); }, 40s))
+      return reply.take_ready_value();
+    return make_error(ErrorCode::kTimeout);
+  }
+  Result<Attributes> look_up_through_node_one(const std::string& name) {
+    return run_client(session_->call_node(cluster_->get_address(NodeId(1)),
+                                          LookupRequest{.entry = {kRootInode, name}}, 10s));
+  }
+  bool is_approved_file_missing() {
+    return has_error(look_up_through_node_one("approved"), ErrorCode::kNotFound);
+  }
+
+  std::vector<NodeId> others_;
+};
+
+TEST_F(LostNodeTest, LostNodesServeNothingUntilTheyReachTheSurvivor) {
+  start_nodes(3);
+  recover_and_stop_survivor();
+  start_other_nodes();
+  simulator_.run_for(40s);
+  EXPECT_FALSE(is_approved_file_missing());
+  // The second downtime is short.
+  kill_other_nodes();
+  start_other_nodes();
+  EXPECT_TRUE(has_error(create_file("final"), ErrorCode::kTimeout));
+  cluster_->start_node(kSurvivor);
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  for (const char* name : {"approved", "final"}) EXPECT_TRUE(is_ok(look_up_through_node_one(name)));
+}
+
+TEST_F(LostNodeTest, MajorityServesAfterAShortDowntimeOfAllNodes) {
+  start_nodes(3);
+  simulator_.run_for(kLostNodeExpiryTime);
+  cluster_->get_host(kSurvivor).kill_process();
+  kill_other_nodes();
+  simulator_.run_for(raft::kMaximumShortDowntime - 5s);
+  start_other_nodes();
+  EXPECT_TRUE(is_ok(create_file("frame")));
+}
+
+TEST_F(LostNodeTest, OneRunningVoterEndsTheLongDowntimeOfOthers) {
+  start_nodes(3);
+  kill_other_nodes();
+  simulator_.run_for(kLostNodeExpiryTime);
+  cluster_->start_node(NodeId(1));
+  EXPECT_TRUE(is_ok(create_file("first")));
+  simulator_.run_for(1s);
+  cluster_->get_host(kSurvivor).kill_process();
+  cluster_->start_node(NodeId(2));
+  EXPECT_TRUE(is_ok(create_file("second")));
+}
+
+TEST_F(LostNodeTest, RecoveryEndsTheWaitAfterALongDowntimeOfAllNodes) {
+  start_nodes(3);
+  ASSERT_TRUE(is_ok(create_file("approved")));
+  cluster_->get_host(NodeId(0)).kill_process();
+  kill_other_nodes();
+  simulator_.run_for(kLostNodeExpiryTime);
+  start_other_nodes();
+  simulator_.run_for(2s);
+  recover_without({NodeId(0)});
+  EXPECT_TRUE(is_ok(look_up_through_node_one("approved")));
+}
+
+TEST_F(LostNodeTest, KnownIssueFourLostVotersOfFiveServeNothing) {
+  start_nodes(5);
+  recover_and_stop_survivor();
+  start_other_nodes();
+  simulator_.run_for(40s);
+  const bool is_missing = is_approved_file_missing();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_missing), "is_missing");
+}
+
+TEST_F(LostNodeTest, KnownIssueLostNodesThatKeepRunningServeNothing) {
+  start_nodes(3);
+  simulator_.get_network().partition_hosts(
+      {&cluster_->get_host(kSurvivor), &simulator_.get_test_process().get_host()},
+      {&cluster_->get_host(NodeId(1)), &cluster_->get_host(NodeId(2))});
+  simulator_.run_for(kLostNodeExpiryTime);
+  recover_without(others_);
+  const bool is_answered = has_error(look_up_through_node_one("frame"), ErrorCode::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
+}
+
+using RepeatedRecoveryTest = LostNodeTest;
+
+// The report rounds wrap at the 16th recovery.
+TEST_F(RepeatedRecoveryTest, ReclamationCycleOutlastsTheSixteenthRecovery) {
+  start_nodes(3);
+  for (int count = 0; count < 15; ++count) ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
+  const InodeId inode = create_file("frame").value().inode;
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.get_network().isolate_host(client_->process.get_host());
+  simulator_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
+  simulator_.get_network().heal_partitions();
+  simulator_.run_for(30s);
+  EXPECT_TRUE(
+      has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode));
+}
+
+TEST_F(RepeatedRecoveryTest, KnownIssueInodeNumbersOutlastFiftyRecoveries) {
+  start_nodes(3);
+  for (int count = 0; count < 50; ++count) ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
+  const bool is_exhausted = has_error(create_file("frame"), ErrorCode::kNoSpace);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_exhausted), "is_exhausted");
+}
+
+}  // namespace
+}  // namespace reelfs::admin

@@ -1,0 +1,55 @@
+// How shards react to rows that the test stores directly.
+#include "metadata/session/reclamation_cycle_log.h"
+#include "unit/admin/fsck_fixture.h"
+
+namespace reelfs::admin {
+namespace {
+
+class ReplicaRowsTest : public FsckTest {
+ protected:
+  NodeId get_root_leader() { return collect_status().shards.front().leader.value(); }
+};
+
+TEST_F(ReplicaRowsTest, LeaderWithDivergentRowsResigns) {
+  const NodeId leader = get_root_leader();
+  const InodeId inode(777'777);
+  store_row(leader, kRootShard, metadata::make_inode_key(inode),
+            encode_value(metadata::InodeRow()));
+  ASSERT_TRUE(is_ok(run_client(session_->call(GetAttributesRequest{inode}))));
+  simulator_.run_for(10min + 20s);
+  EXPECT_NE(get_root_leader(), leader);
+  EXPECT_TRUE(
+      has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode));
+  EXPECT_EQ(collect_status().divergent_replicas.size(), 1);
+}
+
+// A leader that fails while it shortens the orphan pages leaves some inodes on two of them.
+TEST_F(ReplicaRowsTest, OpenFileOnTwoOrphanPagesIsNotReclaimed) {
+  struct CycleRow {
+    uint64_t page_count = 0;
+    std::vector<metadata::session::AwaitedReports> awaited_reports;
+  };
+  const EntryName entry{kRootInode, "published"};
+  const InodeId inode =
+      client_->process
+          .adopt_object(
+              run_client(session_->create_file({}, entry, {.is_anonymous = true})).value())
+          .get_inode();
+  ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, inode, entry))));
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, entry))));
+  // The reports of this cycle are complete, and older than the open.
+  const std::vector orphans{InodeId(777'777), InodeId(777'778), InodeId(777'779), inode};
+  for (const uint64_t page : {0, 1}) {
+    store_row_on_all_replicas(kRootShard, metadata::Key(metadata::Table::kOrphanPage, page),
+                              encode_value(orphans));
+  }
+  store_row_on_all_replicas(kRootShard, metadata::Key(metadata::Table::kReclamationCycle),
+                            encode_value(CycleRow{.page_count = 2}));
+  cluster_->get_host(get_root_leader()).kill_process();
+  simulator_.run_for(20s);
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("session.reclamation_cycle_inherited"), 0);
+  EXPECT_TRUE(is_ok(run_client(session_->call(GetAttributesRequest{inode}))));
+}
+
+}  // namespace
+}  // namespace reelfs::admin
