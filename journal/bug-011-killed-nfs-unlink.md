@@ -19,3 +19,6 @@ A deadline in wall time was rejected, because a wrong clock would stop all remov
 A refused request waits 100 ms in Linux. For `nconnect`, see `bug-new-nconnect-delays-unlink.md`.
 
 **Remains.** The window of about 0.8 s, plus any election of the home shard. Linux keeps resending a killed `rename` or `open` by itself (`nfs_async_rename`, `nfs4_run_open_task`), which no server can tell from a waiting caller.
+
+A kill changes only the client's slot (fs/nfs/nfs4proc.c:854-860) and sends nothing, so a server receives the same bytes from a killed and from a waiting caller. Timers can shorten that window, but nothing closes it.
+**NFS-Ganesha 4.3** with Linux 6.1 was paused while `unlink` was killed, and removed the file after it resumed.

@@ -9,5 +9,4 @@ If the initial owner or size of a new inode is refused, the creation succeeds an
 
 **Tests.** `NfsRecordedOutcome.ResentChangesOfADirectorySucceedAfterItsRemoval` and `ResentCreateSucceedsAfterItsFileWasReclaimed` failed without the fix. The three scripts pass.
 
-**Remains.** If the file was reclaimed before the reply, the descriptor of an exclusive OPEN returns `ESTALE`.
-Any other OPEN is repeated and creates the file again, as in 0.3.0: the independent retest of NFS noticed that the first fix had made its descriptor stale too.
+A file that was reclaimed before the reply is the subject of [another entry](bug-new-delayed-nfs-create.md).

@@ -11,3 +11,6 @@
 **Cost.** A mount after a fast reboot waits up to 28 s. After a reboot with a new address, the old locks last 120 s.
 
 **Remains.** A machine that is cut off for 28 s while another with its name and address mounts cannot be told from a rebooted one.
+
+EXCHANGE_ID has only the host name (fs/nfs/nfs4proc.c:6442) and the boot time (:6324), so a reboot with another address and a second machine beside a silent one send the same requests.
+**NFS-Ganesha 4.3** with Linux 6.1 takes both for a reboot: a second running guest with the same name got the first one's exclusive lock.

@@ -7,6 +7,6 @@
 **Cause.** The command always resolved the path, and NFS took the rules of a directory's first export.
 
 **Fix.** An exported path keeps its directory unless that was deleted. A new network is refused while the path has two meanings. All paths of a
-directory get the rule of an added network, and a client gets the restrictions of all its paths.
+directory get the rule of an added network, and its restrictions for the networks inside that.
 
 **Tests.** `ExportChangeTest.RenamedExportKeepsItsDirectory` and `NfsExportChange.SecondPathOfARenamedDirectoryRestrictsIt` failed before the fix.

@@ -14,3 +14,5 @@
 
 **Remains.** A file has no parent pointer, so one that the client reached before the move stays accessible
 (`KnownIssueFileIsStaleWhileItIsOutsideTheExport`).
+
+**NFS-Ganesha 4.3** with Linux 6.1 also stores a write to an open file that has left its export. A check would need a parent pointer for each link, which no existing file has; that was not tried.

@@ -8,5 +8,9 @@
 
 **Test.** `NfsListing.RenamedEntryIsListedOnceIfPagesAlternateBetweenNodes` failed without the fix. **Cost.** One call per such page.
 
-**Still open.** The table is lost with that node (`NfsListing.KnownIssueRenamedEntryIsListedOnceAfterTheFirstNodeFails`). Logging it would cost a commit of all links per page, and was not tried.
-Linux keeps one verifier per directory, so a second listing replaces that of the first. Telling them apart needs an id in the cookie, whose 63 bits are all used by the name hash.
+**After the failure of that node.** A second node, in another rack if possible, now filters every page of a listing that has several. `NfsListing.RenamedEntryIsListedOnceAfterTheFirstNodeFails` failed without that.
+It costs one more call per such page, and the table's memory on both nodes.
+
+**Still open.** The failure of both nodes during one listing, and a second listing by the same client (`NfsListing.KnownIssueRenamedEntryIsListedOnceBesideASecondListing`).
+Linux has one verifier and one page cache per directory, so the first listing continues in the pages of the second, which must have the new name.
+**NFS-Ganesha 4.3** with Linux 6.1 showed 36 entries twice in that case, and reelfs 34.

@@ -8,3 +8,6 @@
 Allowing it for a client that holds the file would send the writes to a republished path into the removed inode, and lose them without an error.
 
 **Test.** `NfsMountTest.KnownIssuesOfTheLinuxClient` expects the failure.
+
+**NFS-Ganesha 4.3** with Linux 6.1 allows the reopening, and loses that write: with the default mount options, writing to a path that another client had republished left the file at that path unchanged.
+reelfs stores the write. The source is fs/nfs/nfs4file.c:76 and :106.

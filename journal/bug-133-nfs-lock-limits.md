@@ -10,3 +10,5 @@
 
 **A move across exactly 4,096 levels** got `ENAMETOOLONG`, because the walk counted its starting directory. It now counts parent pointers.
 `ContentionTest.DirectoryMovesAcrossAtMost4096Levels` failed before the fix.
+
+NFSv4 in Linux 6.1 returns `ENOLCK` only before it sends a request (fs/nfs/nfs4proc.c:7609, :7613), and turns an unknown status into `EREMOTEIO` (nfs4xdr.c:7593).

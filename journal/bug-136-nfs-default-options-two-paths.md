@@ -6,3 +6,5 @@
 The client has no directory delegations, so no callback invalidates a name. `lookupcache=none` avoids it, and `export add` prints that option.
 
 **Test.** `NfsMountTest.KnownIssuesOfTheLinuxClient` expects the failure.
+
+**NFS-Ganesha 4.3** with Linux 6.1 shows both paths too. The source is fs/nfs/dir.c:1498-1517.

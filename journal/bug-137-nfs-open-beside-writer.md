@@ -6,3 +6,5 @@
 A new file handle per version would make a new inode, but then the locks and pages of one machine would no longer be shared. A lock or `O_DIRECT` avoids it.
 
 **Test.** `NfsMountTest.KnownIssuesOfTheLinuxClient` expects the failure.
+
+**NFS-Ganesha 4.3** with Linux 6.1 returns the old bytes too. The source is fs/nfs/inode.c:2156 and :2212.

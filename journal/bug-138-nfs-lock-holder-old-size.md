@@ -6,3 +6,5 @@
 From then on `nfs_update_inode` ignores a smaller size while `nfs_have_writebacks` is true. No reply lies in between. An `fstat` after the lock avoids it.
 
 **Test.** `NfsMountTest.KnownIssuesOfTheLinuxClient` expects the failure.
+
+**NFS-Ganesha 4.3** with Linux 6.1 returns 20,000 instead of 10,000 too. The source is fs/nfs/file.c:787 and inode.c:2209.

@@ -7,3 +7,5 @@ another local call holds one. The walk is repeated once. The only input of the s
 and so detach the working directories below it.
 
 **Test.** `tests/known_bugs/history/nfs_path_walk_returns_estale.py` expects the failure, which depends on a race in the kernel of the client.
+
+**NFS-Ganesha 4.3** with Linux 6.1 gave `ESTALE` in 7 of 20,188 opens, and reelfs in 4 of 19,418. The source is fs/dcache.c:3110-3120.

@@ -6,10 +6,19 @@
 
 **Cause.** The [fix for nested exports](bug-058-nested-exports.md) put the present export into a file's handle, so Linux made a second inode. The server had one open for both handles, which the first CLOSE ended.
 
-**Fix.** From feature version 3, each handle has its own opens. A file also inherits the export root of its directory's handle, unless that would give it other rules.
+**Fix.** From feature version 3, each handle has its own opens. A file that the client has open also keeps the export root of its directory's handle, unless that would give it other rules.
 
 **Tests.** `NfsExportChange.CloseOfASecondHandleKeepsTheLocksOfTheFirst` and `FileKeepsItsHandleWhileItsRulesAreEqual` failed before the fix.
 
-**Cost.** A second search of ancestors for a directory whose handle names a removed export. A file handle that was issued while the rules were equal follows later changes of the earlier export, not of the present one.
+**Two flaws of the first fix,** found by the second independent test of the operator's tools:
 
-**Remains** (from reading). An open from before feature version 3 has no export root, so it is still shared. Linux caches two handles of one file separately.
+- Every file inherited that root, not only open ones. A restriction of the former export then discarded the writes to new files, and one of the present export missed them
+  (`NfsExportChange.LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`).
+- An open from before feature version 3 serves every handle, so an upgrade still released locks. Such an open now keeps its handle whatever the rules are, and until that version every file has the handle of 0.3.0
+  (`NfsUpgradeTest.OpenFileKeepsItsHandleInsideAnExportWithOtherRules`).
+
+Both tests failed before, and the three scripts pass.
+
+**Cost.** In a directory whose export has changed since its handle was issued, each LOOKUP and OPEN of a file reads at the home shard, and listings have no attributes of files.
+
+**Remains.** A file that stays open follows the earlier export. Linux caches two handles of one file separately.

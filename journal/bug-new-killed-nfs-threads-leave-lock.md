@@ -10,4 +10,6 @@
 
 **Cost.** Three commits per repetition.
 
-**Remains.** Bytes of a failed LOCK can stay locked until CLOSE in two cases: it is overtaken 64 times, or its repetition is denied because another thread has unlocked a part of its range and another owner has taken that part.
+**A failed LOCK left bytes locked** until CLOSE if its repetition was denied, or if it was overtaken 64 times. The front end now restores the owner's recorded locks in that range (`UndoLockRequest`).
+Meanwhile every other change of the owner counts as overtaken, so the undo cannot release a granted lock. Both `NfsDeniedLockRepetition` tests failed without that. It costs two commits, and one per restored range.
+It restores at most 959 ranges. If a client never resends a LOCK whose node failed during the undo, that owner's lock calls get NFS4ERR_DELAY until CLOSE.

@@ -10,6 +10,9 @@
 
 **Test.** `ExportView.RenamedDirectoryStaysExportedIfAStoredExportReusesItsPath` failed before the fix.
 
-**Still open.** A directory that is read-only at its old path, and read-write for a narrower network at its new path, becomes read-only
-(`ExportView.KnownIssueStoredWritableExportOverridesAWiderOneOfAFormerPath`). Both paths give one handle, so one rule must apply. If the narrower network
-decided, [a restriction would have no effect](bug-053-renamed-export.md), which is worse.
+**`EROFS` at a second path.** A directory that was read-only at its old path, and read-write for a narrower network at its new one, became read-only, because [the fix for renamed exports](bug-053-renamed-export.md)
+combined the restrictions of all paths. As in 0.3.0, the most specific network of a directory now decides over NFS, and a native credential gets the rules of its own path.
+`export add` instead stores its restrictions for the narrower networks of the other paths, so `export list` shows them.
+`ExportView.MostSpecificStoredNetworkOfADirectoryDecidesAtEitherPath`, `ExportList.NativeCredentialGetsTheStoredRulesOfItsOwnPath` and `WiderNetworkRestrictsOtherPathsExceptWhereItsOwnPathHasARule` failed before the fix. The script passes.
+
+If an earlier release has stored both a read-only and a read-write rule for the same directory and network, NFS applies the read-only one. Ignoring it was the bug of renamed exports.

@@ -26,6 +26,10 @@ Task<Result<InodeId>> resolve_export_root(ClusterConnection& connection, std::st
     }
     directory = found->inode;
   }
+  if (is_snapshot_directory(directory)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "cannot export {}; export one of its snapshots, or its parent", path);
+  }
   co_return directory;
 }
 

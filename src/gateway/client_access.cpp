@@ -1,21 +1,15 @@
 #include "gateway/client_access.h"
 
 #include <boost/endian/conversion.hpp>
-#include <set>
 
 namespace reelfs::gateway {
 namespace {
 
-// Omits the exports of other directories, because each connection repeats this for each map.
-std::vector<ExportMatch> match_related_exports(const ClusterMap& map, const std::string& path,
-                                               const std::string& peer_address) {
-  std::set<InodeId> roots;
-  for (const Export& entry : map.exports) {
-    if (entry.path == path) roots.insert(entry.root);
-  }
+std::vector<ExportMatch> match_path_exports(const ClusterMap& map, const std::string& path,
+                                            const std::string& peer_address) {
   std::vector<ExportMatch> matches = match_exports(map.exports, peer_address);
   std::erase_if(matches, [&](const ExportMatch& match) {
-    return !roots.contains(map.exports[match.export_index].root);
+    return map.exports[match.export_index].path != path;
   });
   return matches;
 }
@@ -43,7 +37,7 @@ Result<ClientAccess> ClientAccess::create_access(const ClusterMap& map,
                                                  const std::string& peer_address) {
   if (identity.export_path.empty()) return create_for_root(map, identity, kRootInode);
   const SelectedExports selected =
-      select_exports(map.exports, match_related_exports(map, identity.export_path, peer_address));
+      select_exports(map.exports, match_path_exports(map, identity.export_path, peer_address));
   const auto root = selected.roots_by_path.find(identity.export_path);
   if (root == selected.roots_by_path.end()) {
     return make_error(ErrorCode::kAccessDenied,

@@ -93,6 +93,7 @@ Status ClientAccess::admit_request(Request& request) const {
   if constexpr (requires { request.creation_id; }) {
     if (request.creation_id != 0) request.creation_id = make_private_id(request.creation_id);
   }
+  if constexpr (requires { request.open_slot; }) request.open_slot.reset();
   Status status;
   if (!is_confined()) return status;
   if constexpr (requires { request.held_directories; }) {

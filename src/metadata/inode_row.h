@@ -23,6 +23,14 @@ struct FileTail {
   Bytes data;
 };
 
+// The id of the request with which an NFS client logs its open of a file that it has created. The
+// file is held until that request has run, however long a failover delays it.
+struct CreatingOpen {
+  SessionId client;
+  SlotIndex slot;
+  SequenceNumber sequence;
+};
+
 // The order of the fields is the stored format.
 struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   FileType type = FileType::kRegular;
@@ -54,6 +62,8 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   AnonymousState anonymous_state = AnonymousState::kNeverAnonymous;
   // From feature version 2. allocated_bytes does not include it.
   FileTail tail;
+  // From feature version 3.
+  std::optional<CreatingOpen> creating_open;
 };
 
 // Exceeds every change counter that a forced recovery until `term` has discarded.

@@ -41,9 +41,6 @@ struct SelectedFile {
   std::optional<Attributes> attributes;
   // The root of the export whose rules apply. The handle may be older than that export.
   InodeId covering_root = handle.export_root;
-  // The export root in the handles of a directory's files. It is `covering_root` only if that of
-  // `handle` would give them other rules, because a client caches each handle separately.
-  InodeId file_export_root = handle.export_root;
 };
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
@@ -131,7 +128,12 @@ class Compound {
   Task<Status> select_file(FileHandle handle);
   // Returns an entry of the current directory. The root of another export enters that export.
   [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
-
+  // The same, but a file that the client has open keeps its handle where possible, because a client
+  // caches and locks each handle separately.
+  Task<Result<SelectedFile>> find_child_file(InodeId inode, FileType type);
+  // True if the last two methods may differ: the export around the current directory has changed
+  // since its handle was issued.
+  [[nodiscard]] bool has_changed_export() const;
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;
   Result<FileHandle> get_current_directory() const;
@@ -143,6 +145,8 @@ class Compound {
   // Also fails unless the state belongs to the current file.
   Result<NfsStateId> resolve_file_state(const NfsStateId& state) const;
 
+  // Requires a current file.
+  [[nodiscard]] ExportRules get_export_rules() const;
   // As the client sent them.
   [[nodiscard]] const Credentials& get_principal() const { return call_.credentials; }
   // As the export of the current file maps them. Requires a current file.
@@ -189,7 +193,6 @@ class Compound {
   Task<Status> pin_resolution(Status status);
   // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
   Task<Result<InodeId>> find_covering_root(FileHandle handle);
-  [[nodiscard]] ExportRules get_export_rules() const;
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;

@@ -12,6 +12,9 @@ constexpr uint16_t kPseudoDirectoryMode = 0555;
 // below the export root in its handle.
 Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
   if (exports_->has_only_root_export()) co_return kRootInode;
+  // Nothing moves inside an exported snapshot.
+  if (is_snapshot_inode(handle.export_root) && exports_->find_rules(handle.export_root) != nullptr)
+    co_return handle.export_root;
   const auto find_export_root = [this](InodeId directory) {
     return retry_transient_errors([this, directory] {
       return services_.gateway.get_ancestor_finder().find_ancestor(
@@ -36,15 +39,6 @@ Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
     co_return file;
   }
   CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));
-  if (handle.type != FileType::kDirectory || file.covering_root == handle.export_root)
-    co_return file;
-  const Result<InodeId> inherited_root =
-      co_await find_covering_root({handle.export_root, handle.export_root});
-  if (metadata::has_transient_error(inherited_root)) co_return make_error(inherited_root.error());
-  if (!inherited_root ||
-      *exports_->find_rules(*inherited_root) != *exports_->find_rules(file.covering_root)) {
-    file.file_export_root = file.covering_root;
-  }
   co_return file;
 }
 
@@ -59,15 +53,42 @@ Task<Status> Compound::select_file(FileHandle handle) {
 // A directory inherits the export root of its parent's handle, which is also its file system id.
 SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
   const FileHandle& parent = current_file->handle;
-  SelectedFile child{.handle = {current_file->file_export_root, inode, type},
+  SelectedFile child{.handle = {parent.export_root, inode, type},
                      .covering_root = current_file->covering_root};
-  if (type != FileType::kDirectory) return child;
-  child.handle.export_root = parent.export_root;
+  if (type != FileType::kDirectory) {
+    if (has_changed_export()) child.handle.export_root = child.covering_root;
+    return child;
+  }
   if (exports_->is_export_root(get_live_inode(inode)))
-    child.file_export_root = child.covering_root = child.handle.export_root = get_live_inode(inode);
+    child.covering_root = child.handle.export_root = get_live_inode(inode);
   child.handle.snapshot_origin =
       is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
   return child;
+}
+
+Task<Result<SelectedFile>> Compound::find_child_file(InodeId inode, FileType type) {
+  SelectedFile child = make_child_file(inode, type);
+  if (type != FileType::kRegular || !has_changed_export()) co_return child;
+  const FileHandle earlier_handle{current_file->handle.export_root, inode, type};
+  CO_ASSIGN_OR_RETURN(const std::vector<InodeId> roots,
+                      co_await call_home(home::ListOpenExportRootsRequest{get_client(), inode}));
+  // An open from before feature version 3 would end with the CLOSE of a second handle.
+  const bool has_shared_open = std::ranges::count(roots, InodeId()) > 0;
+  if (!has_shared_open && std::ranges::count(roots, earlier_handle.export_root) == 0)
+    co_return child;
+  const Result<InodeId> earlier_root = co_await find_covering_root(earlier_handle);
+  if (metadata::has_transient_error(earlier_root)) co_return make_error(earlier_root.error());
+  if (earlier_root &&
+      (has_shared_open || *exports_->find_rules(*earlier_root) == get_export_rules()))
+    child.handle = earlier_handle;
+  co_return child;
+}
+
+// Before feature version 3, every node must issue the handles of the earlier releases.
+bool Compound::has_changed_export() const {
+  return current_file->handle.type == FileType::kDirectory &&
+         current_file->covering_root != current_file->handle.export_root &&
+         get_map().feature_version >= kFeatureVersion3;
 }
 
 Result<FileHandle> Compound::get_current_handle() const {

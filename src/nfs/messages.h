@@ -32,6 +32,7 @@ struct FilterListingRequest {
   CookieVerifier verifier;
   DirectoryCookie start_cookie;
   std::vector<DirectoryEntry> entries;
+  bool is_last_page = false;
 };
 
 }  // namespace reelfs::nfs

@@ -39,8 +39,9 @@ Task<Result<rpc::Empty>> forward_callback(NodeServices& node, SendCallbackReques
 
 Task<Result<std::vector<DirectoryEntry>>> filter_listing(NodeServices& node,
                                                          FilterListingRequest request) {
-  node.listings.remove_repeated_links({request.client, request.directory, request.verifier},
-                                      request.start_cookie, request.entries);
+  const ListingKey key{request.client, request.directory, request.verifier};
+  node.listings.remove_repeated_links(key, request.start_cookie, request.entries);
+  if (request.is_last_page) node.listings.finish_listing(key, request.start_cookie);
   co_return std::move(request.entries);
 }
 

@@ -58,6 +58,9 @@ struct CreateRequest {
   // O_TMPFILE: the regular file has no link until its first LinkRequest, and entry.name only
   // selects a partition. Gives kNotSupported before feature version 2.
   bool is_anonymous = false;
+  // From an NFS front end, from feature version 3: the slot of the request that will log the open
+  // of the file. See metadata::CreatingOpen.
+  std::optional<SlotIndex> open_slot;
 };
 
 struct LinkRequest {

@@ -26,11 +26,49 @@ tl::unexpected<Error> make_network_error(std::string_view text, std::string_view
   return make_error(ErrorCode::kInvalidArgument, "network \"{}\" {}", text, cause);
 }
 
-void restrict_rules(ExportRules& rules, const Export& entry) {
+template <typename Rules>
+void restrict_rules(Rules& rules, const Export& entry) {
   rules.is_read_only |= entry.is_read_only;
   rules.squashes_root |= entry.squashes_root;
   rules.allows_unprivileged_ports &= entry.allows_unprivileged_ports;
   rules.resolves_groups |= entry.resolves_groups;
+}
+
+// Returns the prefix length of the most specific network of `entry` that contains `inner`.
+std::optional<uint8_t> find_prefix_length(const Export& entry, const IpNetwork& inner) {
+  std::optional<uint8_t> prefix_length;
+  for (const IpNetwork& network : entry.networks) {
+    if (network.prefix_length > prefix_length && contains_network(network, inner))
+      prefix_length = network.prefix_length;
+  }
+  return prefix_length;
+}
+
+// Appends `existing` without the networks of `part`, and then `part`, unless they have no network.
+void append_split_export(std::vector<Export>& exports, Export existing, Export part) {
+  for (const IpNetwork& network : part.networks) std::erase(existing.networks, network);
+  if (!existing.networks.empty()) exports.push_back(std::move(existing));
+  if (!part.networks.empty()) exports.push_back(std::move(part));
+}
+
+// A more specific network at another path of the root would override the restrictions of `added`.
+std::vector<Export> restrict_other_paths(const std::vector<Export>& exports, const Export& added) {
+  const auto is_outside_addition = [&](const IpNetwork& network) {
+    const std::optional<uint8_t> prefix_length = find_prefix_length(added, network);
+    return !prefix_length || std::ranges::any_of(exports, [&](const Export& entry) {
+      return entry.path == added.path && find_prefix_length(entry, network) > prefix_length;
+    });
+  };
+  std::vector<Export> changed;
+  for (const Export& existing : exports) {
+    Export restricted = existing;
+    if (existing.root == added.root && existing.path != added.path)
+      restrict_rules(restricted, added);
+    if (restricted == existing) restricted.networks.clear();
+    std::erase_if(restricted.networks, is_outside_addition);
+    append_split_export(changed, existing, std::move(restricted));
+  }
+  return changed;
 }
 
 }  // namespace
@@ -115,13 +153,13 @@ Status add_export(std::vector<Export>& exports, Export added) {
                       kMaximumNetworksPerExport, added.networks.size());
   }
   std::vector<Export> changed;
-  for (Export existing : exports) {
+  for (const Export& existing : restrict_other_paths(exports, added)) {
     Export alias = added;
     alias.path = existing.path;
     alias.networks = list_replaced_networks(existing, added);
-    for (const IpNetwork& network : alias.networks) std::erase(existing.networks, network);
-    if (!existing.networks.empty()) changed.push_back(std::move(existing));
-    if (!alias.networks.empty() && alias.path != added.path) changed.push_back(std::move(alias));
+    append_split_export(changed, existing, alias);
+    // `added` itself has these networks.
+    if (!alias.networks.empty() && alias.path == added.path) changed.pop_back();
   }
   // A repeated addition keeps its position, so that it changes nothing.
   const auto index = std::ranges::find(exports, added) - exports.begin();
@@ -139,12 +177,8 @@ std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
   std::vector<ExportMatch> matches;
   const Result<IpNetwork> peer = parse_peer_host(peer_address);
   for (uint32_t index = 0; peer && index < exports.size(); ++index) {
-    std::optional<uint8_t> prefix_length;
-    for (const IpNetwork& network : exports[index].networks) {
-      if (network.prefix_length > prefix_length && contains_network(network, *peer))
-        prefix_length = network.prefix_length;
-    }
-    if (prefix_length) matches.push_back({index, *prefix_length});
+    if (const auto prefix_length = find_prefix_length(exports[index], *peer))
+      matches.push_back({index, *prefix_length});
   }
   return matches;
 }
@@ -159,20 +193,15 @@ SelectedExports select_exports(const std::vector<Export>& exports,
     return std::pair(-match.prefix_length, match.export_index);
   });
   SelectedExports selected;
-  std::map<std::string_view, uint8_t> prefix_lengths;
+  std::map<InodeId, uint8_t> prefix_lengths;
   for (const auto [index, prefix_length] : matches) {
     const Export& entry = exports[index];
-    if (prefix_lengths.try_emplace(entry.path, prefix_length).first->second > prefix_length)
+    selected.roots_by_path.try_emplace(entry.path, entry.root);
+    if (prefix_lengths.try_emplace(entry.root, prefix_length).first->second > prefix_length)
       continue;
-    const InodeId root = selected.roots_by_path.try_emplace(entry.path, entry.root).first->second;
-    restrict_rules(selected.rules_by_root.try_emplace(root, kUnrestrictedRules).first->second,
+    restrict_rules(selected.rules_by_root.try_emplace(entry.root, kUnrestrictedRules).first->second,
                    entry);
   }
-  std::erase_if(matches, [&](const ExportMatch& match) {
-    return selected.rules_by_root.contains(exports[match.export_index].root);
-  });
-  if (!matches.empty())
-    selected.rules_by_root.merge(select_exports(exports, std::move(matches)).rules_by_root);
   return selected;
 }
 

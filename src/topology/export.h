@@ -81,12 +81,13 @@ Result<std::vector<std::string>> split_export_path(std::string_view path);
 [[nodiscard]] std::vector<IpNetwork> list_replaced_networks(const Export& existing,
                                                             const Export& added);
 // Adds `added`, and removes its networks from the other exports of its path. Other paths of its
-// root get its rules for those networks. Fails with kInvalidArgument.
+// root get its rules for those networks, and its restrictions for networks inside them. Fails with
+// kInvalidArgument.
 Status add_export(std::vector<Export>& exports, Export added);
 [[nodiscard]] std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
                                                      std::string_view peer_address);
-// For each path, selects the exports with the most specific network. A directory with several
-// selected exports gets the restrictions of all of them.
+// The most specific network decides the directory of each path, and the rules of each directory.
+// Equally specific exports of one directory give the restrictions of all of them.
 [[nodiscard]] SelectedExports select_exports(const std::vector<Export>& exports,
                                              std::vector<ExportMatch> matches);
 // The whole file system for the processes of the server's own machine, root included.

@@ -83,8 +83,34 @@ void add_changed_range(LockState& state, const FileLock& lock) {
 bool is_overtaken(const LockState& state, const RecordLockRequest& request) {
   const std::optional<LockStateVersion>& expected = request.expected_version;
   return expected && (may_have_changed_since(state, request.lock, expected->sequence) ||
+                      state.running_undo_count > 0 ||
+                      expected->finished_undo_count != state.finished_undo_count ||
                       (request.lock.type == LockType::kUnlock &&
                        expected->overtaken_lock_count != state.overtaken_lock_count));
+}
+
+void erase_lock_range(file::LockList& locks, FileLock range) {
+  range.type = LockType::kUnlock;
+  file::apply_lock(locks, range);
+}
+
+// Returns the parts of `locks` in `range`, and an unlock for each gap.
+file::LockList list_restoring_changes(file::LockList locks, FileLock range) {
+  std::ranges::sort(locks, {}, &FileLock::first_byte);
+  range.type = LockType::kUnlock;
+  file::LockList changes;
+  for (FileLock held : locks) {
+    held.first_byte = std::max(held.first_byte, range.first_byte);
+    held.last_byte = std::min(held.last_byte, range.last_byte);
+    if (held.first_byte > held.last_byte) continue;
+    if (range.first_byte < held.first_byte)
+      changes.emplace_back(range).last_byte = held.first_byte - 1;
+    changes.push_back(held);
+    if (held.last_byte == range.last_byte) return changes;
+    range.first_byte = held.last_byte + 1;
+  }
+  changes.push_back(range);
+  return changes;
 }
 
 }  // namespace
@@ -141,7 +167,7 @@ Result<CloseOpenResponse> FileStates::close_open(const NfsStateId& state) {
   std::erase_if(opens, [&](const OpenState& open) { return open.id.number == state.number; });
   std::erase_if(lock_states, [&](const LockState& lock_state) {
     if (lock_state.target.open_number != state.number) return false;
-    if (!lock_state.locks.empty()) response.lock_owners.push_back(lock_state.target.owner);
+    if (lock_state.may_hold_locks()) response.lock_owners.push_back(lock_state.target.owner);
     return true;
   });
   return response;
@@ -175,7 +201,8 @@ Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) c
     const LockState* const state = find_by_lock_owner(lock_states, target.owner);
     target.version = state == nullptr
                          ? LockStateVersion()
-                         : LockStateVersion{state->id.sequence, state->overtaken_lock_count};
+                         : LockStateVersion{state->id.sequence, state->overtaken_lock_count,
+                                            state->finished_undo_count};
   }
   return target;
 }
@@ -193,22 +220,39 @@ Result<NfsStateId> FileStates::record_lock(const RecordLockRequest& request) {
   } else if (is_overtaken(*state, request)) {
     // CLOSE must release the range if the lock is not repeated.
     if (request.lock.type != LockType::kUnlock) {
-      file::apply_lock(state->locks, request.lock);
+      file::apply_lock(state->overtaken_locks, request.lock);
       ++state->overtaken_lock_count;
     }
     return make_error(NfsStatus::kOldStateId);
   }
   file::apply_lock(state->locks, request.lock);
+  erase_lock_range(state->overtaken_locks, request.lock);
   advance_sequence(state->id);
   if (request.expected_version || !state->changed_ranges.empty())
     add_changed_range(*state, request.lock);
   return state->id;
 }
 
+Result<file::LockList> FileStates::undo_lock(const UndoLockRequest& request) {
+  LockState* const state = request.new_owner ? find_by_lock_owner(lock_states, *request.new_owner)
+                                             : find_by_number(lock_states, request.state.number);
+  if (state == nullptr || (request.is_finished && state->running_undo_count == 0))
+    return make_error(NfsStatus::kBadStateId);
+  if (request.is_finished) {
+    --state->running_undo_count;
+    ++state->finished_undo_count;
+    return file::LockList();
+  }
+  ++state->running_undo_count;
+  FileLock range = request.lock;
+  range.owner = state->target.owner;
+  return list_restoring_changes(state->locks, range);
+}
+
 Status FileStates::free_lock_state(const NfsStateId& state) {
   if (find_by_number(opens, state.number) != nullptr) return make_error(NfsStatus::kLocksHeld);
   ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));
-  if (!lock_state->locks.empty()) return make_error(NfsStatus::kLocksHeld);
+  if (lock_state->may_hold_locks()) return make_error(NfsStatus::kLocksHeld);
   lock_states.erase(lock_states.begin() + (lock_state - lock_states.data()));
   return {};
 }

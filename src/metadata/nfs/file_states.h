@@ -18,14 +18,22 @@ struct ChangedRange {
 struct LockState {
   NfsStateId id;
   LockTarget target;
-  // A copy of the owner's locks at the inode's shard. It may have more until the front end has
-  // repeated an overtaken change.
+  // The result of the recorded changes. The inode's shard may differ until the front end has
+  // repeated or undone an overtaken change.
   file::LockList locks;
   // From feature version 3.
   uint32_t overtaken_lock_count = 0;
   // Covers every change since the first with an expected_version, oldest first. From feature
   // version 3.
   std::vector<ChangedRange> changed_ranges;
+  // The following fields are from feature version 3. These locks have no later recorded change.
+  file::LockList overtaken_locks;
+  uint32_t running_undo_count = 0;
+  uint32_t finished_undo_count = 0;
+
+  [[nodiscard]] bool may_hold_locks() const {
+    return !locks.empty() || !overtaken_locks.empty() || running_undo_count > 0;
+  }
 };
 
 // The methods that fail change nothing, except record_lock for an overtaken lock.
@@ -43,6 +51,7 @@ struct FileStates {
   [[nodiscard]] Result<uint32_t> get_share_access(const NfsStateId& state) const;
   [[nodiscard]] Result<LockTarget> prepare_lock(const PrepareLockRequest& request) const;
   Result<NfsStateId> record_lock(const RecordLockRequest& request);
+  Result<file::LockList> undo_lock(const UndoLockRequest& request);
   Status free_lock_state(const NfsStateId& state);
   // True if an open with another number than `open` conflicts with it.
   [[nodiscard]] bool has_share_conflict(const OpenState& open) const;

@@ -31,7 +31,8 @@ void register_handlers(MetadataService& service) {
   register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
                           CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
-                          PrepareLockRequest, RecordLockRequest, FreeStateRequest>(service);
+                          PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
+                          FindHeldInodesRequest, ListOpenExportRootsRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&pin_result);

@@ -237,6 +237,29 @@ struct FailOpenRequest {
   Error error;
 };
 
+// Returns OpenState::export_root of each open of `inode` by `client`. From feature version 3.
+struct ListOpenExportRootsRequest {
+  static constexpr MethodId kMethod{528};
+  using Response = std::vector<InodeId>;
+
+  SessionId client;
+  InodeId inode;
+};
+
+struct HoldQuery {
+  InodeId inode;
+  RequestId open_id;
+};
+
+// Returns each inode that its client open_id.session has open, or may still open with open_id. From
+// feature version 3.
+struct FindHeldInodesRequest {
+  static constexpr MethodId kMethod{526};
+  using Response = std::vector<InodeId>;
+
+  std::vector<HoldQuery> queries;
+};
+
 // Returns whether an open other than `open`, of a client with a current lease, conflicts with it.
 // If `open` denies access, later opens of the inode at this shard get needs_share_check.
 struct CheckShareRequest {
@@ -297,10 +320,11 @@ struct CheckStatesRequest {
   std::vector<NfsStateId> states;
 };
 
-// Changes with every RecordLockRequest that changes a lock state. Both are 0 for an absent state.
+// Changes with every RecordLockRequest that changes a lock state. All are 0 for an absent state.
 struct LockStateVersion {
   uint32_t sequence = 0;
   uint32_t overtaken_lock_count = 0;
+  uint32_t finished_undo_count = 0;
 };
 
 struct LockTarget {
@@ -344,6 +368,21 @@ struct RecordLockRequest {
   // have made the two in either order. The request then fails with NFS4ERR_OLD_STATEID, and the
   // sender must repeat its change. From feature version 3.
   std::optional<LockStateVersion> expected_version;
+};
+
+// For a LOCK that has failed after an overtaken attempt. Returns the changes that restore the
+// owner's recorded locks in the range of `lock`. Every change of the owner counts as overtaken
+// until the sender has made them and has sent is_finished. From feature version 3.
+struct UndoLockRequest {
+  static constexpr MethodId kMethod{527};
+  using Response = std::vector<FileLock>;
+
+  RequestId id;
+  // Both as in PrepareLockRequest.
+  NfsStateId state;
+  std::optional<LockOwnerId> new_owner;
+  FileLock lock;
+  bool is_finished = false;
 };
 
 struct FreeStateRequest {

@@ -213,12 +213,42 @@ Task<Result<NfsStateId>> OpenTable::handle_request(RecordLockRequest request) {
                        [request](FileStates& states) { return states.record_lock(request); });
 }
 
+Task<Result<file::LockList>> OpenTable::handle_request(UndoLockRequest request) {
+  return change_states(request.id, request.state.inode,
+                       [request](FileStates& states) { return states.undo_lock(request); });
+}
+
 Task<Result<rpc::Empty>> OpenTable::handle_request(FreeStateRequest request) {
   return change_states(request.id, request.state.inode,
                        [request](FileStates& states) -> Result<rpc::Empty> {
                          RETURN_IF_ERROR(states.free_lock_state(request.state));
                          return rpc::Empty();
                        });
+}
+
+Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<std::vector<InodeId>> {
+        std::vector<InodeId> inodes;
+        for (const auto& [inode, id] : request.queries) {
+          if (!registry_.is_session_live(view, id.session)) continue;
+          const auto record = view.get_row<RequestRecord>(make_record_key(id));
+          if (holds_.contains({inode, id.session}) || !record || record->sequence < id.sequence) {
+            inodes.push_back(inode);
+          }
+        }
+        return inodes;
+      });
+}
+
+Task<Result<std::vector<InodeId>>> OpenTable::handle_request(ListOpenExportRootsRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<std::vector<InodeId>> {
+        const FileStates states = load_states(view, {request.inode, request.client});
+        std::vector<InodeId> roots(states.opens.size());
+        std::ranges::transform(states.opens, roots.begin(), &OpenState::export_root);
+        return roots;
+      });
 }
 
 }  // namespace reelfs::metadata::nfs

@@ -45,7 +45,10 @@ class OpenTable {
   Task<Result<CheckStatesRequest::Response>> handle_request(CheckStatesRequest request);
   Task<Result<LockTarget>> handle_request(PrepareLockRequest request);
   Task<Result<NfsStateId>> handle_request(RecordLockRequest request);
+  Task<Result<file::LockList>> handle_request(UndoLockRequest request);
   Task<Result<rpc::Empty>> handle_request(FreeStateRequest request);
+  Task<Result<std::vector<InodeId>>> handle_request(FindHeldInodesRequest request);
+  Task<Result<std::vector<InodeId>>> handle_request(ListOpenExportRootsRequest request);
 
  private:
   using Hold = std::pair<InodeId, SessionId>;

@@ -72,6 +72,8 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
     row.link_count = 0;
     row.anonymous_state = AnonymousState::kAwaitsLink;
   }
+  if (request.open_slot)
+    row.creating_open = {request.id.session, *request.open_slot, request.id.sequence};
   const CreateResponse response{make_attributes(inode, row)};
   planner.get_plan().add_effect(shard, CreateInode{inode, std::move(row)});
   if (!request.is_anonymous) planner.set_entry(entry, EntryTarget{inode, request.type});

@@ -3,6 +3,7 @@
 #include "metadata/file/content_rows.h"
 #include "metadata/file/reclaim_inode.h"
 #include "metadata/leader_context.h"
+#include "metadata/nfs/messages.h"
 #include "metadata/session/messages.h"
 #include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
@@ -87,7 +88,10 @@ Task<Status> OrphanReclaimer::finish_cycle(ReclamationCycle cycle, bool is_logge
   }
   for (size_t begin = 0; begin < cycle.orphans.size(); begin += kOrphansPerCommit) {
     const size_t count = std::min(kOrphansPerCommit, cycle.orphans.size() - begin);
-    CO_RETURN_IF_ERROR(co_await reclaim_inodes(std::span(cycle.orphans).subspan(begin, count)));
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<InodeId> inodes,
+        co_await exclude_files_held_by_creator(std::span(cycle.orphans).subspan(begin, count)));
+    if (!inodes.empty()) CO_RETURN_IF_ERROR(co_await reclaim_inodes(inodes));
   }
   co_return co_await cycle_log_.erase_cycle();
 }
@@ -189,6 +193,34 @@ Task<Status> OrphanReclaimer::exclude_files_created_in(const std::set<InodeId>& 
   has_held_orphans_ |= remaining_orphans.size() < orphans.size();
   orphans = std::move(remaining_orphans);
   co_return Status();
+}
+
+Task<Result<std::vector<InodeId>>> OrphanReclaimer::exclude_files_held_by_creator(
+    std::span<const InodeId> orphans) {
+  std::set<InodeId> remaining_orphans;
+  std::map<ShardId, nfs::FindHeldInodesRequest> requests;
+  for (const InodeId inode : orphans) {
+    const auto load_open = [&](storage::View& view) -> Result<std::optional<CreatingOpen>> {
+      const Result<InodeRow> row = load_inode(view, inode);
+      return row ? row->creating_open : std::nullopt;
+    };
+    CO_ASSIGN_OR_RETURN(const auto open,
+                        co_await leader_.get_leadership().evaluate_step(load_open));
+    if (open && !is_bug_planted("session.reclaim_held_inode")) {
+      requests[get_home_shard(open->client)].queries.push_back(
+          {inode, {open->client, open->slot, open->sequence}});
+    } else {
+      remaining_orphans.insert(inode);
+    }
+  }
+  for (const auto& [home_shard, request] : requests) {
+    const auto held_inodes = co_await leader_.get_router().call_leader(home_shard, request);
+    if (!held_inodes) continue;
+    for (const nfs::HoldQuery& query : request.queries) remaining_orphans.insert(query.inode);
+    for (const InodeId inode : *held_inodes) remaining_orphans.erase(inode);
+  }
+  has_held_orphans_ |= remaining_orphans.size() < orphans.size();
+  co_return std::vector(remaining_orphans.begin(), remaining_orphans.end());
 }
 
 // Only a file that was created as anonymous can get a link while it is an orphan.

@@ -54,6 +54,9 @@ class OrphanReclaimer {
                          std::set<InodeId>& held_directories);
   Task<Status> exclude_files_created_in(const std::set<InodeId>& directories,
                                         std::vector<InodeId>& orphans);
+  // See CreatingOpen. Also omits the files whose home shard does not answer.
+  Task<Result<std::vector<InodeId>>> exclude_files_held_by_creator(
+      std::span<const InodeId> orphans);
   [[nodiscard]] bool needs_another_cycle(InodeId inode, const InodeRow& row) const;
   Task<Status> reclaim_inodes(std::span<const InodeId> inodes);
 

@@ -111,9 +111,8 @@ Task<Status> execute_operation(Compound& compound, const AccessOperation& operat
   constexpr uint32_t kWriteRights = AccessOperation::kModify | AccessOperation::kExtend;
   evaluate_rights(AccessOperation::kRead, kAccessRead);
   if (compound.get_minor_version() == kExtendedMinorVersion) {
-    evaluate_rights(
-        AccessOperation::kReadExtendedAttribute | AccessOperation::kListExtendedAttributes,
-        kAccessRead);
+    evaluate_rights(AccessOperation::kListExtendedAttributes, 0);
+    evaluate_rights(AccessOperation::kReadExtendedAttribute, kAccessRead);
     evaluate_rights(AccessOperation::kWriteExtendedAttribute, kAccessWrite);
   }
   if (is_directory) {

@@ -36,23 +36,48 @@ uint64_t generate_cookie_verifier(NodeId node) {
          static_cast<uint32_t>(get_loop().generate_random()) | 1;
 }
 
-// The node that began the listing knows its links. If that has failed, this node continues.
-Task<> remove_repeated_links(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
-                             std::vector<DirectoryEntry>& entries) {
+NodeId get_first_node(const ListingKey& key) {
+  return NodeId(std::get<CookieVerifier>(key).value >> kVerifierRandomBits);
+}
+
+// Returns the next active node after `first`, from another failure domain if there is one.
+std::optional<NodeId> find_backup_node(const ClusterMap& map, NodeId first) {
+  const NodeInfo* const first_node = map.find_node(first);
+  std::optional<NodeId> backup;
+  for (size_t distance = 1; first_node != nullptr && distance < map.nodes.size(); ++distance) {
+    const NodeInfo& node = map.nodes[(first.value + distance) % map.nodes.size()];
+    if (node.state != NodeState::kActive) continue;
+    if (node.failure_domain != first_node->failure_domain) return node.id;
+    if (!backup) backup = node.id;
+  }
+  return backup;
+}
+
+// Uses the table of `node`, or this node's own if `node` has failed.
+Task<> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key,
+                             DirectoryCookie start_cookie, ReadDirectoryResponse& page) {
   ShardRouter& router = services.router;
   const auto [client, directory, verifier] = key;
-  const NodeId node(verifier.value >> kVerifierRandomBits);
   if (node != router.get_own_node() && router.get_map().find_node(node) != nullptr &&
       router.get_map().feature_version >= kFeatureVersion3 && !router.is_node_silent(node)) {
-    auto remaining = co_await router.call_node(
-        node, LaneIndex(), FilterListingRequest{client, directory, verifier, start_cookie, entries},
-        kFrontEndCallTimeout);
+    auto remaining =
+        co_await router.call_node(node, LaneIndex(),
+                                  FilterListingRequest{client, directory, verifier, start_cookie,
+                                                       page.entries, page.is_last_page},
+                                  kFrontEndCallTimeout);
     if (remaining) {
-      entries = std::move(*remaining);
+      page.entries = std::move(*remaining);
       co_return;
     }
   }
-  services.node.listings.remove_repeated_links(key, start_cookie, entries);
+  services.node.listings.remove_repeated_links(key, start_cookie, page.entries);
+}
+
+// A second node has the links of each listing with several pages, so that either node may fail.
+Task<> filter_at_backup_node(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
+                             ReadDirectoryResponse& page) {
+  if (const auto node = find_backup_node(services.router.get_map(), get_first_node(key)))
+    co_await remove_repeated_links(services, *node, key, start_cookie, page);
 }
 
 Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
@@ -75,8 +100,11 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
     CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await listing);
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
     if (key) {
-      co_await remove_repeated_links(compound.get_services(), *key,
-                                     DirectoryCookie(operation.cookie), page.entries);
+      const DirectoryCookie start_cookie(operation.cookie);
+      co_await remove_repeated_links(compound.get_services(), get_first_node(*key), *key,
+                                     start_cookie, page);
+      if (operation.cookie != 0)
+        co_await filter_at_backup_node(compound.get_services(), *key, start_cookie, page);
     }
     if (page.is_last_page || !page.entries.empty()) co_return page;
   }
@@ -85,7 +113,8 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
 // An entry without complete attributes has only kEntryAttributes, and the client looks it up.
 void encode_entry(Compound& compound, const DirectoryEntry& entry, Bitmap requested,
                   const FileSystemUsage& usage) {
-  const bool is_complete = entry.attributes && !entry.attributes->has_partial_times;
+  const bool is_complete = entry.attributes && !entry.attributes->has_partial_times &&
+                           (entry.type != FileType::kRegular || !compound.has_changed_export());
   const Attributes attributes =
       is_complete ? *entry.attributes : Attributes{.inode = entry.inode, .type = entry.type};
   const FileHandle handle = compound.make_child_file(entry.inode, entry.type).handle;
@@ -136,6 +165,9 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   if (output.get_size() > size_limit || (entry_count == 0 && !page.is_last_page)) {
     co_return make_error(NfsStatus::kTooSmall);
   }
+  // Only the encoding shows whether the first page is also the last.
+  if (!page.is_last_page && key && operation.cookie == 0)
+    co_await filter_at_backup_node(compound.get_services(), *key, DirectoryCookie(), page);
   if (page.is_last_page && key)
     compound.get_services().node.listings.finish_listing(*key, DirectoryCookie(operation.cookie));
   co_return Status();

@@ -81,6 +81,36 @@ Task<Result<bool>> try_change_lock(Compound& compound, const home::PrepareLockRe
   co_return true;
 }
 
+// Restores the range of a LOCK that has failed after the inode's shard granted an overtaken
+// attempt. The request indexes follow those of the attempts. Fails only with a transient error.
+Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
+  constexpr uint32_t kLastIndex = (1 << home::kLockStateIndexBits) - 1;
+  const auto ignore_refusal = [](const auto& result) {
+    return metadata::has_transient_error(result) ? make_error(result.error()) : Status();
+  };
+  const auto set_lock = [&](uint32_t index, const FileLock& lock) {
+    return compound.call_gateway(
+        SetLockRequest{compound.make_request_id(Step::kFinish, index), request.state.inode, lock});
+  };
+  request.id = compound.make_request_id(Step::kSettle, kMaximumLockAttemptCount);
+  const auto changes = co_await compound.call_home(request);
+  // The open is closed, or another execution has finished.
+  if (!changes) co_return ignore_refusal(changes);
+  reach_crash_point("nfs.lock_undo_started");
+  uint32_t index = kMaximumLockAttemptCount;
+  for (const FileLock& change : *changes) {
+    if (index == kLastIndex) break;
+    CO_RETURN_IF_ERROR(ignore_refusal(co_await set_lock(index++, change)));
+  }
+  request.id = compound.make_request_id(Step::kSettle, kMaximumLockAttemptCount + 1);
+  request.is_finished = true;
+  const auto finished = co_await compound.call_home(request);
+  if (!has_nfs_status(finished, NfsStatus::kBadStateId)) co_return ignore_refusal(finished);
+  // The open was closed meanwhile, perhaps before its locks were restored.
+  co_return ignore_refusal(
+      co_await set_lock(kLastIndex, {compound.get_client(), changes->front().owner}));
+}
+
 // Repeats an overtaken change. An error would leave its lock held, because Linux neither repeats
 // the LOCK of a killed thread nor undoes one that has failed.
 Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
@@ -89,7 +119,8 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   preparation.type = lock.type;
   preparation.returns_version = compound.get_map().feature_version >= kFeatureVersion3;
   Result<bool> is_recorded = false;
-  for (uint32_t index = 0; index < kMaximumLockAttemptCount; ++index) {
+  uint32_t index = 0;
+  for (; index < kMaximumLockAttemptCount; ++index) {
     preparation.id = compound.make_request_id(Step::kPrepare, index);
     is_recorded = co_await try_change_lock(compound, preparation, lock, should_wait, index);
     if (has_error(is_recorded, ErrorCode::kSupersededRequest)) {
@@ -102,8 +133,12 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
     }
     preparation.state.sequence = 0;
   }
+  if (is_recorded && *is_recorded) co_return Status();
+  if (index > 0 && lock.type != LockType::kUnlock && !metadata::has_transient_error(is_recorded))
+    CO_RETURN_IF_ERROR(
+        co_await undo_lock(compound, {{}, preparation.state, preparation.new_owner, lock}));
   CO_RETURN_IF_ERROR(is_recorded);
-  co_return *is_recorded ? Status() : make_error(NfsStatus::kDelay);
+  co_return make_error(NfsStatus::kDelay);
 }
 
 }  // namespace

@@ -80,7 +80,8 @@ class OpenExecution {
     SelectedFile file = compound_.make_child_file(state.inode, FileType::kRegular);
     file.state = state;
     // The exports may have changed since the first execution of a resent request.
-    if (added.open.export_root != InodeId()) file.handle.export_root = added.open.export_root;
+    file.handle.export_root =
+        added.open.export_root != InodeId() ? added.open.export_root : start.export_root;
     if (found && found->inode == state.inode) file.attributes = *found;
     // The recorded reply of a create says nothing about how recently the inode was linked.
     if (!file.attributes || file.attributes->link_count == 0 ||
@@ -169,6 +170,8 @@ class OpenExecution {
                           .credentials = compound_.get_credentials(),
                           .entry = std::move(entry),
                           .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
+    if (compound_.get_map().feature_version >= kFeatureVersion3)
+      request.open_slot = compound_.make_request_id(Step::kExecute).slot;
     move_initial_attributes(changes, request);
     if (has_verifier) store_verifier(request);
     counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
@@ -233,8 +236,11 @@ class OpenExecution {
     if (found) {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
-      if (compound_.get_map().feature_version >= kFeatureVersion3)
-        request.export_root = compound_.current_file->file_export_root;
+      if (compound_.get_map().feature_version >= kFeatureVersion3) {
+        CO_ASSIGN_OR_RETURN(const SelectedFile file,
+                            co_await compound_.find_child_file(found->inode, FileType::kRegular));
+        request.export_root = file.handle.export_root;
+      }
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {
@@ -256,7 +262,8 @@ class OpenExecution {
 
   // For an open that may have been logged after its inode was unlinked. If the inode is already
   // reclaimed, the open is undone, and NFS4ERR_DELAY makes the client send a new OPEN. That
-  // would repeat a creation, so an exclusive open that has created the inode succeeds.
+  // would repeat a creation, so an exclusive open that has created the inode succeeds. From feature
+  // version 3, CreateRequest::open_slot keeps such an inode.
   Task<Status> retain_inode(NfsStateId state) {
     const auto retained =
         co_await call_shard(compound_.get_services().router, get_home_shard(state.inode),

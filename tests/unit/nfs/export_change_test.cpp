@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/exports.h"
+#include "admin/snapshots.h"
 #include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
@@ -100,6 +101,63 @@ TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   set_export("/show/final", /*is_read_only=*/false);
   rename_natively({final_, "shot"}, {show_, "shot"});
   EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
+}
+
+TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  set_export("/show/final", /*is_read_only=*/false);
+  const std::string frame = open_frame(shot).handle;
+  set_export("/show", /*is_read_only=*/true);
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+  set_export("/show", /*is_read_only=*/false);
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
+}
+
+TEST_F(NfsUpgradeTest, OpenFileKeepsItsHandleInsideAnExportWithOtherRules) {
+  native_.create_directory(kRootInode, "shot");
+  const auto shot =
+      nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"shot"}, GetHandleOperation());
+  const auto get_handle = [&](const auto& operation) {
+    return std::string(
+        nfs_.run_compound(PutHandleOperation{shot.get_result()}, operation, GetHandleOperation())
+            .get_result());
+  };
+  const std::string frame = get_handle(NfsClient::make_open("frame"));
+  ASSERT_FALSE(frame.empty());
+  Export inner = make_loopback_export();
+  inner.path = "/shot";
+  inner.is_read_only = true;
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), inner))));
+  EXPECT_EQ(get_handle(LookupOperation{"frame"}), frame);
+  finish_upgrade();
+  EXPECT_EQ(get_handle(LookupOperation{"frame"}), frame);
+  EXPECT_EQ(get_handle(NfsClient::make_open("frame", kNfsShareRead)), frame);
+}
+
+TEST_F(NfsExportChange, SnapshotCanBeExported) {
+  native_.create_file(shot_, "frame");
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), "daily"))));
+  set_export("/show/final/.snapshot/daily", /*is_read_only=*/true);
+  remove_export("/show");
+  const std::string root = look_up_handle("show", "final", ".snapshot", "daily");
+  const auto frame = farm_.run_compound(PutHandleOperation{root}, LookupOperation{"shot"},
+                                        LookupOperation{"frame"}, GetHandleOperation());
+  ASSERT_EQ(frame.status, NfsStatus::kOk);
+  const PutHandleOperation put_frame{frame.get_result()};
+  EXPECT_EQ(farm_.run_compound(put_frame, ReadOperation()).status, NfsStatus::kOk);
+
+  native_.create_directory(kRootInode, "other");
+  set_export("/other", /*is_read_only=*/true);
+  remove_export("/show/final/.snapshot/daily");
+  EXPECT_EQ(farm_.run_compound(put_frame, ReadOperation()).status, NfsStatus::kStale);
+  Export all_snapshots = make_loopback_export();
+  all_snapshots.path = "/show/.snapshot";
+  EXPECT_TRUE(has_error(
+      simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), all_snapshots)),
+      ErrorCode::kInvalidArgument));
 }
 
 TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {

@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "admin/exports.h"
 #include "admin/snapshots.h"
+#include "gateway/client_access.h"
 #include "nfs/export_view.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -79,13 +78,49 @@ TEST(ExportView, RenamedDirectoryStaysExportedIfAStoredExportReusesItsPath) {
   EXPECT_EQ(view.find_pseudo_directory(view.get_root().inode)->entries.at("shots").inode, new_root);
 }
 
-TEST(ExportView, KnownIssueStoredWritableExportOverridesAWiderOneOfAFormerPath) {
+TEST(ExportView, MostSpecificStoredNetworkOfADirectoryDecidesAtEitherPath) {
   const InodeId root(7);
   ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
                              make_export("/final", "10.0.0.0/24", root)}};
   map.exports.back().is_read_only = false;
-  const bool is_read_only = ExportView(map, "10.0.0.1:700").find_rules(root)->is_read_only;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_only), "is_read_only");
+  for (int order = 0; order < 2; ++order) {
+    EXPECT_FALSE(ExportView(map, "10.0.0.1:700").find_rules(root)->is_read_only);
+    EXPECT_TRUE(ExportView(map, "10.0.1.1:700").find_rules(root)->is_read_only);
+    std::ranges::reverse(map.exports);
+  }
+}
+
+TEST(ExportList, NativeCredentialGetsTheStoredRulesOfItsOwnPath) {
+  const InodeId root(7);
+  ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
+                             make_export("/final", "10.0.0.0/8", root)}};
+  map.exports.back().is_read_only = false;
+  const auto is_writable = [&](const std::string& path) {
+    return gateway::ClientAccess::create_access(map, {PeerRole::kClient, "worker", path},
+                                                "10.0.0.1:700")
+        .value()
+        .check_write_access(RemoveRequest())
+        .has_value();
+  };
+  EXPECT_TRUE(is_writable("/final"));
+  EXPECT_FALSE(is_writable("/shots"));
+}
+
+TEST(ExportList, WiderNetworkRestrictsOtherPathsExceptWhereItsOwnPathHasARule) {
+  const InodeId root(7);
+  std::vector exports{make_export("/shots", "10.1.0.0/24", root),
+                      make_export("/shots", "10.2.0.0/24", root),
+                      make_export("/final", "10.2.0.0/16", root)};
+  for (Export& entry : exports) entry.is_read_only = false;
+  Export added = make_export("/final", "10.0.0.0/8", root);
+  added.squashes_root = false;
+  std::vector expected = exports;
+  expected.front().is_read_only = true;
+  expected.push_back(added);
+  for (int addition_count = 0; addition_count < 2; ++addition_count) {
+    ASSERT_TRUE(is_ok(add_export(exports, added)));
+    EXPECT_EQ(exports, expected);
+  }
 }
 
 TEST(ExportView, Ipv6NetworkAdmitsNoIpv4Peer) {

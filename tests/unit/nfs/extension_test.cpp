@@ -68,5 +68,17 @@ TEST_F(NfsExtension, ExtendedAttributesAreSetListedInPagesAndRemoved) {
             NfsStatus::kNoExtendedAttribute);
 }
 
+// Linux returns an empty list if its cached ACCESS result lacks this right.
+TEST_F(NfsExtension, ExtendedAttributesOfAnUnreadableFileMayBeListed) {
+  const OpenedFile file = nfs_.open_file("file");
+  ASSERT_TRUE(is_ok(native_.run_task(
+      session_.call(SetAttributesRequest{.inode = file.state.inode, .mode = 0600}))));
+  nfs_.user = 1000;
+  const AccessOperation access{AccessOperation::kListExtendedAttributes |
+                               AccessOperation::kReadExtendedAttribute};
+  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{file.handle}, access).get_result().granted_rights,
+            AccessOperation::kListExtendedAttributes);
+}
+
 }  // namespace
 }  // namespace reelfs::nfs

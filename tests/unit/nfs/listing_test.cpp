@@ -22,6 +22,12 @@ class NfsListing : public NfsTest {
         cluster_.get_host(NodeId(0)).kill_process();
         restart_dead_nodes();
       }
+      if (starts_second_listing_ && page_count == 2) {
+        request.cookie_verifier =
+            nfs_.run_compound(PutRootHandleOperation(), ReadDirectoryOperation{.maximum_size = 256})
+                .get_result()
+                .cookie_verifier;
+      }
       nfs_.connect_to(NodeId(page_count++ % node_count));
       const auto call = nfs_.make_call(PutRootHandleOperation(), request);
       if (resends_pages) nfs_.send_call(call);
@@ -38,6 +44,7 @@ class NfsListing : public NfsTest {
   }
 
   bool restarts_first_node_ = false;
+  bool starts_second_listing_ = false;
 };
 
 TEST_F(NfsListing, RenamedEntryIsListedOnce) {
@@ -53,9 +60,14 @@ TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAlternateBetweenNodes) {
             kFileCount);
 }
 
-// The check is expected to fail, because only the first node has the links of the listing.
-TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceAfterTheFirstNodeFails) {
+TEST_F(NfsListing, RenamedEntryIsListedOnceAfterTheFirstNodeFails) {
   restarts_first_node_ = true;
+  EXPECT_EQ(count_entries_during_renames(), kFileCount);
+}
+
+// The check is expected to fail: Linux sends the pages of both listings with the second verifier.
+TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceBesideASecondListing) {
+  starts_second_listing_ = true;
   const size_t entry_count = count_entries_during_renames();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, kFileCount), "entry_count");
 }

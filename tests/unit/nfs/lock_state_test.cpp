@@ -94,6 +94,54 @@ TEST_F(NfsLockState, ChangesOfDisjointRangesDoNotOvertakeEachOther) {
   EXPECT_EQ(get_coverage("nfs.lock_change_overtaken"), 0);
 }
 
+// A LOCK of bytes 0 to 29 is overtaken by an unlock of 20 to 29, which another client then locks.
+class NfsDeniedLockRepetition : public NfsLockState {
+ protected:
+  void SetUp() override {
+    NfsLockState::SetUp();
+    other_.connect_to(NodeId(2));
+    other_.start_session();
+    const OpenedFile other_file = other_.open_file("file");
+    call_ = nfs_.make_call(handle_,
+                           LockOperation{.length = 30, .is_new_owner = false, .state = state_});
+    crash_during_call(call_, "nfs.lock_changed");
+    state_ =
+        run_on_second_slot(handle_, UnlockOperation{.state = state_, .offset = 20}).get_result();
+    ASSERT_EQ(other_.run_compound(handle_, NfsClient::make_first_lock(other_file, 20, 10)).status,
+              NfsStatus::kOk);
+  }
+
+  bool is_locked(uint64_t offset) {
+    return other_.run_compound(handle_, TestLockOperation{.offset = offset, .length = 1}).status ==
+           NfsStatus::kDenied;
+  }
+
+  NfsClient other_{cluster_, "127.0.0.10"};
+  Call<SequenceOperation, PutHandleOperation, LockOperation> call_;
+};
+
+TEST_F(NfsDeniedLockRepetition, LeavesOnlyTheEarlierLocksOfItsOwner) {
+  for (int send_count = 0; send_count < 2; ++send_count) {
+    ASSERT_EQ(nfs_.send_call(call_).status, NfsStatus::kDenied);
+    for (const uint64_t offset : {0, 9, 10, 19})
+      EXPECT_EQ(is_locked(offset), offset < 10) << offset;
+    nfs_.connect_to(NodeId(2));
+  }
+}
+
+TEST_F(NfsDeniedLockRepetition, UndoDoesNotReleaseAConcurrentLockOfItsOwner) {
+  restart_dead_nodes();
+  crash_during_call(call_, "nfs.lock_undo_started");
+  const LockOperation lock{.offset = 10, .length = 5, .is_new_owner = false, .state = state_};
+  ASSERT_EQ(run_on_second_slot(handle_, lock).status, NfsStatus::kDelay);
+  ASSERT_EQ(nfs_.send_call(call_).status, NfsStatus::kDenied);
+  EXPECT_FALSE(is_locked(10));
+  ASSERT_EQ(run_on_second_slot(handle_, lock).status, NfsStatus::kOk);
+  nfs_.connect_to(NodeId(0));
+  ASSERT_EQ(nfs_.send_call(call_).status, NfsStatus::kDenied);
+  EXPECT_TRUE(is_locked(10));
+}
+
 // The check is expected to fail, because one row has all lock states of a client on a file.
 TEST_F(NfsLockState, KnownIssueOneClientHasMoreThan1024LockOwners) {
   NfsStatus status = NfsStatus::kOk;

@@ -12,7 +12,8 @@ namespace reelfs::nfs {
 
 class NfsTest : public SimulatedTest {
  protected:
-  NfsTest() : cluster_(simulator_, make_cluster_options()) {}
+  explicit NfsTest(simulation::ClusterOptions options = {})
+      : cluster_(simulator_, complete_cluster_options(std::move(options))) {}
 
   void SetUp() override {
     ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
@@ -74,8 +75,7 @@ class NfsTest : public SimulatedTest {
     return simulator_.get_hooks().get_coverage_count(name);
   }
 
-  simulation::ClusterOptions make_cluster_options() {
-    simulation::ClusterOptions options;
+  simulation::ClusterOptions complete_cluster_options(simulation::ClusterOptions options) {
     options.node.look_up_groups = [this](UserId user) {
       return user == kRootUser && !root_groups_.empty() ? root_groups_ : name_service_answer_;
     };
@@ -97,6 +97,32 @@ class NfsTest : public SimulatedTest {
   client::Session& session_ = native_.get_session();
   NfsClient nfs_{cluster_, "127.0.0.9"};
   uint32_t second_slot_sequence_ = 0;
+};
+
+// The cluster has feature version 2 until finish_upgrade, because one of its nodes is down.
+class NfsUpgradeTest : public NfsTest {
+ protected:
+  NfsUpgradeTest() : NfsTest(make_cluster_options()) {}
+
+  void SetUp() override {
+    NfsTest::SetUp();
+    cluster_.get_host(NodeId(2)).kill_process();
+    simulator_.run_for(10s);
+    ASSERT_EQ(cluster_.collect_status().value().map->feature_version, kFeatureVersion2);
+  }
+
+  void finish_upgrade() {
+    restart_dead_nodes();
+    simulator_.run_for(10s);
+    ASSERT_EQ(cluster_.collect_status().value().map->feature_version, kNewestFeatureVersion);
+  }
+
+ private:
+  static simulation::ClusterOptions make_cluster_options() {
+    simulation::ClusterOptions options;
+    options.specification.feature_version = kFeatureVersion2;
+    return options;
+  }
 };
 
 }  // namespace reelfs::nfs

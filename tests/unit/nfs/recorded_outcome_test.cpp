@@ -1,6 +1,4 @@
 // The request record decides the answer to a compound, whatever has changed since it was sent.
-#include <gtest/gtest-spi.h>
-
 #include "admin/exports.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -135,7 +133,9 @@ TEST_F(NfsRecordedOutcome, ResentChangesOfADirectorySucceedAfterItsRemoval) {
   EXPECT_THAT(native_.list_names(kRootInode), testing::IsEmpty());
 }
 
+// Before feature version 3, a create does not hold its file.
 TEST_F(NfsRecordedOutcome, ResentCreateSucceedsAfterItsFileWasReclaimed) {
+  simulator_.get_hooks().plant_bug("session.reclaim_held_inode");
   OpenOperation open = NfsClient::make_open("ticket");
   open.create_mode = OpenOperation::CreateMode::kGuarded;
   const GetAttributesOperation get_size{{Attribute::kSize}};
@@ -154,8 +154,7 @@ TEST_F(NfsRecordedOutcome, ResentCreateSucceedsAfterItsFileWasReclaimed) {
             NfsStatus::kOk);
 }
 
-// The check is expected to fail, because no open was logged when the inode was reclaimed.
-TEST_F(NfsRecordedOutcome, KnownIssueDelayedExclusiveCreateOfARemovedFileIsWritable) {
+TEST_F(NfsRecordedOutcome, DelayedExclusiveCreateHoldsItsRemovedFileUntilClose) {
   OpenOperation open = NfsClient::make_open("frame");
   open.create_mode = OpenOperation::CreateMode::kExclusive;
   const auto call = nfs_.make_call(PutRootHandleOperation(), open, GetHandleOperation());
@@ -164,9 +163,24 @@ TEST_F(NfsRecordedOutcome, KnownIssueDelayedExclusiveCreateOfARemovedFileIsWrita
   simulator_.run_for(30s);
   const auto reply = nfs_.send_call(call);
   ASSERT_EQ(reply.status, NfsStatus::kOk);
-  const WriteOperation write{.state = reply.get_result<1>().state, .data = "pixels"};
-  const NfsStatus status = nfs_.run_compound(PutHandleOperation{reply.get_result()}, write).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kStale), "status");
+  const OpenedFile file{std::string(reply.get_result()), reply.get_result<1>().state};
+  nfs_.write_file(file, 0, "pixels");
+  nfs_.close_file(file);
+  simulator_.run_for(30s);
+  EXPECT_TRUE(
+      has_error(native_.send_copy(GetAttributesRequest{file.state.inode}), ErrorCode::kStaleInode));
+}
+
+TEST_F(NfsRecordedOutcome, AbandonedCreateHoldsItsRemovedFileUntilTheClientExpires) {
+  crash_during_call(nfs_.make_call(PutRootHandleOperation(), NfsClient::make_open("frame")),
+                    "nfs.open_found_file");
+  const GetAttributesRequest request{
+      native_.run_task(session_.lookup_entry({}, {kRootInode, "frame"})).value().inode};
+  remove_natively("frame");
+  simulator_.run_for(30s);
+  EXPECT_TRUE(is_ok(native_.send_copy(request)));
+  simulator_.run_for(3min);
+  EXPECT_TRUE(has_error(native_.send_copy(request), ErrorCode::kStaleInode));
 }
 
 // Its input is not in the request, so two executions could write different data.

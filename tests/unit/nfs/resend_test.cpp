@@ -96,7 +96,10 @@ TEST_P(NfsResentOpen, DelayedOpenOfARemovedFileIsUsableOrRepeated) {
     nfs_.write_file(file, 0, "pixels");
     nfs_.close_file(file);
   }
-  EXPECT_EQ(statuses, (std::set{NfsStatus::kOk, NfsStatus::kDelay}));
+  std::set expected_statuses{NfsStatus::kOk};
+  // The repetition of an OPEN that has created its file would create it again.
+  if (GetParam()) expected_statuses.insert(NfsStatus::kDelay);
+  EXPECT_EQ(statuses, expected_statuses);
   // No open is left.
   nfs_.send_call(nfs_.make_raw_call(DestroySessionOperation{nfs_.session}));
   EXPECT_EQ(nfs_.send_call(nfs_.make_raw_call(DestroyClientIdOperation{nfs_.client})).status,

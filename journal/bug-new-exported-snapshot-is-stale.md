@@ -1,0 +1,11 @@
+# An exported snapshot could not be mounted over NFS
+
+**Found** while reproducing a lead of the independent test of NFS: an export of `DIR/.snapshot` listed nothing.
+
+**Symptom.** Mounting the export `DIR/.snapshot/NAME` gave `ESTALE`. It works in 0.3.0.
+
+**Cause.** The [search for the export around a directory](bug-056-directory-moved-out-of-export.md) compares live inode numbers, and that export's root is a snapshot's.
+
+**Fix.** A handle of an exported snapshot needs no search. `export add` refuses `.snapshot` itself, which no release has served.
+
+**Test.** `NfsExportChange.SnapshotCanBeExported` failed without the fix.
