@@ -12,6 +12,7 @@ namespace reelfs::server {
 namespace {
 
 constexpr Duration kDataDiskPollInterval = 1s;
+constexpr Duration kLabelCheckTimeout = 500ms;
 // A disk that has failed this often stays closed, so that its chunks are rebuilt elsewhere.
 constexpr int kDataDiskFailureLimit = 3;
 // What a busy hard disk takes, even if its peers are idle and read from their caches.
@@ -71,6 +72,13 @@ controller::DataDiskStatus DataDisk::get_status() const {
     status.report.cause = "its label has not been read yet";
   }
   return status;
+}
+
+Task<> DataDisk::wait_for_label_check() {
+  if (store_ == nullptr || is_disk_faulty(store_->get_disk_monitor().get_condition())) co_return;
+  if (!requested_check_) requested_check_.emplace();
+  request_arrival_.notify_all();
+  co_await requested_check_->wait_for(kLabelCheckTimeout);
 }
 
 void DataDisk::set_configured(bool is_configured) {
@@ -159,28 +167,33 @@ Task<Status> DataDisk::open_and_serve(Attachment& attachment, DiskIdentity ident
 }
 
 Task<Status> DataDisk::wait_for_failure(Attachment& attachment) {
-  // Each poll needs a thread, so the disks of a node must not poll together.
-  co_await sleep_for(Duration(get_loop().generate_random() % kDataDiskPollInterval.count()));
   while (true) {
-    co_await sleep_for(kDataDiskPollInterval);
-    CO_RETURN_IF_ERROR(check_usable(id_));
-    if (store_ == nullptr) co_return make_error(ErrorCode::kUnavailable, "data_disks has changed");
-    if (store_->has_failed())
-      co_return make_error({ErrorCode::kIoError, store_->get_disk_monitor().get_report().cause});
-    // The locked directory would stay accessible after a lazy unmount, so the path is resolved
-    // again.
-    const Result<DiskIdentity> identity =
-        co_await identify_disk(context_.process.create_disk(path_));
-    // The process lacks descriptors or memory.
-    if (has_error(identity, ErrorCode::kUnavailable)) continue;
-    CO_RETURN_IF_ERROR(identity);
-    if (identity->label.disk != id_)
-      co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
+    // Each poll needs a thread, so the disks of a node must not poll together.
+    const Duration jitter(get_loop().generate_random() % kDataDiskPollInterval.count());
+    if (!requested_check_) co_await request_arrival_.wait_for(kDataDiskPollInterval / 2 + jitter);
+    const std::optional<Future<bool>> completion = std::exchange(requested_check_, {});
+    const Status status = co_await check_open_disk();
+    if (completion) completion->set_value(true);
+    CO_RETURN_IF_ERROR(status);
     co_await run_blocking(pool_, [&attachment, is_dead = has_state_in_map(id_, NodeState::kDead)] {
       attachment.failure_marker.update_marker(is_dead, attachment.store->get_read_error_count());
       return true;
     });
   }
+}
+
+Task<Status> DataDisk::check_open_disk() {
+  CO_RETURN_IF_ERROR(check_usable(id_));
+  if (store_ == nullptr) co_return make_error(ErrorCode::kUnavailable, "data_disks has changed");
+  if (store_->has_failed())
+    co_return make_error({ErrorCode::kIoError, store_->get_disk_monitor().get_report().cause});
+  // The locked directory would stay accessible after a lazy unmount, so the path is resolved again.
+  const Result<DiskIdentity> identity = co_await identify_disk(context_.process.create_disk(path_));
+  // The process lacks descriptors or memory.
+  if (has_error(identity, ErrorCode::kUnavailable)) co_return Status();
+  CO_RETURN_IF_ERROR(identity);
+  if (identity->label.disk == id_) co_return Status();
+  co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
 }
 
 Status DataDisk::open_store(Attachment& attachment, const DiskIdentity& identity) const {

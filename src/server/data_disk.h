@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 
+#include "runtime/future.h"
 #include "server/directory_adoption.h"
 #include "server/failure_marker.h"
 #include "server/node_context.h"
@@ -34,6 +35,8 @@ class DataDisk {
   [[nodiscard]] bool was_examined() const { return store_ != nullptr || !error_.empty(); }
   // Leaves the index unset.
   [[nodiscard]] controller::DataDiskStatus get_status() const;
+  // Closes the disk if it is no longer at the path. Does not wait for a slow or hung disk.
+  Task<> wait_for_label_check();
 
   // Also allows further attempts to open a disk that has failed repeatedly.
   void set_configured(bool is_configured);
@@ -60,6 +63,7 @@ class DataDisk {
   Task<Status> attach_and_serve();
   Task<Status> open_and_serve(Attachment& attachment, DiskIdentity identity);
   Task<Status> wait_for_failure(Attachment& attachment);
+  Task<Status> check_open_disk();
   // Blocks.
   Status open_store(Attachment& attachment, const DiskIdentity& identity) const;
   Task<Result<DiskIdentity>> lock_and_identify_disk(std::shared_ptr<Disk> disk);
@@ -84,6 +88,9 @@ class DataDisk {
   std::list<Attachment> attachments_;
   bool is_loading_ = false;
   chunk::ChunkStore* store_ = nullptr;
+  // Completed by the next check that starts.
+  std::optional<Future<bool>> requested_check_;
+  WaitList request_arrival_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/wait_for_all.h"
+
 namespace reelfs::server {
 namespace {
 
@@ -17,6 +19,13 @@ Task<> DataDiskSet::wait_for_disks() const {
   const TimePoint deadline = get_loop().get_time() + kDataDiskStartTimeout;
   while (!std::ranges::all_of(disks_, &DataDisk::was_examined) && get_loop().get_time() < deadline)
     co_await sleep_for(kDataDiskStartPollInterval);
+}
+
+Task<> DataDiskSet::wait_for_label_checks() {
+  std::vector<Task<>> checks;
+  checks.reserve(disks_.size());
+  for (DataDisk& disk : disks_) checks.push_back(disk.wait_for_label_check());
+  co_await wait_for_all(std::move(checks));
 }
 
 void DataDiskSet::set_paths(const std::vector<std::string>& paths) {

@@ -14,6 +14,7 @@ class DataDiskSet {
 
   // Waits until each disk serves or has failed, but not for one that hangs or is being indexed.
   Task<> wait_for_disks() const;
+  Task<> wait_for_label_checks();
   void set_paths(const std::vector<std::string>& paths);
   // Called after a change of NodeContext::map.
   void apply_map();

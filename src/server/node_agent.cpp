@@ -142,6 +142,7 @@ Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} is node {} of cluster {}",
                          options.address, options.node, options.cluster_id);
   }
+  co_await data_disks_.wait_for_label_checks();
   co_return co_await collect_status();
 }
 

@@ -87,6 +87,16 @@ TEST_F(DataDiskTest, HungDiskDelaysNoClientCostsNoLeadershipAndIsRebuilt) {
   EXPECT_EQ(list_terms(), terms);
 }
 
+TEST_F(DataDiskTest, StatusReportsAnUnmountedDiskAtOnce) {
+  const StorageTarget other_disk{NodeId(0), DiskIndex(1)};
+  ASSERT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), other_disk)));
+  // After a lazy unmount, the path has no label, but the open directory has all segment files.
+  ASSERT_TRUE(is_ok(get_disk(0).remove_file("label")));
+  const admin::ClusterStatus status = collect_status();
+  EXPECT_EQ(status.health, admin::Health::kDegraded);
+  EXPECT_FALSE(admin::check_safe_to_stop(status, other_disk));
+}
+
 TEST_F(DataDiskTest, FailedSyncReopensOnlyTheDiskAndRepeatedFailuresCloseIt) {
   const std::vector<Term> terms = list_terms();
   while (simulator_.get_hooks().get_coverage_count("server.data_disk_closed") < 3) {
