@@ -122,8 +122,10 @@ TEST_P(FaultyDiskTest, NodeWithAStalledDiskUsesNewMaps) {
 TEST_P(FaultyDiskTest, UnreadableChunksAreNotRepairedRepeatedly) {
   get_faulty_host().get_data_disk().set_read_error(ErrorCode::kIoError, "chunks/");
   EXPECT_FALSE(cluster_->run_fsck().is_clean());
+  const uint64_t chunk_count = collect_status().nodes[kFaultyNode.value]->disk_usage.chunk_count;
   simulator_.run_for(3s);
   const uint64_t repair_count = get_coverage("chunk.copy_restored");
+  EXPECT_LE(repair_count, chunk_count);
   expect_avoided_and_reported("failing");
   EXPECT_EQ(get_coverage("chunk.copy_restored"), repair_count);
   get_faulty_host().get_data_disk().set_read_error(std::nullopt);

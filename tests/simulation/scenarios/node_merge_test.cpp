@@ -279,7 +279,10 @@ TEST_P(VoterReplacementTest, SurvivesPowerLossAtEachChangeOfMembers) {
   ASSERT_NO_FATAL_FAILURE(reconfigure_node_with_late_disk(kNode));
   for (int cut_count = 0; cut_count < 8; ++cut_count) {
     const uint64_t initial_count = count_changes();
-    if (!simulator_.run_until([&] { return count_changes() > initial_count; }, 10s)) break;
+    if (!simulator_.run_until([&] { return count_changes() > initial_count; }, 10s)) {
+      ASSERT_GE(cut_count, 2);
+      break;
+    }
     cut_machine_power(kNode);
     start_machine(kNode);
   }

@@ -142,6 +142,10 @@ TEST_P(RepairRulesTest, GroupsWithTheFewestSurvivorsAreRepairedFirst) {
     for (size_t index = 0; index < 4; ++index)
       EXPECT_EQ(count_intact_fragments(group, index), kStripeCount);
   }
+  EXPECT_TRUE(wait_for_map([&] {
+    return std::ranges::all_of(map_.chunk_groups,
+                               [](const auto& group) { return group.leaving_members.empty(); });
+  }));
 }
 
 using RepairCancellationTest = RepairFixture;

@@ -32,9 +32,11 @@ void NfsClient::start_session(uint64_t boot_verifier) {
   const auto reply =
       send_call(make_raw_call(ExchangeIdOperation{.verifier = boot_verifier, .owner = owner}));
   ASSERT_EQ(reply.status, NfsStatus::kOk);
-  client = reply.get_result().client;
+  // Only the opens of an earlier boot at this address may delay the session.
+  const bool is_reboot =
+      std::exchange(client, reply.get_result().client) != decltype(client)() && boot_verifier != 1;
   creation_sequence_ = reply.get_result().sequence;
-  create_session(boot_verifier == 1 ? Duration() : kNfsLeaseDuration);
+  create_session(is_reboot ? kNfsLeaseDuration : Duration());
   ASSERT_EQ(run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
 }
 

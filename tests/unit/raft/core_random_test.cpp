@@ -8,7 +8,8 @@ namespace reelfs::raft {
 namespace {
 
 // Without pauses all nodes tick at one rate, so no election lasts long enough to span another.
-enum class Pauses : uint8_t { kDisabled, kEnabled };
+// kEnabled has fewer other faults, which would end most paused elections.
+enum class Pauses : uint8_t { kDisabled, kEnabled, kEnabledWithAllFaults };
 
 // With kFrequent, every seed changes members, the seeds 0 and 1 modulo 8 without transitions, and
 // disks are also replaced.
@@ -47,7 +48,7 @@ class CoreExplorer {
       std::erase_if(rolled_back_nodes_, [this](size_t restored) {
         return cluster_.get_disk(restored).hard_state.is_verified;
       });
-      if (pauses_ == Pauses::kEnabled) inject_pause_fault(node);
+      if (pauses_ != Pauses::kDisabled) inject_pause_fault(node);
       if (node == paused_node_) continue;
       if (replaces_disks_) inject_membership_fault(node);
       if (random_.generate_bool(fault_probability_)) {
@@ -287,6 +288,10 @@ TEST(CoreRandomTest, GroupStaysSafeUnderFaultsAndRecoversAfterThem) {
 }
 
 TEST(CoreRandomTest, GroupStaysSafeWhenElectionsPause) { explore_seeds(Pauses::kEnabled); }
+
+TEST(CoreRandomTest, GroupStaysSafeWhenElectionsPauseAmongFrequentFaults) {
+  explore_seeds(Pauses::kEnabledWithAllFaults);
+}
 
 // A group that has lost a disk may need a forced recovery after a reboot, so this checks only
 // safety.
