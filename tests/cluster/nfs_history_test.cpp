@@ -41,6 +41,7 @@ TEST_F(NfsHistoryTest, HistoryIsLinearizableWhileNodesAreKilledAndPaused) {
     EXPECT_TRUE(wait_until([&] { return get_count() >= expected_count; }));
   };
 
+  EXPECT_TRUE(run_task_on_loop(loop, active.apply_event("failure")));
   for (size_t index = 0; index < kNodeCount; ++index) {
     wait_for_progress();
     EXPECT_TRUE(kill_nodes({index}));
@@ -52,8 +53,11 @@ TEST_F(NfsHistoryTest, HistoryIsLinearizableWhileNodesAreKilledAndPaused) {
     kill(paused_pid, SIGCONT);
   }
   EXPECT_TRUE(run_task_on_loop(loop, active.finish_workloads()));
-  EXPECT_THAT(run_on_loop(loop, [&] { return checker::check_history(active.get_history()); }),
-              testing::IsEmpty());
+  EXPECT_THAT(
+      run_on_loop(
+          loop,
+          [&] { return checker::check_history(active.get_history(), {.call_timeout = 2min}); }),
+      testing::IsEmpty());
   run_on_loop(loop, [&] { recording.reset(); });
   process->stop_threads();
   EXPECT_TRUE(wait_until_healthy());

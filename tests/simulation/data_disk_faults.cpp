@@ -1,5 +1,10 @@
 #include "simulation/data_disk_faults.h"
 
+#include <algorithm>
+
+#include "admin/maintenance.h"
+#include "server/directory_adoption.h"
+
 namespace reelfs::simulation {
 namespace {
 
@@ -21,30 +26,61 @@ std::vector<ChosenDisk> choose_data_disks(const FaultContext& context,
   return disks;
 }
 
+void set_disk_offline(FaultContext& context, const ChosenDisk& chosen) {
+  chosen.disk->set_offline(true);
+  ++context.nodes[chosen.node.value].data_disk_failure_count;
+}
+
+void lose_disk(FaultContext& context, const ChosenDisk& chosen) {
+  chosen.disk->wipe_content();
+  set_disk_offline(context, chosen);
+}
+
+// False for a new disk that the administrator's map lacks, and for an unreadable one.
+bool is_active_disk(SimulatedCluster& cluster, const ChosenDisk& chosen) {
+  const ClusterMap& map = cluster.get_admin_connection().get_map();
+  const auto identity = server::read_disk_identity(*chosen.disk, map.cluster_id, chosen.node);
+  return identity && std::ranges::count(map.nodes[chosen.node.value].data_disks,
+                                        DataDiskInfo{identity->label.disk}) > 0;
+}
+
+bool is_safe_to_stop(SimulatedCluster& cluster, const admin::ClusterStatus& status,
+                     const ChosenDisk& chosen) {
+  if (chosen.node.value >= status.nodes.size() || !status.nodes[chosen.node.value]) return false;
+  return std::ranges::any_of(status.nodes[chosen.node.value]->data_disks, [&](const auto& disk) {
+    return !disk.path.empty() &&
+           &cluster.get_host(chosen.node).get_disk(disk.path) == chosen.disk &&
+           disk.index != kMetadataDisk &&
+           admin::check_safe_to_stop(status, StorageTarget{chosen.node, disk.index});
+  });
+}
+
 }  // namespace
 
 void degrade_data_disk(FaultContext& context) {
   for (const auto& [node, position, disk] : choose_data_disks(context, context.choose_nodes(1))) {
-    switch (context.get_random().generate_below(4)) {
+    switch (context.get_random().generate_below(3)) {
       case 0:
         disk->set_latency(context.get_random().choose_value<Duration>({20ms, 2s}));
         break;
       case 1:
-        context.cluster.get_host(node).set_disk_stalled(*disk, true);
-        break;
-      case 2:
-        context.has_filled_disks = true;
-        disk->set_capacity(disk->get_used_bytes());
+        context.fill_disk(*disk, 0);
         break;
       default:
         disk->set_next_sync_failing(true);
+        ++context.nodes[node.value].data_disk_failure_count;
     }
   }
 }
 
+void hang_data_disk(FaultContext& context) {
+  for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_nodes(1)))
+    context.cluster.get_host(chosen.node).set_disk_stalled(*chosen.disk, true);
+}
+
 void unmount_data_disk(FaultContext& context) {
   for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_nodes(1)))
-    chosen.disk->set_offline(true);
+    set_disk_offline(context, chosen);
 }
 
 void add_data_disk(FaultContext& context) {
@@ -62,12 +98,40 @@ void restore_data_disks(FaultContext& context) {
 }
 
 void lose_data_disks(FaultContext& context) {
-  for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_minority())) {
-    chosen.disk->wipe_content();
-    chosen.disk->set_offline(true);
+  for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_minority()))
+    lose_disk(context, chosen);
+}
+
+void fail_two_data_disks(FaultContext& context) {
+  const std::vector<ChosenDisk> disks = choose_data_disks(context, context.choose_nodes(2));
+  if (disks.empty()) return;
+  lose_disk(context, disks[0]);
+  context.wait_randomly(context.get_random().choose_value<Duration>({1ms, 4s}));
+  if (context.get_random().generate_bool()) {
+    set_disk_offline(context, disks[1]);
+  } else {
+    context.cluster.get_host(disks[1].node).set_disk_stalled(*disks[1].disk, true);
   }
-  // Until the nodes have looked at the labels, the cluster counts as healthy.
-  context.cluster.get_simulator().run_for(3s);
+  context.wait_randomly(4s);
+}
+
+void lose_two_data_disks(FaultContext& context) {
+  const std::vector<ChosenDisk> disks = choose_data_disks(context, context.choose_nodes(2));
+  if (disks.empty()) return;
+  Simulator& simulator = context.cluster.get_simulator();
+  const bool was_active = is_active_disk(context.cluster, disks[0]);
+  context.cluster.replace_data_disk(disks[0].node, disks[0].position);
+  admin::ClusterStatus status = context.cluster.collect_status().value();
+  REELFS_CHECK(!was_active || status.health != admin::Health::kHealthy,
+               "status is healthy although node {} has lost a data disk", disks[0].node);
+  const Duration deadline = simulator.get_time() + 10s;
+  while (!is_safe_to_stop(context.cluster, status, disks[1])) {
+    if (simulator.get_time() >= deadline) return;
+    simulator.run_for(100ms);
+    status = context.cluster.collect_status().value();
+  }
+  record_coverage("fault.second_data_disk_lost");
+  lose_disk(context, disks[1]);
 }
 
 void replace_data_disks(FaultContext& context) {
@@ -77,7 +141,10 @@ void replace_data_disks(FaultContext& context) {
   }
 }
 
-void heal_data_disks(SimulatedCluster& cluster, NodeId node) {
+void heal_data_disks(FaultContext& context, NodeId node) {
+  // After so many failures, a disk stays closed until a reload.
+  constexpr size_t kFailureLimit = 3;
+  SimulatedCluster& cluster = context.cluster;
   for (size_t position = 0; position < cluster.get_data_disk_count(node); ++position) {
     SimulatedDisk& disk = cluster.get_data_disk(node, position);
     disk.set_offline(false);
@@ -87,7 +154,11 @@ void heal_data_disks(SimulatedCluster& cluster, NodeId node) {
     cluster.get_host(node).set_disk_stalled(disk, false);
     if (!disk.open_file("label", OpenMode::kExisting)) cluster.replace_data_disk(node, position);
   }
-  if (cluster.get_data_disk_count(node) > 0) cluster.reload_node(node);
+  size_t& failure_count = context.nodes[node.value].data_disk_failure_count;
+  if (failure_count < kFailureLimit) return;
+  // The node may notice the last failure only after the reload.
+  failure_count = 1;
+  cluster.reload_node(node);
 }
 
 }  // namespace reelfs::simulation

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "simulation/data_disk_faults.h"
+#include "simulation/topology_faults.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -155,6 +156,24 @@ void block_random_links(FaultContext& context) {
   }
 }
 
+// Two nodes reach all nodes but each other.
+void partition_partially(FaultContext& context) {
+  const std::vector<NodeId> nodes = context.choose_nodes(2);
+  context.get_network().partition_hosts({&context.cluster.get_host(nodes[0])},
+                                        {&context.cluster.get_host(nodes[1])});
+}
+
+// Two sets of nodes reach each other only through one further node.
+void partition_with_bridge(FaultContext& context) {
+  const std::vector<NodeId> nodes = context.choose_nodes(context.cluster.get_node_count() - 1);
+  std::array<SimulatedNetwork::Hosts, 2> sides;
+  const size_t first_side_count = context.get_random().generate_between(1, nodes.size() / 2);
+  for (const NodeId node : nodes) {
+    sides[sides[0].size() < first_side_count ? 0 : 1].push_back(&context.cluster.get_host(node));
+  }
+  context.get_network().partition_hosts(sides[0], sides[1]);
+}
+
 // The node executes requests whose replies never arrive, or receives them much later.
 void block_client_links(FaultContext& context) {
   const SimulatedHost& host = context.choose_host();
@@ -182,9 +201,11 @@ void kill_node_and_isolate_client(FaultContext& context) {
 
 void degrade_network(FaultContext& context) {
   Random& random = context.get_random();
+  const double loss_probability = random.choose_value({0.0, 0.01, 0.1});
+  context.has_lost_frames |= loss_probability > 0;
   context.get_network().set_conditions(
       {.maximum_delay = random.choose_value<Duration>({250us, 5ms, 50ms}),
-       .loss_probability = random.choose_value({0.0, 0.01, 0.1}),
+       .loss_probability = loss_probability,
        .duplication_probability = random.choose_value({0.0, 0.1}),
        .reorder_probability = random.choose_value({0.0, 0.1}),
        .reset_probability = random.choose_value({0.0, 0.002, 0.03}),
@@ -204,13 +225,10 @@ void stall_disk(FaultContext& context) { context.choose_host().set_disk_stalled(
 
 void fill_disks(FaultContext& context) {
   constexpr uint64_t kMaximumFreeBytes = 200'000;
-  context.has_filled_disks = true;
   const size_t count = context.get_random().generate_between(1, context.cluster.get_node_count());
   for (const NodeId node : context.choose_nodes(count)) {
-    SimulatedDisk& disk = context.cluster.get_host(node).get_data_disk();
-    disk.set_capacity(disk.get_used_bytes() +
+    context.fill_disk(context.cluster.get_host(node).get_data_disk(),
                       context.get_random().generate_below(kMaximumFreeBytes));
-    context.nodes[node.value].may_exit = true;
   }
 }
 
@@ -223,13 +241,13 @@ void fail_reads(FaultContext& context) {
     disk.set_read_error(ErrorCode::kCorruptData, "rows");
     context.nodes[node.value].had_corrupt_rows = true;
   }
-  context.nodes[node.value].may_exit_with_read_error = true;
+  context.nodes[node.value].injected_errors.insert("simulated read error");
 }
 
 void fail_sync(FaultContext& context) {
   const NodeId node = context.choose_node();
   context.cluster.get_host(node).get_data_disk().set_next_sync_failing(true);
-  context.nodes[node.value].may_exit = true;
+  context.nodes[node.value].injected_errors.insert("simulated fdatasync failure");
 }
 
 // Returns the disk of a node that it has stopped.
@@ -307,7 +325,8 @@ void corrupt_disk(FaultContext& context) {
   const std::vector<std::string> paths = disk.list_file_paths();
   if (paths.empty()) return;
   corrupt_random_byte(context.get_random(), disk, context.get_random().choose_element(paths));
-  context.nodes[node.value] = {.may_be_corrupt = true};
+  context.nodes[node.value].backup.reset();
+  context.nodes[node.value].may_be_corrupt = true;
   context.has_unscrubbed_damage = true;
 }
 
@@ -322,7 +341,7 @@ void corrupt_chunks(FaultContext& context) {
     }
   }
   context.nodes[node.value].backup.reset();
-  context.nodes[node.value].may_be_corrupt = true;
+  context.nodes[node.value].had_corrupt_chunks = true;
   context.has_unscrubbed_damage = true;
 }
 
@@ -353,6 +372,19 @@ void cut_power_while_repairing(FaultContext& context) {
   for (const NodeId node : nodes) context.cluster.start_node(node);
   run_until_site(context, "chunk.fragment_reconstructed");
   for (const NodeId node : nodes) context.cluster.get_host(node).cut_power();
+}
+
+// Starts a drain just before or after the loss of a disk.
+void drain_while_repairing(FaultContext& context) {
+  Random& random = context.get_random();
+  const bool uses_data_disks =
+      context.cluster.get_data_disk_count(NodeId()) > 0 && random.generate_bool(0.75);
+  std::array steps{uses_data_disks ? lose_data_disks : wipe_disks,
+                   uses_data_disks && random.generate_bool() ? start_disk_drain : start_node_drain};
+  if (random.generate_bool()) std::swap(steps[0], steps[1]);
+  steps[0](context);
+  context.wait_randomly(random.choose_value<Duration>({50ms, 1s, 4s}));
+  steps[1](context);
 }
 
 }  // namespace
@@ -386,6 +418,11 @@ void FaultContext::wait_randomly(Duration maximum) const {
   cluster.get_simulator().run_for(get_random().generate_duration({}, maximum));
 }
 
+void FaultContext::fill_disk(SimulatedDisk& disk, uint64_t free_bytes) {
+  disk.set_capacity(disk.get_used_bytes() + free_bytes);
+  full_disks.push_back(&disk);
+}
+
 void FaultContext::heal_partitions() const {
   get_network().heal_partitions();
   if (absent_client != nullptr) get_network().isolate_host(*absent_client);
@@ -401,8 +438,9 @@ void FaultContext::partition_nodes(const std::vector<NodeId>& chosen) const {
 }
 
 std::span<const Fault> get_faults() {
+  constexpr bool kAllowsService = true;
   static constexpr auto kFaults = std::to_array<Fault>({
-      {"kill_node", kill_node},
+      {"kill_node", kill_node, FaultImpact::kNone, kAllowsService},
       {"restart_node", restart_node},
       {"kill_all_nodes", kill_all_nodes},
       {"restart_nodes_repeatedly", restart_nodes_repeatedly},
@@ -410,29 +448,29 @@ std::span<const Fault> get_faults() {
       {"pause_at_rare_path", pause_at_rare_path},
       {"isolate_at_rare_path", isolate_at_rare_path},
       {"kill_before_sync", kill_before_sync},
-      {"pause_node", pause_node},
+      {"pause_node", pause_node, FaultImpact::kNone, kAllowsService},
       {"stop_clock", stop_clock},
-      {"shift_wall_clock", shift_wall_clock},
-      {"isolate_node", isolate_node},
+      {"shift_wall_clock", shift_wall_clock, FaultImpact::kNone, kAllowsService},
+      {"isolate_node", isolate_node, FaultImpact::kNone, kAllowsService},
       {"partition_cluster", partition_cluster},
       {"partition_with_stopped_clock", partition_with_stopped_clock},
       {"change_partitions_repeatedly", change_partitions_repeatedly},
-      {"partition_one_way", partition_one_way},
+      {"partition_one_way", partition_one_way, FaultImpact::kNone, kAllowsService},
       {"block_random_links", block_random_links},
-      {"block_client_links", block_client_links},
+      {"block_client_links", block_client_links, FaultImpact::kNone, kAllowsService},
       {"pause_client", pause_client},
       {"isolate_client", isolate_client},
       {"kill_node_and_isolate_client", kill_node_and_isolate_client},
       {"degrade_network", degrade_network},
       {"reset_connections", reset_connections},
-      {"slow_disk", slow_disk},
-      {"stall_disk", stall_disk},
+      {"slow_disk", slow_disk, FaultImpact::kNone, kAllowsService},
+      {"stall_disk", stall_disk, FaultImpact::kNone, kAllowsService},
       {"fill_disks", fill_disks},
-      {"fail_sync", fail_sync},
-      {"degrade_data_disk", degrade_data_disk},
-      {"unmount_data_disk", unmount_data_disk},
+      {"fail_sync", fail_sync, FaultImpact::kNone, kAllowsService},
+      {"degrade_data_disk", degrade_data_disk, FaultImpact::kNone, kAllowsService},
+      {"unmount_data_disk", unmount_data_disk, FaultImpact::kNone, kAllowsService},
       {"add_data_disk", add_data_disk},
-      {"cut_power", cut_power, FaultImpact::kReboot},
+      {"cut_power", cut_power, FaultImpact::kReboot, kAllowsService},
       {"cut_power_before_sync", cut_power_before_sync, FaultImpact::kReboot},
       {"cut_power_at_rare_path", cut_power_at_rare_path, FaultImpact::kReboot},
       {"cut_all_power", cut_all_power, FaultImpact::kReboot},
@@ -445,11 +483,21 @@ std::span<const Fault> get_faults() {
       {"lose_segments", lose_segments, FaultImpact::kDiskLoss},
       {"cut_power_while_repairing", cut_power_while_repairing, FaultImpact::kDiskLoss},
       {"fail_reads", fail_reads, FaultImpact::kDiskLoss},
-      {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss},
+      {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss, kAllowsService},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},
       {"restore_data_disks", restore_data_disks, FaultImpact::kDiskRollback},
-      {"lose_data_disks", lose_data_disks, FaultImpact::kDiskLoss},
+      {"lose_data_disks", lose_data_disks, FaultImpact::kDiskLoss, kAllowsService},
       {"replace_data_disks", replace_data_disks, FaultImpact::kDiskLoss},
+      {"hang_data_disk", hang_data_disk, FaultImpact::kNone, kAllowsService},
+      {"fail_two_data_disks", fail_two_data_disks, FaultImpact::kDiskLoss},
+      {"lose_two_data_disks", lose_two_data_disks, FaultImpact::kDiskLoss},
+      {"partition_partially", partition_partially, FaultImpact::kNone, kAllowsService},
+      {"partition_with_bridge", partition_with_bridge},
+      {"isolate_rack", isolate_rack, FaultImpact::kNone, kAllowsService},
+      {"cut_rack_power", cut_rack_power, FaultImpact::kReboot, kAllowsService},
+      {"start_node_drain", start_node_drain, FaultImpact::kNone, kAllowsService},
+      {"start_disk_drain", start_disk_drain, FaultImpact::kNone, kAllowsService},
+      {"drain_while_repairing", drain_while_repairing, FaultImpact::kDiskLoss},
   });
   return kFaults;
 }

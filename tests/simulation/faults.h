@@ -1,6 +1,7 @@
 // The catalog of faults. They may run the simulation. FaultInjector::heal_faults undoes them.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -23,10 +24,11 @@ enum class FaultImpact : uint8_t {
 // What the faults of one cycle remember about a node.
 struct NodeFaultState {
   std::optional<DiskImage> backup;
-  // A disk error may end the process.
-  bool may_exit = false;
-  // Allows one exit whose message is the injected error.
-  bool may_exit_with_read_error = false;
+  // Each injected error allows one exit whose message contains it.
+  std::multiset<std::string_view> injected_errors;
+  // Failed syncs and unmounts of its data disks since the last reload.
+  size_t data_disk_failure_count = 0;
+  bool had_corrupt_chunks = false;
   // The node may refuse its data directory, which the administrator then empties.
   bool may_be_corrupt = false;
   bool had_corrupt_rows = false;
@@ -48,6 +50,9 @@ struct FaultContext {
   // Blocks the links between `nodes` and the other nodes. Clients reach both sides.
   void partition_nodes(const std::vector<NodeId>& nodes) const;
 
+  // Leaves `free_bytes` on a metadata disk or data disk.
+  void fill_disk(SimulatedDisk& disk, uint64_t free_bytes);
+
   void heal_partitions() const;
   void wait_randomly(Duration maximum) const;
   [[nodiscard]] bool is_node_host(const SimulatedHost& host) const;
@@ -60,8 +65,13 @@ struct FaultContext {
   size_t voter_count = 0;
   // Stays cut off when partitions heal.
   SimulatedHost* absent_client = nullptr;
-  bool has_filled_disks = false;
-  // The cluster counts as healthy until the scrubber finds a corrupt chunk.
+  std::vector<const SimulatedDisk*> full_disks;
+  bool has_lost_frames = false;
+  // Until the cluster is healthy again, a node or disk other than `retired_node` may be draining.
+  bool has_requested_drain = false;
+  // The node whose drain is not cancelled.
+  std::optional<NodeId> retired_node;
+  // Only the scrub, or a read, finds a corrupt chunk.
   bool has_unscrubbed_damage = false;
 };
 
@@ -69,6 +79,8 @@ struct Fault {
   std::string_view name;
   void (*inject_fault)(FaultContext& context);
   FaultImpact impact = FaultImpact::kNone;
+  // Calls must return in time while this is the only fault.
+  bool allows_service = false;
 };
 
 std::span<const Fault> get_faults();

@@ -95,6 +95,8 @@ ClusterOptions generate_cluster_options(Random& random) {
       options.node.controller.busy_node_request_rate - 1;
   options.node.metadata.lease_limit = random.choose_value<size_t>({4, 1 << 20, 1 << 20});
   generate_erasure_options(random, options);
+  options.rack_count = random.choose_value<size_t>({0, 0, 0, 2, 3, 3});
+  options.has_host_domains = true;
   return options;
 }
 

@@ -27,6 +27,8 @@ constexpr Duration kSlowBurstPeriod = 3s;
 constexpr size_t kWorkloadClientCount = 3;
 // Long enough for the sessions of a dead client to expire.
 constexpr Duration kProgressTimeout = 5min;
+// A call that waits for the end of such a fault exceeds its timeout.
+constexpr Duration kLastingFaultDuration = checker::CheckOptions().call_timeout + 5s;
 // For each unreferenced chunk.
 constexpr Duration kReclamationTimeout = 2min;
 // The background encoder releases further chunks until it has converted its backlog.
@@ -102,8 +104,12 @@ class Scenario {
   };
 
   Status run_phases() {
-    spdlog::info("node_count={} replica_count={}", cluster_.get_node_count(),
-                 cluster_.get_replica_count());
+    spdlog::info(
+        "node_count={} replica_count={} rack_count={} data_disk_count={} "
+        "dead_node_timeout_seconds={}",
+        cluster_.get_node_count(), cluster_.get_replica_count(), cluster_.get_rack_count(),
+        cluster_.get_data_disk_count(NodeId()),
+        cluster_.get_node_options().controller.dead_node_timeout / 1s);
     RETURN_IF_ERROR(cluster_.wait_until_healthy());
     simulator_.get_hooks().plant_bug(options_.planted_bug);
     simulator_.get_hooks().set_random_paths_enabled(random_.generate_bool(0.75));
@@ -115,10 +121,8 @@ class Scenario {
     for (size_t index = 0; index < kWorkloadClientCount; ++index) {
       client_hosts.push_back(&clients_[index].process.get_host());
     }
-    FaultInjector injector(cluster_, client_hosts, options_.fault_names, kBurstPeriod);
-    const Status status = inject_faults(injector);
-    get_history().has_full_disks = injector.get_context().has_filled_disks;
-    RETURN_IF_ERROR(status);
+    FaultInjector injector(cluster_, recorder_, client_hosts, options_.fault_names, kBurstPeriod);
+    RETURN_IF_ERROR(inject_faults(injector));
 
     spdlog::info("stopping the workloads");
     run_.is_stopping = true;
@@ -137,7 +141,8 @@ class Scenario {
   void start_snapshot_administrator() {
     const SimulatedClient client = cluster_.start_client();
     snapshot_process_ = &client.process;
-    snapshot_check_ = &client.process.create_object<SnapshotCheck>(cluster_, client, kBurstPeriod);
+    snapshot_check_ =
+        &client.process.create_object<SnapshotCheck>(cluster_, client, recorder_, kBurstPeriod);
     worker_tasks_.push_back(start_task(client.process, snapshot_check_->run_administrator()));
   }
 
@@ -240,6 +245,8 @@ class Scenario {
     for (size_t count = random_.generate_between(2, 6); count > 0; --count) {
       RETURN_IF_ERROR(injector.run_fault_cycle());
     }
+    if (random_.generate_bool(0.2))
+      RETURN_IF_ERROR(injector.run_lasting_fault(kLastingFaultDuration));
     if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
     if (random_.generate_bool(0.3)) RETURN_IF_ERROR(survive_double_failure(injector));
     if (has_absent_client_) RETURN_IF_ERROR(make_client_absent(injector));
@@ -281,6 +288,7 @@ class Scenario {
     const checker::ScopeId scope =
         recorder_.add_scope({"refusal by minorities (P5)", checker::ScopeKind::kProbes});
     const std::vector<NodeId> nodes = injector.get_context().choose_minority();
+    recorder_.begin_fault(checker::FaultKind::kFailure);
     injector.get_context().partition_nodes(nodes);
     const Duration start_time = recorder_.get_time();
     for (const Duration delay : {0ms, 1ms, 100ms, 400ms, 1000ms}) {
@@ -295,6 +303,7 @@ class Scenario {
       get_history().isolations.push_back({node, {start_time, recorder_.get_time()}});
     }
     simulator_.get_network().heal_partitions();
+    recorder_.finish_faults();
     return {};
   }
 

@@ -13,12 +13,8 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
   for (size_t index = 0; index < options_.node_count; ++index) {
     hosts_.push_back(&simulator.create_host(fmt::format("node{}", index)));
     addresses_.push_back(hosts_.back()->get_name() + ":7000");
-    options_.specification.nodes.push_back({.address = addresses_.back()});
-    if (options_.rack_count > 0) {
-      options_.specification.nodes.back().failure_domain =
-          fmt::format("rack{}", index % options_.rack_count) +
-          (options_.has_host_domains ? "/" + hosts_.back()->get_name() : "");
-    }
+    options_.specification.nodes.push_back(
+        {.address = addresses_.back(), .failure_domain = get_failure_domain(index)});
   }
   const Result<ClusterMap> map = controller::create_initial_map(options_.specification);
   REELFS_CHECK(map.has_value(), "{}", describe_error(map.error()));
@@ -31,6 +27,12 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
     while (get_data_disk_count(node.id) < options_.data_disk_count) add_data_disk(node.id);
     start_node(node.id);
   }
+}
+
+std::string SimulatedCluster::get_failure_domain(size_t node_index) const {
+  if (options_.rack_count == 0) return "";
+  return fmt::format("rack{}", node_index % options_.rack_count) +
+         (options_.has_host_domains ? fmt::format("/node{}", node_index) : "");
 }
 
 void SimulatedCluster::start_node(NodeId node) {
@@ -66,11 +68,11 @@ void SimulatedCluster::start_node(NodeId node) {
   });
 }
 
-Result<NodeId> SimulatedCluster::add_node() {
+Result<NodeId> SimulatedCluster::add_node(const std::string& failure_domain) {
   const std::string name = fmt::format("node{}", hosts_.size());
   const std::string address = name + ":7000";
-  ASSIGN_OR_RETURN(const NodeId node,
-                   simulator_.run_task(admin::add_node(*admin_connection_, address, "")));
+  ASSIGN_OR_RETURN(const NodeId node, simulator_.run_task(admin::add_node(
+                                          *admin_connection_, address, failure_domain)));
   hosts_.push_back(&simulator_.create_host(name));
   addresses_.push_back(address);
   while (get_data_disk_count(node) < options_.data_disk_count) add_data_disk(node);

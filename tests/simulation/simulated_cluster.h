@@ -45,6 +45,9 @@ class SimulatedCluster {
   [[nodiscard]] Simulator& get_simulator() const { return simulator_; }
   [[nodiscard]] size_t get_node_count() const { return hosts_.size(); }
   [[nodiscard]] size_t get_replica_count() const { return options_.specification.replica_count; }
+  [[nodiscard]] size_t get_rack_count() const { return options_.rack_count; }
+  // Also of a node that has yet to be added.
+  [[nodiscard]] std::string get_failure_domain(size_t node_index) const;
   [[nodiscard]] const server::NodeOptions& get_node_options() const { return options_.node; }
   [[nodiscard]] SimulatedHost& get_host(NodeId node) const { return *hosts_[node.value]; }
   [[nodiscard]] const std::string& get_address(NodeId node) const { return addresses_[node.value]; }
@@ -52,7 +55,7 @@ class SimulatedCluster {
   // Requires that the node is down. After a failure it is down, and its process has the message.
   void start_node(NodeId node);
   // Adds a node to the map and starts it on a new host. Requires an earlier collect_status.
-  Result<NodeId> add_node();
+  Result<NodeId> add_node(const std::string& failure_domain = "");
   // `position` counts a node's configured paths from 0. It is not the DiskIndex.
   [[nodiscard]] SimulatedDisk& get_data_disk(NodeId node, size_t position) const {
     return get_host(node).get_disk(data_disk_paths_.at(node).at(position));

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "client/directory_reader.h"
 #include "runtime/test_hooks.h"
+#include "simulation/snapshot_history.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -18,7 +19,7 @@ class TreeReader {
   explicit TreeReader(client::Session& session) : session_(session) {}
 
   Task<Result<SnapshotCheck::Tree>> read_tree(InodeId root) {
-    if (const Status status = co_await read_subtree(root, root, ""); !status) {
+    if (const Status status = co_await read_subtree(root, root, "", root_); !status) {
       co_return make_error(status.error().code, "at or after '{}': {}", last_path_,
                            describe_error(status.error()));
     }
@@ -29,6 +30,7 @@ class TreeReader {
     }
     co_return std::move(tree_);
   }
+  [[nodiscard]] const SnapshotEntry& get_root() const { return root_; }
 
  private:
   struct LinkCounts {
@@ -37,17 +39,19 @@ class TreeReader {
     uint32_t stored_count = 1;
   };
 
-  Task<Status> read_subtree(InodeId inode, InodeId parent, std::string path) {
+  Task<Status> read_subtree(InodeId inode, InodeId parent, std::string path,
+                            SnapshotEntry& result) {
     last_path_ = path;
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session_.get_attributes(inode));
     ++link_counts_[inode].entry_count;
-    uint32_t checksum = 0;
+    result.inode = {assign_snapshot_tag(inode, {}), attributes.type, attributes.mode,
+                    attributes.link_count, assign_snapshot_tag(parent, {})};
     if (attributes.type == FileType::kRegular) {
-      CO_ASSIGN_OR_RETURN(checksum, co_await compute_content_checksum(inode));
+      CO_ASSIGN_OR_RETURN(result.content, co_await read_content(inode));
     }
-    tree_[path] =
-        fmt::format("inode={} size={} attribute_checksum={:x} content_checksum={:x}", inode,
-                    attributes.size, compute_crc32c(encode_value(attributes)), checksum);
+    tree_[path] = fmt::format("inode={} size={} attribute_checksum={:x} content_checksum={:x}",
+                              inode, attributes.size, compute_crc32c(encode_value(attributes)),
+                              result.content.compute_digest());
     if (attributes.type != FileType::kDirectory) {
       link_counts_[inode].stored_count = attributes.link_count;
       co_return Status();
@@ -56,10 +60,11 @@ class TreeReader {
       co_return make_error(ErrorCode::kCorruptData, "{} has parent {}; expected {}", path,
                            attributes.parent, parent);
     }
-    co_return co_await read_entries(attributes, std::move(path));
+    co_return co_await read_entries(attributes, std::move(path), result.children);
   }
 
-  Task<Status> read_entries(Attributes directory, std::string path) {
+  Task<Status> read_entries(Attributes directory, std::string path,
+                            std::vector<SnapshotEntry>& children) {
     CO_ASSIGN_OR_RETURN(const auto entries,
                         co_await client::list_directory(session_, {}, directory.inode));
     for (const DirectoryEntry& entry : entries) {
@@ -69,8 +74,9 @@ class TreeReader {
         co_return make_error(ErrorCode::kCorruptData, "{}/{} is inode {}, but is listed as {}",
                              path, entry.name, target.inode, entry.inode);
       }
-      CO_RETURN_IF_ERROR(
-          co_await read_subtree(entry.inode, directory.inode, path + "/" + entry.name));
+      children.push_back({entry.name});
+      CO_RETURN_IF_ERROR(co_await read_subtree(entry.inode, directory.inode,
+                                               path + "/" + entry.name, children.back()));
     }
     const auto subdirectory_count =
         std::ranges::count(entries, FileType::kDirectory, &DirectoryEntry::type);
@@ -82,23 +88,25 @@ class TreeReader {
   }
 
   // Skips the holes.
-  Task<Result<uint32_t>> compute_content_checksum(InodeId inode) {
+  Task<Result<checker::SparseContent>> read_content(InodeId inode) {
     constexpr size_t kReadLength = 65'536;
     CO_ASSIGN_OR_RETURN(const auto file,
                         co_await session_.open_file({}, inode, {.is_direct = true}));
-    uint32_t checksum = 0;
+    checker::SparseContent content;
+    content.set_size(file->get_known_size());
     for (uint64_t offset = 0; offset < file->get_known_size(); offset += kReadLength) {
       const Result<uint64_t> data_offset = co_await file->seek_offset(offset, /*seeks_hole=*/false);
       if (has_error(data_offset, ErrorCode::kBeyondEndOfFile)) break;
       CO_ASSIGN_OR_RETURN(offset, data_offset);
       CO_ASSIGN_OR_RETURN(const Bytes data, co_await file->read_at(offset, kReadLength));
-      checksum = compute_crc32c(data.get_view(), compute_crc32c(encode_value(offset), checksum));
+      content.write_bytes(offset, data);
     }
-    co_return checksum;
+    co_return content;
   }
 
   client::Session& session_;
   SnapshotCheck::Tree tree_;
+  SnapshotEntry root_;
   std::string last_path_;
   std::map<InodeId, LinkCounts> link_counts_;
 };
@@ -125,7 +133,7 @@ Task<Status> SnapshotCheck::run_administrator() {
                        simulator.get_time() % burst_period_ -
                        random.generate_duration({}, kMaximumLeadTime));
     // A fault may fail the request. Its snapshot is verified if it appears nevertheless.
-    if (co_await admin::create_snapshot(*connection_, std::to_string(index)))
+    if (co_await create_snapshot(std::to_string(index)))
       record_coverage("scenario.snapshot_created");
     const std::vector<SnapshotInfo> snapshots = list_snapshots();
     for (const SnapshotInfo& snapshot : snapshots) {
@@ -142,8 +150,15 @@ Task<Status> SnapshotCheck::run_administrator() {
   co_return Status();
 }
 
+Task<Status> SnapshotCheck::create_snapshot(std::string name) {
+  creation_times_[name] = {recorder_.get_time()};
+  CO_RETURN_IF_ERROR(co_await admin::create_snapshot(*connection_, name));
+  creation_times_[name].end = recorder_.get_time();
+  co_return Status();
+}
+
 Task<Status> SnapshotCheck::verify_and_delete_snapshots() {
-  CO_RETURN_IF_ERROR(co_await connection_->refresh_map());
+  CO_RETURN_IF_ERROR(co_await create_snapshot("last"));
   for (const SnapshotInfo& snapshot : list_snapshots()) {
     CO_RETURN_IF_ERROR(co_await verify_snapshot(snapshot));
     CO_RETURN_IF_ERROR(co_await admin::delete_snapshot(*connection_, snapshot.name));
@@ -153,6 +168,8 @@ Task<Status> SnapshotCheck::verify_and_delete_snapshots() {
 
 Task<Status> SnapshotCheck::verify_snapshot(SnapshotInfo snapshot) {
   spdlog::info("reading snapshot {} of epoch {}", snapshot.name, snapshot.epoch);
+  checker::Interval& creation = creation_times_.at(snapshot.name);
+  creation.end = std::min(creation.end, recorder_.get_time());
   TreeReader reader(*session_);
   const Result<Tree> tree =
       co_await reader.read_tree(assign_snapshot_tag(kRootInode, snapshot.tag));
@@ -160,7 +177,10 @@ Task<Status> SnapshotCheck::verify_snapshot(SnapshotInfo snapshot) {
     co_return make_error(tree.error().code, "snapshot {}: {}", snapshot.name,
                          describe_error(tree.error()));
   }
-  const Tree& expected_tree = expected_trees_.try_emplace(snapshot.epoch, *tree).first->second;
+  if (expected_trees_.try_emplace(snapshot.epoch, *tree).second) {
+    co_return record_snapshot(recorder_.get_history(), snapshot.name, creation, reader.get_root());
+  }
+  const Tree& expected_tree = expected_trees_.at(snapshot.epoch);
   if (*tree == expected_tree) co_return Status();
   std::vector<Tree::value_type> differences;
   std::ranges::set_symmetric_difference(*tree, expected_tree, std::back_inserter(differences));

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "checker/recorder.h"
 #include "client/session.h"
 #include "simulation/simulated_cluster.h"
 
@@ -17,16 +18,19 @@ class SnapshotCheck {
   // A description of the attributes and the content, by path.
   using Tree = std::map<std::string, std::string>;
 
-  SnapshotCheck(SimulatedCluster& cluster, SimulatedClient client, Duration burst_period)
-      : cluster_(cluster), client_(client), burst_period_(burst_period) {}
+  SnapshotCheck(SimulatedCluster& cluster, SimulatedClient client, checker::Recorder& recorder,
+                Duration burst_period)
+      : cluster_(cluster), client_(client), recorder_(recorder), burst_period_(burst_period) {}
 
-  // Runs until request_stop. Fails if a snapshot is not a well-formed tree, or has changed.
+  // Runs until request_stop. Fails if a snapshot is not a well-formed tree, or has changed. The
+  // first read of each goes into the history.
   Task<Status> run_administrator();
   void request_stop() { is_stopping_ = true; }
-  // Reads each remaining snapshot again, and deletes it. Requires a healthy cluster.
+  // Creates a last snapshot, reads each snapshot, and deletes it. Requires a healthy cluster.
   Task<Status> verify_and_delete_snapshots();
 
  private:
+  Task<Status> create_snapshot(std::string name);
   Task<Status> verify_snapshot(SnapshotInfo snapshot);
   // While the shards remove a snapshot, each read returns its content or kStaleInode.
   Task<Status> delete_and_read_snapshot(SnapshotInfo snapshot);
@@ -36,10 +40,13 @@ class SnapshotCheck {
 
   SimulatedCluster& cluster_;
   SimulatedClient client_;
+  checker::Recorder& recorder_;
   Duration burst_period_;
   bool is_stopping_ = false;
   std::unique_ptr<admin::ClusterConnection> connection_;
   std::unique_ptr<client::Session> session_;
+  // By name. The end is unknown if the request has failed.
+  std::map<std::string, checker::Interval> creation_times_;
   // The result of the first read.
   std::map<SnapshotEpoch, Tree> expected_trees_;
   // Includes the deletions that failed, because they may still take effect.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "checker/availability_check.h"
 #include "checker/file_model.h"
 #include "checker/frame_model.h"
 #include "checker/listing_check.h"
@@ -23,10 +24,6 @@ Duration get_earliest_expiry(const History& history, const Operation& operation)
   return time;
 }
 
-bool has_returned_error(const Operation& operation, ErrorCode code) {
-  return operation.outcome && operation.outcome->error && operation.outcome->error->code == code;
-}
-
 void sort_by_start_time(OperationList& operations) {
   std::ranges::sort(operations, {},
                     [](const Operation* operation) { return operation->time.start; });
@@ -36,7 +33,7 @@ void sort_by_start_time(OperationList& operations) {
 Violation find_unjustified_error(const History& history, const OperationList& operations) {
   for (const Operation* operation : operations) {
     if (!operation->outcome || operation->is_outcome_known()) continue;
-    if (!has_returned_error(*operation, ErrorCode::kSessionExpired)) {
+    if (!operation->has_returned_error(ErrorCode::kSessionExpired)) {
       return "a transient error reached the application: " + describe_operation(*operation);
     }
     if (operation->time.end < get_earliest_expiry(history, *operation)) {
@@ -46,7 +43,25 @@ Violation find_unjustified_error(const History& history, const OperationList& op
   return std::nullopt;
 }
 
-Violation check_namespace(const Scope& scope, OperationList operations) {
+// The kernel may refuse a legal rename only if the tree changes between its lookups.
+Violation find_unjustified_refusal(const OperationList& operations) {
+  for (const Operation* rename : operations) {
+    if (!rename->has_succeeded() || !rename->outcome->mount_error) continue;
+    const auto is_concurrent_change = [&](const Operation* other) {
+      return other != rename && !std::holds_alternative<ChangeModeCall>(other->call) &&
+             !NamespaceModel::is_read_only(*other) &&
+             rename->time.overlaps_interval({other->time.start, other->get_effect_deadline()});
+    };
+    if (std::ranges::any_of(operations, is_concurrent_change)) continue;
+    return fmt::format("a mount refused a legal rename with '{}': {}",
+                       describe_error({*rename->outcome->mount_error}),
+                       describe_operation(*rename));
+  }
+  return std::nullopt;
+}
+
+Violation check_namespace(const History& history, const CheckOptions& options, const Scope& scope,
+                          OperationList operations) {
   std::set<InodeId> created_inodes;
   for (const Operation* operation : operations) {
     if (std::holds_alternative<CreateCall>(operation->call) && operation->has_succeeded() &&
@@ -55,10 +70,13 @@ Violation check_namespace(const Scope& scope, OperationList operations) {
       return "an inode number was reused: " + describe_operation(*operation);
     }
   }
-  if (Violation violation = find_listing_violation(operations)) return violation;
+  if (Violation violation = find_listing_violation(history, options, operations)) return violation;
   std::erase_if(operations, [](const Operation* operation) {
     return std::holds_alternative<ListCall>(operation->call);
   });
+  if (!options.has_old_mounts) {
+    if (Violation violation = find_unjustified_refusal(operations)) return violation;
+  }
   const NamespaceModel model(operations);
   return LinearizabilitySearch(model, operations).find_violation(NamespaceTree(scope.root));
 }
@@ -85,7 +103,7 @@ Violation check_frames(const History& history, const OperationList& operations) 
     } else if (const auto* fetch = std::get_if<FetchCall>(&operation->call)) {
       // An expired session no longer keeps a replaced frame from being reclaimed.
       const bool may_have_lost_handle =
-          has_returned_error(*operation, ErrorCode::kStaleInode) &&
+          operation->has_returned_error(ErrorCode::kStaleInode) &&
           operation->time.end >= get_earliest_expiry(history, *operation);
       if (!may_have_lost_handle) operations_by_name[fetch->name].push_back(operation);
     }
@@ -116,31 +134,42 @@ Violation check_refusals(const History& history, const OperationList& operations
   return std::nullopt;
 }
 
-Violation check_scope(const History& history, const Scope& scope, OperationList operations) {
-  sort_by_start_time(operations);
-  if (scope.kind == ScopeKind::kProbes) return check_refusals(history, operations);
+Violation check_outcomes(const History& history, const CheckOptions& options, const Scope& scope,
+                         OperationList operations) {
   if (Violation violation = find_unjustified_error(history, operations)) return violation;
+  // Such an operation had no effect, and says nothing about the state.
+  std::erase_if(operations, [](const Operation* operation) {
+    return operation->has_returned_error(ErrorCode::kNoSpace);
+  });
   if (scope.kind == ScopeKind::kFile) return check_file(history, operations);
   if (scope.kind == ScopeKind::kFrames) return check_frames(history, operations);
-  return check_namespace(scope, operations);
+  return check_namespace(history, options, scope, operations);
+}
+
+Violation check_scope(const History& history, const CheckOptions& options, const Scope& scope,
+                      OperationList operations) {
+  sort_by_start_time(operations);
+  if (scope.kind == ScopeKind::kProbes) return check_refusals(history, operations);
+  if (Violation violation = check_outcomes(history, options, scope, operations)) return violation;
+  if (Violation violation = find_wrong_space_error(history, operations)) return violation;
+  return find_slow_call(history, operations, options.call_timeout);
 }
 
 }  // namespace
 
-std::vector<std::string> check_history(const History& history) {
+std::vector<std::string> check_history(const History& history, const CheckOptions& options) {
   std::vector<OperationList> operations_by_scope(history.scopes.size());
   for (const Operation& operation : history.operations) {
     if (operation.scope.value >= history.scopes.size()) {
       return {fmt::format("the history does not define scope {}", operation.scope)};
     }
-    // Such an operation had no effect, and says nothing about the state.
-    if (history.has_full_disks && has_returned_error(operation, ErrorCode::kNoSpace)) continue;
     operations_by_scope[operation.scope.value].push_back(&operation);
   }
   std::vector<std::string> violations;
   for (size_t index = 0; index < history.scopes.size(); ++index) {
     const Scope& scope = history.scopes[index];
-    if (const Violation violation = check_scope(history, scope, operations_by_scope[index])) {
+    if (const Violation violation =
+            check_scope(history, options, scope, operations_by_scope[index])) {
       violations.push_back(fmt::format("scope '{}': {}", scope.name, *violation));
     }
   }

@@ -52,7 +52,8 @@ struct FileMutator {
 
 bool FileModel::is_read_only(const Operation& operation) {
   return operation.has_failed() || std::holds_alternative<ReadCall>(operation.call) ||
-         std::holds_alternative<GetSizeCall>(operation.call);
+         std::holds_alternative<GetSizeCall>(operation.call) ||
+         std::holds_alternative<SnapshotCall>(operation.call);
 }
 
 bool FileModel::is_legal_read(const State& state, const Operation& operation) {
@@ -63,6 +64,9 @@ bool FileModel::is_legal_read(const State& state, const Operation& operation) {
   }
   if (std::holds_alternative<GetSizeCall>(operation.call)) {
     return outcome.value == state.content.get_size();
+  }
+  if (std::holds_alternative<SnapshotCall>(operation.call)) {
+    return outcome.value == state.content.compute_digest();
   }
   const auto* read = std::get_if<ReadCall>(&operation.call);
   if (read == nullptr) return false;

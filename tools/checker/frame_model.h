@@ -3,9 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "checker/linearizability.h"
 
 namespace reelfs::checker {
+
+inline uint64_t compute_frame_digest(std::string_view content) {
+  return content.size() << 32 | compute_crc32c(content);
+}
 
 // One published frame: a register that holds the digest of its content, or nothing. Frames are
 // independent, so each name is checked by itself.

@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/hash.h"
 
 namespace reelfs::checker {
 namespace {
 
-constexpr std::string_view kHistoryFileHeader = "reelfs history 1\n";
+constexpr std::string_view kHistoryFileHeader = "reelfs history 2\n";
 
 template <typename T>
 std::string describe_value(const T& value) {
@@ -19,6 +21,8 @@ std::string describe_value(const T& value) {
     return fmt::format("{:x}", value);
   } else if constexpr (std::is_same_v<T, Bytes>) {
     return describe_data(value.get_view());
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    return fmt::format("{} ms", value / 1ms);
   } else if constexpr (std::is_enum_v<T>) {
     return fmt::to_string(fmt::underlying(value));
   } else if constexpr (kIsInstance<T, std::optional>) {
@@ -77,13 +81,19 @@ bool Operation::is_outcome_known() const {
                               outcome->error->code == ErrorCode::kSessionExpired);
 }
 
+bool History::has_fault_during(FaultKind kind, Interval time) const {
+  return std::ranges::any_of(faults, [&](const FaultPeriod& fault) {
+    return fault.kind == kind && fault.time.overlaps_interval(time);
+  });
+}
+
 std::string encode_history(const History& history) {
   return std::string(kHistoryFileHeader) + encode_value(history);
 }
 
 Result<History> decode_history(std::string_view content) {
   if (!content.starts_with(kHistoryFileHeader)) {
-    return make_error(ErrorCode::kCorruptData, "the input is not a history of format version 1");
+    return make_error(ErrorCode::kCorruptData, "the input is not a history of format version 2");
   }
   PartReader reader{content.substr(kHistoryFileHeader.size())};
   History history;

@@ -90,6 +90,8 @@ struct LockCall {
   LockType type = LockType::kUnlock;
   uint64_t first_byte = 0;
   uint64_t last_byte = 0;
+  // The call waits for conflicting locks instead of failing.
+  bool is_blocking = false;
 };
 // Never recorded. The checker inserts it where a session may have expired.
 struct ExpireCall {
@@ -106,6 +108,15 @@ struct PublishCall {
 struct FetchCall {
   static constexpr std::string_view kName = "fetch";
   std::string name;
+  // The worker's own delay between the open and the read.
+  Duration hold_time{};
+};
+
+// Reads a whole namespace or file scope at one instant. Its interval is the snapshot's creation.
+// The outcome has NamespaceTree::describe_tree as data, or SparseContent::compute_digest as value.
+struct SnapshotCall {
+  static constexpr std::string_view kName = "snapshot";
+  std::string name;
 };
 
 // A fresh read or a write that is sent to one node, without failover.
@@ -114,10 +125,10 @@ struct ProbeCall {
   NodeId node;
 };
 
-using Call =
-    std::variant<LookupCall, CreateCall, LinkCall, RemoveCall, RenameCall, ChangeModeCall,
-                 GetAttributesCall, ListCall, ReadCall, GetSizeCall, WriteCall, TruncateCall,
-                 PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall, ProbeCall>;
+using Call = std::variant<LookupCall, CreateCall, LinkCall, RemoveCall, RenameCall, ChangeModeCall,
+                          GetAttributesCall, ListCall, ReadCall, GetSizeCall, WriteCall,
+                          TruncateCall, PunchHoleCall, LockCall, ExpireCall, PublishCall, FetchCall,
+                          ProbeCall, SnapshotCall>;
 
 // The parent of a directory that was observed through a mount or over NFS, which do not report it.
 inline constexpr InodeId kUnobservedParent{UINT64_MAX};
@@ -146,6 +157,7 @@ struct Outcome {
   }
 
   std::optional<Error> error;
+  // Absent after a successful lookup or create over NFS if the inode was removed during the call.
   std::optional<ObservedInode> inode;
   // A create without is_exclusive found the entry.
   bool has_found_entry = false;
@@ -153,10 +165,20 @@ struct Outcome {
   Bytes data;
   // The size of a file, the offset of an append, or the digest of a fetched frame.
   std::optional<uint64_t> value;
+  // A mount has read `entries` ahead, so they have no link twice even after a replacing rename.
+  bool is_read_ahead = false;
+  // The NFS session reconnected during the listing.
+  bool has_reconnected = false;
+  // The error of a rename on a mount. The other fields describe its repetition by the library.
+  std::optional<ErrorCode> mount_error;
 };
 
 // Times come from one clock that all clients share.
 struct Interval {
+  [[nodiscard]] bool overlaps_interval(Interval other) const {
+    return start < other.end && other.start < end;
+  }
+
   Duration start{};
   Duration end = Duration::max();
 };
@@ -166,6 +188,9 @@ struct Operation {
   [[nodiscard]] bool is_outcome_known() const;
   [[nodiscard]] bool has_succeeded() const { return outcome && !outcome->error; }
   [[nodiscard]] bool has_failed() const { return is_outcome_known() && outcome->error; }
+  [[nodiscard]] bool has_returned_error(ErrorCode code) const {
+    return outcome && outcome->error && outcome->error->code == code;
+  }
   // The latest time at which the operation can take effect.
   [[nodiscard]] Duration get_effect_deadline() const {
     return is_outcome_known() ? time.end : Duration::max();
@@ -202,13 +227,28 @@ struct NodeIsolation {
   Interval time;
 };
 
+enum class FaultKind : uint8_t {
+  // Nodes may be down or unreachable, but the cluster must serve.
+  kFailure,
+  // The same, but calls may block.
+  kOutage,
+  // Too few failure domains have space, so calls that add data or entries may get kNoSpace.
+  kFullCluster,
+};
+
+struct FaultPeriod {
+  FaultKind kind = FaultKind::kFailure;
+  Interval time;
+};
+
 struct History {
+  [[nodiscard]] bool has_fault_during(FaultKind kind, Interval time) const;
+
   std::vector<Scope> scopes;
   std::vector<Operation> operations;
   std::vector<ClientAbsence> absences;
   std::vector<NodeIsolation> isolations;
-  // Makes kNoSpace a legal outcome of every mutation.
-  bool has_full_disks = false;
+  std::vector<FaultPeriod> faults;
 };
 
 // Returns the content of a history file.

@@ -98,7 +98,15 @@ bool may_be_replaced_during(const NameChanges& changes, Interval listing) {
   });
 }
 
-std::optional<std::string> check_listing(const Operation& listing, const DirectoryChanges& changes,
+// The node of an NFS listing's first page keeps its links, and only in memory (docs/nfs.md).
+bool may_have_lost_links(const History& history, const Operation& listing) {
+  return listing.outcome->has_reconnected &&
+         (history.has_fault_during(FaultKind::kFailure, listing.time) ||
+          history.has_fault_during(FaultKind::kOutage, listing.time));
+}
+
+std::optional<std::string> check_listing(const History& history, const CheckOptions& options,
+                                         const Operation& listing, const DirectoryChanges& changes,
                                          const std::set<InodeId>& hard_linked_inodes) {
   const std::optional<Error>& error = listing.outcome->error;
   if (error && error->code != ErrorCode::kStaleInode) return "it failed";
@@ -111,7 +119,8 @@ std::optional<std::string> check_listing(const Operation& listing, const Directo
       return fmt::format("'{}' did not exist", name);
     }
     if (link == kUnobservedLink && hard_linked_inodes.contains(inode)) continue;
-    if (!links.emplace(inode, link).second &&
+    if (links.emplace(inode, link).second || may_have_lost_links(history, listing)) continue;
+    if ((listing.outcome->is_read_ahead && !options.has_old_mounts) ||
         !may_be_replaced_during(found->second, listing.time)) {
       return fmt::format("'{}' has a second name", name);
     }
@@ -131,7 +140,9 @@ std::optional<std::string> check_listing(const Operation& listing, const Directo
 
 }  // namespace
 
-std::optional<std::string> find_listing_violation(const OperationList& operations) {
+std::optional<std::string> find_listing_violation(const History& history,
+                                                  const CheckOptions& options,
+                                                  const OperationList& operations) {
   std::map<InodeId, DirectoryChanges> changes = collect_name_changes(operations);
   std::set<InodeId> hard_linked_inodes;
   for (const Operation* operation : operations) {
@@ -141,8 +152,8 @@ std::optional<std::string> find_listing_violation(const OperationList& operation
   for (const Operation* operation : operations) {
     const auto* call = std::get_if<ListCall>(&operation->call);
     if (call == nullptr || !operation->is_outcome_known()) continue;
-    if (const auto problem =
-            check_listing(*operation, changes[call->directory], hard_linked_inodes)) {
+    if (const auto problem = check_listing(history, options, *operation, changes[call->directory],
+                                           hard_linked_inodes)) {
       return fmt::format("wrong listing: {}\n    {}", *problem, describe_operation(*operation));
     }
   }

@@ -144,7 +144,9 @@ bool has_observed_attributes(const NamespaceTree& tree, const ObservedInode& obs
   if (inode == nullptr) return observed.link_count == 0;
   if (inode->type != observed.type || inode->mode != observed.mode) return false;
   if (!is_directory(inode)) return inode->link_count == observed.link_count;
-  return observed.link_count > 0 &&
+  // A split directory reports 1.
+  return (observed.link_count == 1 ||
+          observed.link_count == 2 + tree.count_subdirectories(inode->inode)) &&
          (inode->parent == InodeId() || observed.parent == kUnobservedParent ||
           inode->parent == observed.parent);
 }
@@ -180,14 +182,19 @@ NamespaceModel::NamespaceModel(const OperationList& operations) {
 bool NamespaceModel::is_read_only(const Operation& operation) {
   return operation.has_failed() || (operation.outcome && operation.outcome->has_found_entry) ||
          std::holds_alternative<LookupCall>(operation.call) ||
-         std::holds_alternative<GetAttributesCall>(operation.call);
+         std::holds_alternative<GetAttributesCall>(operation.call) ||
+         std::holds_alternative<SnapshotCall>(operation.call);
 }
 
 bool NamespaceModel::is_legal_read(const State& tree, const Operation& operation) {
-  const LegalErrors errors = PreconditionChecker(tree).get_legal_errors(operation.call);
   const Outcome& outcome = *operation.outcome;
+  if (std::holds_alternative<SnapshotCall>(operation.call)) {
+    return outcome.data.get_view() == tree.describe_tree();
+  }
+  const LegalErrors errors = PreconditionChecker(tree).get_legal_errors(operation.call);
   if (outcome.error) return errors.is_allowed(outcome.error->code);
-  if (!errors.can_succeed() || !outcome.inode) return false;
+  if (!errors.can_succeed()) return false;
+  if (!outcome.inode) return std::holds_alternative<LookupCall>(operation.call);
   if (const auto* call = std::get_if<GetAttributesCall>(&operation.call)) {
     return call->inode == outcome.inode->inode && has_observed_attributes(tree, *outcome.inode);
   }
@@ -224,10 +231,7 @@ std::vector<NamespaceTree> NamespaceModel::apply_mutation(const State& tree,
 }
 
 std::vector<InodeId> NamespaceModel::list_possible_inodes(const Operation& create) const {
-  if (create.has_succeeded()) {
-    return create.outcome->inode ? std::vector{create.outcome->inode->inode}
-                                 : std::vector<InodeId>();
-  }
+  if (create.has_succeeded() && create.outcome->inode) return {create.outcome->inode->inode};
   // The first stands for an inode that no client saw. No server assigns so high a number.
   std::vector inodes{InodeId(~static_cast<uint64_t>(create.time.start.count()))};
   for (const ObservedInode& inode : unattributed_inodes_) {

@@ -1,5 +1,7 @@
 #include "checker/namespace_tree.h"
 
+#include <algorithm>
+
 namespace reelfs::checker {
 
 NamespaceTree::NamespaceTree(InodeId root) {
@@ -19,6 +21,12 @@ const ObservedInode* NamespaceTree::find_entry(const EntryName& entry) const {
 bool NamespaceTree::has_entries(InodeId directory) const {
   const auto first = entries_.lower_bound({directory, ""});
   return first != entries_.end() && first->first.first == directory;
+}
+
+size_t NamespaceTree::count_subdirectories(InodeId directory) const {
+  return std::ranges::count_if(inodes_, [&](const auto& item) {
+    return item.second.type == FileType::kDirectory && item.second.parent == directory;
+  });
 }
 
 bool NamespaceTree::is_within(InodeId directory, InodeId ancestor) const {

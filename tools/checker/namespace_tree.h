@@ -19,6 +19,7 @@ class NamespaceTree {
   [[nodiscard]] const ObservedInode* find_inode(InodeId inode) const;
   [[nodiscard]] const ObservedInode* find_entry(const EntryName& entry) const;
   [[nodiscard]] bool has_entries(InodeId directory) const;
+  [[nodiscard]] size_t count_subdirectories(InodeId directory) const;
   // True if `directory` is `ancestor` or is below it.
   [[nodiscard]] bool is_within(InodeId directory, InodeId ancestor) const;
 

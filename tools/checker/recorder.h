@@ -32,6 +32,17 @@ class Recorder {
     operation.time.end = get_time();
     operation.outcome = std::move(outcome);
   }
+  void begin_fault(FaultKind kind) { history_.faults.push_back({kind, {get_time()}}); }
+  // Records a period that finish_faults does not end.
+  void add_fault(FaultKind kind, Duration duration) {
+    const Duration now = get_time();
+    history_.faults.push_back({kind, {now, now + duration}});
+  }
+  void finish_faults() {
+    for (FaultPeriod& fault : history_.faults) {
+      if (fault.time.end == Duration::max()) fault.time.end = get_time();
+    }
+  }
 
  private:
   std::function<Duration()> clock_;

@@ -1,6 +1,7 @@
 #include "checker/sparse_content.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace reelfs::checker {
 
@@ -14,6 +15,19 @@ std::string SparseContent::read_bytes(uint64_t offset, uint64_t length) const {
                                 begin - extent.offset);
   }
   return result;
+}
+
+uint64_t SparseContent::compute_digest() const {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  uint64_t digest = size_;
+  for (const auto& [first_offset, data] : extents_) {
+    for (uint64_t offset = first_offset; const char byte : data.get_view()) {
+      if (byte != 0)
+        digest = std::rotl(digest * kMultiplier, 29) + (offset << 8 | static_cast<uint8_t>(byte));
+      ++offset;
+    }
+  }
+  return digest;
 }
 
 void SparseContent::write_bytes(uint64_t offset, const Bytes& data) {

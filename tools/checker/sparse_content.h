@@ -14,6 +14,8 @@ class SparseContent {
  public:
   [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] std::string read_bytes(uint64_t offset, uint64_t length) const;
+  // Depends only on the size and the bytes, so a hole equals written zeros.
+  [[nodiscard]] uint64_t compute_digest() const;
   void write_bytes(uint64_t offset, const Bytes& data);
   void erase_bytes(uint64_t offset, uint64_t length);
   void set_size(uint64_t size);

@@ -81,7 +81,7 @@ Task<> Recording::replace_generations() {
   while (!is_finishing_) {
     co_await sleep_for(100ms);
     if (recorder_.get_time() < generation_deadline_) continue;
-    record_status(co_await start_generation());
+    co_await record_status(start_generation());
   }
   for (checker::WorkloadRun& run : runs_) run.is_stopping = true;
   --running_task_count_;
@@ -137,12 +137,16 @@ Task<> Recording::run_worker(checker::Workload& workload, std::unique_ptr<checke
 
 Task<> Recording::split_after_delay(InodeId directory) {
   co_await sleep_for(random_.generate_duration({}, kGenerationLifetime / 2));
-  if (!is_finishing_) record_status(co_await provoke_split(clients_.back(), directory));
+  if (!is_finishing_) co_await record_status(provoke_split(clients_.back(), directory));
   --running_task_count_;
 }
 
-void Recording::record_status(const Status& status) {
-  const bool is_expected = get_history().has_full_disks && has_error(status, ErrorCode::kNoSpace);
+Task<> Recording::record_status(Task<Status> task) {
+  const Duration start_time = recorder_.get_time();
+  const Status status = co_await task;
+  const bool is_expected =
+      has_error(status, ErrorCode::kNoSpace) &&
+      get_history().has_fault_during(checker::FaultKind::kFullCluster, {start_time});
   if (first_failure_ && !is_expected) first_failure_ = status;
 }
 
@@ -165,8 +169,14 @@ Task<Status> Recording::apply_event(std::string line) {
     const Duration now = recorder_.get_time();
     for (auto& isolation : history.isolations)
       isolation.time.end = std::min(isolation.time.end, now);
+  } else if (name == "failure") {
+    recorder_.begin_fault(checker::FaultKind::kFailure);
+  } else if (name == "outage") {
+    recorder_.begin_fault(checker::FaultKind::kOutage);
   } else if (name == "full") {
-    history.has_full_disks = true;
+    recorder_.begin_fault(checker::FaultKind::kFullCluster);
+  } else if (name == "recovered") {
+    recorder_.finish_faults();
   } else {
     co_return make_error(ErrorCode::kInvalidArgument, "'{}' is not an event", line);
   }

@@ -58,7 +58,7 @@ class Recording {
   Task<> run_worker(checker::Workload& workload, std::unique_ptr<checker::Worker> worker);
   Task<> split_after_delay(InodeId directory);
   // Keeps the first failure that a full disk does not explain.
-  void record_status(const Status& status);
+  Task<> record_status(Task<Status> task);
   Task<Status> prepare_nfs_probes(NodeId node, std::string address);
   Task<> probe_while_isolated(size_t isolation_index, std::string address);
   Task<> record_nfs_probe(NodeId node, NfsProbe probe, size_t index);

@@ -45,15 +45,13 @@ std::string get_descriptor_path(int descriptor) {
 Outcome list_entries(int directory) {
   const int descriptor = open(get_descriptor_path(directory).c_str(), O_RDONLY | O_DIRECTORY);
   DIR* stream = descriptor < 0 ? nullptr : fdopendir(descriptor);
-  Outcome outcome;
+  Outcome outcome{.is_read_ahead = true};
   while (stream != nullptr) {
     errno = 0;
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread uses `stream`.
     const dirent* entry = readdir(stream);
     if (entry == nullptr) break;
-    // A mount does not report link identifiers, so each entry gets its own.
-    outcome.add_listed_entry(
-        {entry->d_name, InodeId(entry->d_ino), LinkId(outcome.entries.size())});
+    outcome.add_listed_entry({entry->d_name, InodeId(entry->d_ino), kUnobservedLink});
   }
   // The kernel reports ENOENT for a directory that it knows to be removed.
   if (errno == ENOENT) errno = ESTALE;

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "checker/namespace_tree.h"
+#include "checker/sparse_content.h"
+
 namespace reelfs::checker {
 namespace {
 
@@ -52,7 +55,8 @@ TEST_F(CheckHistoryTest, LookupMayMissOnlyAConcurrentCreate) {
 }
 
 TEST_F(CheckHistoryTest, CreateWithUnknownOutcomeAppliesAtMostOnce) {
-  add_operation(1, kNever, CreateCall{{kTop, "a"}});
+  history_.absences = {{ClientId(1), {2s}}};
+  add_operation(1, kNever, CreateCall{{kTop, "a"}}, {}, 1);
   add_operation(2, 3, LookupCall{{kTop, "a"}}, make_failure(ErrorCode::kNotFound));
   expect_valid();
   add_operation(4, 5, LookupCall{{kTop, "a"}}, make_file(7));
@@ -159,6 +163,114 @@ TEST_F(CheckHistoryTest, DetectsSecondNameThatWasRemovedBeforeTheRename) {
   add_operation(3, 8, ListCall{kTop},
                 {.entries = {make_entry("temporary", 2), make_entry("frame", 2)}});
   expect_violation("second name");
+}
+
+TEST_F(CheckHistoryTest, MountListsAReplacingFileUnderOneName) {
+  add_operation(1, 2, CreateCall{{kTop, "frame"}}, make_file(1));
+  add_operation(1, 2, CreateCall{{kTop, "temporary"}}, make_file(2));
+  add_operation(4, 5, RenameCall{{kTop, "temporary"}, {kTop, "frame"}});
+  add_operation(3, 6, ListCall{kTop},
+                {.entries = {{"temporary", InodeId(2), kUnobservedLink},
+                             {"frame", InodeId(2), kUnobservedLink}},
+                 .is_read_ahead = true});
+  expect_violation("second name");
+  EXPECT_THAT(check_history(history_, {.has_old_mounts = true}), IsEmpty());
+}
+
+TEST_F(CheckHistoryTest, ReconnectionWithoutAFaultExcusesNoSecondName) {
+  add_operation(1, 2, CreateCall{{kTop, "old"}}, make_file(1));
+  add_operation(4, 5, RenameCall{{kTop, "old"}, {kTop, "new"}});
+  add_operation(3, 6, ListCall{kTop},
+                {.entries = {make_entry("old", 1), make_entry("new", 1)}, .has_reconnected = true});
+  history_.faults = {{FaultKind::kFailure, {1s, 2s}}};
+  expect_violation("second name");
+  history_.faults[0].time.end = 4s;
+  expect_valid();
+}
+
+TEST_F(CheckHistoryTest, MountMayRefuseALegalRenameOnlyBesideAnotherChange) {
+  add_operation(1, 2, CreateCall{{kTop, "a"}, FileType::kDirectory}, make_directory(1));
+  add_operation(3, 5, RenameCall{{kTop, "a"}, {kTop, "b"}},
+                {.mount_error = ErrorCode::kNotDirectory});
+  add_operation(3, 5, LookupCall{{kTop, "b"}}, make_directory(1));
+  expect_violation("refused a legal rename");
+  add_operation(4, 6, CreateCall{{kTop, "c"}}, make_file(2));
+  expect_valid();
+}
+
+TEST_F(CheckHistoryTest, DetectsWrongLinkCountOfADirectory) {
+  add_operation(1, 2, CreateCall{{kTop, "a"}, FileType::kDirectory}, make_directory(1));
+  add_operation(3, 4, GetAttributesCall{kTop}, make_directory(kTop.value));
+  expect_violation("get_attributes");
+  get_last_operation().outcome->inode->link_count = 3;
+  expect_valid();
+}
+
+TEST_F(CheckHistoryTest, SuccessfulCallWithoutAnInodeMustBeLegal) {
+  add_operation(1, 2, LookupCall{{kTop, "a"}});
+  expect_violation("lookup");
+  add_operation(1, 2, CreateCall{{kTop, "a"}});
+  expect_valid();
+  add_operation(3, 4, CreateCall{{kTop, "a"}});
+  expect_violation("create");
+}
+
+TEST_F(CheckHistoryTest, OnlyAdditionsToAFullClusterMayLackSpace) {
+  history_.faults = {{FaultKind::kFullCluster, {3s, 6s}}, {FaultKind::kOutage, {0s, 9s}}};
+  add_operation(4, 5, CreateCall{{kTop, "a"}}, make_failure(ErrorCode::kNoSpace));
+  expect_valid();
+  for (const Interval time : {Interval{1s, 2s}, Interval{7s, 8s}}) {
+    get_last_operation().time = time;
+    expect_violation("while the cluster had space");
+  }
+  get_last_operation().time = {4s, 5s};
+  get_last_operation().call = RemoveCall{{kTop, "a"}};
+  expect_violation("adds nothing");
+}
+
+TEST_F(CheckHistoryTest, CallMustReturnInTimeOutsideOutagesAndAbsences) {
+  add_operation(1, 50, CreateCall{{kTop, "a"}}, make_file(1));
+  history_.faults = {{FaultKind::kFailure, {2s, 45s}}};
+  expect_violation("pending for 49000 ms");
+  history_.faults[0].kind = FaultKind::kOutage;
+  expect_valid();
+  history_.faults[0].time.end = 20s;
+  history_.absences = {{ClientId(1), {25s, 45s}}};
+  expect_violation("pending for 30000 ms");
+  history_.absences[0].client = ClientId(0);
+  expect_valid();
+  add_operation(51, kNever, LookupCall{{kTop, "a"}});
+  expect_violation("no reply");
+}
+
+TEST_F(CheckHistoryTest, SnapshotMustHaveTheTreeOfOneInstant) {
+  const auto make_snapshot = [](std::initializer_list<const char*> names) {
+    NamespaceTree tree(kTop);
+    for (const char* name : names) tree.add_link({kTop, name}, *make_file(1).inode);
+    return make_data(tree.describe_tree());
+  };
+  add_operation(1, 2, CreateCall{{kTop, "a"}}, make_file(1));
+  add_operation(4, 5, RenameCall{{kTop, "a"}, {kTop, "b"}});
+  add_operation(3, 6, SnapshotCall(), make_snapshot({"a"}));
+  add_operation(3, 6, SnapshotCall(), make_snapshot({"b"}));
+  expect_valid();
+  for (const Outcome& outcome : {make_snapshot({}), make_snapshot({"a", "b"})}) {
+    get_last_operation().outcome = outcome;
+    expect_violation("snapshot");
+  }
+}
+
+TEST_F(CheckHistoryTest, SnapshotMustHaveEarlierWritesAndNoLaterOnes) {
+  begin_scope(ScopeKind::kFile);
+  add_operation(1, 2, WriteCall{2, Bytes(std::string("a"))});
+  add_operation(5, 6, WriteCall{2, Bytes(std::string("b"))});
+  add_operation(3, 4, SnapshotCall());
+  for (const char byte : {'\0', 'a', 'b'}) {
+    SparseContent content;
+    content.write_bytes(0, Bytes(std::string{0, 0, byte}));
+    get_last_operation().outcome->value = content.compute_digest();
+    byte == 'a' ? expect_valid() : expect_violation("snapshot");
+  }
 }
 
 TEST_F(CheckHistoryTest, DetectsLostWriteAndRepeatedAppend) {

@@ -21,23 +21,33 @@ class ContentWorkload final : public FileWorkload {
  private:
   static constexpr uint64_t kRegionDistance = uint64_t{4} << 20;
 
+  // After a failed buffered write, the session's open files accept no further write.
   Task<> run_session(Worker& worker) override {
-    const File file = co_await open_file(worker, {.access_mask = kReadAndWrite, .is_direct = true});
-    if (!file) co_return;
-    while (co_await worker.wait_for_next_step()) {
-      const Call call = generate_call(worker);
-      if (worker.get_nfs_session() != nullptr && std::holds_alternative<PunchHoleCall>(call))
-        continue;
-      if (needs_native_request(worker, call)) {
-        co_await worker.record_operation(get_scope(), call,
-                                         send_request(worker.get_session(), call));
-      } else if (worker.get_random().generate_bool(0.4)) {
-        co_await record_call_with_open(worker, call);
-      } else {
-        co_await record_call(worker, *file, call);
+    for (bool has_failed_write = true; has_failed_write;) {
+      const File file =
+          co_await open_file(worker, {.access_mask = kReadAndWrite, .is_direct = true});
+      if (!file) co_return;
+      has_failed_write = false;
+      while (!has_failed_write && co_await worker.wait_for_next_step()) {
+        has_failed_write = co_await run_step(worker, *file);
       }
+      static_cast<void>(co_await file->close_file());
     }
-    static_cast<void>(co_await file->close_file());
+  }
+
+  // Returns true if a call through a buffered file got kNoSpace.
+  Task<bool> run_step(Worker& worker, WorkloadFile& file) {
+    const Call call = generate_call(worker);
+    if (worker.get_nfs_session() != nullptr && std::holds_alternative<PunchHoleCall>(call))
+      co_return false;
+    if (needs_native_request(worker, call)) {
+      co_await worker.record_operation(get_scope(), call, send_request(worker.get_session(), call));
+    } else if (worker.get_random().generate_bool(0.4)) {
+      co_return is_out_of_space(co_await record_call_with_open(worker, call));
+    } else {
+      co_await record_call(worker, file, call);
+    }
+    co_return false;
   }
 
   [[nodiscard]] bool needs_native_request(const Worker& worker, const Call& call) const {

@@ -23,6 +23,9 @@ class FileWorkload : public Workload {
   // Records `call` around an open, the call and a close.
   Task<Outcome> record_call_with_open(Worker& worker, Call call);
 
+  static bool is_out_of_space(const Outcome& outcome) {
+    return outcome.error && outcome.error->code == ErrorCode::kNoSpace;
+  }
   [[nodiscard]] InodeId get_inode() const { return inode_; }
 
  private:

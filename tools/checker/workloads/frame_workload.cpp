@@ -1,4 +1,4 @@
-#include "base/hash.h"
+#include "checker/frame_model.h"
 #include "checker/workloads/namespace_calls.h"
 #include "checker/workloads/nfs_calls.h"
 #include "checker/workloads/nfs_file.h"
@@ -7,10 +7,6 @@
 
 namespace reelfs::checker {
 namespace {
-
-uint64_t compute_frame_digest(std::string_view content) {
-  return content.size() << 32 | compute_crc32c(content);
-}
 
 class FrameWorkload final : public Workload {
  public:
@@ -64,7 +60,7 @@ class FrameWorkload final : public Workload {
   }
 
   Task<Outcome> record_fetch(Worker& worker, const std::string& name, Duration hold_time) {
-    return worker.record_operation(get_scope(), FetchCall{name},
+    return worker.record_operation(get_scope(), FetchCall{name, hold_time},
                                    fetch_frame(worker, name, hold_time));
   }
 

@@ -14,8 +14,7 @@ class LockWorkload final : public FileWorkload {
   Task<> read_final_state(Worker& worker) override {
     const File file = co_await open_file(worker, {.access_mask = kReadAndWrite});
     if (!file) co_return;
-    const LockCall lock{LockType::kExclusive, 0, byte_count_ - 1};
-    co_await worker.record_operation(get_scope(), lock, file->wait_for_lock(lock));
+    co_await record_blocking_lock(worker, *file, {LockType::kExclusive, 0, byte_count_ - 1});
     co_await record_call(worker, *file, ReadCall{0, byte_count_});
     co_await release_all_locks(worker, *file);
   }
@@ -41,8 +40,9 @@ class LockWorkload final : public FileWorkload {
     }
   }
 
-  static bool is_out_of_space(const Outcome& outcome) {
-    return outcome.error && outcome.error->code == ErrorCode::kNoSpace;
+  Task<Outcome> record_blocking_lock(Worker& worker, WorkloadFile& file, LockCall lock) {
+    lock.is_blocking = true;
+    return worker.record_operation(get_scope(), lock, file.wait_for_lock(lock));
   }
 
   LockCall generate_lock(Random& random) const {
@@ -60,7 +60,7 @@ class LockWorkload final : public FileWorkload {
     if (lock.type != LockType::kUnlock && random.generate_bool(0.1)) {
       // A waiter that holds nothing cannot deadlock.
       if ((co_await release_all_locks(worker, file)).error) co_return Outcome();
-      outcome = co_await worker.record_operation(get_scope(), lock, file.wait_for_lock(lock));
+      outcome = co_await record_blocking_lock(worker, file, lock);
     } else {
       outcome = co_await record_call(worker, file, lock);
     }

@@ -76,7 +76,7 @@ class NamespaceCaller {
 
 // The kernel refuses some renames by itself, from two lookups that are not atomic and from its own
 // view of the ancestors of a handle (docs/guarantees.md). That has no effect, so the library
-// repeats the call.
+// repeats the call, and the checker requires a concurrent change.
 bool may_be_refusal_by_kernel(const Call& call, const Outcome& outcome) {
   using enum ErrorCode;
   const auto* rename = std::get_if<RenameCall>(&call);
@@ -91,13 +91,17 @@ bool may_be_refusal_by_kernel(const Call& call, const Outcome& outcome) {
 
 Task<Outcome> perform_namespace_call(Worker& worker, Call call) {
   MountAccess* mount = worker.get_mount();
+  std::optional<ErrorCode> mount_error;
   if (mount != nullptr && co_await mount->prepare_call(call)) {
     Outcome outcome = co_await mount->perform_call(call);
     if (!may_be_refusal_by_kernel(call, outcome)) co_return outcome;
+    mount_error = outcome.error->code;
   }
   NamespaceCaller caller(worker.get_session());
-  co_return co_await std::visit([&](const auto& typed) { return caller.perform_call(typed); },
-                                call);
+  Outcome outcome =
+      co_await std::visit([&](const auto& typed) { return caller.perform_call(typed); }, call);
+  outcome.mount_error = mount_error;
+  co_return outcome;
 }
 
 Task<Outcome> record_namespace_call(Worker& worker, ScopeId scope, Call call) {

@@ -89,11 +89,7 @@ class NfsCaller {
     };
     const Status status = co_await nfs_client::list_directory(session_, get_handle(call.directory),
                                                               add_entry, kPageSize);
-    // A listing that continues on another node may have a renamed entry under both names.
-    if (session_.get_connection_count() != connection_count) {
-      for (size_t index = 0; index < outcome.entries.size(); ++index)
-        outcome.entries[index].link = LinkId(index);
-    }
+    outcome.has_reconnected = session_.get_connection_count() != connection_count;
     co_return status ? std::move(outcome) : convert_to_outcome(status);
   }
 
@@ -103,6 +99,9 @@ class NfsCaller {
                                    attributes.link_count, kUnobservedParent}};
   }
   Outcome observe_object(const Result<nfs_client::Object>& object) {
+    // A COMPOUND is not atomic. The call has succeeded, but its object was removed before the
+    // GETATTR.
+    if (has_error(object, ErrorCode::kConflict)) return {};
     if (!object) return convert_to_outcome(object);
     worker_.add_nfs_object(*object);
     return observe_attributes(object->attributes);
@@ -143,10 +142,7 @@ Task<Outcome> record_nfs_call(Worker& worker, ScopeId scope, Call call) {
   const OperationIndex index = worker.begin_operation(scope, call);
   Outcome outcome =
       co_await std::visit([&](const auto& typed) { return caller.perform_call(typed); }, call);
-  // A COMPOUND is not atomic. If its object was removed before the GETATTR, the inode is unknown.
-  if (!outcome.error || outcome.error->code != ErrorCode::kConflict) {
-    worker.get_recorder().finish_operation(index, outcome);
-  }
+  worker.get_recorder().finish_operation(index, outcome);
   co_return outcome;
 }
 

@@ -1,0 +1,20 @@
+// Checks that the cluster serves whenever the history records no fault that prevents it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "checker/linearizability.h"
+
+namespace reelfs::checker {
+
+// Describes the first kNoSpace outside a FaultKind::kFullCluster, or of a call that adds nothing.
+[[nodiscard]] std::optional<std::string> find_wrong_space_error(const History& history,
+                                                                const OperationList& operations);
+// Describes the first call that was pending for more than `call_timeout` without an interruption by
+// an outage or by an absence of its client. Blocking lock calls have no limit.
+[[nodiscard]] std::optional<std::string> find_slow_call(const History& history,
+                                                        const OperationList& operations,
+                                                        Duration call_timeout);
+
+}  // namespace reelfs::checker
