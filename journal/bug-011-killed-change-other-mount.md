@@ -13,3 +13,6 @@ copy of it restores the network if the job is still there. That copy fails befor
 
 **Still open.** If the daemon itself dies or its connection is aborted, the kernel ends the call while a copy can run. Stores to a mapping without a
 descriptor are committed after the exit.
+
+An exit sends no request that the mount could delay. In Linux 6.1, `fuse_vma_close` starts the write-back, `fuse_writepages_send` ends it after copying the pages, and
+`fuse_file_release` is asynchronous. With libfuse's `passthrough_ll` example stopped, such a process is reaped too, and its store arrives later. Linux 7.3 waits.

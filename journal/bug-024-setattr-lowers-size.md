@@ -11,6 +11,7 @@ or the return of `FUSE_NOTIFY_INVAL_ENTRY` with the file as its parent: `fuse_re
 (read in Linux 6.1, measured on 7.3). Meanwhile `stat` waits, and the kernel is made to ignore other replies.
 
 **Test.** `MountSizeOrderTest.ReplyToAStarvedSetattrDoesNotLowerTheSize` failed before the fix. The report's two scripts pass.
+`MountDelayedMessageTest.ReplyToASetattrDoesNotLowerTheSize` forces the order, and fails on 1634120.
 
 **Cost.** One notification per such call on a file that is open for reading. A `setxattr` of a caller that cannot be inspected can wait 5 s in that
 race.

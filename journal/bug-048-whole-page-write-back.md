@@ -16,3 +16,15 @@ that differ.
 **Still open.** Without a lock the whole page is committed (`KnownIssueWriteBackWithoutALockKeepsTheBytesOfAnotherMount`). No exact fix exists: the
 kernel has one dirty bit per page, and `fuse_writepage_locked` copies the page. If a byte equals its cached value and another client has changed it,
 the request is the same whether or not the program stored that value, and the two cases need opposite results. A lock excludes the second.
+
+**Attempt.** A build with a baseline for every page passed that test, but lost synced stores. After two mounts had synced `shot010_v001`, `shot250_v007` and
+`shot010_v002` in turn, the file had `shot250_v002`. It was not kept. Two mounts of libfuse's `passthrough_ll` example revert the bytes too, on Linux 6.1 and 7.3.
+
+## Later finds
+
+The second independent test of clients found both. Both tests failed before their fix, and both scripts pass.
+
+- Find 6: a page that another thread read during a partial unlock had no baseline, and reverted the next holder's record. The baseline now exists before
+  the lock changes (`MountRecordLockTest.PageThatIsReadDuringAPartialUnlockKeepsTheReleasedRecord`).
+- Find 3: any lock in a page caused the loss of the attempt above, for unlocked bytes. Now only an exclusive lock does, which needs the baseline
+  (`KnownIssueOnlyAnExclusiveLockHidesTheStoreOfAnOutdatedValue`).

@@ -11,4 +11,8 @@
 **Test.** `MountSemanticsTest.FatalSignalEndsReadsThatWaitForAQuorum` failed before the fix. The report's script uses `mkdir`, which [no signal
 ends](bug-010-killed-change-same-mount.md) now. With `stat` it fails before the fix and passes after it.
 
-**Still open.** By reading: a read through the page cache in a process with several threads, for which the kernel sends no interrupt.
+**Threads.** The kernel sends no interrupt for a read-ahead. The mount now fails those of a thread that waits for a page while such a signal is pending. The
+kernel repeats the read synchronously, and interrupts that if the signal is for this thread.
+`MountBlockedJobTest.CoreSignalEndsABufferedReadOfAProcessWithThreads` failed before the fix.
+
+**Still open.** Threads whose `wchan` the daemon cannot read.

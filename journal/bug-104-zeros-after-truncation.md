@@ -12,5 +12,20 @@ records the shrink. A raise uses the newest size, and a truncation discards it o
 **Test.** `MountSizeOrderTest.OpenAfterARemoteTruncationReadsNoZerosBesideAnAppender` and `RaiseForAReaderDoesNotFollowALocalTruncation` failed before
 the fix. The reports' scripts pass.
 
-**Still open.** As documented, a read through an older descriptor after a remote truncation, or during a local one, can return zeros:
-`fuse_read_update_size` ignores a short reply then. `tests/known_bugs/stress/zeros_after_remote_truncation.py` shows it, in 178 of 2,400 reads.
+`MountDelayedMessageTest` forces both orders by delaying one message of the daemon. `AppendDoesNotRestoreTheOldSizeAfterAnOpen` fails on 1634120, and
+`RaiseForAReaderDoesNotFollowALocalTruncation` fails if `store_file_size` omits its check.
+
+## Older descriptors, and reads during a local truncation
+
+**Cause.** `fuse_read_update_size` ignores a short reply after any concurrent change of the inode, and the read returns the page's padding.
+
+**Fix.** The mount holds such a reply until it has seen a small enough size in the kernel, and lowers that with a getattr or setattr of its own.
+
+**Test.** `ReadAfterARemoteTruncationReturnsNoZeros`, `ReadDuringALocalTruncationReturnsNoZeros` and `AppendAfterARemoteTruncationExposesNoPadding` failed before
+the fix. Three readers beside 60 truncations per second had zeros in about 1% of their reads, and now in none, also beside `chmod`, `link` and lock calls.
+
+**Cost.** The first read at the end of a shortened file takes some milliseconds more. If the size cannot be lowered in 8 s, the request fails with `EIO`.
+
+**Still open.** `fuse_write_update_attr` sets the size after an append from the offset at the start of the call, whatever the daemon has done meanwhile.
+Beside a continuous appender, 0.1 to 0.3% of those reads still had zeros, instead of 31%. Holding the reads for the whole append stalled them for 16 s,
+because the append waits for their pages. `tests/known_bugs/stress/zeros_after_remote_truncation.py` shows it. After `umount -l` the mount cannot lower the size.

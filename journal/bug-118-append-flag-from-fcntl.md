@@ -17,3 +17,7 @@ misplaced pages are dropped before the reply.
 **Still open.** With `O_RDWR` a record can still be torn (`KnownIssueAppendFlagFromFcntlIsAtomicForAReadableDescriptor`). `fcntl` sends no request,
 `fuse_fill_write_pages` ends a request at a page without valid content, and no request says that another follows. Delaying its commit would
 acknowledge an append that is not durable, and bypassing the cache would make `fuse_file_mmap` refuse shared mappings.
+
+**Attempt.** From Linux 6.6 a descriptor that bypasses the cache can be mapped. A build in which every `O_RDWR` descriptor does so passed that test on Linux 7.3. Its cached reads of 4 KiB
+fell from 860,000 to 2,500 per second at a load of 50, and older kernels gain nothing, so it was not kept. Two mounts of libfuse's `passthrough_ll` example tear the records of cached
+`O_RDWR` descriptors too: 17 of 4,000 on Linux 6.1, and 1,112 on 7.3.

@@ -13,3 +13,12 @@
 **Cost.** It waits for every file of the mount with buffered writes, also if that file's shard is unavailable. [A later fix](bug-new-directory-rename-waits.md) removed that.
 
 **Still open.** It does not return the loss of a closed file whose inode the kernel has evicted.
+
+## Files that another client has moved or linked
+
+The rename now checks the last known path of each other open file with uncommitted or lost data, and commits those that have moved or have several links.
+A search of the renamed tree runs beside that after 0.1 s, so an unrelated shard cannot block it. The cost is one leased lookup per component of those paths.
+`DirectoryRenameCommitsOpenFilesThatAnotherMountMovedThere` failed before the fix.
+
+Reading showed a second omission. The mount's own lookup for a size refresh recorded the root as the file's parent, so its mapped stores were not collected.
+`DirectoryRenameCommitsTheStoresOfAFileWhoseSizeWasRefreshed` failed before the fix.

@@ -13,3 +13,12 @@ sequential writes of 4 KiB reached 0.9 to 1.3 MB/s instead of 49 to 104 MB/s (th
 **Test.** `tests/known_bugs/suspects/syncfs_does_not_commit.py` shows it.
 
 **Still open.** Use `fsync`, `close` or `O_SYNC`.
+
+**Other kernels.** libfuse's header documents `FUSE_SYNCFS` only for `fuseblk` mounts from Linux 6.18, which need root and a block device. That was not tried.
+A patch of August 2026 adds the flag `FUSE_HAS_SYNCFS` for other mounts of root, which libfuse's copy of the kernel's header lacks so far.
+On Linux 6.1 and 7.3, `syncfs` on libfuse's `passthrough_ll` example returns 0 while its daemon is stopped.
+
+| Sequential writes, MB/s in two runs at a load of 50 | 4 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|
+| Buffered | 118, 133 | 257, 314 | 204, 232 |
+| Each committed | 1.7, 1.7 | 22, 24 | 89, 94 |

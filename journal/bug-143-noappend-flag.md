@@ -14,3 +14,5 @@
 
 **Still open.** For `io_submit`, io_uring and callers that cannot be inspected, which that test shows. The offset is no evidence: a true append also
 has an old one after another client's append.
+
+On Linux 7.3, libfuse's `passthrough_ll` example appends even for `pwritev2`. Linux 6.1 refuses the flag.

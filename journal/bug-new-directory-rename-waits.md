@@ -13,5 +13,4 @@ callers now update a file's parent too.
 **Test.** `MountLostWriteTest.DirectoryRenameDoesNotWaitForUnrelatedWrites` failed before the fix. `DirectoryRenameCommitsOpenFilesThatWereMovedOrLinked`
 checks the selection. Both scripts pass.
 
-**Still open.** An open file that another client has moved into the directory, and that this mount has not looked up since, is not committed. Asking the
-cluster for each file's location would wait for unrelated shards again.
+[The entry of bug 119](bug-119-directory-rename-publishes-empty-files.md) covers the files that another client has moved.

@@ -14,5 +14,6 @@ write-backs omit the changed bytes until the pages are dropped and their write-b
 **Test.** `MountConcurrentStoreTest` (two tests) and `MountSplitWriteTest.StoreToARefilledPageDoesNotRevertTheWrite` failed at 4f340a8. They and the
 report's script pass on Linux 7.3 and 6.1.
 
-**Cost.** A store to the very bytes of a write or hole punch that has not returned can be overwritten by it. The wait for the invalidation is still that
+**Cost.** A store to the very bytes of a write or hole punch that has not returned could be overwritten by it, until [a later fix](bug-new-write-discards-later-store.md).
+The wait for the invalidation is still that
 of `wait_unless_blocked`, which ends by a heuristic.

@@ -11,7 +11,11 @@ ordinary writes, which never enter that queue.
 mount omits the wait for the queue after one.
 
 **Test.** `MountUnavailableFilesTest.BlockedDirectReadsDoNotDelayTheLockOrRenameOfAWritableFile` failed at 4f340a8. Both scripts pass on Linux 7.3.
-The `msync` case has no regression test. Linux 6.16 as the boundary was not tested, only 6.1 and 7.3.
+The `msync` case has no regression test.
+The boundary is commit 0c58a97f919c, "fuse: remove tmp folio for writebacks and internal rb tree", in the maintainer's pull request `fuse-update-6.16`.
 
-**Remains.** Before Linux 6.16, 256 unanswered write-backs or page cache reads still delay these calls, because the kernel does not show whose
-write-backs it has queued. On every kernel they delay the rename of a directory with a writable descriptor below it.
+The limit is now the highest that the kernel grants to any daemon, 334 per GiB of memory. A file still has at most 256 active write-backs, and the others wait
+in the daemon with a copy of their data. `BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile` failed before that.
+
+**Remains.** At the new limit these calls still wait before Linux 6.16, because the kernel does not show whose write-backs it has queued. On every
+kernel, so does the rename of a directory with a writable descriptor below it.

@@ -117,6 +117,7 @@ bool InodeLocks::has_locks_of(const OpenFile* file) const {
 std::vector<uint64_t> InodeLocks::list_boundaries() const {
   std::vector<uint64_t> offsets;
   for (const HeldRange& range : ranges_) {
+    if (range.lock.type != LockType::kExclusive) continue;
     offsets.push_back(range.lock.first_byte);
     if (range.lock.last_byte < kMaximumFileSize) offsets.push_back(range.lock.last_byte + 1);
   }

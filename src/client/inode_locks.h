@@ -64,7 +64,7 @@ class InodeLocks {
 
   [[nodiscard]] bool has_locks() const { return !ranges_.empty(); }
   [[nodiscard]] bool has_locks_of(const OpenFile* file) const;
-  // Returns the offsets at which a locked range begins, and those that follow its last byte.
+  // Returns the offsets at which an exclusive lock begins, and those that follow its last byte.
   [[nodiscard]] std::vector<uint64_t> list_boundaries() const;
 
  private:

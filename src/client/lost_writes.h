@@ -48,6 +48,7 @@ class LostWrites {
   void forget_loss(InodeId inode) { losses_.erase(inode); }
 
   [[nodiscard]] bool is_empty() const { return losses_.empty(); }
+  [[nodiscard]] bool has_loss(InodeId inode) const { return losses_.contains(inode); }
   [[nodiscard]] std::vector<InodeId> list_inodes() const;
 
  private:

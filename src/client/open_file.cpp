@@ -198,10 +198,12 @@ std::vector<uint64_t> OpenFile::list_lock_boundaries() const {
 
 uint64_t OpenFile::get_known_size() const { return inode_->get_merged_attributes().size; }
 
+bool OpenFile::has_buffered_writes() const { return !inode_->get_write_buffer().is_empty(); }
+
 bool OpenFile::is_replaceable() const {
   const InodeLocks& locks = inode_->get_locks();
   if (!is_writable()) return !locks.has_locks_of(this);
-  return !locks.has_locks() && inode_->get_write_buffer().is_empty() && !losses_.has_seen_loss();
+  return !locks.has_locks() && !has_buffered_writes() && !losses_.has_seen_loss();
 }
 
 Task<Result<ReadResponse>> OpenFile::read_piece(uint64_t offset, size_t length, bool is_direct) {

@@ -121,6 +121,7 @@ class OpenFile {
   [[nodiscard]] const Attributes& get_opened_attributes() const { return opened_attributes_; }
   // The newest size that the session has seen, including its buffered writes.
   [[nodiscard]] uint64_t get_known_size() const;
+  [[nodiscard]] bool has_buffered_writes() const;
   [[nodiscard]] bool was_created() const { return was_created_; }
   // True if nothing is lost by replacing this file with one of another session: it has no locks,
   // and if it is writable, the inode has no locks, no buffered writes and no failed writes. A write

@@ -6,6 +6,7 @@
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
 #include "fuse/moved_directory.h"
+#include "fuse/short_read.h"
 #include "fuse/size_refresh.h"
 #include "fuse/squashed_access.h"
 #include "fuse/write_back.h"
@@ -47,6 +48,15 @@ Task<Result<Attributes>> read_committed_attributes(Request& request, KernelNodeI
   co_return co_await request.get_session()->get_attributes(inode);
 }
 
+// The request on whose behalf the daemon opens the file can hold its pages and its inode lock.
+Task<Status> serve_own_getattr(Request& request, KernelNodeId node) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await request.get_session()->get_attributes(request.get_inode(node)));
+  attributes.size = prepare_lowering_reply(request.get_state(), node);
+  request.reply_with_attributes(node, attributes);
+  co_return Status();
+}
+
 // The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
 Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
   PermissionRefresher& refresher = request.get_state().permission_refresher;
@@ -69,14 +79,17 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     co_return Status();
   }
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
-    co_await announce_file_size(request, *attributes);
+    co_await announce_file_size(request, node, *attributes);
     request.reply_with_attributes(node, *attributes);
     co_return Status();
+  }
+  if (!has_handle && is_own_thread(thread_id) && !refresher.is_refreshing_thread(thread_id)) {
+    co_return co_await serve_own_getattr(request, node);
   }
   if (has_handle) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await request.get_session()->get_attributes(request.get_inode(node)));
-    co_await announce_file_size(request, attributes);
+    co_await announce_file_size(request, node, attributes);
     request.get_state().nodes.get_node(node).file_size.get_readers().add_thread(thread_id);
     request.reply_with_attributes(node, attributes);
     co_return Status();
@@ -85,11 +98,10 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   // tar takes a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && attributes.size > 0 &&
       may_have_dirty_pages(request.get_state(), node)) {
-    CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
-    CO_ASSIGN_OR_RETURN(attributes, co_await read_committed_attributes(request, node));
+    attributes.allocated_bytes = std::min(attributes.size, get_page_size());
   }
   co_await refresher.refresh_if_changed(thread_id, node, attributes);
-  co_await announce_file_size(request, attributes, /*may_wait=*/true);
+  co_await announce_file_size(request, node, attributes, /*may_wait=*/true);
   request.reply_with_attributes(node, attributes);
   co_return Status();
 }
@@ -97,7 +109,8 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
 Task<Status> serve_size_setattr(Request& request, KernelNodeId node) {
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await request.get_session()->get_attributes(request.get_inode(node)));
-  attributes.size = co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/true);
+  attributes.size =
+      co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
   request.reply_with_attributes(node, attributes);
   co_return Status();
 }
@@ -113,15 +126,21 @@ Task<Result<Attributes>> change_attributes(Request& request, SetAttributesReques
 
 Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttributesRequest changes,
                                   std::optional<HandleId> handle) {
+  const PageCacheState::LockHolder lock_holder(request.get_state().nodes.get_node(node).page_cache);
   changes.credentials = request.read_credentials();
   changes.inode = request.get_inode(node);
   const bool truncates = changes.size.has_value();
+  // The write-back of an earlier munmap would replace the time.
+  if (changes.modification_time) {
+    CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), node));
+  }
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await change_attributes(request, std::move(changes), handle));
   if (truncates) {
     co_await prepare_truncation_reply(request, node, attributes.size, /*holds_inode_lock=*/true);
   } else {
-    attributes.size = co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/true);
+    attributes.size =
+        co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
   }
   request.reply_with_attributes(node, attributes);
   // The kernel applies the reply to a setattr unconditionally.

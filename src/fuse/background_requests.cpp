@@ -3,11 +3,14 @@
 #include <linux/fuse.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "fuse/kernel_request.h"
 
 namespace reelfs::fuse {
 namespace {
+
+constexpr unsigned kBackgroundLimitWithoutSysfs = 256;
 
 // Only a direct read has a lock owner, and its caller waits for it.
 bool may_be_background_request(const char* request) {
@@ -26,6 +29,15 @@ bool may_be_background_request(const char* request) {
 
 }  // namespace
 
+unsigned get_background_request_limit() {
+  static const unsigned kLimit = [] {
+    unsigned limit = 0;
+    std::ifstream("/sys/module/fuse/parameters/max_user_bgreq") >> limit;
+    return limit > 0 ? limit : kBackgroundLimitWithoutSysfs;
+  }();
+  return kLimit;
+}
+
 BackgroundRequests::Registration::Registration(BackgroundRequests& requests) : requests_(requests) {
   if (!may_be_background_request(requests.kernel_.get_request())) return;
   sequence_ = ++requests.dispatched_count_;
@@ -42,14 +54,14 @@ BackgroundRequests::Registration::~Registration() {
 
 Task<Status> BackgroundRequests::wait_for_queued_requests(KernelNodeId file) {
   while (true) {
-    while (unanswered_requests_.size() >= kMaximumBackgroundRequests) {
+    while (unanswered_requests_.size() >= get_background_request_limit()) {
       co_await reply_waiters_.wait();
     }
     const uint64_t first_count = dispatched_count_;
     const size_t unanswered_count = unanswered_requests_.size();
     CO_RETURN_IF_ERROR(co_await kernel_.wait_for_device_queue(file));
     // If fewer requests were active at the start of that wait, the second queue was empty.
-    if (unanswered_count + dispatched_count_ - first_count < kMaximumBackgroundRequests) {
+    if (unanswered_count + dispatched_count_ - first_count < get_background_request_limit()) {
       co_return Status();
     }
   }

@@ -1,5 +1,5 @@
 // The kernel sends read-ahead, write-back and release requests without making their caller wait.
-// Beyond kMaximumBackgroundRequests it holds them in a second queue, which other requests overtake.
+// Beyond a limit it holds them in a second queue, which other requests overtake.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -9,7 +9,11 @@
 
 namespace reelfs::fuse {
 
-inline constexpr unsigned kMaximumBackgroundRequests = 256;
+// Beyond this number of background requests, the kernel omits optional ones.
+inline constexpr unsigned kCongestionThreshold = 192;
+
+// Returns the highest limit that the kernel grants to any daemon, by default 334 per GiB of memory.
+[[nodiscard]] unsigned get_background_request_limit();
 
 // Orders an operation after the background requests that the kernel created before it.
 class BackgroundRequests {

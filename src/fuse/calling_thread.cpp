@@ -83,7 +83,8 @@ std::optional<KilledThread> find_fatal_signal(pid_t thread_id) {
   }
   if (signals == 0 || read_status_field(thread_id, "TracerPid:\t") != "0") return std::nullopt;
   return KilledThread{
-      thread_id, (signals & own_signals) == 0 && read_status_field(thread_id, "Threads:\t") != "1"};
+      thread_id, (signals & own_signals) == 0 && read_status_field(thread_id, "Threads:\t") != "1",
+      is_waiting_for_page(thread_id)};
 }
 
 // The line has the daemon's id in each namespace, from that of /proc down to its own.
@@ -116,6 +117,12 @@ bool is_thread_visible(pid_t thread_id) {
 bool is_thread_hidden(pid_t thread_id) {
   const std::string path = format_thread_path(thread_id, "status");
   return access(path.c_str(), R_OK) != 0 && (errno == ENOENT || errno == EACCES || errno == EPERM);
+}
+
+bool is_waiting_for_page(pid_t thread_id) {
+  std::string function;
+  open_thread_file(thread_id, "wchan") >> function;
+  return function.starts_with("folio_wait_bit") || function.starts_with("wait_on_page_bit");
 }
 
 bool has_search_capability(pid_t thread_id) {

@@ -20,6 +20,8 @@ namespace reelfs::fuse {
 [[nodiscard]] bool is_thread_visible(pid_t thread_id);
 // True if /proc denies the daemon access to a visible thread, as with the option hidepid.
 [[nodiscard]] bool is_thread_hidden(pid_t thread_id);
+// True if the thread is known to wait for a page of the page cache.
+[[nodiscard]] bool is_waiting_for_page(pid_t thread_id);
 // True if the thread is known to have CAP_DAC_OVERRIDE or CAP_DAC_READ_SEARCH.
 [[nodiscard]] bool has_search_capability(pid_t thread_id);
 
@@ -48,6 +50,8 @@ struct KilledThread {
   pid_t id = 0;
   // The signal may be for another thread of the process, until whose return this one keeps running.
   bool may_return_first = false;
+  // Its requests are then read-aheads, which the kernel never interrupts.
+  bool waits_for_page = false;
 };
 
 // Returns the threads whose process a signal is terminating.

@@ -1,8 +1,9 @@
 #include "fuse/file_growth.h"
 
-#include "fuse/kernel_version.h"
+#include "fuse/session_recovery.h"
 #include "fuse/stale_pages.h"
 #include "fuse/system_call.h"
+#include "fuse/write_back.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -15,9 +16,10 @@ KernelFileSize* find_file_size(MountState& state, KernelNodeId id) {
   return node == nullptr ? nullptr : &node->file_size;
 }
 
-// Returns the node of a regular file, after recording its newest size. `attributes` can be older.
-std::optional<KernelNodeId> observe_file_size(Request& request, const Attributes& attributes) {
-  const std::optional<KernelNodeId> id = request.get_state().nodes.find_file(attributes.inode);
+// Records the newest size of a regular file, and returns its node. `attributes` can be older.
+std::optional<KernelNodeId> observe_file_size(Request& request, std::optional<KernelNodeId> id,
+                                              const Attributes& attributes) {
+  if (!id) id = request.get_state().nodes.find_file(attributes.inode);
   if (!id || attributes.type != FileType::kRegular) return std::nullopt;
   KernelFileSize& file_size = request.get_state().nodes.get_node(*id).file_size;
   file_size.record_request_of_thread(request.get_thread_id());
@@ -37,11 +39,11 @@ Task<> store_file_size(MountState& state, KernelNodeId id, uint64_t size) {
     co_return;
   }
   const std::shared_ptr<Notification> store = state.file_notifier.start_size_store(id, size);
-  file_size->set_store(store);
+  file_size->set_store(store, size);
   co_await store->get_completion().get_value();
   file_size = find_file_size(state, id);
   if (file_size == nullptr) co_return;
-  file_size->set_store(nullptr);
+  file_size->set_store(nullptr, 0);
   if (file_size->has_shrunk_since(version)) {
     // The kernel may have taken `size` after the smaller one.
     file_size->record_shrink();
@@ -59,18 +61,12 @@ Task<> run_size_raise(MountState& state, KernelNodeId id, uint64_t size, Future<
 }
 
 Task<> confirm_applied_reply(MountState& state, KernelNodeId id, UnappliedReply reply) {
-  // Some of these releases do not take the lock. The caller does not block before it has set the
-  // size.
-  static const bool kMayOmitLock = !is_kernel_older_than("6.19") && is_kernel_older_than("7.3");
   co_await state.file_notifier.wait_for_inode_lock(id);
-  if (kMayOmitLock) co_await wait_for_thread_progress(state.inspection_pool, {reply.thread_id});
+  // The caller does not block before it has set the size.
+  if (FileNotifier::may_omit_inode_lock()) {
+    co_await wait_for_thread_progress(state.inspection_pool, {reply.thread_id});
+  }
   reply.application.set_value(true);
-}
-
-void record_size_reply(Request& request, KernelNodeId id, bool holds_inode_lock) {
-  KernelFileSize& file_size = *find_file_size(request.get_state(), id);
-  file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock);
-  if (file_size.has_readable_handle()) watch_unapplied_reply(request.get_state(), id);
 }
 
 // Without a readable handle the reply may raise the size, because an open drops changed pages.
@@ -83,9 +79,10 @@ Task<> raise_size_for_reply(MountState& state, KernelNodeId id, uint64_t size) {
 
 }  // namespace
 
-Task<> announce_file_size(Request& request, Attributes attributes, bool may_wait) {
+Task<> announce_file_size(Request& request, std::optional<KernelNodeId> id, Attributes attributes,
+                          bool may_wait) {
   MountState& state = request.get_state();
-  const std::optional<KernelNodeId> id = observe_file_size(request, attributes);
+  id = observe_file_size(request, id, attributes);
   if (!id) co_return;
   if (state.nodes.get_node(*id).link_removal_count > 0) state.kernel.invalidate_attributes(*id);
   if (find_file_size(state, *id)->get_size() == attributes.size) co_return;
@@ -110,9 +107,10 @@ Task<> announce_file_size(Request& request, Attributes attributes, bool may_wait
   state.kernel.invalidate_attributes(*id);
 }
 
-Task<uint64_t> prepare_size_reply(Request& request, Attributes attributes, bool holds_inode_lock) {
+Task<uint64_t> prepare_size_reply(Request& request, std::optional<KernelNodeId> id,
+                                  Attributes attributes, bool holds_inode_lock) {
   MountState& state = request.get_state();
-  const std::optional<KernelNodeId> id = observe_file_size(request, attributes);
+  id = observe_file_size(request, id, attributes);
   if (!id) co_return attributes.size;
   if (holds_inode_lock) find_file_size(state, *id)->record_inode_lock_holder();
   while (true) {
@@ -121,7 +119,7 @@ Task<uint64_t> prepare_size_reply(Request& request, Attributes attributes, bool 
     if (file_size == nullptr) co_return attributes.size;
     const std::optional<Future<bool>> raise = file_size->get_raise();
     if (!raise || !file_size->get_store()) {
-      record_size_reply(request, *id, holds_inode_lock);
+      record_size_reply(request, *id, file_size->get_size(), holds_inode_lock);
       co_return file_size->get_size();
     }
     co_await raise->get_value();
@@ -132,9 +130,12 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
                                 bool holds_inode_lock) {
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
+  co_await drop_pages_of_other_nodes(state, id, kWholeFile);
+  // The kernel discards no write-back that it has started, and waits for them only in a setattr.
+  if (!holds_inode_lock) static_cast<void>(co_await drop_mapped_pages(state, id));
   // These discard a raise that has not reached its store.
   if (holds_inode_lock)
-    node.file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock);
+    node.file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock, size);
   node.file_size.observe_size(size);
   // The kernel blocks write-back during a truncation, so a page can stay locked until the reply.
   if (const std::shared_ptr<Notification> store = node.file_size.get_store()) {
@@ -151,7 +152,13 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
   if (size == 0 && (!holds_inode_lock || node.file_size.get_size() > 0))
     node.page_cache.forget_pages();
   node.file_size.record_truncation(size);
-  if (holds_inode_lock) record_size_reply(request, id, holds_inode_lock);
+  if (holds_inode_lock) record_size_reply(request, id, size, holds_inode_lock);
+}
+
+void record_size_reply(Request& request, KernelNodeId id, uint64_t size, bool holds_inode_lock) {
+  KernelFileSize& file_size = *find_file_size(request.get_state(), id);
+  file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock, size);
+  if (file_size.has_readable_handle()) watch_unapplied_reply(request.get_state(), id);
 }
 
 void watch_unapplied_reply(MountState& state, KernelNodeId id) {

@@ -12,16 +12,21 @@ namespace reelfs::fuse {
 
 // Must precede the reply to a lookup or a getattr that carries `attributes`. If the kernel cannot
 // have that size yet, it ignores the reply. `may_wait` avoids that, but delays a caller that holds
-// the inode lock.
-Task<> announce_file_size(Request& request, Attributes attributes, bool may_wait = false);
+// the inode lock. Without `id`, the node is the one that a lookup returns.
+Task<> announce_file_size(Request& request, std::optional<KernelNodeId> id, Attributes attributes,
+                          bool may_wait = false);
 
 // Must directly precede the reply to a setattr without a size, a link or a create. Returns the size
 // for that reply.
-Task<uint64_t> prepare_size_reply(Request& request, Attributes attributes, bool holds_inode_lock);
+Task<uint64_t> prepare_size_reply(Request& request, std::optional<KernelNodeId> id,
+                                  Attributes attributes, bool holds_inode_lock);
 
 // Must directly precede the reply to a setattr or an open that has truncated the node `id`.
 Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size,
                                 bool holds_inode_lock);
+
+// Records that the kernel will take `size` unconditionally after the reply to `request`.
+void record_size_reply(Request& request, KernelNodeId id, uint64_t size, bool holds_inode_lock);
 
 // Starts to find out when the kernel has applied the node's last such reply.
 void watch_unapplied_reply(MountState& state, KernelNodeId id);

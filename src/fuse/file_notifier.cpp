@@ -6,6 +6,8 @@
 #include <array>
 #include <cerrno>
 
+#include "fuse/kernel_version.h"
+
 namespace reelfs::fuse {
 namespace {
 
@@ -35,8 +37,9 @@ FileNotifier::FileNotifier(KernelConnection& kernel, Process& process)
       invalidation_pool_(process, "invalidate", kInvalidationThreadCount) {}
 
 std::shared_ptr<Notification> FileNotifier::start_invalidation(KernelNodeId node, ByteSpan span) {
-  return start_notification(
-      [session = kernel_.get_session(), node, span] { send_invalidation(session, node, span); });
+  return start_notification(invalidation_pool_, [session = kernel_.get_session(), node, span] {
+    send_invalidation(session, node, span);
+  });
 }
 
 Task<> FileNotifier::invalidate_pages(KernelNodeId node, ByteSpan span) {
@@ -47,7 +50,7 @@ Task<> FileNotifier::invalidate_pages(KernelNodeId node, ByteSpan span) {
 // bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
 // overwrite a newer one in a dirty page.
 std::shared_ptr<Notification> FileNotifier::start_size_store(KernelNodeId node, uint64_t size) {
-  return start_notification([session = kernel_.get_session(), node, size] {
+  return start_notification(invalidation_pool_, [session = kernel_.get_session(), node, size] {
     write_notification(session, FUSE_NOTIFY_STORE,
                        fuse_notify_store_out{.nodeid = node.value, .offset = size - 1, .size = 1},
                        {nullptr, 1});
@@ -56,9 +59,18 @@ std::shared_ptr<Notification> FileNotifier::start_size_store(KernelNodeId node, 
   });
 }
 
+Task<> FileNotifier::wait_for_inode_lock(KernelNodeId node) {
+  co_await start_inode_lock_wait(node)->get_completion().get_value();
+}
+
+bool FileNotifier::may_omit_inode_lock() {
+  static const bool kMayOmitLock = !is_kernel_older_than("6.19") && is_kernel_older_than("7.3");
+  return kMayOmitLock;
+}
+
 // To invalidate an entry, the kernel takes the inode lock of its parent, and only then refuses a
 // parent that is not a directory. Unlike a system call, this needs no mount point.
-Task<> FileNotifier::wait_for_inode_lock(KernelNodeId node) {
+std::shared_ptr<Notification> FileNotifier::start_inode_lock_wait(KernelNodeId node) {
   const auto take_lock = [session = kernel_.get_session(), node] {
     std::array name = {'x', '\0'};
     while (write_notification(session, FUSE_NOTIFY_INVAL_ENTRY,
@@ -66,13 +78,14 @@ Task<> FileNotifier::wait_for_inode_lock(KernelNodeId node) {
                               {name.data(), name.size()}) == ENOMEM) {
     }
   };
-  co_await kernel_.start_work(inode_lock_pool_, take_lock).get_value();
+  return start_notification(inode_lock_pool_, take_lock);
 }
 
-std::shared_ptr<Notification> FileNotifier::start_notification(Callback send_message) {
+std::shared_ptr<Notification> FileNotifier::start_notification(WorkerPool& pool,
+                                                               Callback send_message) {
   const auto notification = std::make_shared<Notification>();
   kernel_.start_work(
-      invalidation_pool_,
+      pool,
       [notification, send_message = std::move(send_message)]() mutable {
         notification->record_start();
         send_message();

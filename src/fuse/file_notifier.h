@@ -24,9 +24,12 @@ class FileNotifier {
   std::shared_ptr<Notification> start_size_store(KernelNodeId node, uint64_t size);
   // Returns after the call that holds the kernel's inode lock of the node now has released it.
   Task<> wait_for_inode_lock(KernelNodeId node);
+  std::shared_ptr<Notification> start_inode_lock_wait(KernelNodeId node);
+  // True on kernels where these two may not wait.
+  [[nodiscard]] static bool may_omit_inode_lock();
 
  private:
-  std::shared_ptr<Notification> start_notification(Callback send_message);
+  std::shared_ptr<Notification> start_notification(WorkerPool& pool, Callback send_message);
 
   KernelConnection& kernel_;
   // The holder of an inode lock can wait for an invalidation.

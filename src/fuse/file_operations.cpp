@@ -7,6 +7,7 @@
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
 #include "fuse/redundant_lookup.h"
+#include "fuse/short_read.h"
 #include "fuse/size_refresh.h"
 #include "fuse/write_back.h"
 #include "fuse/write_operations.h"
@@ -132,7 +133,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
     co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
   } else if (!(*file)->was_created() || request.get_state().nodes.get_node(node).lookup_count > 1) {
     entry.attr.st_size = static_cast<off_t>(
-        co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/false));
+        co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/false));
   }
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
@@ -146,24 +147,41 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
 Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file_info,
                         uint64_t offset, size_t length) {
   const bool is_cached = uses_page_cache(file_info);
+  PageCacheState& page_cache = get_page_cache(request, node);
+  const ByteSpan span{offset, offset + length};
   std::optional<PageCacheState::Transfer> transfer;
   if (is_cached) {
-    transfer.emplace(get_page_cache(request, node), ByteSpan{offset, offset + length});
-    get_page_cache(request, node).record_read(request.get_thread_id(), transfer->get_span());
-    co_await get_page_cache(request, node).wait_for_pending_write(transfer->get_span());
+    transfer.emplace(page_cache, span);
+    page_cache.mark_populated(span);
+    if (!co_await wait_for_unsent_write(request.get_state(), node, *transfer)) {
+      page_cache.record_read(request.get_thread_id(), span);
+    }
   }
-  Result<Bytes> result;
-  do {
+  Bytes data;
+  for (size_t attempt_index = 0;;) {
+    if (transfer) {
+      co_await page_cache.wait_for_pending_write(span);
+      transfer->take_overlap();
+    }
     CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(HandleId(file_info.fh)));
-    result = co_await open->file->read_at(offset, length,
-                                          !is_cached && (file_info.flags & O_DIRECT) != 0);
-  } while (has_error(result, ErrorCode::kSessionExpired));
-  CO_ASSIGN_OR_RETURN(const Bytes data, std::move(result));
+    Result<Bytes> result = co_await open->file->read_at(
+        offset, length, !is_cached && (file_info.flags & O_DIRECT) != 0);
+    if (has_error(result, ErrorCode::kSessionExpired)) continue;
+    CO_ASSIGN_OR_RETURN(data, std::move(result));
+    if (!transfer) break;
+    if (transfer->take_overlap()) continue;
+    bool may_reply = true;
+    if (data.size() < length) {
+      transfer->set_waiting(true);
+      CO_ASSIGN_OR_RETURN(may_reply, co_await prepare_short_reply(
+                                         request, node, offset + data.size(), attempt_index++));
+      transfer->set_waiting(false);
+    }
+    if (may_reply && !transfer->take_overlap()) break;
+  }
   if (transfer) {
-    get_page_cache(request, node)
-        .get_baselines()
-        .record_content(transfer->get_span(), data.get_view());
-    if (data.size() < length) get_file_size(request, node).lower_size(offset + data.size());
+    page_cache.get_baselines().record_content(span, data.get_view());
+    page_cache.get_replaced_bytes().remove_span(span);
   }
   // A short read changes the kernel's size of the file, so it stays in order with other replies.
   if (data.size() == length && length >= kMinimumBackgroundReplySize) {
@@ -178,6 +196,7 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
 
 // Sent for each close of a descriptor.
 Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
+  if (id == HandleId()) co_return Status();
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
   const InodeId inode = open->file->get_inode();
   Status flush_status = co_await open->file->flush_for_descriptor_close();
@@ -193,6 +212,7 @@ Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
 // Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
 Task<Status> serve_release(Request& request, HandleId id) {
   MountState& state = request.get_state();
+  if (id == HandleId()) co_return Status();
   const std::unique_ptr<FileHandle> handle = unregister_handle(state, id);
   const KernelNodeId node = handle->node;
   PageCacheState& page_cache = get_page_cache(request, node);
@@ -211,7 +231,8 @@ Task<Status> serve_release(Request& request, HandleId id) {
   co_return Status();
 }
 
-Task<Status> serve_synchronize(Request& request, HandleId id) {
+Task<Status> serve_synchronize(Request& request, KernelNodeId node, HandleId id) {
+  const PageCacheState::LockHolder lock_holder(get_page_cache(request, node));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   co_return co_await open->file->flush_writes();
 }
@@ -232,6 +253,12 @@ Task<Status> serve_seek(Request& request, KernelNodeId node, HandleId id, off_t 
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+    // The descriptor of collect_mapped_stores needs no handle.
+    if (is_own_thread(fuse_req_ctx(handle)->pid)) {
+      file->keep_cache = file->noflush = 1;
+      fuse_reply_open(handle, file);
+      return;
+    }
     dispatch_request(handle, serve_open, KernelNodeId(node), *file);
   };
   operations.create = [](fuse_req_t handle, fuse_ino_t parent, const char* name, mode_t mode,
@@ -248,9 +275,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.release = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
     dispatch_request(handle, serve_release, HandleId(file->fh));
   };
-  operations.fsync = [](fuse_req_t handle, fuse_ino_t /*node*/, int /*is_data_only*/,
+  operations.fsync = [](fuse_req_t handle, fuse_ino_t node, int /*is_data_only*/,
                         fuse_file_info* file) {
-    dispatch_request(handle, serve_synchronize, HandleId(file->fh));
+    dispatch_request(handle, serve_synchronize, KernelNodeId(node), HandleId(file->fh));
   };
   operations.lseek = [](fuse_req_t handle, fuse_ino_t node, off_t offset, int whence,
                         fuse_file_info* file) {

@@ -86,14 +86,27 @@ Status remount_unchanged(const std::string& mount_point, dev_t device) {
   return {};
 }
 
+std::optional<struct statx> find_cached_attributes(int directory, const std::string& path,
+                                                   unsigned mask) {
+  struct statx attributes = {};
+  if (statx(directory, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, mask, &attributes) != 0) {
+    return std::nullopt;
+  }
+  return attributes;
+}
+
 }  // namespace
 
 std::optional<dev_t> find_device_number(int directory, const std::string& path) {
-  struct statx attributes = {};
-  if (statx(directory, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &attributes) != 0) {
-    return std::nullopt;
-  }
-  return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+  const auto attributes = find_cached_attributes(directory, path, 0);
+  if (!attributes) return std::nullopt;
+  return makedev(attributes->stx_dev_major, attributes->stx_dev_minor);
+}
+
+std::optional<uint64_t> find_cached_size(const std::string& path) {
+  const auto attributes = find_cached_attributes(AT_FDCWD, path, STATX_SIZE);
+  if (!attributes) return std::nullopt;
+  return attributes->stx_size;
 }
 
 KernelConnection::KernelConnection(MountState& state, Process& process)
@@ -164,10 +177,7 @@ Task<std::optional<uint64_t>> KernelConnection::read_cached_size(std::string pat
   const auto read_size = [path = std::move(path), sends_setattr, size] {
     run_without_descriptors([&] {
       if (sends_setattr) utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
-      struct statx attributes = {};
-      if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) == 0) {
-        *size = attributes.stx_size;
-      }
+      *size = find_cached_size(path);
     });
   };
   co_await start_work(lookup_pool_, read_size).get_value();

@@ -26,6 +26,8 @@ struct MountState;
 // Returns st_dev of `path`, or of `directory` itself if `path` is empty. It sends no request to a
 // FUSE daemon whose mount point that is.
 [[nodiscard]] std::optional<dev_t> find_device_number(int directory, const std::string& path);
+// Returns the kernel's size of a file, without a getattr.
+[[nodiscard]] std::optional<uint64_t> find_cached_size(const std::string& path);
 
 // A mounted FUSE device, served on the calling event loop: a request is read, sent to the cluster
 // and, unless it is a large read, answered without a handoff between threads. Destroying it

@@ -24,6 +24,7 @@ struct UnappliedReply {
   // 0 if it is unknown.
   pid_t thread_id = 0;
   bool holds_inode_lock = false;
+  uint64_t size = 0;
   bool is_watched = false;
   Future<bool> application;
 };
@@ -44,10 +45,9 @@ class KernelFileSize {
     raise_size(end);
     if (file_size < end) observe_size(file_size);
   }
-  void lower_size(uint64_t size) {
-    if (size >= size_) return;
-    size_ = size;
-    record_shrink();
+  void record_short_read(uint64_t end) {
+    lower_size(end);
+    if (end < store_size_) record_shrink();
   }
   // Records the size of the newest attributes, which the kernel may be told from now on.
   void observe_size(uint64_t size) {
@@ -57,12 +57,17 @@ class KernelFileSize {
   }
   // The kernel takes the size of a truncation unconditionally.
   void record_truncation(uint64_t size) {
+    const bool may_lower_size = size < size_ || has_unverified_shrink();
     size_ = newest_size_ = size;
     record_shrink();
     confirm_version(version_);
+    if (!may_lower_size) verify_version(version_);
   }
   // The kernel's size may now be too large.
-  void record_shrink() { last_shrink_version_ = version_ = version_.get_next(); }
+  void record_shrink() {
+    last_shrink_version_ = version_ = version_.get_next();
+    store_size_ = 0;
+  }
 
   // Returns `size`, or less if the file has been seen to shrink since it had that.
   [[nodiscard]] uint64_t limit_size(uint64_t size) const { return std::min(size, newest_size_); }
@@ -71,17 +76,22 @@ class KernelFileSize {
   [[nodiscard]] const std::optional<Future<bool>>& get_raise() const { return raise_; }
   void set_raise(std::optional<Future<bool>> raise) { raise_ = std::move(raise); }
   [[nodiscard]] std::shared_ptr<Notification> get_store() const { return store_; }
-  void set_store(std::shared_ptr<Notification> store) { store_ = std::move(store); }
+  void set_store(std::shared_ptr<Notification> store, uint64_t size) {
+    store_ = std::move(store);
+    store_size_ = size;
+  }
+  // True if the file has not shrunk since the start of that notification.
+  [[nodiscard]] bool has_valid_store() const { return store_size_ > 0; }
 
   [[nodiscard]] UnappliedReply* get_unapplied_reply() {
     if (reply_ && reply_->application.is_ready()) reply_.reset();
     return reply_.get();
   }
   // Without the inode lock, only the caller's next request shows that it has applied the reply.
-  void record_unapplied_reply(pid_t thread_id, bool holds_inode_lock) {
+  void record_unapplied_reply(pid_t thread_id, bool holds_inode_lock, uint64_t size) {
     if (!holds_inode_lock && (thread_id == 0 || get_unapplied_reply() != nullptr)) return;
     mark_reply_applied();
-    reply_ = std::make_unique<UnappliedReply>(UnappliedReply{thread_id, holds_inode_lock});
+    reply_ = std::make_unique<UnappliedReply>(UnappliedReply{thread_id, holds_inode_lock, size});
   }
   void record_request_of_thread(pid_t thread_id) {
     if (reply_ && thread_id != 0 && reply_->thread_id == thread_id) mark_reply_applied();
@@ -102,6 +112,14 @@ class KernelFileSize {
     return confirmed_version_ >= version;
   }
   [[nodiscard]] bool has_unconfirmed_shrink() const { return !is_confirmed(last_shrink_version_); }
+  // A truncation is confirmed by its reply, and verified once the kernel is seen to have applied
+  // it.
+  void verify_version(SizeVersion version) {
+    verified_version_ = std::max(verified_version_, version);
+  }
+  [[nodiscard]] bool has_unverified_shrink() const {
+    return verified_version_ < last_shrink_version_;
+  }
 
   [[nodiscard]] EndReaders& get_readers() { return readers_; }
 
@@ -115,6 +133,11 @@ class KernelFileSize {
   [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
 
  private:
+  void lower_size(uint64_t size) {
+    if (size >= size_) return;
+    size_ = size;
+    record_shrink();
+  }
   void mark_reply_applied() {
     if (reply_) std::exchange(reply_, nullptr)->application.set_value(true);
   }
@@ -124,8 +147,10 @@ class KernelFileSize {
   SizeVersion version_;
   SizeVersion last_shrink_version_;
   SizeVersion confirmed_version_;
+  SizeVersion verified_version_;
   std::optional<Future<bool>> raise_;
   std::shared_ptr<Notification> store_;
+  uint64_t store_size_ = 0;
   std::unique_ptr<UnappliedReply> reply_;
   EndReaders readers_;
   absl::flat_hash_set<HandleId> readable_handles_;

@@ -43,7 +43,10 @@ void KilledCallerMonitor::end_requests(const KilledThread& thread) {
       continue;
     }
     // The kernel interrupts the request of the thread that it has chosen for the signal.
-    if (thread.may_return_first && fuse_req_interrupted(request.get_handle()) == 0) continue;
+    // It repeats a failed read-ahead as such a request.
+    if (thread.may_return_first && !thread.waits_for_page &&
+        fuse_req_interrupted(request.get_handle()) == 0)
+      continue;
     operation.task_.reset();
     operation.continuation_.resume();
   }

@@ -1,4 +1,5 @@
 // The FUSE operations on POSIX, OFD and flock locks.
+#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 
 #include "fuse/conversions.h"
@@ -58,16 +59,21 @@ Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile&
 Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
                             bool waits) {
   MountState& state = request.get_state();
-  CO_RETURN_IF_ERROR(co_await collect_mapped_stores(state, node));
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
-  page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
+  // A page that is read again during a partial unlock must have a baseline when that takes effect.
+  page_cache.get_baselines().add_pages({lock.first_byte, lock.last_byte + 1});
+  CO_RETURN_IF_ERROR(co_await drop_mapped_pages(state, node));
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  const absl::Cleanup free_baselines = [&] {
+    page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
+  };
+  CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
+  const bool needs_baseline =
+      page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
   // The new holder must read what the previous one wrote.
-  if (lock.type != LockType::kUnlock && page_cache.may_have_pages()) {
+  if ((lock.type != LockType::kUnlock || needs_baseline) && page_cache.may_have_pages()) {
     co_await state.file_notifier.invalidate_pages(node);
   }
-  page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
   co_return Status();
 }
 

@@ -37,7 +37,8 @@ void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
                             FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS;
   connection->want = features & connection->capable;
   connection->max_write = std::min(connection->max_write, kMaximumTransferSize);
-  connection->max_background = kMaximumBackgroundRequests;
+  connection->max_background = get_background_request_limit();
+  connection->congestion_threshold = kCongestionThreshold;
 }
 
 fuse_lowlevel_ops build_operation_table() {

@@ -70,10 +70,10 @@ bool MountWalk::is_blocked() const {
   return is_blocked.value_or(thread_id != -1);
 }
 
-FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id) {
+FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id, int flags) {
   OpenedDirectory root = open_directory_on_device(AT_FDCWD, mount.mount_point, mount.device);
   if (root.error_number != 0 || id == kRootNode) return std::move(root.descriptor);
-  return open_node(root.descriptor, id, mount.node_generation, kWalkFlags & ~O_DIRECTORY);
+  return open_node(root.descriptor, id, mount.node_generation, flags | O_NOFOLLOW | O_CLOEXEC);
 }
 
 int perform_mount_walk(const OwnMount& mount, MountWalk& walk) {

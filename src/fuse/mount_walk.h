@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/types.h>
 
@@ -44,13 +45,19 @@ struct MountWalk {
   std::atomic<bool> has_opened_parents = false;
 };
 
-// Opens the node `id` with O_PATH and without a lookup. Any node but the root needs
+// Opens the node `id` without a lookup. The root always gets O_PATH, and any other node needs
 // CAP_DAC_READ_SEARCH. Changes the working directory of the calling thread.
-FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id);
+FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id, int flags = O_PATH);
 
-// Returns the path under which a thread of the daemon finds the file `inode`; see size_refresh.h.
-inline std::string format_own_file_path(const std::string& mount_point, InodeId inode) {
-  return fmt::format("{}/{:0{}}", mount_point, inode.value, kMaximumNameLength + 1);
+inline std::string format_descriptor_path(const FileDescriptor& file) {
+  return fmt::format("/proc/thread-self/fd/{}", file.get_value());
+}
+
+// Returns the path under which a thread of the daemon finds the file `id`; see size_refresh.h. The
+// lookups of short_read.h have an `extra_length`, and equal names would wait for each other.
+inline std::string format_own_file_path(const std::string& mount_point, KernelNodeId id,
+                                        size_t extra_length = 0) {
+  return fmt::format("{}/{:0{}}", mount_point, id.value, kMaximumNameLength + 1 + extra_length);
 }
 
 // Returns 0 or an errno. EXDEV means that a path has left `mount`.

@@ -25,7 +25,7 @@ bool is_relocator_request(fuse_req_t handle) {
 Task<Status> reply_with_found_entry(Request& request, const KernelName& name,
                                     Result<Attributes> result) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, convert_stale_to_not_found(std::move(result)));
-  co_await announce_file_size(request, attributes);
+  co_await announce_file_size(request, std::nullopt, attributes);
   // Another client can move a new directory, and a thread find it there, before mkdir has its
   // reply.
   if (request.get_state().nodes.needs_move(attributes.inode, name.parent)) {
@@ -111,7 +111,8 @@ Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
       Attributes attributes,
       convert_stale_to_not_found(co_await request.get_session()->link_inode(
           request.read_credentials(), request.get_inode(node), request.get_entry(name))));
-  attributes.size = co_await prepare_size_reply(request, attributes, /*holds_inode_lock=*/true);
+  attributes.size =
+      co_await prepare_size_reply(request, std::nullopt, attributes, /*holds_inode_lock=*/true);
   request.reply_with_entry(name, attributes);
   co_return Status();
 }
@@ -216,8 +217,8 @@ void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* nodes) {
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
-    if (const auto inode = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
-      dispatch_request(handle, serve_size_lookup, make_name(parent, name), *inode);
+    if (const auto node = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
+      dispatch_request(handle, serve_size_lookup, *node, std::string(name));
     } else if (is_relocator_request(handle)) {
       dispatch_request(handle, DirectoryRelocator::serve_lookup, make_name(parent, name));
     } else {

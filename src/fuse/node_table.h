@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <utility>
@@ -108,6 +109,8 @@ struct KernelNode {
   KernelName last_file_name;
   // It has had several links, or a lookup has found it outside the parent of last_file_name.
   bool may_have_other_parent = false;
+  // See session_recovery.h.
+  bool is_superseded = false;
   // Null for other types.
   std::unique_ptr<KernelDirectory> directory;
   // Null unless the node is a symbolic link that stands for a directory; see moved_directory.h.
@@ -115,13 +118,15 @@ struct KernelNode {
   // The last ones that the kernel was told, if a file can be in use without a FUSE handle.
   std::unique_ptr<struct stat> last_attributes;
   std::optional<LinkObservation> link_observation;
+  // See wait_for_unsent_write.
+  std::shared_ptr<Notification> blocked_lock_wait;
   PageCacheState page_cache;
   KernelFileSize file_size;
   KernelPermissions permissions;
 };
 
-// The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for
-// it in one call. The directories below an alias are aliases too.
+// The inodes that the kernel knows. Each has one node, apart from superseded ones and aliases:
+// nodes that stand in for it in one call. The directories below an alias are aliases too.
 class NodeTable {
  public:
   NodeTable();
@@ -131,6 +136,10 @@ class NodeTable {
   // Counts one reply with a new node, which no later lookup returns.
   KernelNodeId add_alias(const KernelName& name, const Attributes& attributes);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
+  // Makes later lookups of the file return a new node.
+  void supersede_file(KernelNodeId id);
+  // Returns the current and the superseded nodes of the same file, without `id`.
+  [[nodiscard]] std::vector<KernelNodeId> list_other_nodes(KernelNodeId id) const;
   void mark_hidden_reference(KernelNodeId id);
   // Records that `name` refers to no directory.
   void remove_name(const KernelName& name) { directories_by_name_.erase(name); }
@@ -190,6 +199,7 @@ class NodeTable {
 
   std::unordered_map<uint64_t, KernelNode> nodes_;
   absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
+  std::set<std::pair<InodeId, KernelNodeId>> superseded_nodes_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
   KernelNodeId last_id_ = kRootNode;

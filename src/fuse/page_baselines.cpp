@@ -13,10 +13,12 @@ ByteSpan get_part_in_page(ByteSpan span, uint64_t offset_in_page) {
 
 }  // namespace
 
-void PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
+bool PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
+  const size_t old_count = pages_.size();
   for (const uint64_t offset : lock_boundaries) {
     if (offset != round_down_to_page(offset)) pages_.try_emplace(round_down_to_page(offset));
   }
+  return pages_.size() > old_count;
 }
 
 void PageBaselines::retain_pages(const std::vector<uint64_t>& lock_boundaries) {

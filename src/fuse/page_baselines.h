@@ -12,14 +12,15 @@ namespace reelfs::fuse {
 
 // The kernel writes a mapped page back whole, which would revert what another client has written to
 // it. This keeps the content without the stores for the pages of one file that the session has
-// locked in part, so that their write-back commits only the changed bytes. No I/O.
+// locked exclusively in part, so that their write-back commits only the changed bytes. No I/O.
 //
 // Other pages have no baseline. Without a lock a page can be out of date, and a comparison would
 // then miss the store of a byte's old value.
 class PageBaselines {
  public:
   // Each page in which a locked range begins or ends gets a baseline when the kernel next reads it.
-  void add_pages(const std::vector<uint64_t>& lock_boundaries);
+  // Returns true if one of them is new.
+  bool add_pages(const std::vector<uint64_t>& lock_boundaries);
   void retain_pages(const std::vector<uint64_t>& lock_boundaries);
 
   // Records that the kernel's pages have `data` at the start of `span`, and zeros in the rest of

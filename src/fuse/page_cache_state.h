@@ -10,6 +10,8 @@
 
 #include "fuse/byte_span.h"
 #include "fuse/page_baselines.h"
+#include "fuse/replaced_bytes.h"
+#include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
 
@@ -28,13 +30,39 @@ class PageCacheState {
   class Transfer : public boost::intrusive::list_base_hook<
                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    Transfer(PageCacheState& page_cache, ByteSpan span) : span_(span) {
+    Transfer(PageCacheState& page_cache, ByteSpan span)
+        : span_(span), has_seen_lock_holder_(page_cache.lock_holder_count_ > 0) {
       page_cache.transfers_.push_back(*this);
     }
-    [[nodiscard]] ByteSpan get_span() const { return span_; }
+    [[nodiscard]] bool has_seen_lock_holder() const { return has_seen_lock_holder_; }
+    // True if a pending write to the span has begun since the previous call.
+    bool take_overlap() { return std::exchange(has_overlap_, false); }
+    // Hides a short read from has_transfer while it waits for the holder of the inode lock.
+    void set_waiting(bool is_waiting) { is_waiting_ = is_waiting; }
 
    private:
+    friend class PageCacheState;
+
     ByteSpan span_;
+    bool has_seen_lock_holder_;
+    bool has_overlap_ = false;
+    bool is_waiting_ = false;
+  };
+
+  // Exists while a request is served whose caller holds the kernel's inode lock. No other write has
+  // then copied its data to the pages and not yet sent it.
+  class LockHolder {
+   public:
+    explicit LockHolder(PageCacheState& page_cache) : count_(page_cache.lock_holder_count_) {
+      ++count_;
+      for (Transfer& transfer : page_cache.transfers_) transfer.has_seen_lock_holder_ = true;
+    }
+    LockHolder(const LockHolder&) = delete;
+    LockHolder& operator=(const LockHolder&) = delete;
+    ~LockHolder() { --count_; }
+
+   private:
+    uint32_t& count_;
   };
 
   // Exists while an open truncates the file. The kernel suspends write-back only for a setattr.
@@ -56,6 +84,12 @@ class PageCacheState {
 
   Task<> wait_for_truncating_opens() {
     while (truncating_open_count_ > 0) co_await truncation_waiters_.wait();
+  }
+
+  // Bounds the write-backs that wait for capacity in the file's write buffer.
+  Task<Semaphore::Permit> acquire_write_back_permit() {
+    if (!write_back_permits_) write_back_permits_.emplace(kMaximumActiveWriteBackCount);
+    return write_back_permits_->acquire();
   }
 
   // Returns nothing if the kernel may keep its pages for an open that saw `change_counter`.
@@ -81,16 +115,18 @@ class PageCacheState {
   }
   [[nodiscard]] bool may_have_pages() const { return may_have_pages_; }
 
+  [[nodiscard]] bool has_waiting_read() const {
+    return std::ranges::any_of(transfers_, &Transfer::is_waiting_);
+  }
   [[nodiscard]] bool has_transfer(ByteSpan span) const {
     span.begin = round_down_to_page(span.begin);
     return std::ranges::any_of(transfers_, [span](const Transfer& transfer) {
-      return !transfer.get_span().compute_intersection(span).is_empty();
+      return !transfer.is_waiting_ && !transfer.span_.compute_intersection(span).is_empty();
     });
   }
 
-  // Records a read that fills pages. `thread_id` is 0 if it is unknown.
+  // Records a read for which wait_for_unsent_write has failed. `thread_id` is 0 if it is unknown.
   void record_read(pid_t thread_id, ByteSpan span) {
-    mark_populated(span);
     select_thread(thread_id);
     reads_of_thread_ = reads_of_thread_.compute_hull(span);
   }
@@ -112,14 +148,14 @@ class PageCacheState {
     reads_of_thread_ = reads_of_other_threads_ = {};
   }
 
-  // What the holder of the kernel's inode lock is changing, where the pages may lack that change. A
-  // write-back has older content there.
-  [[nodiscard]] ByteSpan get_replaced_span() const { return replaced_span_; }
-  void set_replaced_span(ByteSpan span) { replaced_span_ = span; }
+  [[nodiscard]] ReplacedBytes& get_replaced_bytes() { return replaced_bytes_; }
 
-  // What the kernel has copied to its pages, and the session has not yet buffered or committed.
+  // What the holder of the inode lock changes, until the session has buffered or committed that.
   void set_pending_write(ByteSpan span) {
     pending_write_ = span;
+    for (Transfer& transfer : transfers_) {
+      transfer.has_overlap_ |= !transfer.span_.compute_intersection(span).is_empty();
+    }
     pending_write_waiters_.notify_all();
   }
   Task<> wait_for_pending_write(ByteSpan span) {
@@ -131,6 +167,8 @@ class PageCacheState {
   [[nodiscard]] PageBaselines& get_baselines() { return baselines_; }
 
  private:
+  static constexpr size_t kMaximumActiveWriteBackCount = 256;
+
   void select_thread(pid_t thread_id) {
     if (std::exchange(thread_id_, thread_id) == thread_id && thread_id != 0) return;
     reads_of_other_threads_ =
@@ -140,12 +178,14 @@ class PageCacheState {
   std::optional<uint64_t> cached_counter_;
   uint64_t epoch_ = 0;
   bool may_have_pages_ = false;
+  uint32_t lock_holder_count_ = 0;
   uint32_t truncating_open_count_ = 0;
   WaitList truncation_waiters_;
+  std::optional<Semaphore> write_back_permits_;
   pid_t thread_id_ = 0;
   ByteSpan reads_of_thread_;
   ByteSpan reads_of_other_threads_;
-  ByteSpan replaced_span_;
+  ReplacedBytes replaced_bytes_;
   ByteSpan pending_write_;
   WaitList pending_write_waiters_;
   uint64_t populated_end_ = 0;

@@ -30,8 +30,7 @@ void store_current_permissions(const FileDescriptor& node) {
     // Writes can overlap every getattr. A setattr waits for them, and its reply is always applied.
     // is_size_setattr makes the mount answer it as a getattr.
     if (attempt >= kAttemptCountWithoutSetattr && S_ISREG(current->mode)) {
-      const std::string path = fmt::format("/proc/thread-self/fd/{}", node.get_value());
-      utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+      utimensat(AT_FDCWD, format_descriptor_path(node).c_str(), nullptr, 0);
     }
     if (stat_permissions(node, AT_STATX_DONT_SYNC) == current) return;
   }
@@ -70,9 +69,8 @@ Task<> PermissionRefresher::run_refresh(KernelNodeId id) {
   if (node == nullptr) co_return;
   const PermissionVersion version = node->permissions.get_version();
   // A daemon without CAP_DAC_READ_SEARCH opens no file handle.
-  const std::string path = state_.nodes.find_file(node->inode) == id
-                               ? format_own_file_path(state_.options.mount_point, node->inode)
-                               : "";
+  const std::string path =
+      node->directory ? "" : format_own_file_path(state_.options.mount_point, id);
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(-1);
   thread_ids_.push_back(thread_id);
   const OwnMount mount{state_.options.mount_point, state_.device, state_.node_generation};

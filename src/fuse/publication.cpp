@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "fuse/moved_files.h"
 #include "fuse/write_back.h"
 #include "runtime/wait_for_all.h"
 
@@ -16,30 +17,42 @@ bool was_seen_below(MountState& state, InodeId file, InodeId directory) {
                                      state.nodes.get_node(*file_node).last_file_name.parent);
 }
 
-Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores) {
-  if (collects_stores)
-    CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
-  // The stores are buffered in a newer session if that of the request has expired.
-  CO_RETURN_IF_ERROR(request.get_session()->check_not_ended());
-  co_await request.get_session()->flush_inode(inode);
-  co_return Status();
+// Returns the files with uncommitted or lost data that were not last seen below `directory`.
+UncommittedFiles list_other_files(Request& request, InodeId directory) {
+  MountState& state = request.get_state();
+  UncommittedFiles files;
+  for (const auto& [key, handle] : state.writable_handles) {
+    const client::OpenFile& file = *handle->current->file;
+    if (state.nodes.find_node(handle->node) != nullptr &&
+        (file.has_buffered_writes() || may_have_dirty_pages(state, handle->node) ||
+         request.get_session()->get_lost_writes().has_loss(file.get_inode())) &&
+        !was_seen_below(state, file.get_inode(), directory)) {
+      // A file's newest node is the last one.
+      files[file.get_inode()] = {handle->node, handle->credentials};
+    }
+  }
+  return files;
 }
 
 Task<Status> commit_directory(Request& request, InodeId directory) {
   MountState& state = request.get_state();
+  const UncommittedFiles moved_files =
+      co_await locate_or_commit_files(request, directory, list_other_files(request, directory));
+  const auto is_below = [&](InodeId inode) {
+    return moved_files.contains(inode) || was_seen_below(state, inode, directory);
+  };
   std::vector<KernelNodeId> nodes;
   std::vector<Task<Status>> commits;
   for (const auto& [key, handle] : state.writable_handles) {
     if (!nodes.empty() && nodes.back() == handle->node) continue;
+    const InodeId inode = handle->current->file->get_inode();
     // The kernel can forget a node before the release of its handle is complete.
-    if (state.nodes.find_node(handle->node) != nullptr &&
+    if (state.nodes.find_node(handle->node) != nullptr && !moved_files.contains(inode) &&
         !state.nodes.may_contain_file(directory, handle->node)) {
       continue;
     }
     nodes.push_back(handle->node);
-    const InodeId inode = request.get_inode(handle->node);
-    commits.push_back(
-        commit_file(request, handle->node, inode, was_seen_below(state, inode, directory)));
+    commits.push_back(commit_file(request, handle->node, inode, is_below(inode)));
   }
   CO_RETURN_IF_ERROR(co_await collect_write_backs(state, std::move(nodes)));
   for (Status& status : co_await wait_for_all(std::move(commits))) {
@@ -49,7 +62,7 @@ Task<Status> commit_directory(Request& request, InodeId directory) {
   Status status;
   for (const InodeId inode : losses.list_inodes()) {
     if (inode != directory) {
-      if (!was_seen_below(state, inode, directory)) continue;
+      if (!is_below(inode)) continue;
       // The rename does not publish a file without links.
       const Result<Attributes> file = co_await request.get_session()->get_attributes(inode);
       if (has_error(file, ErrorCode::kStaleInode) || (file && file->link_count == 0)) continue;

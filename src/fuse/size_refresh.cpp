@@ -1,10 +1,12 @@
 #include "fuse/size_refresh.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "fuse/file_growth.h"
 #include "fuse/mount_walk.h"
+#include "fuse/short_read.h"
 #include "fuse/write_back.h"
 
 namespace reelfs::fuse {
@@ -14,10 +16,10 @@ namespace {
 constexpr int kMaximumRefreshAttemptCount = 64;
 
 // Returns true once the kernel has been seen with the size of `version`, or a later one.
-Task<bool> send_size_lookups(MountState& state, const KernelFileSize& file_size,
-                             SizeVersion version, const client::OpenFile& file,
-                             bool starts_with_setattr) {
-  const std::string path = format_own_file_path(state.options.mount_point, file.get_inode());
+Task<bool> send_size_lookups(MountState& state, KernelNodeId id, SizeVersion version,
+                             const client::OpenFile& file, bool starts_with_setattr) {
+  const KernelFileSize& file_size = state.nodes.get_node(id).file_size;
+  const std::string path = format_own_file_path(state.options.mount_point, id);
   // The kernel ignores the reply to a lookup that overlaps a write, but never that to a setattr.
   // The first attempt can omit the setattr, which inotify reports and a read-only mount refuses.
   for (int attempt = 0; attempt < kMaximumRefreshAttemptCount; ++attempt) {
@@ -53,7 +55,7 @@ Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
   // A write in progress can restore the old size. A setattr waits for it.
   const bool starts_with_setattr =
       file_size.has_unconfirmed_shrink() && has_writable_handle(state, id);
-  if (!co_await send_size_lookups(state, file_size, version, file, starts_with_setattr)) {
+  if (!co_await send_size_lookups(state, id, version, file, starts_with_setattr)) {
     // A notification needs no mount point, but can only raise the size.
     const uint64_t size = file.get_known_size();
     file_size.observe_size(size);
@@ -75,20 +77,29 @@ bool is_size_setattr(pid_t thread_id, int field_mask) {
   return (field_mask & FUSE_SET_ATTR_ATIME_NOW) != 0 && is_own_thread(thread_id);
 }
 
-std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name) {
-  InodeId inode;
+std::optional<KernelNodeId> parse_size_lookup(pid_t thread_id, std::string_view name) {
+  KernelNodeId id;
   if (name.size() <= kMaximumNameLength || !is_own_thread(thread_id) ||
-      !absl::SimpleAtoi({name.data(), name.size()}, &inode.value)) {
+      !absl::SimpleAtoi({name.data(), name.size()}, &id.value)) {
     return std::nullopt;
   }
-  return inode;
+  return id;
 }
 
-Task<Status> serve_size_lookup(Request& request, KernelName name, InodeId inode) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await request.get_session()->get_attributes(inode));
-  co_await announce_file_size(request, attributes);
-  request.reply_with_unlisted_entry(name, attributes);
+Task<Status> serve_size_lookup(Request& request, KernelNodeId id, std::string name) {
+  // This request does not keep the node.
+  NodeTable& nodes = request.get_state().nodes;
+  if (nodes.find_node(id) == nullptr) co_return make_error(ErrorCode::kNotFound);
+  ++nodes.get_node(id).lookup_count;
+  const absl::Cleanup release_node = [&nodes, id] { nodes.forget_lookups(id, 1); };
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await request.get_session()->get_attributes(request.get_inode(id)));
+  if (name.size() > kMaximumNameLength + 1) {
+    attributes.size = prepare_lowering_reply(request.get_state(), id);
+  } else {
+    co_await announce_file_size(request, id, attributes);
+  }
+  request.reply_with_node(id, attributes);
   co_return Status();
 }
 

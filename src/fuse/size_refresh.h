@@ -17,8 +17,8 @@ Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
 
 // True if the setattr comes from refresh_kernel_file_size. It must change nothing.
 [[nodiscard]] bool is_size_setattr(pid_t thread_id, int field_mask);
-// Returns the file if the lookup of `name` comes from refresh_kernel_file_size.
-[[nodiscard]] std::optional<InodeId> parse_size_lookup(pid_t thread_id, std::string_view name);
-Task<Status> serve_size_lookup(Request& request, KernelName name, InodeId inode);
+// Returns the file if `name` is from format_own_file_path.
+[[nodiscard]] std::optional<KernelNodeId> parse_size_lookup(pid_t thread_id, std::string_view name);
+Task<Status> serve_size_lookup(Request& request, KernelNodeId id, std::string name);
 
 }  // namespace reelfs::fuse

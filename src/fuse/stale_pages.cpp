@@ -1,5 +1,7 @@
 #include "fuse/stale_pages.h"
 
+#include "fuse/write_back.h"
+
 namespace reelfs::fuse {
 namespace {
 
@@ -39,6 +41,26 @@ Task<> invalidate_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan sp
 Task<> retire_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan span) {
   co_await invalidate_unlocked_pages(state, id, span);
   co_await wait_for_preempted_readers(state, id);
+}
+
+Task<bool> wait_for_unsent_write(MountState& state, KernelNodeId id,
+                                 const PageCacheState::Transfer& read) {
+  if (read.has_seen_lock_holder() || !has_writable_handle_with(state, id, is_readable_handle)) {
+    co_return true;
+  }
+  // Each blocked notification occupies a thread.
+  std::shared_ptr<Notification>& blocked_wait = state.nodes.get_node(id).blocked_lock_wait;
+  if (blocked_wait && !blocked_wait->get_completion().is_ready()) co_return false;
+  const std::shared_ptr<Notification> lock_wait = state.file_notifier.start_inode_lock_wait(id);
+  for (int blocked_poll_count = 0; blocked_poll_count < kBlockedNotificationPollCount;) {
+    if (co_await lock_wait->get_completion().wait_for(kNotificationPollInterval) ||
+        read.has_seen_lock_holder()) {
+      co_return true;
+    }
+    if (lock_wait->is_blocked()) ++blocked_poll_count;
+  }
+  blocked_wait = lock_wait;
+  co_return false;
 }
 
 Task<> wait_unless_blocked(const PageCacheState& page_cache,

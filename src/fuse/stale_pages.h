@@ -15,6 +15,11 @@ Task<> invalidate_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan sp
 // The same, followed by the wait of retire_pages.
 Task<> retire_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan span);
 
+// Waits until every write that has copied its data to older pages than those of `read` has been
+// dispatched. Returns false if the holder of the inode lock is blocked, perhaps by `read` itself.
+Task<bool> wait_for_unsent_write(MountState& state, KernelNodeId id,
+                                 const PageCacheState::Transfer& read);
+
 // Waits until `notification` is complete, or stays blocked although no read or write-back of `span`
 // has a page locked.
 Task<> wait_unless_blocked(const PageCacheState& page_cache,

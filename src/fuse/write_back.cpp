@@ -1,23 +1,15 @@
 #include "fuse/write_back.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "fuse/kernel_version.h"
+#include "fuse/mount_walk.h"
 #include "fuse/session_recovery.h"
 
 namespace reelfs::fuse {
 namespace {
-
-template <typename Predicate>
-bool has_writable_handle_with(const MountState& state, KernelNodeId node, Predicate predicate) {
-  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
-                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
-                     [&](const auto& entry) { return predicate(*entry.second); });
-}
-
-bool is_readable_handle(const FileHandle& handle) {
-  return (handle.options.access_mask & kAccessRead) != 0;
-}
 
 Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                                Bytes data) {
@@ -34,20 +26,17 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
     attributes = co_await open->session->get_attributes(open->file->get_inode());
   } while (has_error(attributes, ErrorCode::kSessionExpired));
   if (!attributes) co_return make_error(std::move(attributes.error()));
-  // The kernel writes a page back through any handle, so it may hold a former lock holder's stores.
-  if (has_writable_handle_with(state, node, [](const FileHandle& handle) {
-        return is_readable_handle(handle) && has_failed_by_expiry(handle);
-      })) {
-    co_return make_error(ErrorCode::kSessionExpired);
-  }
+  if (may_have_expired_stores(state, node)) co_return make_error(ErrorCode::kSessionExpired);
   for (ByteSpan span : spans) {
     while (!span.is_empty()) {
+      // The page can have a store that follows that write.
+      co_await page_cache.wait_for_pending_write(span);
       co_await page_cache.wait_for_truncating_opens();
       // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
       span = span.compute_intersection({0, open->file->get_known_size()});
       if (span.is_empty()) break;
-      ByteSpan replaced = span.compute_intersection(page_cache.get_replaced_span());
-      if (replaced.is_empty()) replaced = {span.end, span.end};
+      const ByteSpan replaced = page_cache.get_replaced_bytes().find_first_range(
+          span.begin, data.get_view().substr(span.begin - offset, span.get_length()));
       CO_RETURN_IF_ERROR(co_await open->file->buffer_write(
           span.begin, data.get_slice(span.begin - offset, replaced.begin - span.begin)));
       span.begin = replaced.end;
@@ -58,6 +47,17 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
 
 }  // namespace
 
+bool has_writable_handle_with(const MountState& state, KernelNodeId node,
+                              absl::FunctionRef<bool(const FileHandle&)> predicate) {
+  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
+                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
+                     [&](const auto& entry) { return predicate(*entry.second); });
+}
+
+bool is_readable_handle(const FileHandle& handle) {
+  return (handle.options.access_mask & kAccessRead) != 0;
+}
+
 bool has_writable_handle(const MountState& state, KernelNodeId node) {
   return has_writable_handle_with(state, node, [](const FileHandle& /*handle*/) { return true; });
 }
@@ -67,10 +67,25 @@ bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
          state.nodes.get_node(node).page_cache.may_have_pages();
 }
 
-Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
+Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node) {
   if (!may_have_dirty_pages(state, node)) co_return Status();
   co_await state.file_notifier.invalidate_pages(node);
   co_return co_await collect_invalidated_pages(state, node);
+}
+
+Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
+  // Without FOPEN_NOFLUSH the close takes the inode lock, which the request can hold.
+  static const bool kMayOmitFlush = !is_kernel_older_than("5.16");
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
+  const auto write_pages = [mount, node] {
+    return sync_file_range(open_own_node(mount, node, O_RDONLY | O_NONBLOCK).get_value(), 0, 0,
+                           SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  };
+  if (kMayOmitFlush && co_await state.kernel.call_own_mount(write_pages) == 0) {
+    co_return co_await collect_invalidated_pages(state, node);
+  }
+  co_return co_await drop_mapped_pages(state, node);
 }
 
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node) {
@@ -93,6 +108,15 @@ Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> no
   co_return Status();
 }
 
+Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores) {
+  if (collects_stores)
+    CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
+  // The stores are buffered in a newer session if that of the request has expired.
+  CO_RETURN_IF_ERROR(request.get_session()->check_not_ended());
+  co_await request.get_session()->flush_inode(inode);
+  co_return Status();
+}
+
 // The reply is never an error. After one, the kernel would omit the flush of the next close, which
 // releases its POSIX locks.
 Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
@@ -102,10 +126,13 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   [[maybe_unused]] PageCacheState::Transfer transfer(page_cache, span);
   page_cache.mark_modified();
+  const Semaphore::Permit permit = co_await page_cache.acquire_write_back_permit();
   if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
     request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
                                                          status.error().code);
     state.file_notifier.start_invalidation(node, span);
+  } else {
+    co_await drop_pages_of_other_nodes(state, node, span);
   }
   fuse_reply_write(request.take_handle(), data.size());
   co_return Status();

@@ -3,10 +3,15 @@
 // return before the mount has received them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "fuse/request.h"
 
 namespace reelfs::fuse {
 
+[[nodiscard]] bool is_readable_handle(const FileHandle& handle);
+[[nodiscard]] bool has_writable_handle_with(const MountState& state, KernelNodeId node,
+                                            absl::FunctionRef<bool(const FileHandle&)> predicate);
 [[nodiscard]] bool has_writable_handle(const MountState& state, KernelNodeId node);
 // True if the node has a handle that can be mapped for writing. The kernel does not report a
 // mapping.
@@ -14,11 +19,17 @@ namespace reelfs::fuse {
 
 // Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
 // session has buffered those writes, or has recorded their loss.
+Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node);
+// The same, but it keeps the pages if the daemon can open the node. Direct I/O into a page that is
+// dropped meanwhile is lost.
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
-// The same wait for the pages that the caller has just invalidated.
+// The same wait for the pages that have been invalidated or unmapped.
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node);
 // The same for the write-backs of `nodes` that the kernel has already started.
 Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes);
+// Waits until the buffered writes of `inode`, and with `collects_stores` the stores to the pages of
+// `node`, are committed or recorded as lost.
+Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores);
 
 Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                               Bytes data);

@@ -6,6 +6,8 @@
 
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "fuse/file_growth.h"
+#include "fuse/session_recovery.h"
 #include "fuse/stale_pages.h"
 #include "fuse/system_call.h"
 #include "fuse/write_back.h"
@@ -42,6 +44,17 @@ Task<> retire_padding(MountState& state, KernelNodeId id, ByteSpan span) {
   if (!padding.is_empty()) co_await retire_unlocked_pages(state, id, padding);
 }
 
+// For a change that bypasses the pages.
+void begin_direct_change(PageCacheState& page_cache, ByteSpan span) {
+  page_cache.set_pending_write(span);
+  page_cache.get_replaced_bytes() = ReplacedBytes(span);
+}
+
+void end_change(PageCacheState& page_cache) {
+  page_cache.set_pending_write({});
+  page_cache.get_replaced_bytes() = {};
+}
+
 // Returns the offset of the data.
 Task<Result<uint64_t>> perform_write(client::OpenFile& file, const KernelWrite& write) {
   if ((write.flags & O_APPEND) != 0) co_return co_await file.append_data(write.data);
@@ -60,12 +73,14 @@ Task<Status> perform_cached_write(Request& request, KernelNodeId id, client::Ope
   const ByteSpan span = write.get_span();
   const ByteSpan refilled_span = span.compute_intersection(
       node.page_cache.take_reads_of_other_threads(request.get_thread_id()));
-  if ((write.flags & O_APPEND) == 0) node.page_cache.set_replaced_span(refilled_span);
-  const absl::Cleanup end_replacement = [&node] { node.page_cache.set_replaced_span({}); };
-  node.page_cache.set_pending_write(span);
-  absl::Cleanup end_pending_write = [&node] { node.page_cache.set_pending_write({}); };
+  if ((write.flags & O_APPEND) == 0 && !refilled_span.is_empty()) {
+    const Result<Bytes> content =
+        co_await file.read_at(refilled_span.begin, refilled_span.get_length());
+    node.page_cache.get_replaced_bytes() =
+        content ? ReplacedBytes(refilled_span, content->get_view()) : ReplacedBytes(refilled_span);
+  }
   CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
-  std::move(end_pending_write).Invoke();
+  node.page_cache.set_pending_write({});
   co_await retire_padding(state, id, {node.file_size.get_size(), write.offset});
   // With O_APPEND from fcntl, the kernel has cached the data at its own offset.
   const ByteSpan stale_span = offset == write.offset ? refilled_span : span;
@@ -78,9 +93,9 @@ Task<Status> perform_direct_write(Request& request, KernelNodeId id, client::Ope
                                   const KernelWrite& write) {
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
-  if ((write.flags & O_APPEND) == 0) node.page_cache.set_replaced_span(write.get_span());
-  const absl::Cleanup end_replacement = [&node] { node.page_cache.set_replaced_span({}); };
+  if ((write.flags & O_APPEND) == 0) begin_direct_change(node.page_cache, write.get_span());
   CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
+  node.page_cache.set_pending_write({});
   // Another handle may have cached these bytes, or zeros where the file has now grown.
   const uint64_t old_size = node.file_size.get_size();
   const ByteSpan stale_span = node.page_cache.find_cached_part(
@@ -96,7 +111,10 @@ Task<Status> perform_direct_write(Request& request, KernelNodeId id, client::Ope
 
 Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   KernelNode& node = request.get_state().nodes.get_node(id);
+  const PageCacheState::LockHolder lock_holder(node.page_cache);
+  const absl::Cleanup cleanup = [&node] { end_change(node.page_cache); };
   if (write.is_cached) {
+    node.page_cache.set_pending_write(write.get_span());
     node.page_cache.mark_populated(write.get_span());
     node.page_cache.get_baselines().record_content(write.get_span(), write.data.get_view());
   }
@@ -108,7 +126,12 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
   const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;
   CO_RETURN_IF_ERROR(co_await perform(request, id, *open->file, write));
+  co_await drop_pages_of_other_nodes(request.get_state(), id, write.get_span());
   node.file_size.record_extension(write.get_span().end, open->file->get_known_size());
+  // After an append to a file that has shrunk, the kernel restores its old size.
+  if (open->file->get_known_size() < write.get_span().end) {
+    record_size_reply(request, id, write.get_span().end, /*holds_inode_lock=*/true);
+  }
   fuse_reply_write(request.take_handle(), write.data.size());
   co_return Status();
 }
@@ -120,9 +143,12 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
   KernelNode& node = request.get_state().nodes.get_node(id);
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, handle));
   const ByteSpan span{allocation.offset, allocation.offset + allocation.length};
-  if (allocation.zeroes_range) node.page_cache.set_replaced_span(span);
-  const absl::Cleanup end_replacement = [&node] { node.page_cache.set_replaced_span({}); };
+  const PageCacheState::LockHolder lock_holder(node.page_cache);
+  const absl::Cleanup cleanup = [&node] { end_change(node.page_cache); };
+  if (allocation.zeroes_range) begin_direct_change(node.page_cache, span);
   CO_RETURN_IF_ERROR(co_await open->file->allocate_range(allocation));
+  node.page_cache.set_pending_write({});
+  co_await drop_pages_of_other_nodes(request.get_state(), id, span);
   // The kernel zeroes its pages only after the reply, and can write them back until then.
   if (allocation.zeroes_range && may_have_dirty_pages(request.get_state(), id)) {
     co_await request.get_state().file_notifier.invalidate_pages(id, span);
@@ -141,12 +167,13 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
 void add_write_operations(fuse_lowlevel_ops& operations) {
   operations.write = [](fuse_req_t handle, fuse_ino_t node, const char* content, size_t size,
                         off_t offset, fuse_file_info* file) {
-    Bytes data = get_mount_state(handle).kernel.share_request_data({content, size});
     if (file->writepage != 0) {
+      // Thousands can be unanswered, and each would keep a whole request buffer.
       dispatch_request(handle, serve_write_back, KernelNodeId(node), HandleId(file->fh), offset,
-                       std::move(data));
+                       Bytes(std::string(content, size)));
       return;
     }
+    Bytes data = get_mount_state(handle).kernel.share_request_data({content, size});
     dispatch_request(handle, serve_write, KernelNodeId(node),
                      KernelWrite{HandleId(file->fh), static_cast<uint64_t>(offset), std::move(data),
                                  file->flags, uses_page_cache(*file)});

@@ -19,6 +19,13 @@ add_library(wrong_clock MODULE preload/wrong_clock.cpp)
 add_dependencies(cluster_test wrong_clock)
 target_compile_definitions(cluster_test PRIVATE WRONG_CLOCK_LIBRARY="$<TARGET_FILE:wrong_clock>")
 
+add_library(delayed_message MODULE preload/delayed_message.cpp)
+target_compile_options(delayed_message PRIVATE -fno-sanitize=all)
+target_link_options(delayed_message PRIVATE -fno-sanitize=all)
+add_dependencies(cluster_test delayed_message)
+target_compile_definitions(cluster_test PRIVATE
+  DELAYED_MESSAGE_LIBRARY="$<TARGET_FILE:delayed_message>")
+
 # Histories of real clients under faults. The second test shows that the check can fail.
 if(NOT REELFS_SANITIZERS)
   set(check_promises ${CMAKE_SOURCE_DIR}/scripts/check-promises --nodes 3)

@@ -103,22 +103,13 @@ TEST_F(MountKnownRaceTest, NoChangeAppliesAfterTheDaemonHasDied) {
                          "b/frame': No such file");
 }
 
-TEST_F(MountKnownRaceTest, CoreSignalEndsABufferedReadOfAProcessWithThreads) {
-  expect_failure_or_skip(run_beside_blocked_job("sysread(F, $data, 1); sleep", R"sh(
-    kill -QUIT $job_pid
-    timeout 3 tail --pid=$job_pid -s 0.1 -f /dev/null || { echo "the read is blocked"; exit 1; }
-  )sh"),
-                         "the read is blocked");
-}
+using MountBlockedJobTest = MountKnownRaceTest;
 
-TEST_F(MountKnownRaceTest, DirectoryRenameCommitsAFileThatAnotherMountMovedThere) {
-  expect_failure_or_skip(run_script(R"sh(
-    mkdir a/wip
-    perl -e 'open(F, ">a/frame") && rename("b/frame", "b/wip/frame") or die $!;
-      syswrite(F, "pixels") && rename("a/wip", "a/final") or die $!;
-      -z "b/final/frame" and die "the frame is empty"'
-  )sh"),
-                         "the frame is empty");
+TEST_F(MountBlockedJobTest, CoreSignalEndsABufferedReadOfAProcessWithThreads) {
+  EXPECT_TRUE(run_beside_blocked_job("sysread(F, $data, 1); sleep", R"sh(
+    kill -QUIT $job_pid
+    timeout 60 tail --pid=$job_pid -s 0.1 -f /dev/null
+  )sh"));
 }
 
 TEST_F(MountKnownRaceTest, AppendDoesNotWaitForAnUninspectableReader) {

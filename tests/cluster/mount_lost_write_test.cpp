@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <list>
 
 #include "cluster/mount_open_files_fixture.h"
 #include "runtime/real/wait_until.h"
@@ -11,6 +12,22 @@ namespace reelfs::cluster_test {
 namespace {
 
 using MountLostWriteTest = MountOpenFilesTest;
+
+// Without a lookup, the result shares its pages with `file` even after an expiry.
+FileDescriptor reopen_descriptor(const FileDescriptor& file) {
+  return FileDescriptor(
+      open(fmt::format("/proc/self/fd/{}", file.get_value()).c_str(), O_RDWR | O_CLOEXEC));
+}
+
+// The mapping of a failed descriptor cannot fill its page, so `reader` does that.
+bool store_zero_after_read(const SharedMapping& mapping, const FileDescriptor& reader,
+                           std::string_view expected_content) {
+  const FileDescriptor source(open("/dev/zero", O_RDONLY | O_CLOEXEC));
+  return wait_until([&] {
+    return read_file_text(reader) == expected_content &&
+           read(source.get_value(), mapping.get_data(), 1) == 1;
+  });
+}
 
 TEST_F(MountLostWriteTest, NoCallPublishesAFileWhoseBufferedWriteWasLost) {
   // The writer starts no program after its write, because that would close the file.
@@ -52,14 +69,10 @@ TEST_F(MountLostWriteTest, LostStoreFailsRenamesUntilItsDescriptorIsClosed) {
   // A descriptor with a lock is not opened again in the next session.
   ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), 0);
   auto mapping = std::make_unique<SharedMapping>(file, 1);
+  const FileDescriptor reader = open_file("a/temporary", O_RDONLY);
   ASSERT_TRUE(replace_session());
   // The page is read through a descriptor of the new session, and is then dirtied by the old one.
-  const FileDescriptor reader = open_file("a/temporary", O_RDONLY);
-  const FileDescriptor source(open("/dev/zero", O_RDONLY | O_CLOEXEC));
-  ASSERT_TRUE(wait_until([&] {
-    return read_file_text(reader).size() == 1 &&
-           read(source.get_value(), mapping->get_data(), 1) == 1;
-  }));
+  ASSERT_TRUE(store_zero_after_read(*mapping, reader, std::string(1, '\0')));
   mapping.reset();
   EXPECT_EQ(rename_path("a/temporary", "a/frame"), EIO);
   EXPECT_EQ(rename_path("a/temporary", "a/frame"), EIO);
@@ -76,17 +89,29 @@ TEST_F(MountLostWriteTest, ExpiredLockHolderCannotWriteThroughAnotherMapping) {
   ASSERT_TRUE(replace_session());
   ASSERT_TRUE(run_script("flock b/file printf written 1<>b/file"));
 
-  const FileDescriptor file = open_file("a/file");
+  const FileDescriptor file = reopen_descriptor(expired_file);
   const SharedMapping unused_mapping(file, 1);
-  const FileDescriptor source(open("/dev/zero", O_RDONLY | O_CLOEXEC));
-  ASSERT_TRUE(wait_until([&] {
-    return read_file_text(file) == "written" &&
-           read(source.get_value(), expired_mapping.get_data(), 1) == 1;
-  }));
+  ASSERT_TRUE(store_zero_after_read(expired_mapping, file, "written"));
   EXPECT_EQ(expired_mapping.synchronize_pages(), EIO);
   EXPECT_EQ(get_error_number(fsync(file.get_value())), EIO);
   EXPECT_EQ(get_error_number(fsync(file.get_value())), EIO);
   EXPECT_EQ(read_file_text(open_file("b/file")), "written");
+}
+
+TEST_F(MountLostWriteTest, ExpiredLockHolderCannotStoreToThePagesOfTheNextHolder) {
+  ASSERT_TRUE(run_script("printf old >b/file"));
+  const FileDescriptor reader = open_file("a/file", O_RDONLY);
+  const FileDescriptor expired_file = open_file("a/file");
+  const SharedMapping expired_mapping(expired_file, 3);
+  ASSERT_EQ(flock(expired_file.get_value(), LOCK_EX), 0);
+  ASSERT_TRUE(replace_session());
+  const SharedMapping mapping(open_file("a/file"), 3);
+  mapping.store_text(0, "new");
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  ASSERT_TRUE(store_zero_after_read(expired_mapping, reader, "new"));
+  EXPECT_EQ(expired_mapping.synchronize_pages(), EIO);
+  EXPECT_STREQ(mapping.get_data(), "new");
+  EXPECT_EQ(read_file_text(open_file("b/file")), "new");
 }
 
 TEST_F(MountLostWriteTest, LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALink) {
@@ -94,10 +119,13 @@ TEST_F(MountLostWriteTest, LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALin
   const FileDescriptor expired_file = open_file("a/source/file");
   ASSERT_EQ(lock_range(expired_file, F_OFD_SETLK, F_WRLCK), 0);
   ASSERT_TRUE(replace_session());
-  const SharedMapping mapping(open_file("a/source/file"), 1);
+  const SharedMapping mapping(reopen_descriptor(expired_file), 1);
   mapping.store_text(0, "x");
   ASSERT_EQ(mapping.synchronize_pages(), EIO);
   EXPECT_EQ(rename_path("a/source", "a/destination"), EIO);
+  ASSERT_TRUE(run_script("mkdir b/other; mv b/source/file b/other"));
+  EXPECT_EQ(rename_path("a/other", "a/destination"), EIO);
+  ASSERT_TRUE(run_script("mv b/other/file b/source"));
   ASSERT_EQ(unlink(get_path("a/source/file").c_str()), 0);
   EXPECT_EQ(rename_path("a/source", "a/destination"), 0);
 }
@@ -172,6 +200,35 @@ TEST_F(MountLostWriteTest, DirectoryRenameCommitsOpenFilesThatWereMovedOrLinked)
   ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
   for (const std::string name : {"moved", "exchanged", "shot/frame", "linked"})
     EXPECT_EQ(read_file_text(open_file("b/final/" + name)), "pixels") << name;
+}
+
+// No timer commits a store within the time of this test.
+TEST_F(MountLostWriteTest, DirectoryRenameCommitsOpenFilesThatAnotherMountMovedThere) {
+  ASSERT_TRUE(
+      run_script("mkdir -p a/{wip/take,shot}; printf ...... | tee a/moved a/linked >a/shot/frame"));
+  const std::array files = {open_file("a/moved"), open_file("a/linked"), open_file("a/shot/frame")};
+  const FileDescriptor written_file = open_file("a/written", O_WRONLY | O_CREAT);
+  std::list<SharedMapping> mappings;
+  for (const FileDescriptor& file : files) mappings.emplace_back(file, 6).store_text(0, "pixels");
+  for (const std::string name : {"moved", "shot", "written"})
+    ASSERT_EQ(rename_path("b/" + name, "b/wip/take/" + name), 0);
+  ASSERT_EQ(link(get_path("b/linked").c_str(), get_path("b/wip/take/linked").c_str()), 0);
+  ASSERT_TRUE(write_file_text(written_file, "pixels"));
+  ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
+  for (const std::string name : {"written", "moved", "linked", "shot/frame"})
+    EXPECT_EQ(read_file_text(open_file("b/final/take/" + name)), "pixels") << name;
+}
+
+// The lock call makes the mount look the file up in its root directory.
+TEST_F(MountLostWriteTest, DirectoryRenameCommitsTheStoresOfAFileWhoseSizeWasRefreshed) {
+  ASSERT_TRUE(run_script("mkdir a/wip"));
+  const FileDescriptor file = open_file("a/wip/frame");
+  ASSERT_TRUE(run_script("printf ...... >b/wip/frame"));
+  ASSERT_EQ(flock(file.get_value(), LOCK_EX), 0);
+  const SharedMapping mapping(file, 6);
+  mapping.store_text(0, "stored");
+  ASSERT_EQ(rename_path("a/wip", "a/final"), 0);
+  EXPECT_EQ(read_file_text(open_file("b/final/frame")), "stored");
 }
 
 // The timer of the write buffer can commit the write of any one attempt.

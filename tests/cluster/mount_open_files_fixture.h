@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -12,6 +13,20 @@
 namespace reelfs::cluster_test {
 
 inline constexpr size_t kMappedPageSize = 4096;
+
+// With AT_STATX_DONT_SYNC it is the size that limits reads and mappings.
+inline uint64_t read_descriptor_size(const FileDescriptor& file, int sync_flag) {
+  struct statx attributes = {};
+  EXPECT_EQ(statx(file.get_value(), "", AT_EMPTY_PATH | sync_flag, STATX_SIZE, &attributes), 0);
+  return attributes.stx_size;
+}
+
+// Within the kernel's size, this sends no getattr.
+inline std::string read_range_text(const FileDescriptor& file, off_t offset, size_t length) {
+  std::string text(length, '\0');
+  text.resize(std::max<ssize_t>(pread(file.get_value(), text.data(), length, offset), 0));
+  return text;
+}
 
 class SharedMapping {
  public:
@@ -70,6 +85,12 @@ class MountOpenFilesTest : public MountSemanticsTest {
   // Ends the session of the mount `a`, and waits for its next one.
   [[nodiscard]] Outcome replace_session() const {
     return run_script("source functions; evict_session a; wait_for_session a");
+  }
+
+  // By default only a machine with much memory lets a mount have thousands of dirty pages.
+  [[nodiscard]] Outcome raise_dirty_page_limit() const {
+    return run_script(
+        "file=/sys/class/bdi/$(mountpoint -d a)/max_ratio; [[ ! -w $file ]] || echo 100 >$file");
   }
 
   // Creates `path`, and stores to every second page after the close, so that each page needs its

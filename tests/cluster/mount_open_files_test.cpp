@@ -29,9 +29,7 @@ TEST_F(MountOpenFilesTest, RenameAndLinkCommitTheStoresToAMapping) {
 
 TEST_F(MountOpenFilesTest, RenameWaitsForMoreWriteBacksThanTheKernelSendsAtOnce) {
   constexpr size_t kStoreCount = 4000;
-  // By default only a machine with much memory lets a mount have so many dirty pages.
-  ASSERT_TRUE(run_script(
-      "file=/sys/class/bdi/$(mountpoint -d a)/max_ratio; [[ ! -w $file ]] || echo 100 >$file"));
+  ASSERT_TRUE(raise_dirty_page_limit());
   const auto mapping = store_after_close("a/temporary", 2 * kStoreCount);
   ASSERT_EQ(rename_path("a/temporary", "a/frame"), 0);
   EXPECT_EQ(count_stored_bytes("b/frame"), kStoreCount);
@@ -197,7 +195,11 @@ TEST_F(MountOlderKernelTest, OpenFilesOfAMountWorkOnAnOlderKernel) {
 }
 
 TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
-  run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 3);
+  run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 4);
+}
+
+TEST_F(MountOlderKernelTest, LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent) {
+  run_guest_tests("MountLateWriteBack*:*.ReadAfterARemoteTrunc*:*.EarlierReaderSees*", 4);
 }
 
 }  // namespace

@@ -16,20 +16,6 @@ namespace {
 
 using MountSizeOrderTest = MountOpenFilesTest;
 
-// With AT_STATX_DONT_SYNC it is the size that limits reads and mappings.
-uint64_t read_descriptor_size(const FileDescriptor& file, int sync_flag) {
-  struct statx attributes = {};
-  EXPECT_EQ(statx(file.get_value(), "", AT_EMPTY_PATH | sync_flag, STATX_SIZE, &attributes), 0);
-  return attributes.stx_size;
-}
-
-// Within the kernel's size, this sends no getattr.
-std::string read_range_text(const FileDescriptor& file, off_t offset, size_t length) {
-  std::string text(length, '\0');
-  text.resize(std::max<ssize_t>(pread(file.get_value(), text.data(), length, offset), 0));
-  return text;
-}
-
 std::vector<std::jthread> repeat_on_threads(size_t thread_count,
                                             const std::function<void()>& function) {
   std::vector<std::jthread> threads(thread_count);
@@ -146,6 +132,17 @@ class MountUnavailableFilesTest : public ClusterFixture {
       done
     )sh" + script);
   }
+
+  // Reads and locks the small file and renames its directory, after `script` has started reads.
+  [[nodiscard]] Outcome use_small_file_beside(const std::string& script) const {
+    return run_without_data_disks("mkdir a/source; mv a/small a/source" + script + R"sh(
+      {
+        timeout -s KILL 30 cat
+        timeout -s KILL 30 flock --nonblock 0
+        timeout -s KILL 30 mv a/source a/destination
+      } <>a/source/small
+    )sh");
+  }
 };
 
 TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailableOne) {
@@ -160,16 +157,19 @@ TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailable
 }
 
 TEST_F(MountUnavailableFilesTest, BlockedDirectReadsDoNotDelayTheLockOrRenameOfAWritableFile) {
-  EXPECT_TRUE(run_without_data_disks(R"sh(
-    mkdir a/source
-    mv a/small a/source
+  EXPECT_TRUE(use_small_file_beside(R"sh(
     for index in {1..300}; do dd if=a/large1 of=/dev/null iflag=direct count=1 status=none & done
     sleep 2
-    {
-      cat
-      timeout -s KILL 30 flock --nonblock 0
-      timeout -s KILL 30 mv a/source a/destination
-    } <>a/source/small
+  )sh"));
+}
+
+TEST_F(MountUnavailableFilesTest, BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile) {
+  EXPECT_TRUE(use_small_file_beside(R"sh(
+    perl -e '($fadvise_call, $will_need) = (221, 3);
+      for (<a/large[12]>) {
+        open(my $file, "<", $_) or die $!;
+        syscall($fadvise_call, fileno($file), 4096 * $_, 4096, $will_need) for 1..128;
+      }'
   )sh"));
 }
 

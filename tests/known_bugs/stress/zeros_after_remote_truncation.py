@@ -1,34 +1,44 @@
 #!/usr/bin/env python3
-"""After another mount has shortened a file, a descriptor from before can read zeros that nobody wrote.
+"""After another mount has shortened a file, a read beside a local append can return zeros that nobody wrote.
 
---control opens the file after the truncation.
+--control omits the appends.
 """
 import os
-import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from fixture import Cluster, run_scenario, write_file
 
-ROUND_COUNT, OLD_SIZE, NEW_SIZE = 300, 1 << 20, 1000
+DURATION_SECONDS, OLD_SIZE, NEW_SIZE = 20, 100_000, 1000
 
 
 def read_beyond_new_size(binary, work_directory, is_control):
     cluster = Cluster(binary, work_directory)
-    writer_path, reader_path = (f"{cluster.start_mount(name)}/frame" for name in ("writer", "reader"))
-    contents = []
-    for _ in range(ROUND_COUNT):
-        write_file(writer_path, b"x" * OLD_SIZE)
-        if is_control:
-            os.truncate(writer_path, NEW_SIZE)
-        with open(reader_path, "rb", buffering=0) as file:
-            os.truncate(writer_path, NEW_SIZE)
-            readers = [threading.Thread(target=lambda offset=offset: contents.append(os.pread(file.fileno(), 8192, offset)))
-                       for offset in range(0, OLD_SIZE, OLD_SIZE // 8)]
-            for reader in readers:
-                reader.start()
-            for reader in readers:
-                reader.join()
-    wrong_count = sum(0 in content for content in contents)
-    return wrong_count > 0, f"{wrong_count} of {len(contents)} reads returned zeros"
+    remote_path, local_path = (f"{cluster.start_mount(name)}/log" for name in ("remote", "local"))
+    write_file(remote_path, b"x" * OLD_SIZE)
+    deadline, wrong_contents = time.monotonic() + DURATION_SECONDS, []
+
+    def repeat_call(function, path, flags):
+        descriptor = os.open(path, flags)
+        while time.monotonic() < deadline and not wrong_contents:
+            function(descriptor)
+
+    def extend_and_truncate(descriptor):
+        os.write(descriptor, b"x" * OLD_SIZE)
+        time.sleep(0.005)
+        os.ftruncate(descriptor, NEW_SIZE)
+        time.sleep(0.005)
+
+    def read_content(descriptor):
+        if 0 in (content := os.pread(descriptor, 8192, 0)):
+            wrong_contents.append(content)
+
+    calls = [(extend_and_truncate, remote_path, os.O_WRONLY | os.O_APPEND)] + [(read_content, local_path, os.O_RDONLY)] * 3
+    if not is_control:
+        calls.append((lambda descriptor: os.write(descriptor, b"y" * 100), local_path, os.O_WRONLY | os.O_APPEND))
+    with ThreadPoolExecutor(len(calls)) as executor:
+        list(executor.map(lambda call: repeat_call(*call), calls))
+    return bool(wrong_contents), f"{len(wrong_contents)} reads returned zeros"
 
 
 run_scenario(read_beyond_new_size)

@@ -1,0 +1,11 @@
+# Unmapped stores reappeared after `O_TRUNC`
+
+**Found by** the second independent test of clients, find 7.
+
+**Symptom.** On Linux 6.1, a third of a truncated and reallocated file had its old stores.
+
+**Cause.** The kernel waits for write-backs in a truncating setattr, but not in an open. They arrived after the file had grown again.
+
+**Fix.** The open drops the pages and waits for their write-backs before it replies. The empty file crops them.
+
+**Test.** `MountLateWriteBackTest.DoesNotOverwriteTheContentAfterATruncatingOpen` failed on Linux 6.1 before the fix. The script passes.

@@ -1,0 +1,151 @@
+// Races for the kernel's size and pages of a file, forced by the delay of one message of the
+// daemon.
+#include <gtest/gtest-spi.h>
+#include <linux/fuse.h>
+#include <sys/stat.h>
+
+#include <functional>
+#include <future>
+
+#include "cluster/mount_open_files_fixture.h"
+#include "runtime/real/wait_until.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountDelayedMessageTest : public MountSemanticsTest {
+ protected:
+  static constexpr off_t kOldSize = 64 * kMappedPageSize;
+  static constexpr off_t kTailOffset = 16 * kMappedPageSize;
+
+  void SetUp() override {
+    ASSERT_TRUE(start_cluster(1));
+    ASSERT_TRUE(mount_through_node(0, "b"));
+    ASSERT_TRUE(
+        run_script("mkdir a; REELFS_DELAY_DIRECTORY=$PWD LD_PRELOAD=" DELAYED_MESSAGE_LIBRARY
+                   " reelfs mount --config cluster/client.toml a"));
+    remote_ = open_file("b/file", O_WRONLY | O_CREAT | O_SYNC);
+    ASSERT_TRUE(write_file_text(remote_, std::string(kOldSize, 'x')));
+    local_ = open_file("a/file");
+  }
+
+  void TearDown() override {
+    local_ = FileDescriptor();
+    remote_ = FileDescriptor();
+    EXPECT_TRUE(run_script("fusermount3 -uz a"));
+    MountSemanticsTest::TearDown();
+  }
+
+  // Delays the first message of `first_call` with a body of `body_length` bytes, and starts
+  // `second_call` meanwhile. That may wait for the message.
+  void run_during_delay(size_t body_length, const std::function<void()>& first_call,
+                        const std::function<void()>& second_call) const {
+    ASSERT_TRUE(
+        open_file(fmt::format("delay-{}", sizeof(fuse_out_header) + body_length)).is_open());
+    const auto first_completion = std::async(std::launch::async, first_call);
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    const auto second_completion = std::async(std::launch::async, second_call);
+    second_completion.wait_for(200ms);
+    std::filesystem::remove(get_path("delayed"));
+    first_completion.wait();
+  }
+
+  // Makes `call` while a direct read of "new" has pinned a mapped page. Returns the page's
+  // committed content.
+  std::string read_into_mapping_during(const std::function<void()>& call) const {
+    EXPECT_TRUE(run_script("printf new >b/source; mkdir b/wip; truncate -s 3 b/wip/frame"));
+    const FileDescriptor source = open_file("a/source", O_RDONLY | O_DIRECT);
+    const SharedMapping mapping(open_file("a/wip/frame"), 3);
+    // The reply that fills the page has the length of the delayed one.
+    EXPECT_STREQ(mapping.get_data(), "");
+    run_during_delay(
+        3, [&] { EXPECT_EQ(read(source.get_value(), mapping.get_data(), 3), 3); }, call);
+    EXPECT_EQ(mapping.synchronize_pages(), 0);
+    return read_file_text(open_file("b/wip/frame"));
+  }
+
+  FileDescriptor local_;
+  FileDescriptor remote_;
+};
+
+// The kernel discards the dirty pages beyond a size that it lowers.
+TEST_F(MountDelayedMessageTest, ReplyToASetattrDoesNotLowerTheSize) {
+  uint64_t cached_size = 0;
+  run_during_delay(
+      sizeof(fuse_attr_out), [&] { EXPECT_EQ(fchmod(local_.get_value(), 0644), 0); },
+      [&] {
+        EXPECT_EQ(ftruncate(remote_.get_value(), 2 * kOldSize), 0);
+        read_range_text(local_, kOldSize, 1);
+        cached_size = read_descriptor_size(local_, AT_STATX_DONT_SYNC);
+      });
+  EXPECT_GE(read_descriptor_size(local_, AT_STATX_DONT_SYNC), cached_size);
+}
+
+TEST_F(MountDelayedMessageTest, RaiseForAReaderDoesNotFollowALocalTruncation) {
+  ASSERT_TRUE(write_file_text(remote_, "x", kOldSize));
+  run_during_delay(
+      sizeof(fuse_notify_inval_inode_out),
+      [&] { read_descriptor_size(local_, AT_STATX_FORCE_SYNC); },
+      [&] { EXPECT_EQ(ftruncate(local_.get_value(), 0), 0); });
+  EXPECT_EQ(read_descriptor_size(local_, AT_STATX_DONT_SYNC), 0);
+}
+
+TEST_F(MountDelayedMessageTest, AppendDoesNotRestoreTheOldSizeAfterAnOpen) {
+  const FileDescriptor appender = open_file("a/file", O_WRONLY | O_APPEND);
+  FileDescriptor reader;
+  run_during_delay(
+      sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(appender, "x")); },
+      [&] {
+        EXPECT_EQ(ftruncate(remote_.get_value(), 0), 0);
+        reader = open_file("a/file", O_RDONLY);
+      });
+  EXPECT_EQ(read_descriptor_size(reader, AT_STATX_DONT_SYNC), 0);
+}
+
+// The write makes the kernel ignore the end of the file in the short reply.
+TEST_F(MountDelayedMessageTest, ReadAfterARemoteTruncationReturnsNoZeros) {
+  ASSERT_EQ(ftruncate(remote_.get_value(), kTailOffset + 3), 0);
+  run_during_delay(
+      3, [&] { EXPECT_EQ(read_range_text(local_, kTailOffset, 6), "xxx"); },
+      [&] { EXPECT_TRUE(write_file_text(local_, "x")); });
+}
+
+TEST_F(MountDelayedMessageTest, ReadDuringALocalTruncationReturnsNoZeros) {
+  run_during_delay(
+      sizeof(fuse_attr_out), [&] { EXPECT_EQ(ftruncate(local_.get_value(), kTailOffset + 3), 0); },
+      [&] { EXPECT_EQ(read_range_text(local_, kTailOffset, 6), "xxx"); });
+}
+
+// The kernel computes its size after an append from the old one.
+TEST_F(MountDelayedMessageTest, AppendAfterARemoteTruncationExposesNoPadding) {
+  const FileDescriptor appender = open_file("a/file", O_WRONLY | O_APPEND);
+  ASSERT_EQ(ftruncate(remote_.get_value(), 0), 0);
+  run_during_delay(
+      sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(appender, "new")); },
+      [&] { EXPECT_EQ(read_range_text(local_, 0, 6), "new"); });
+  EXPECT_EQ(read_range_text(local_, 0, 6), "new");
+}
+
+TEST_F(MountDelayedMessageTest, StatAndRenamesKeepAPinnedPage) {
+  const auto use_file = [&] {
+    EXPECT_EQ(std::filesystem::file_size(get_path("a/wip/frame")), 3);
+    for (const std::string path : {"a/wip", "a/wip/frame"}) {
+      std::filesystem::rename(get_path(path), get_path("a/renamed"));
+      std::filesystem::rename(get_path("a/renamed"), get_path(path));
+    }
+  };
+  EXPECT_EQ(read_into_mapping_during(use_file), "new");
+}
+
+// The check is expected to fail, because a lock call drops the pages.
+TEST_F(MountDelayedMessageTest, KnownIssueLockCallKeepsAPinnedPage) {
+  bool is_overlapping = false;
+  const std::string content = read_into_mapping_during([&] {
+    EXPECT_EQ(lock_range(open_file("a/wip/frame"), F_SETLK, F_RDLCK), 0);
+    is_overlapping = std::filesystem::exists(get_path("delayed"));
+  });
+  if (is_overlapping) EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
