@@ -32,5 +32,8 @@ that ignored the old voters was found only after 44 s of seeds, so a scripted te
 
 **Cost.** A growing shard keeps three voters until both new replicas have caught up, also after a forced recovery.
 
-**Remaining.** The old steps apply until the upgrade is finished. A shard that drops a voter with a full disk has four. Raft does not know racks, so if a failed
-member is replaced during another move and then works again, a rack can have one voter too many until the second copy is complete.
+**Overlapping moves.** Raft does not know racks, so it could pair a learner with the voter of another move, and give a rack three of five voters. Such moves now finish in one transition,
+unless one of their old voters has failed. `RackMayFailAtEveryStepOfTwoOverlappingMoves` failed without that. The first move waits for the second copy.
+
+**Remaining.** The old steps apply until the upgrade is finished, because an older node cannot read a transition (`KnownIssueNodeMayFailDuringItsRebuildBeforeFeatureVersionThree`).
+Two cases need a second failure. A shard that drops a voter with a full disk has four. A voter that fails during two overlapping moves is replaced by the first learner that is current, whatever its rack.

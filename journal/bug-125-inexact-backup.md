@@ -16,6 +16,8 @@
 
 **Cost.** The files directly in the root are copied whenever the root changes. A moved directory with a link to a file outside it makes the diff list the whole tree.
 
-**Remains.** `cp -a` of a real entry `.snapshot` still fails with "File exists", because the kernel finds the virtual directory before it sends `mkdir`
-(`KnownIssueNewDirectoryHasNoEntryThatPreventsARestore`).
-The documents give a procedure for root, and the report's script was changed to use it and the new options.
+**A real entry `.snapshot`.** `cp -a` failed with "File exists", because the kernel found the virtual directory before it sent `mkdir`. A directory that is in no snapshot
+now has no `.snapshot`, instead of an empty one. `NewDirectoryHasNoEntryThatPreventsARestore` failed without that, and the report's case passes.
+The copy needs root, because [others could forge snapshots](bug-065-forged-snapshot-directory.md). It still fails if a snapshot is created between the two `mkdir` calls.
+
+The report's script was changed to use the new `rsync` options.

@@ -5,7 +5,7 @@
 An open is logged at the client's home shard after the inode was seen to be linked. An unlink and a reclaim could fall
 between the two, so the first design read the inode again after the commit. Instead, a home shard that has NFS
 clients answers the reclaimer for a round only when that round is 5 s old, and a front end reads again only if its open
-took more than 4 s. This assumes bounded clock rates (a front end whose clock stops during an open can still cause ESTALE), and removes one read from every open.
+took more than 4 s. This assumes bounded clock rates, and removes one read from every open. It was [wrong when a clock stops](bug-new-stopped-clock-reclaims-open-file.md), and is gone.
 
 Reading again was not enough. The reclaimer may have had its answer already and erase the inode just after the read,
 and a resent create returns recorded attributes that look new. Both ended in ESTALE. A late or possibly resent open now

@@ -39,12 +39,7 @@ Status check_snapshot_name(std::string_view name, size_t maximum_length) {
 
 Status add_schedule(SnapshotCatalog& catalog, SnapshotSchedule schedule) {
   RETURN_IF_ERROR(check_snapshot_name(schedule.name, kMaximumScheduleNameLength));
-  const auto replaced =
-      std::ranges::find(catalog.schedules, schedule.name, &SnapshotSchedule::name);
-  if (replaced != catalog.schedules.end()) {
-    schedule.retired_names = std::move(replaced->retired_names);
-    catalog.schedules.erase(replaced);
-  }
+  std::erase_if(catalog.schedules, [&](const auto& other) { return other.name == schedule.name; });
   catalog.schedules.push_back(schedule);
   size_t retained_count = 0;
   for (const SnapshotSchedule& other : catalog.schedules) retained_count += other.retained_count;
@@ -62,12 +57,20 @@ Status add_schedule(SnapshotCatalog& catalog, SnapshotSchedule schedule) {
 
 // Prevents a schedule from creating the name of `snapshot` again, with later content.
 void retire_name(SnapshotCatalog& catalog, const SnapshotInfo& snapshot) {
-  for (SnapshotSchedule& schedule : catalog.schedules) {
-    if (schedule.name != snapshot.schedule_name) continue;
-    schedule.retired_names[snapshot.epoch] = snapshot.name;
-    if (schedule.retired_names.size() > kRetiredNameCount)
-      schedule.retired_names.erase(schedule.retired_names.begin());
-  }
+  if (snapshot.schedule_name.empty()) return;
+  std::vector<SnapshotInfo>& retired = catalog.retired_snapshots;
+  retired.insert(std::ranges::upper_bound(retired, snapshot.epoch, {}, &SnapshotInfo::epoch),
+                 snapshot);
+  const auto limit_count = [&](size_t limit, auto is_counted) {
+    if (static_cast<size_t>(std::ranges::count_if(retired, is_counted)) > limit)
+      retired.erase(std::ranges::find_if(retired, is_counted));
+  };
+  limit_count(kRetiredNameCount, [&](const SnapshotInfo& other) {
+    return other.schedule_name == snapshot.schedule_name;
+  });
+  limit_count(kRetiredNameCount * kMaximumScheduleCount, [&](const SnapshotInfo& other) {
+    return std::ranges::count(catalog.schedules, other.schedule_name, &SnapshotSchedule::name) == 0;
+  });
 }
 
 void erase_snapshot(ClusterMap& map, std::string name) {

@@ -38,6 +38,9 @@ Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
       co_return make_error(NfsStatus::kStale);
     co_return file;
   }
+  if (handle.snapshot_epoch != SnapshotEpoch() &&
+      get_map().snapshot_catalog.has_epoch_ended(handle.snapshot_epoch))
+    co_return make_error(ErrorCode::kStaleInode);
   CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));
   co_return file;
 }
@@ -55,6 +58,14 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
   const FileHandle& parent = current_file->handle;
   SelectedFile child{.handle = {parent.export_root, inode, type},
                      .covering_root = current_file->covering_root};
+  child.handle.snapshot_epoch = parent.snapshot_epoch;
+  if (is_snapshot_directory(parent.inode)) {
+    const auto& snapshots = get_map().snapshot_catalog.snapshots;
+    const auto snapshot = std::ranges::find(snapshots, get_snapshot_tag(inode), &SnapshotInfo::tag);
+    // The handles of a snapshot from before feature version 3 must not change.
+    if (snapshot != snapshots.end() && snapshot->shard_count > 0)
+      child.handle.snapshot_epoch = snapshot->epoch;
+  }
   if (type != FileType::kDirectory) {
     if (has_changed_export()) child.handle.export_root = child.covering_root;
     return child;
@@ -69,7 +80,8 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
 Task<Result<SelectedFile>> Compound::find_child_file(InodeId inode, FileType type) {
   SelectedFile child = make_child_file(inode, type);
   if (type != FileType::kRegular || !has_changed_export()) co_return child;
-  const FileHandle earlier_handle{current_file->handle.export_root, inode, type};
+  FileHandle earlier_handle = child.handle;
+  earlier_handle.export_root = current_file->handle.export_root;
   CO_ASSIGN_OR_RETURN(const std::vector<InodeId> roots,
                       co_await call_home(home::ListOpenExportRootsRequest{get_client(), inode}));
   // An open from before feature version 3 would end with the CLOSE of a second handle.

@@ -8,8 +8,8 @@ namespace {
 
 constexpr uint32_t kHandleVersion = 1;
 constexpr int kHandleTypeBits = 8;
-// With or without snapshot_origin, it differs from the size of an open token's message, which is
-// signed with the same key.
+// With or without the snapshot fields, it differs from the size of an open token's message, which
+// is signed with the same key.
 constexpr size_t kSignedHandleSize = 20;
 constexpr size_t kHandleSize = kSignedHandleSize + sizeof(uint64_t);
 
@@ -21,7 +21,11 @@ std::string encode_file_handle(const HashKey& key, const FileHandle& handle) {
   XdrEncoder encoder(bytes);
   encoder.write_values((kHandleVersion << kHandleTypeBits) | static_cast<uint32_t>(handle.type),
                        handle.export_root, handle.inode);
-  if (handle.snapshot_origin != InodeId()) encoder.write_values(handle.snapshot_origin);
+  if (handle.snapshot_epoch != SnapshotEpoch()) {
+    encoder.write_values(handle.snapshot_origin, handle.snapshot_epoch);
+  } else if (handle.snapshot_origin != InodeId()) {
+    encoder.write_values(handle.snapshot_origin);
+  }
   encoder.write_values(compute_keyed_hash(key, bytes));
   return bytes;
 }
@@ -33,6 +37,7 @@ Result<FileHandle> decode_file_handle(const HashKey& key, std::string_view bytes
   uint64_t signature = 0;
   decoder.transfer_values(header, handle.export_root, handle.inode);
   if (bytes.size() > kHandleSize) decoder.transfer_values(handle.snapshot_origin);
+  if (bytes.size() > kHandleSize + sizeof(InodeId)) decoder.transfer_values(handle.snapshot_epoch);
   decoder.transfer_values(signature);
   if (!decoder.is_valid() || !decoder.get_remaining_input().empty() ||
       header >> kHandleTypeBits != kHandleVersion) {

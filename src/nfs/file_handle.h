@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "protocol/types.h"
+#include "topology/snapshots.h"
 
 namespace reelfs::nfs {
 
@@ -19,6 +20,8 @@ struct FileHandle {
   // Set for a directory at or below a `.snapshot`: the parent of that. A client takes two paths to
   // one handle for a move.
   InodeId snapshot_origin;
+  // Set in a snapshot of feature version 3 or later. Unlike the tag of `inode`, it is never reused.
+  SnapshotEpoch snapshot_epoch;
 
   [[nodiscard]] bool is_pseudo_directory() const { return export_root == InodeId(); }
   friend bool operator==(const FileHandle&, const FileHandle&) = default;

@@ -14,11 +14,9 @@ std::string make_scheduled_name(const SnapshotSchedule& schedule, WallTime time)
 
 bool is_name_retired(const SnapshotCatalog& catalog, const std::string& schedule_name,
                      const std::string& name) {
-  const auto schedule =
-      std::ranges::find(catalog.schedules, schedule_name, &SnapshotSchedule::name);
-  return schedule != catalog.schedules.end() &&
-         std::ranges::any_of(schedule->retired_names,
-                             [&](const auto& entry) { return entry.second == name; });
+  return std::ranges::any_of(catalog.retired_snapshots, [&](const SnapshotInfo& retired) {
+    return retired.schedule_name == schedule_name && retired.name == name;
+  });
 }
 
 }  // namespace reelfs

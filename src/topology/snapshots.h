@@ -40,8 +40,6 @@ struct SnapshotSchedule {
   std::string name;
   Duration interval{};
   uint32_t retained_count = 0;
-  // Its newest deleted snapshots, which it must not create again. From feature version 3.
-  std::map<SnapshotEpoch, std::string> retired_names;
 
   friend bool operator==(const SnapshotSchedule&, const SnapshotSchedule&) = default;
 };
@@ -56,6 +54,9 @@ struct SnapshotCatalog {
   SnapshotTag last_tag;
   // The unused tags of deleted snapshots, in the order of deletion. From feature version 3.
   std::vector<SnapshotTag> released_tags;
+  // The newest deleted snapshots of current and removed schedules, which must not be created again.
+  // Ordered by epoch. From feature version 3.
+  std::vector<SnapshotInfo> retired_snapshots;
 
   // Returns nullptr for an unknown name.
   [[nodiscard]] const SnapshotInfo* find_snapshot(std::string_view name) const;

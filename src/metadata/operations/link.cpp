@@ -10,20 +10,31 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
   CO_RETURN_IF_ERROR(check_search_access(request.credentials, entry));
   if (entry.state.target) co_return make_error(ErrorCode::kAlreadyExists);
   CO_RETURN_IF_ERROR(check_insertion(planner, request.credentials, entry));
-  CO_ASSIGN_OR_RETURN(InodeSnapshot snapshot, co_await planner.read_inode(request.inode));
-  InodeRow& row = snapshot.row;
+  CO_ASSIGN_OR_RETURN(const InodeSnapshot snapshot, co_await planner.read_inode(request.inode));
+  const InodeRow& row = snapshot.row;
   if (row.type == FileType::kDirectory) co_return make_error(ErrorCode::kNotPermitted);
   if (row.link_count == 0 && row.anonymous_state != AnonymousState::kAwaitsLink)
     co_return make_error(ErrorCode::kNotFound);
   if (row.link_count >= kMaximumLinkCount) co_return make_error(ErrorCode::kTooManyLinks);
   CO_RETURN_IF_ERROR(check_available_space(planner.get_leader()));
+  Attributes attributes = make_attributes(request.inode, row);
+  // Another shard's `row` may be a deposed leader's, and CheckInode omits its size and times.
+  const ShardId shard = get_home_shard(request.inode);
+  if (shard != planner.get_leader().get_shard_id()) {
+    CO_ASSIGN_OR_RETURN(const auto confirmed,
+                        co_await planner.get_leader().get_router().call_leader(
+                            shard, ReadInodesRequest{{request.inode}}));
+    // CheckInode fails if the inode is gone.
+    attributes = confirmed.at(0).value_or(attributes);
+  }
 
-  planner.get_plan().add_effect(get_home_shard(request.inode), AddToLinkCount{request.inode, 1});
+  planner.get_plan().add_effect(shard, AddToLinkCount{request.inode, 1});
   const LinkId link = assign_replacement_flag(LinkId(get_loop().generate_random()), false);
   planner.set_entry(entry, EntryTarget{request.inode, row.type, link});
-  ++row.link_count;
-  row.change_time = std::max(planner.get_leader().get_time(), row.change_time + Duration(1));
-  co_return make_attributes(request.inode, row);
+  ++attributes.link_count;
+  attributes.change_time =
+      std::max(planner.get_leader().get_time(), attributes.change_time + Duration(1));
+  co_return attributes;
 }
 
 }  // namespace

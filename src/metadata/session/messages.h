@@ -27,9 +27,8 @@ struct ListExpiredSessionsRequest {
   using Response = IntervalSet;
 };
 
-// An NFS open is logged after the inode was seen to be linked. A home shard with NFS clients
-// answers for a round only after this long, so an open that is logged sooner needs no
-// RetainInodeRequest.
+// A home shard with NFS clients answers for a round only after this long. Nodes up to release 0.3.0
+// send no RetainInodeRequest for an open that they log sooner after its lookup.
 inline constexpr Duration kLoggedHoldDelay = 5s;
 
 // Returns a round of the home shard that began after this request was sent.

@@ -255,6 +255,7 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
         }
         if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row)) {
           record_coverage("session.reclamation_awaits_space");
+          file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files, outcome);
           has_held_orphans_ = true;
           continue;
         }

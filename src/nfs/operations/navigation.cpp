@@ -97,9 +97,10 @@ Task<Status> execute_operation(Compound& compound, const LookupParentOperation& 
     if (!is_top && get_live_inode(directory.inode) == directory.export_root)
       co_return make_error(NfsStatus::kNotFound);
     co_return co_await select_parent(
-        compound, {directory.export_root,
-                   is_top ? assign_snapshot_tag(origin, kSnapshotDirectoryTag) : attributes.parent,
-                   FileType::kDirectory, origin});
+        compound,
+        {directory.export_root,
+         is_top ? assign_snapshot_tag(origin, kSnapshotDirectoryTag) : attributes.parent,
+         FileType::kDirectory, origin, is_top ? SnapshotEpoch() : directory.snapshot_epoch});
   }
   co_return co_await select_parent(compound, {directory.export_root, attributes.parent});
 }

@@ -12,8 +12,6 @@ namespace {
 using Claim = OpenOperation::Claim;
 using CreateMode = OpenOperation::CreateMode;
 
-// The margin allows for clock rates that differ.
-constexpr Duration kHoldDeadline = metadata::session::kLoggedHoldDelay * 4 / 5;
 constexpr int kVerifierHalfBits = 32;
 
 DelegationRefusal refuse_delegation(uint32_t share_access) {
@@ -62,13 +60,13 @@ class OpenExecution {
     if (!compound_.get_session().has_completed_reclaim()) {
       CO_RETURN_IF_ERROR(co_await check_reclaim_is_complete());
     }
-    const TimePoint start_time = get_loop().get_time();
     Result<Attributes> found = co_await find_file();
     // find_file reports the refusals that are not those of its create.
     static_cast<void>(compound_.take_refusal());
     // Linux opens a special file by itself only after this status, and otherwise reports EIO.
     if (has_nfs_status(found, NfsStatus::kWrongType)) found = make_error(NfsStatus::kSymlink);
     reach_crash_point("nfs.open_found_file");
+    record_coverage("nfs.open_awaits_log");
     Future<ChangeInfo> change;
     TaskScope concurrent_tasks;
     concurrent_tasks.spawn_task(complete_future(describe_change(start.inode), change));
@@ -83,12 +81,8 @@ class OpenExecution {
     file.handle.export_root =
         added.open.export_root != InodeId() ? added.open.export_root : start.export_root;
     if (found && found->inode == state.inode) file.attributes = *found;
-    // The recorded reply of a create says nothing about how recently the inode was linked.
-    if (!file.attributes || file.attributes->link_count == 0 ||
-        (operation_.should_create && compound_.may_be_resend()) ||
-        get_loop().get_time() >= start_time + kHoldDeadline) {
-      CO_RETURN_IF_ERROR(co_await retain_inode(state));
-    }
+    // No clock can rule out a reclamation since find_file, because it may have been stopped.
+    if (!is_snapshot_inode(state.inode)) CO_RETURN_IF_ERROR(co_await retain_inode(state));
     if (is_own_creation_ && file.attributes) {
       CO_RETURN_IF_ERROR(co_await apply_remaining_attributes(compound_, changes_, *file.attributes,
                                                              set_attributes_));

@@ -109,6 +109,19 @@ std::optional<MembershipStep> plan_transition(const Configuration& configuration
                                               const MembershipView& view) {
   std::vector<Member> learners = configuration.learners;
   std::erase_if(learners, [&](Member learner) { return !is_member_healthy(view, learner); });
+  // Only the controller knows which learner is in the rack of which voter, so overlapping moves
+  // finish together. A failed voter is replaced without waiting for that.
+  std::vector<Member> obsolete_voters = configuration.voters;
+  std::erase_if(obsolete_voters,
+                [&](Member voter) { return !is_member_obsolete(configuration, view, voter); });
+  if (obsolete_voters.size() > 1 &&
+      configuration.voters.size() == configuration.target_nodes.size()) {
+    if (learners.size() == obsolete_voters.size())
+      return MembershipStep{begin_transition(configuration, learners, obsolete_voters)};
+    if (std::ranges::all_of(obsolete_voters,
+                            [&](Member voter) { return is_member_healthy(view, voter); }))
+      return MembershipStep();
+  }
   for (const Member learner : learners) {
     if (const std::optional<Member> voter = find_replaced_voter(configuration, view, learner)) {
       return MembershipStep{begin_transition(configuration, {learner}, {*voter})};

@@ -133,5 +133,21 @@ TEST_F(LateCommandTest, ScheduleDoesNotRestoreADeletedSnapshot) {
   EXPECT_TRUE(list_snapshots().empty());
 }
 
+TEST_F(LateCommandTest, ResumedScheduleDoesNotRestoreADeletedSnapshot) {
+  for (const bool deletes_first : {true, false}) {
+    const SnapshotSchedule schedule{deletes_first ? "first" : "second", std::chrono::days(1), 2};
+    const auto run_schedule = [&] {
+      run_command(admin::set_snapshot_schedule(get_connection(), schedule));
+      simulator_.run_for(20s);
+      return cluster_.collect_status().value().map->snapshot_catalog.snapshots;
+    };
+    const std::string name = run_schedule().back().name;
+    if (deletes_first) run_command(admin::delete_snapshot(get_connection(), name));
+    run_command(admin::remove_snapshot_schedule(get_connection(), schedule.name));
+    if (!deletes_first) run_command(admin::delete_snapshot(get_connection(), name));
+    EXPECT_TRUE(run_schedule().empty());
+  }
+}
+
 }  // namespace
 }  // namespace reelfs::simulation

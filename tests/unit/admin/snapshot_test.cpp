@@ -133,13 +133,14 @@ TEST_F(SnapshotAdministrationTest, KnownIssueInodeOfADeletedSnapshotStaysStale) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
 }
 
-// The check is expected to fail. `cp -a` cannot restore a real `.snapshot`, because the kernel
-// sends mkdir only after a lookup has found no entry.
-TEST_F(SnapshotAdministrationTest, KnownIssueNewDirectoryHasNoEntryThatPreventsARestore) {
+// For a restored entry `.snapshot`, the kernel sends mkdir only after a lookup has found nothing.
+TEST_F(SnapshotAdministrationTest, NewDirectoryHasNoEntryThatPreventsARestore) {
   create_snapshot("daily");
   ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {kRootInode, "restored"}))));
-  const bool is_name_free = has_error(resolve_path("/restored/.snapshot"), ErrorCode::kNotFound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_name_free), "is_name_free");
+  for (int count = 0; count < 3; ++count)
+    EXPECT_TRUE(has_error(resolve_path("/restored/.snapshot"), ErrorCode::kNotFound));
+  create_snapshot("later");
+  EXPECT_TRUE(is_ok(resolve_path("/restored/.snapshot/later")));
 }
 
 TEST_F(SnapshotAdministrationTest, HeldBytesPassToTheEarlierSnapshot) {

@@ -182,6 +182,8 @@ TEST_F(NfsMultipleConnections, IdleConnectionsStayAttached) {
 
 // A proxy can deliver a request arbitrarily late, so no timeout of the server applies.
 TEST_F(NfsMultipleConnections, RemovalThatWasSentBeforeTheAttachmentIsRefused) {
+  // Only another lane accepts the gap in the slot's sequence.
+  connections_.front().connect_to(NodeId(1));
   const auto call = nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"});
   ASSERT_EQ(get_next_connection().send_call(nfs_.make_call()).status, NfsStatus::kOk);
   nfs_.send_record(call.record);

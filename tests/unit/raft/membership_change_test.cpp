@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <bit>
 
@@ -15,11 +16,12 @@ void request_target_nodes(CoreCluster& cluster, const std::vector<size_t>& nodes
 // Repeats the change that `start_change` begins, and disconnects `failed_nodes` after each number
 // of packets in turn, until the change finishes before the failure.
 void expect_quorum_at_every_step(size_t voter_count, const std::set<size_t>& failed_nodes,
-                                 const std::function<void(CoreCluster&)>& start_change) {
+                                 const std::function<void(CoreCluster&)>& start_change,
+                                 size_t node_count = 6) {
   constexpr TickCount kChangeTicks = 16;
   bool is_interrupted = true;
   for (size_t packet_limit = 0; is_interrupted; ++packet_limit) {
-    CoreCluster cluster(voter_count, 6, /*seed=*/1, /*restored_disk_limit=*/1);
+    CoreCluster cluster(voter_count, node_count, /*seed=*/1, /*restored_disk_limit=*/1);
     const Configuration original = cluster.get_core(0).get_log().get_configuration();
     size_t packet_count = 0;
     cluster.set_filter([&](const CoreCluster::Packet& packet) {
@@ -56,6 +58,22 @@ TEST(MembershipChangeTest, RackMayFailAtEveryStepOfAMoveWithinIt) {
       5, {0, 4, 5}, [](CoreCluster& cluster) { request_target_nodes(cluster, {1, 2, 3, 4, 5}); });
   expect_quorum_at_every_step(
       3, {0, 3}, [](CoreCluster& cluster) { request_target_nodes(cluster, {1, 2, 3}); });
+}
+
+TEST(MembershipChangeTest, RackMayFailAtEveryStepOfTwoOverlappingMoves) {
+  for (const std::set<size_t>& rack : {std::set<size_t>{2, 3, 6}, {2, 4, 5}}) {
+    expect_quorum_at_every_step(
+        5, rack, [](CoreCluster& cluster) { request_target_nodes(cluster, {0, 1, 2, 5, 6}); },
+        /*node_count=*/7);
+  }
+}
+
+TEST(MembershipChangeTest, KnownIssueNodeMayFailDuringItsRebuildBeforeFeatureVersionThree) {
+  static constexpr auto kStartRebuild = [](CoreCluster& cluster) {
+    cluster.set_peer_features({.reads_transitional_configurations = false});
+    cluster.replace_disk(2);
+  };
+  EXPECT_FATAL_FAILURE(expect_quorum_at_every_step(3, {2}, kStartRebuild), "packet_limit=");
 }
 
 TEST(MembershipChangeTest, RackMayFailAtEveryStepOfGrowingAndShrinking) {

@@ -163,6 +163,34 @@ TEST_F(FullClusterSnapshotTest, RemovalCopiesNoContentAndFreesItWithTheSnapshot)
   EXPECT_EQ(count_rows(copied_contents_), 0);
 }
 
+TEST_F(FullClusterSnapshotTest, RemovalFreesTheChunksThatNoSnapshotHas) {
+  const auto count_chunk_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const auto& group : cluster_->get_node(NodeId(0)).get_statistics().chunk_groups)
+      byte_count += group.byte_count;
+    return byte_count;
+  };
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  {
+    const auto file =
+        run_client(session_->open_file({}, inode_, {.access_mask = kAccessWrite})).value();
+    // More blocks than one step erases.
+    for (uint64_t index = 0; index < 100; ++index) {
+      const Bytes data(std::string(kChunkedFileSize, 'x'));
+      ASSERT_TRUE(is_ok(run_client(file->write_at(1000 + (index << 22), data))));
+    }
+    ASSERT_TRUE(is_ok(run_client(file->close_file())));
+  }
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  ASSERT_GT(count_chunk_bytes(), 0);
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_chunk_bytes(), 0);
+  published_files_ = {{"/.snapshot/before/frame", published_files_.at("/frame")}};
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
 TEST_F(FullClusterSnapshotTest, TruncationThatWouldCopyContentIsRefused) {
   const SetAttributesRequest truncation{.inode = inode_, .size = 0};
   EXPECT_TRUE(has_error(run_client(session_->set_attributes(truncation)), ErrorCode::kNoSpace));

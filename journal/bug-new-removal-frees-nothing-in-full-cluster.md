@@ -1,0 +1,11 @@
+# Removing the file that had filled the cluster freed nothing
+
+**Found by** a second independent test of the core, find 1. A snapshot had the first 15 bytes of a log that then grew until the cluster was full.
+
+**Cause.** [An earlier fix](bug-069-deletion-in-full-cluster.md) postpones the reclamation of an inode whose inline data would be copied into a snapshot. That also kept all of its chunks.
+
+**Fix.** Such an inode now loses its blocks at once. Only the inline data and the extended attributes wait.
+
+**Test.** `FullClusterSnapshotTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without the fix. The report's script passes.
+
+**Limit.** A truncation into that inline data still gets `ENOSPC` in a full cluster.
