@@ -9,4 +9,9 @@ Probing only other nodes would miss a failure between the node and the clients.
 
 **Tests.** `AddressManagerTest.NodeYieldsItsAddressesWhileOnlyItsNeighborsReachItsClients` and `NodeWithoutConnectionsProbesTheClientsOfItsNeighbors` failed with the result of the probes ignored.
 
-**Cost.** Eight pings per second and node. **Remains:** clients that ignore pings, and a failure that leaves one sampled client reachable.
+**Cost.** Eight pings per second and node.
+
+**Clients that ignore pings** get ARP probes, which are evaluated separately in the same way. `NodeYieldsItsAddressesIfItsUnreachableClientsIgnorePings` failed with their result ignored.
+A Linux guest that ignored pings waited 6.9 s when its node lost it. That costs eight broadcasts per second and node while no ping is answered.
+
+**Remains:** routed clients that ignore pings (`KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe`), and a failure that leaves one sampled client reachable.

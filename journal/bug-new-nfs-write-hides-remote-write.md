@@ -4,8 +4,12 @@
 
 **Cause.** `nfs_post_op_update_inode_force_wcc_locked` attributes the whole difference of the change counter after a WRITE to that WRITE.
 
-**Fix.** The GETATTR after WRITE, ALLOCATE and DEALLOCATE omits the counter, unless it asks for the type too, which Linux does not. The client then finds a change at its next GETATTR.
+**Fix.** From feature version 3, the change attribute is twice the counter. The GETATTR after WRITE, ALLOCATE and DEALLOCATE returns one less, unless it asks for the type too, which Linux does not.
+The client then finds a change at its next GETATTR.
 
-**Test.** `NfsOpen.AttributesAfterAChangeOfContentOmitTheChangeCounter` failed without the fix.
+**The first fix lost data.** It omitted the attribute, so Linux took a delayed reply from before the WRITE for a newer one (`nfs_inode_attrs_cmp`), and lowered the size. A later independent test of clients found that
+a single appender lost 1 to 5% of its records beside readers. Declaring the attribute as unordered would not reach the mounts that predate an upgrade.
 
-**Cost.** A client reads a file from the server again after it has written and closed it, and sends more GETATTRs while it writes.
+**Test.** `NfsOpen.ChangeAttributeAfterAChangeOfContentLiesBetweenTheOldAndTheNewOne` failed with the first fix. The scripts of both finds pass: 0 of 22,038 records were lost.
+
+**Cost.** A client reads a file from the server again after it has written and closed it.

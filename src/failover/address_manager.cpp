@@ -43,7 +43,9 @@ AddressManager::AddressManager(Options options, NodeId node, rpc::Endpoint& endp
   publish_report();
   set_map(map);
   tasks_.spawn_task(run_updates());
-  tasks_.spawn_task(probe_clients());
+  tasks_.spawn_task(probe_clients(ProbeProtocol::kIcmp, reachability_, report_.reachability));
+  tasks_.spawn_task(
+      probe_clients(ProbeProtocol::kArp, arp_reachability_, report_.arp_reachability));
 }
 
 void AddressManager::set_map(const ClusterMap& map) {
@@ -158,7 +160,8 @@ Task<bool> AddressManager::confirm_connectivity() {
   co_return co_await majority.wait_for(kConfirmationTimeout - kUpdateInterval);
 }
 
-Task<> AddressManager::probe_clients() {
+Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor& monitor,
+                                     ClientReachability& reported) {
   const auto list_reports = [this] {
     std::vector<const HolderReport*> reports;
     for (const auto& [node, neighbor] : neighbors_) {
@@ -169,15 +172,19 @@ Task<> AddressManager::probe_clients() {
   while (true) {
     co_await sleep_for(kClientProbeInterval);
     if (feature_version_ < kFeatureVersion3) continue;
-    auto probe_hosts = [host = options_.host_network,
-                        hosts = reachability_.select_probed_hosts(report_, list_reports())] {
-      return host->probe_hosts(hosts);
+    // ARP requests are broadcasts, so they are sent only while pings get no answer.
+    const bool needs_sample =
+        protocol == ProbeProtocol::kIcmp || !report_.reachability.silent_hosts.empty();
+    auto probe_hosts = [host = options_.host_network, protocol,
+                        hosts =
+                            monitor.select_probed_hosts(report_, list_reports(), needs_sample)] {
+      return host->probe_hosts(protocol, hosts);
     };
     const std::vector<Ipv4Address> answered_hosts =
         co_await run_blocking(pool_, std::move(probe_hosts));
-    const ClientReachability current = reachability_.finish_round(answered_hosts, list_reports());
-    if (std::exchange(report_.reachability, current) != current) publish_report();
-    if (report_.is_eligible && reachability_.has_lost_clients()) {
+    const ClientReachability current = monitor.finish_round(answered_hosts, list_reports());
+    if (std::exchange(reported, current) != current) publish_report();
+    if (report_.is_eligible && monitor.has_lost_clients()) {
       spdlog::warn("NFS clients such as {} answer another node, but not this one",
                    format_ipv4_address(current.silent_hosts.front()));
     }
@@ -187,7 +194,8 @@ Task<> AddressManager::probe_clients() {
 // Only this task adds and removes elements of held_addresses_.
 Task<> AddressManager::run_updates() {
   while (true) {
-    const bool is_eligible = !reachability_.has_lost_clients() && quorum_start_time_ &&
+    const bool is_eligible = !reachability_.has_lost_clients() &&
+                             !arp_reachability_.has_lost_clients() && quorum_start_time_ &&
                              get_loop().get_time() >= *quorum_start_time_ + kEligibilityDelay;
     if (std::exchange(report_.is_eligible, is_eligible) != is_eligible) publish_report();
     co_await release_addresses();

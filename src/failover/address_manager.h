@@ -80,7 +80,8 @@ class AddressManager {
   void accept_report(Neighbor& neighbor, HolderReport report);
   Task<bool> confirm_connectivity();
 
-  Task<> probe_clients();
+  Task<> probe_clients(ProbeProtocol protocol, ReachabilityMonitor& monitor,
+                       ClientReachability& reported);
   Task<> run_updates();
   Task<> release_addresses();
   Task<> take_addresses();
@@ -104,7 +105,8 @@ class AddressManager {
   TimePoint next_warning_time_;
   HolderReport report_;
   FeatureVersion feature_version_;
-  ReachabilityMonitor reachability_;
+  ReachabilityMonitor reachability_{&HolderReport::reachability};
+  ReachabilityMonitor arp_reachability_{&HolderReport::arp_reachability};
   std::map<Ipv4Address, HeldAddress> held_addresses_;
   WaitList report_changes_;
   WaitList neighbor_changes_;

@@ -31,6 +31,9 @@ struct ClientConnection {
   friend auto operator<=>(const ClientConnection&, const ClientConnection&) = default;
 };
 
+// Clients may ignore ICMP, and ARP reaches only those on the node's own link.
+enum class ProbeProtocol : uint8_t { kIcmp, kArp };
+
 // The methods may block, and are called from one thread at a time. The end of the process removes
 // its addresses.
 class HostNetwork {
@@ -46,9 +49,10 @@ class HostNetwork {
   // ACK, and this host resets the connection unless it has a socket for it.
   virtual Status announce_address(Ipv4Address address,
                                   std::span<const ClientConnection> connections) = 0;
-  // Sends an ICMP echo request to each of `hosts`. Returns the hosts that have answered since the
-  // previous call.
-  virtual std::vector<Ipv4Address> probe_hosts(std::span<const Ipv4Address> hosts) = 0;
+  // Sends a request to each of `hosts`. Returns the hosts that have answered since the previous
+  // call with `protocol`.
+  virtual std::vector<Ipv4Address> probe_hosts(ProbeProtocol protocol,
+                                               std::span<const Ipv4Address> hosts) = 0;
 };
 
 // `interface` is the Ethernet device on the clients' network. Needs CAP_NET_ADMIN and CAP_NET_RAW.

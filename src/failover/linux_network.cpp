@@ -90,7 +90,7 @@ class LinuxNetwork final : public HostNetwork {
     if (if_nametoindex(interface.c_str()) == 0) {
       return make_system_error("find the network interface", interface);
     }
-    ASSIGN_OR_RETURN(arp_socket_, open_raw_socket(AF_PACKET, SOCK_DGRAM, 0));
+    ASSIGN_OR_RETURN(arp_socket_, open_raw_socket(AF_PACKET, SOCK_DGRAM, htons(ETH_P_ARP)));
     ASSIGN_OR_RETURN(tickle_socket_, open_raw_socket(AF_INET, SOCK_RAW, IPPROTO_RAW));
     setsockopt(tickle_socket_.get_value(), SOL_SOCKET, SO_SNDBUFFORCE, &kTickleBufferSize,
                sizeof(kTickleBufferSize));
@@ -121,7 +121,7 @@ class LinuxNetwork final : public HostNetwork {
 
   Status announce_address(Ipv4Address address,
                           std::span<const ClientConnection> connections) override {
-    Status status = send_gratuitous_arp(address);
+    Status status = send_arp_request(address, address);
     for (const ClientConnection& connection : connections) {
       const TicklePacket packet = make_tickle_packet(address, connection);
       const sockaddr_in destination{.sin_family = AF_INET, .sin_addr = {packet.ip.daddr}};
@@ -133,7 +133,25 @@ class LinuxNetwork final : public HostNetwork {
     return status;
   }
 
-  std::vector<Ipv4Address> probe_hosts(std::span<const Ipv4Address> hosts) override {
+  std::vector<Ipv4Address> probe_hosts(ProbeProtocol protocol,
+                                       std::span<const Ipv4Address> hosts) override {
+    return protocol == ProbeProtocol::kIcmp ? probe_with_icmp(hosts) : probe_with_arp(hosts);
+  }
+
+ private:
+  std::vector<Ipv4Address> probe_with_arp(std::span<const Ipv4Address> hosts) {
+    std::vector<Ipv4Address> answered_hosts;
+    ether_arp reply{};
+    for (ssize_t size = 0; size >= 0;) {
+      size = recv(arp_socket_.get_value(), &reply, sizeof(reply), 0);
+      if (size == sizeof(reply) && reply.arp_op == htons(ARPOP_REPLY))
+        answered_hosts.emplace_back(ntohl(std::bit_cast<uint32_t>(reply.arp_spa)));
+    }
+    for (const Ipv4Address host : hosts) static_cast<void>(send_arp_request(Ipv4Address(), host));
+    return answered_hosts;
+  }
+
+  std::vector<Ipv4Address> probe_with_icmp(std::span<const Ipv4Address> hosts) {
     std::vector<Ipv4Address> answered_hosts;
     EchoReplyPacket reply{};
     for (ssize_t size = 0; size >= 0;) {
@@ -156,7 +174,6 @@ class LinuxNetwork final : public HostNetwork {
     return answered_hosts;
   }
 
- private:
   Status create_device() {
     const FileDescriptor device(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
     ifreq request{};
@@ -204,8 +221,9 @@ class LinuxNetwork final : public HostNetwork {
     return size >= 0 && mnl_cb_run(buffer_.data(), size, 0, 0, nullptr, nullptr) >= 0;
   }
 
-  // An ARP announcement (RFC 5227, section 2.3). The interface may have been recreated.
-  Status send_gratuitous_arp(Ipv4Address address) {
+  // An announcement if `sender` is `target`, and a probe if it is 0 (RFC 5227, sections 2.3 and
+  // 2.1.1). The interface may have been recreated.
+  Status send_arp_request(Ipv4Address sender, Ipv4Address target) {
     ifreq device{};
     interface_.copy(device.ifr_name, sizeof(device.ifr_name) - 1);
     if (ioctl(arp_socket_.get_value(), SIOCGIFHWADDR, &device) < 0) {
@@ -213,10 +231,11 @@ class LinuxNetwork final : public HostNetwork {
     }
     ether_arp packet{.ea_hdr = {htons(ARPHRD_ETHER), htons(ETH_P_IP), ETH_ALEN, sizeof(in_addr),
                                 htons(ARPOP_REQUEST)}};
-    const uint32_t wire_address = htonl(address.value);
+    const uint32_t wire_sender = htonl(sender.value);
+    const uint32_t wire_target = htonl(target.value);
     std::memcpy(packet.arp_sha, device.ifr_hwaddr.sa_data, ETH_ALEN);
-    std::memcpy(packet.arp_spa, &wire_address, sizeof(wire_address));
-    std::memcpy(packet.arp_tpa, &wire_address, sizeof(wire_address));
+    std::memcpy(packet.arp_spa, &wire_sender, sizeof(wire_sender));
+    std::memcpy(packet.arp_tpa, &wire_target, sizeof(wire_target));
     sockaddr_ll broadcast{.sll_family = AF_PACKET,
                           .sll_protocol = htons(ETH_P_ARP),
                           .sll_ifindex = static_cast<int>(if_nametoindex(interface_.c_str())),
@@ -224,7 +243,7 @@ class LinuxNetwork final : public HostNetwork {
     std::fill_n(broadcast.sll_addr, ETH_ALEN, UINT8_MAX);
     if (sendto(arp_socket_.get_value(), &packet, sizeof(packet), 0,
                reinterpret_cast<const sockaddr*>(&broadcast), sizeof(broadcast)) < 0) {
-      return make_system_error("send a gratuitous ARP on", interface_);
+      return make_system_error("send an ARP request on", interface_);
     }
     return {};
   }

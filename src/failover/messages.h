@@ -35,8 +35,9 @@ struct HolderReport {
   // True if the node takes the addresses that no better candidate takes.
   bool is_eligible = false;
   std::vector<AddressReport> addresses;
-  // From feature version 3.
+  // Both from feature version 3.
   ClientReachability reachability;
+  ClientReachability arp_reachability;
 
   // Returns nullptr if the node has never held `address`.
   [[nodiscard]] const AddressReport* find_address(Ipv4Address address) const {

@@ -28,8 +28,10 @@ bool has_common_host(const Hosts& left, const Hosts& right) {
 }  // namespace
 
 Hosts ReachabilityMonitor::select_probed_hosts(const HolderReport& own_report,
-                                               Reports neighbor_reports) {
-  if (confirmed_round_count_ == 0 && silent_round_count_ % kSilentSampleRoundCount == 0) {
+                                               Reports neighbor_reports, bool needs_sample) {
+  if (confirmed_round_count_ == 0 && !needs_sample) {
+    sampled_hosts_.clear();
+  } else if (confirmed_round_count_ == 0 && silent_round_count_ % kSilentSampleRoundCount == 0) {
     sampled_hosts_.clear();
     add_client_hosts(own_report, sampled_hosts_);
     // A node without clients may have none because nobody reaches it.
@@ -39,7 +41,7 @@ Hosts ReachabilityMonitor::select_probed_hosts(const HolderReport& own_report,
   }
   Hosts hosts = sampled_hosts_;
   for (const HolderReport* report : neighbor_reports)
-    std::ranges::copy(report->reachability.silent_hosts, std::back_inserter(hosts));
+    std::ranges::copy((report->*field_).silent_hosts, std::back_inserter(hosts));
   return hosts;
 }
 
@@ -52,9 +54,9 @@ ClientReachability ReachabilityMonitor::finish_round(const Hosts& answered_hosts
   if (silent_round_count_ >= kRoundThreshold) own.silent_hosts = sampled_hosts_;
   bool is_confirmed = false;
   for (const HolderReport* report : neighbor_reports) {
-    is_confirmed |= report->is_eligible &&
-                    has_common_host(own.silent_hosts, report->reachability.reached_hosts);
-    for (const Ipv4Address host : report->reachability.silent_hosts) {
+    is_confirmed |=
+        report->is_eligible && has_common_host(own.silent_hosts, (report->*field_).reached_hosts);
+    for (const Ipv4Address host : (report->*field_).silent_hosts) {
       if (std::ranges::count(answered_hosts, host) > 0) own.reached_hosts.push_back(host);
     }
   }

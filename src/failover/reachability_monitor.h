@@ -16,8 +16,12 @@ class ReachabilityMonitor {
   // The reports of the reachable neighbors.
   using Reports = std::span<const HolderReport* const>;
 
-  // Returns a sample of the node's own clients, and the silent clients of its neighbors.
-  Hosts select_probed_hosts(const HolderReport& own_report, Reports neighbor_reports);
+  // `field` is where the reports have the results of this monitor's protocol.
+  explicit ReachabilityMonitor(ClientReachability HolderReport::* field) : field_(field) {}
+
+  // Returns the silent clients of the node's neighbors, and if `needs_sample`, some of its own.
+  Hosts select_probed_hosts(const HolderReport& own_report, Reports neighbor_reports,
+                            bool needs_sample);
   // Returns what the node reports after `answered_hosts` have answered in this round.
   ClientReachability finish_round(const Hosts& answered_hosts, Reports neighbor_reports);
   [[nodiscard]] bool has_lost_clients() const { return confirmed_round_count_ >= kRoundThreshold; }
@@ -25,6 +29,7 @@ class ReachabilityMonitor {
  private:
   static constexpr int kRoundThreshold = 3;
 
+  ClientReachability HolderReport::* field_;
   Hosts sampled_hosts_;
   // Consecutive rounds in which no sampled host answered, and those in which a neighbor also
   // reached one.

@@ -57,7 +57,8 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kType:
       return write(convert_file_type(inode.type));
     case Attribute::kChange:
-      return write(make_change_attribute(source.map, inode.change_counter));
+      return write(make_change_attribute(source.map, inode.change_counter) -
+                   (source.has_intermediate_change ? 1 : 0));
     case Attribute::kSize:
       return write(inode.size);
     case Attribute::kFileSystemId:

@@ -24,6 +24,8 @@ struct AttributeSource {
   const Attributes& attributes;
   FileSystemUsage usage;
   uint32_t minor_version = kNfsMinorVersion;
+  // The change attribute is then between that of the previous change counter and that of this one.
+  bool has_intermediate_change = false;
 };
 
 struct OwnerNames {
@@ -34,6 +36,8 @@ struct OwnerNames {
 // Also rises with each change of the exports, because Linux keeps the results of ACCESS until then.
 [[nodiscard]] inline uint64_t make_change_attribute(const ClusterMap& map,
                                                     uint64_t change_counter) {
+  // The odd values are for the GETATTR after a change of the content.
+  if (map.feature_version >= kFeatureVersion3) change_counter *= 2;
   return change_counter + (map.export_change_count << 32);
 }
 [[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version);

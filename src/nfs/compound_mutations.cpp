@@ -60,6 +60,8 @@ bool Compound::needs_announcement() const {
 
 Task<Status> Compound::announce_mutation(RequestId id, metadata::MutationTarget target) {
   const Duration timeout = services_.node.raised_timeouts.get_timeout(digest_);
+  // The announcement and its fence would add to an overload.
+  if (get_loop().get_time() >= arrival_time_ + timeout) co_return make_error(NfsStatus::kDelay);
   CO_ASSIGN_OR_RETURN(const home::ConnectionEpoch epoch,
                       co_await call_home(home::AnnounceMutationRequest{
                           id, std::move(target), claim_->connection_epoch, timeout}));

@@ -5,13 +5,15 @@ namespace reelfs::nfs {
 namespace {
 
 // Appends a fattr4 of the current file.
-Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, XdrEncoder& encoder) {
+Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, XdrEncoder& encoder,
+                                       bool has_intermediate_change = false) {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, compound.get_current_handle());
   if (requested.has_any_of(kWriteOnlyAttributes)) co_return make_error(NfsStatus::kInvalidArgument);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await read_usage_for(compound, requested));
   encode_attributes(encoder, requested,
-                    {compound.get_map(), handle, attributes, usage, compound.get_minor_version()});
+                    {compound.get_map(), handle, attributes, usage, compound.get_minor_version(),
+                     has_intermediate_change});
   co_return Status();
 }
 
@@ -127,12 +129,14 @@ Task<Status> execute_operation(Compound& compound, const AccessOperation& operat
 }
 
 Task<Status> execute_operation(Compound& compound, const GetAttributesOperation& operation) {
-  Bitmap requested = operation.attributes;
-  // Linux attributes the whole difference of this counter to its own change, and would keep pages
-  // that another client has overwritten. Other clients ask for all attributes here.
-  if (compound.follows_content_change() && !requested.has_attribute(Attribute::kType))
-    requested = requested & ~Bitmap{Attribute::kChange};
-  return encode_current_attributes(compound, requested, compound.get_output());
+  // Linux attributes the whole difference of the change attribute to its own change, and with the
+  // final value would keep pages that another client has overwritten. The value must still rise,
+  // or a delayed reply would lower the size. Other clients ask for all attributes here.
+  const bool has_intermediate_change = compound.follows_content_change() &&
+                                       !operation.attributes.has_attribute(Attribute::kType) &&
+                                       compound.get_map().feature_version >= kFeatureVersion3;
+  return encode_current_attributes(compound, operation.attributes, compound.get_output(),
+                                   has_intermediate_change);
 }
 
 Task<Status> execute_operation(Compound& compound, const SetAttributesOperation& operation) {

@@ -1,6 +1,7 @@
 #include "failover/address_manager.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "support/simulated_test.h"
@@ -47,9 +48,11 @@ class FakeHostNetwork final : public HostNetwork {
     tickled_connections.insert(connections.begin(), connections.end());
     return {};
   }
-  std::vector<Ipv4Address> probe_hosts(std::span<const Ipv4Address> hosts) override {
-    return std::exchange(answered_hosts_,
-                         {hosts.begin(), reaches_clients ? hosts.end() : hosts.begin()});
+  std::vector<Ipv4Address> probe_hosts(ProbeProtocol protocol,
+                                       std::span<const Ipv4Address> hosts) override {
+    const bool is_answered = reaches_clients && protocol == answered_protocol;
+    return std::exchange(answered_hosts_[protocol],
+                         {hosts.begin(), is_answered ? hosts.end() : hosts.begin()});
   }
   [[nodiscard]] bool has_address(Ipv4Address address) const {
     const auto found = expiry_times.find(address);
@@ -58,6 +61,7 @@ class FakeHostNetwork final : public HostNetwork {
 
   bool is_failing = false;
   bool reaches_clients = true;
+  std::optional<ProbeProtocol> answered_protocol = ProbeProtocol::kIcmp;
   std::map<Ipv4Address, Duration> expiry_times;
   std::set<Ipv4Address> announced_addresses;
   std::set<ClientConnection> tickled_connections;
@@ -65,7 +69,7 @@ class FakeHostNetwork final : public HostNetwork {
 
  private:
   Simulator& simulator_;
-  std::vector<Ipv4Address> answered_hosts_;
+  std::map<ProbeProtocol, std::vector<Ipv4Address>> answered_hosts_;
 };
 
 struct ManagedNode {
@@ -225,6 +229,27 @@ TEST_F(AddressManagerTest, NodeYieldsItsAddressesWhileOnlyItsNeighborsReachItsCl
   get_network(0).reaches_clients = true;
   simulator_.run_for(kSettleTime);
   EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+}
+
+TEST_F(AddressManagerTest, NodeYieldsItsAddressesIfItsUnreachableClientsIgnorePings) {
+  for (const size_t node : {0, 1, 2}) get_network(node).answered_protocol = ProbeProtocol::kArp;
+  simulator_.run_for(20s);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(10s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_network(0).has_address(kAddress); }, 1min));
+  get_network(0).reaches_clients = true;
+  EXPECT_TRUE(
+      simulator_.run_until([&] { return get_network(0).has_address(kAddress); }, kSettleTime));
+}
+
+// The check is expected to fail, because no neighbor can confirm that such a client is running.
+TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe) {
+  for (const size_t node : {0, 1, 2}) get_network(node).answered_protocol.reset();
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_network(0).has_address(kAddress)), "has_address");
 }
 
 TEST_F(AddressManagerTest, NodeWithoutConnectionsProbesTheClientsOfItsNeighbors) {

@@ -61,22 +61,25 @@ TEST_F(NfsOpen, ExtendedAttributeChangeDoesNotReportTheCounterOfARemoteWrite) {
 }
 
 // Linux would attribute the whole difference, with the writes of other clients, to its own change.
-TEST_F(NfsOpen, AttributesAfterAChangeOfContentOmitTheChangeCounter) {
+// It also lowers the size after a delayed reply whose change attribute is not less than its own.
+TEST_F(NfsOpen, ChangeAttributeAfterAChangeOfContentLiesBetweenTheOldAndTheNewOne) {
   nfs_.minor_version = kExtendedMinorVersion;
   const OpenedFile file = nfs_.open_file("frame");
-  const Bitmap requested{Attribute::kChange, Attribute::kSize};
-  const auto get_attributes_after = [&](const auto&... operations) {
-    return nfs_
-        .run_compound(PutHandleOperation{file.handle}, operations...,
-                      GetAttributesOperation{requested})
-        .get_result()
-        .attributes;
+  const auto get_change_after = [&](const auto&... operations) {
+    const auto reply = nfs_.run_compound(PutHandleOperation{file.handle}, operations...,
+                                         GetAttributesOperation{{Attribute::kChange}});
+    return XdrDecoder(reply.get_result().values).read_value<uint64_t>();
   };
-  const AllocateOperation range{file.state, 0, 1};
-  EXPECT_EQ(get_attributes_after(WriteOperation{.data = "tile"}), Bitmap{Attribute::kSize});
-  EXPECT_EQ(get_attributes_after(range), Bitmap{Attribute::kSize});
-  EXPECT_EQ(get_attributes_after(DeallocateOperation{range}), Bitmap{Attribute::kSize});
-  EXPECT_EQ(get_attributes_after(), requested);
+  const auto check_operation = [&](const auto& operation) {
+    const uint64_t before = get_change_after();
+    const uint64_t reported = get_change_after(operation);
+    EXPECT_LT(before, reported);
+    EXPECT_LT(reported, get_change_after());
+  };
+  const AllocateOperation range{file.state, 0, 10};
+  check_operation(WriteOperation{.data = "tile"});
+  check_operation(range);
+  check_operation(DeallocateOperation{range});
 }
 
 }  // namespace

@@ -247,7 +247,7 @@ TEST_F(NfsState, ChangeIsAtomicOnlyIfNobodyElseChangedTheDirectory) {
   };
   const ChangeInfo first = create_directory("first");
   EXPECT_TRUE(first.is_atomic);
-  EXPECT_EQ(first.after, native_.get_attributes(kRootInode).change_counter);
+  EXPECT_EQ(first.after, 2 * native_.get_attributes(kRootInode).change_counter);
   native_.create_file(kRootInode, "native");
   EXPECT_FALSE(create_directory("second").is_atomic);
 }
