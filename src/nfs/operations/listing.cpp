@@ -59,7 +59,8 @@ Task<> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key
   ShardRouter& router = services.router;
   const auto [client, directory, verifier] = key;
   if (node != router.get_own_node() && router.get_map().find_node(node) != nullptr &&
-      router.get_map().feature_version >= kFeatureVersion3 && !router.is_node_silent(node)) {
+      router.get_map().feature_version >= kFeatureVersion3 &&
+      router.is_lane_reachable(node, LaneIndex())) {
     auto remaining =
         co_await router.call_node(node, LaneIndex(),
                                   FilterListingRequest{client, directory, verifier, start_cookie,
