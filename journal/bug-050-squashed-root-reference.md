@@ -14,4 +14,12 @@ with `ENOMEM`, after which `fuse_dentry_revalidate` keeps it. The mount also che
 
 **Cost.** Some refusals have the misleading `ENOMEM`.
 
-**Still open.** `chdir` and the open of a FIFO by a squashed root whose call the daemon cannot decode.
+**Second fix.** The getattr with which a squashed root searches or enters a directory is refused itself. The mount recognizes it by the caller's
+kernel stack, so that covers calls that are not decoded, and no lookup follows that would need `ENOMEM`. While reading the code I also found that a
+read-only export's `EROFS` hid the refusal of a private FIFO. `SquashedRootGetsAccessDeniedForADirectoryInUse`,
+`SquashedRootCannotEnterAPrivateDirectoryWithChroot` and `SquashedRootCannotOpenAPrivateFifoOfAReadOnlyExport` failed before.
+
+**Still open.** `chdir` if the daemon cannot read the caller's stack, and `access` and the open of a FIFO in a call that it cannot decode. The
+servers still refuse the directory's entries. With `default_permissions`, `fuse_permission` sends a getattr without the mask (Linux 6.1,
+fs/fuse/dir.c:1356-1372). The log of libfuse 3.14's `passthrough_ll` showed the same three requests for `stat`, `chdir` and `access`, so a refusal would break
+`ls -l`. Without that option, no open of a special file and no inotify watch is checked for any user (:1388-1400).

@@ -13,5 +13,11 @@ read-only export checks it every 5 s, and remounts itself.
 
 **Cost.** A new method, and those requests.
 
-**Still open.** A daemon without root cannot remount, and logs that. Bind mounts keep their own flag. After the opposite change, `access` reports
-write permission although the servers refuse. A supplementary group 0 alone causes no refresh.
+**Second fix.** Only the superblock has the read-only flag, so bind mounts follow it. With an export or in a snapshot, `access` with `W_OK` asks
+the servers, which costs a request. Such a mount also inspects the caller of each file's getattr. `BindMountBecomesWritableWithItsExport`,
+`AccessReportsThatAnExportHasBecomeReadOnly` and `AccessReportsThatASnapshotIsReadOnly` failed before.
+
+**Still open.** A daemon without root logs that it cannot remount: that needs `CAP_SYS_ADMIN` (Linux 6.1, fs/namespace.c:1776 and :2792), and
+fusermount 3.14 has no remount option. It could omit the flag, but then `access` would always call the directories of a read-only export writable,
+because it cannot recognize that call's last getattr. I did not try that. Copies that propagate during the mount, and bind mounts before Linux 5.12, keep their flag.
+`access` stays wrong after a change to read-only if the call is not decoded. A supplementary group 0 alone causes no refresh.

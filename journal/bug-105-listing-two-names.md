@@ -14,3 +14,7 @@
 
 **Still open.** Two names in different batches, also after [the buffer was freed](bug-096-directory-descriptors.md), and names that are exchanged
 hundreds of times during one batch. Excluding those needs a versioned listing on the servers.
+
+Such a listing has only names that existed together; the wrong value is the repeated `d_ino`. I listed 500 of 6,000 entries, renamed the temporary
+names among them over their frames, and listed the rest. ext4 repeated 221 inodes, and libfuse 3.14's `passthrough_ll` 174. A fix is possible, by reading
+the whole directory ahead, but it would bring back [unbounded memory](bug-096-directory-descriptors.md). I did not make it.

@@ -15,3 +15,6 @@ one that has moved.
 
 **Still open.** Without the caller's stack the mount cannot wait, so the directory follows in the background and an early attempt can fail. So can a
 call that overlaps the move.
+
+The kernel decides at fs/namei.c:5061 and :5066 (Linux 6.1), before any rename request. Two mounts of libfuse 3.14's `passthrough_ll` on one directory,
+without caching, gave the same `EINVAL`. A getattr does not show whether its caller holds the rename mutex, for which the relocation waits.

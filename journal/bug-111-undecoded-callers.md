@@ -12,5 +12,9 @@ getattr between them count as a rename.
 **Test.** `SystemCallTest.NumberOfA32BitProgramIsIgnored` and `LookupHistoryTest.SecondNameOfOneFileGetsAnAliasWithoutAnInspection` failed before the
 fix.
 
-**Still open.** A 64-bit program that uses `int 0x80` is still decoded wrongly. Callers outside the daemon's PID namespace have no thread id, so their
-guard still assumes at most 1 s between the lookups.
+**Second fix.** For the numbers that a 64-bit program's `int 0x80` would confuse, the mount reads the kernel stack, and does not decode such a call.
+`CallingThreadTest.CallThroughInterruptIsNotDecoded` failed without that.
+
+**Still open.** `int 0x80` if the daemon is not root. Callers outside the daemon's PID namespace have no thread id, so their guard still assumes at
+most 1 s between the lookups. `vfs_rename` succeeds without a request if both give one inode (Linux 6.1, fs/namei.c:4824). On two mounts of libfuse
+3.14's `passthrough_ll`, 3,000 pairs of equal renames had 3,339 winners.

@@ -16,3 +16,6 @@ confirms the dentry, fails the following getattr with `ENOENT`, and relocates it
 inspected, or if the directory may itself be a mount point. `lookup_fast` holds the dentry during the request, and invalidates it after any other
 answer than its node, even if it has been relocated meanwhile. `MountKnownIssueTest.MountFollowsADirectoryWhoseOldNameIsReusedAtOnce` is an expected
 failure.
+
+The lines are fs/fuse/dir.c:243-262, fs/namei.c:1663 and fs/dcache.c:1764 in Linux 6.1. On two mounts of libfuse 3.14's `passthrough_ll`, the steps of that
+test detached the tmpfs too.

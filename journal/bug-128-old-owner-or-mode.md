@@ -16,3 +16,6 @@ cached owner before any request.
 and `setattr_prepare` ignores that. Only a refresh that every `chown` awaits on every mount with that file open would be exact, and one paused mount
 would block it. Dropping `default_permissions` would leave inotify, devices and sticky links unchecked.
 `MountKnownIssueTest.NewOwnerChangesTheModeThroughADescriptor` is an expected failure.
+
+The lines are fs/fuse/dir.c:1704 and fs/attr.c:186-215 in Linux 6.1. Two mounts of libfuse 3.14's `passthrough_ll` with `default_permissions` and no
+caching gave the same `EPERM`, until an `fstat`.

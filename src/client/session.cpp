@@ -152,11 +152,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentia
                                                            OpenOptions options) {
   CO_RETURN_IF_ERROR(check_not_ended());
   if (squashes_root_) squash_root(credentials);
-  std::shared_ptr<OpenInode> held = hold_inode(inode);
-  if (options.round_count_before_lookup &&
-      reports_.is_still_protected(*options.round_count_before_lookup)) {
-    held->mark_protected();
-  }
+  std::shared_ptr<OpenInode> held = hold_found_inode(inode, options.round_count_before_lookup);
   const ContentGeneration generation = held->get_generation();
   const uint8_t access_mask = options.access_mask | (options.truncates ? kAccessWrite : 0);
   CO_ASSIGN_OR_RETURN(
@@ -292,6 +288,14 @@ Task<Status> Session::refresh_root_squashing() {
   if (reply) squashes_root_ = reply->squashes_root;
   squashing_expiry_ = reply && !reply->may_change ? TimePoint::max() : now + kRootSquashingLifetime;
   co_return Status();
+}
+
+std::shared_ptr<OpenInode> Session::hold_found_inode(
+    InodeId inode, std::optional<RoundCount> round_count_before_lookup) {
+  std::shared_ptr<OpenInode> held = hold_inode(inode);
+  if (round_count_before_lookup && reports_.is_still_protected(*round_count_before_lookup))
+    held->mark_protected();
+  return held;
 }
 
 std::shared_ptr<OpenInode> Session::hold_inode(InodeId inode) {

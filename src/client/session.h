@@ -86,6 +86,10 @@ class Session {
   // Waits until the writes that this session has buffered for `inode` are committed or have failed.
   // A failure is recorded in get_lost_writes().
   Task<> flush_inode(InodeId inode);
+  // Keeps `inode` from being reclaimed while the result exists, without opening it. See
+  // OpenOptions::round_count_before_lookup.
+  std::shared_ptr<OpenInode> hold_found_inode(InodeId inode,
+                                              std::optional<RoundCount> round_count_before_lookup);
   // Releases the byte-range locks of `owner` on `inode`, as closing any descriptor does in POSIX.
   // Sends nothing if it has none.
   Task<Status> release_owner_locks(InodeId inode, LockOwnerId owner);
@@ -105,6 +109,8 @@ class Session {
 
   [[nodiscard]] SessionId get_id() const { return id_; }
   [[nodiscard]] bool squashes_root() const { return squashes_root_; }
+  // False once refresh_root_squashing has found no export, or a node that cannot report it.
+  [[nodiscard]] bool may_have_export() const { return squashing_expiry_ != TimePoint::max(); }
   // True once the session is known to have expired, or was closed.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   Task<> wait_until_ended();

@@ -18,6 +18,7 @@
 
 #include "fuse/kernel_stack.h"
 #include "fuse/kernel_version.h"
+#include "fuse/system_call.h"
 #include "fuse/thread_file_reader.h"
 #include "runtime/wait_list.h"
 
@@ -163,6 +164,9 @@ Task<std::string> read_system_call(pid_t thread_id) {
       const std::string_view text = system_call_files.read_file(thread_id);
       description = text.substr(0, text.find('\n'));
     }
+    if (may_be_32_bit_call(description) &&
+        KernelStack(read_kernel_stack(thread_id)).is_32_bit_call())
+      co_return "int80 " + description;
     if (description != "running") co_return description;
     co_await sleep_for(inspection_count * kInspectionDelayIncrement);
   }

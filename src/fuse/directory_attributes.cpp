@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "fuse/kernel_stack.h"
+#include "fuse/squashed_access.h"
 #include "fuse/system_call.h"
 #include "runtime/future.h"
 
@@ -105,7 +106,10 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   Task<Result<Attributes>> read = needs_only_permissions ? read_directory_permissions(request, node)
                                                          : session.get_attributes(inode);
   Result<Attributes> attributes = co_await std::move(read);
-  if (attributes) known_attributes = *attributes;
+  if (attributes) {
+    known_attributes = *attributes;
+    CO_RETURN_IF_ERROR(co_await check_squashed_search(request, call, *attributes));
+  }
   if (!has_error(attributes, ErrorCode::kStaleInode) || is_snapshot_inode(inode))
     co_return attributes;
   // A call in a removed directory must give ENOENT, so the kernel's check must not give EACCES. The

@@ -48,28 +48,6 @@ DirectoryEntry make_dot_entry(const char* name, InodeId inode, off_t next_offset
           .cookie = DirectoryCookie(next_offset)};
 }
 
-// No entries are fetched yet: programs open a directory, change it, and then list that descriptor.
-Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file_info file) {
-  MountState& state = request.get_state();
-  const std::shared_ptr<client::Session>& session = request.get_session();
-  const InodeId inode = request.get_inode(node);
-  Credentials credentials = request.read_credentials();
-  if (credentials.user != kRootUser || session->squashes_root()) {
-    CO_RETURN_IF_ERROR(co_await session->check_access(credentials, inode, kAccessRead));
-  }
-  const HandleId id = state.directories.add_handle(
-      {session,
-       {*session, std::move(credentials), inode, /*with_attributes=*/false,
-        client::DirectoryReader::kMaximumReadAheadCount}});
-  file.fh = id.value;
-  if (fuse_reply_open(request.take_handle(), &file) == 0) {
-    ++state.nodes.get_directory(node).handle_count;
-  } else {
-    state.directories.take_handle(id);
-  }
-  co_return Status();
-}
-
 void forget_buffered_listing(MountState& state, HandleId id) {
   if (const auto listing = state.buffered_listings.extract(id))
     state.buffered_entry_count -= listing.mapped();
@@ -132,6 +110,31 @@ Task<Result<bool>> is_directory_removed(Request& request, KernelNodeId id) {
     co_return make_error(attributes.error());
   }
   co_return co_await is_directory_unlinked(request, id);
+}
+
+// No entries are fetched yet: programs open a directory, change it, and then list that descriptor.
+Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file_info file) {
+  MountState& state = request.get_state();
+  const std::shared_ptr<client::Session>& session = request.get_session();
+  const InodeId inode = request.get_inode(node);
+  Credentials credentials = request.read_credentials();
+  if (credentials.user != kRootUser || session->squashes_root()) {
+    const Status access = co_await session->check_access(credentials, inode, kAccessRead);
+    const bool is_removed = has_error(access, ErrorCode::kStaleInode) &&
+                            (co_await is_directory_removed(request, node)).value_or(false);
+    if (!is_removed) CO_RETURN_IF_ERROR(access);
+  }
+  const HandleId id = state.directories.add_handle(
+      {session,
+       {*session, std::move(credentials), inode, /*with_attributes=*/false,
+        client::DirectoryReader::kMaximumReadAheadCount}});
+  file.fh = id.value;
+  if (fuse_reply_open(request.take_handle(), &file) == 0) {
+    ++state.nodes.get_directory(node).handle_count;
+  } else {
+    state.directories.take_handle(id);
+  }
+  co_return Status();
 }
 
 Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId id, size_t capacity,

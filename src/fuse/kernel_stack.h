@@ -21,6 +21,11 @@ class KernelStack {
   }
   // A thread in a path walk holds no lock, except that of a directory whose name it looks up.
   [[nodiscard]] bool is_path_walk() const { return absl::StrContains(frames_, " link_path_walk"); }
+  // True for the check of the right to search a directory, or to enter it.
+  [[nodiscard]] bool is_search_check() const {
+    return is_permission_check() && (is_path_walk() || absl::StrContains(frames_, "chdir+") ||
+                                     absl::StrContains(frames_, "sys_chroot+"));
+  }
   [[nodiscard]] bool is_getattr_outside_walk() const {
     return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+")) &&
            !is_path_walk();
@@ -36,6 +41,11 @@ class KernelStack {
   // True for a lookup of a name without a dentry that is no step of a path walk.
   [[nodiscard]] bool is_lookup_outside_walk() const {
     return absl::StrContains(frames_, " fuse_lookup+") && !is_path_walk();
+  }
+
+  // True in a system call through int 0x80, which has the numbers of a 32-bit program.
+  [[nodiscard]] bool is_32_bit_call() const {
+    return absl::StrContains(frames_, "_int80_") || absl::StrContains(frames_, "_INT80_");
   }
 
   // True if the outermost frame is that of an interrupt, so the thread is in no system call.

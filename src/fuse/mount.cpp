@@ -61,7 +61,8 @@ Task<Status> start_serving(MountState& state, pthread_t main_thread) {
   const Status write_access = co_await (*session)->check_access({}, kRootInode, kAccessWrite);
   std::vector<std::string> flags = state.options.kernel_flags;
   if (has_error(write_access, ErrorCode::kReadOnly)) {
-    if (std::ranges::count(flags, "ro") == 0)
+    state.is_read_only_by_export = std::ranges::count(flags, "ro") == 0;
+    if (state.is_read_only_by_export)
       state.requests.spawn_task(remount_when_export_is_writable(state));
     flags.emplace_back("ro");
   }
@@ -120,6 +121,7 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
       start_status.and_then([&] { return read_device_number(options.mount_point); });
   if (device) {
     raise_kernel_read_ahead(*device);
+    if (state->is_read_only_by_export) clear_read_only_mount_flag(options.mount_point);
     run_on_loop(loop, [&] {
       state->device = *device;
       state->requests.spawn_task(recover_handles_after_expiries(*state));

@@ -125,6 +125,8 @@ struct MountState {
   WorkerPool& inspection_pool;
   KilledCallerMonitor killed_callers{inspection_pool};
   bool has_reported_invisible_caller = false;
+  // Only the export has caused the flag "ro".
+  bool is_read_only_by_export = false;
   // New requests are refused.
   bool is_stopping = false;
   TaskScope requests;

@@ -143,9 +143,10 @@ Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
                                        .entry = request.get_entry(name),
                                        .expected_directory = directory}));
   } else {
-    begin_link_removal(request.get_state(), lookups.find_inode(name));
-    CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->remove_entry(
-        request.read_credentials(), request.get_entry(name), kind)));
+    CO_RETURN_IF_ERROR(
+        co_await run_link_removal(request, lookups.find_inode(name),
+                                  request.get_session()->remove_entry(
+                                      request.read_credentials(), request.get_entry(name), kind)));
   }
   request.get_state().nodes.apply_removal(entry);
   co_return Status();
@@ -177,11 +178,10 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
                                         .source = request.get_entry(source),
                                         .expected_directory = directory}));
   } else {
-    if (mode == RenameMode::kReplace)
-      begin_link_removal(request.get_state(), lookups.find_inode(destination));
-    CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await request.get_session()->rename_entry(
-        request.read_credentials(), request.get_entry(source), request.get_entry(destination),
-        mode)));
+    CO_RETURN_IF_ERROR(co_await run_link_removal(
+        request, mode == RenameMode::kReplace ? lookups.find_inode(destination) : InodeId(),
+        request.get_session()->rename_entry(request.read_credentials(), request.get_entry(source),
+                                            request.get_entry(destination), mode)));
   }
   request.get_state().nodes.apply_rename(lookups.resolve_name(source),
                                          lookups.resolve_name(destination),

@@ -58,6 +58,8 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
     file.may_have_other_parent |=
         attributes.link_count > 1 ||
         (file.lookup_count > 1 && file.last_file_name.parent != name.parent);
+    file.may_have_other_dentry |= file.lookup_count > 1 && file.last_file_name != name;
+    file.held_inode.reset();
     file.last_file_name = name;
     remove_name(name);
   }

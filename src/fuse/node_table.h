@@ -90,6 +90,8 @@ struct KernelDirectory {
   uint32_t handle_count = 0;
 };
 
+struct HeldInode;
+
 struct KernelNode {
   // Requires a directory.
   [[nodiscard]] bool may_be_directory_in_use() const {
@@ -111,6 +113,10 @@ struct KernelNode {
   bool may_have_other_parent = false;
   // See session_recovery.h.
   bool is_superseded = false;
+  // Lookups have found the file under several names, so the kernel may have a dentry for each.
+  bool may_have_other_dentry = false;
+  // See link_removal.h.
+  std::shared_ptr<HeldInode> held_inode;
   // Null for other types.
   std::unique_ptr<KernelDirectory> directory;
   // Null unless the node is a symbolic link that stands for a directory; see moved_directory.h.

@@ -28,6 +28,11 @@ int remount_writable(const std::string& mount_point, dev_t device) {
 
 }  // namespace
 
+void clear_read_only_mount_flag(const std::string& mount_point) {
+  mount_attr attributes{.attr_clr = MOUNT_ATTR_RDONLY};
+  mount_setattr(AT_FDCWD, mount_point.c_str(), 0, &attributes, sizeof(attributes));
+}
+
 Task<> remount_when_export_is_writable(MountState& state) {
   for (bool is_writable = false; !is_writable;) {
     co_await sleep_for(kExportPollInterval);

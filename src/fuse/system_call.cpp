@@ -17,6 +17,13 @@ bool is_one_of(int64_t number, std::initializer_list<int64_t> numbers) {
 
 }  // namespace
 
+bool may_be_32_bit_call(const std::string& description) {
+  // On i386: open, mount, rename, symlink, oldlstat, readlink, uselib, swapon, truncate, fchdir,
+  // stat64, statfs64, renameat and renameat2.
+  return is_one_of(std::strtoll(description.c_str(), nullptr, 10),
+                   {5, 21, 38, 83, 84, 85, 86, 87, 92, 133, 195, 268, 302, 353});
+}
+
 SystemCall::SystemCall(std::string description) : description_(std::move(description)) {
   char* position = description_.data();
   const int64_t number = std::strtoll(position, &position, 10);

@@ -66,4 +66,7 @@ class SystemCall {
   uint8_t access_mask_ = 0;
 };
 
+// True if a call through int 0x80 with the number in `description` would be decoded wrongly.
+[[nodiscard]] bool may_be_32_bit_call(const std::string& description);
+
 }  // namespace reelfs::fuse

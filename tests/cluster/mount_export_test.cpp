@@ -134,26 +134,62 @@ TEST_F(MountExportTest, UninspectableSquashedRootCannotEnterAPrivateDirectory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_script("cd show/private")), "show/private");
 }
 
-// The check is expected to fail, because a bind mount has its own read-only flag.
 TEST_F(MountExportTest, BindMountBecomesWritableWithItsExport) {
   ASSERT_TRUE(mount_export(""));
-  const Outcome outcome = run_script(R"sh(
-    mkdir bound; mount --bind show bound; trap 'umount -l bound' EXIT
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir bound protected; mount --bind show bound; mount -o bind,ro show protected
+    trap 'umount -l bound protected' EXIT
+    grep " $PWD/bound fuse.reelfs ro," /proc/mounts
     reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
     until test -w show; do ((SECONDS < 60)); sleep 0.2; done
     touch bound/frame
-  )sh");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
+    test ! -w protected
+  )sh"));
 }
 
-// The check is expected to fail, because the kernel's mount stays writable.
 TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
   ASSERT_TRUE(mount_export("--read-write"));
   ASSERT_TRUE(run_script(R"sh(
+    install -m 666 /dev/null a/show/frame; mkfifo -m 666 a/show/fifo
     reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
     while touch show/frame; do ((SECONDS < 60)); sleep 0.1; done
   )sh"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_script("setpriv --reuid 4001 test -w show")), "test -w");
+  for (const std::string path : {"show", "show/frame"}) {
+    EXPECT_FALSE(run_script("setpriv --reuid 4001 test -w " + path));
+    EXPECT_EQ(get_error_number(access(get_path(path).c_str(), W_OK)), EROFS) << path;
+  }
+  EXPECT_EQ(get_error_number(access(get_path("show/missing").c_str(), W_OK)), ENOENT);
+  EXPECT_TRUE(run_script("test -w show/fifo; : <>show/fifo"));
+}
+
+TEST_F(MountExportTest, AccessReportsThatASnapshotIsReadOnly) {
+  ASSERT_TRUE(run_script(
+      "touch a/frame; reelfs snapshot create --config cluster/client.toml --name nightly"));
+  EXPECT_EQ(get_error_number(access(get_path("a/.snapshot/nightly/frame").c_str(), W_OK)), EROFS);
+}
+
+TEST_F(MountExportTest, SquashedRootCannotOpenAPrivateFifoOfAReadOnlyExport) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(expect_failure("mkfifo -m 600 a/show/fifo; : <>show/fifo", 1, "Permission denied"));
+}
+
+TEST_F(MountExportTest, SquashedRootGetsAccessDeniedForADirectoryInUse) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script(R"sh(
+    setpriv --reuid 4001 sh -ec 'cd show; mkdir -m 700 private private/shot; cd private/shot'
+  )sh"));
+  for (const std::string command : {"mkdir", "rmdir", "readlink -v"})
+    EXPECT_TRUE(expect_failure(command + " show/private/shot", 1, "Permission denied")) << command;
+  EXPECT_TRUE(expect_failure("stat show/private/..", 1, "Permission denied"));
+}
+
+// The mount does not decode chroot, as it does not decode the chdir of a 32-bit program.
+TEST_F(MountExportTest, SquashedRootCannotEnterAPrivateDirectoryWithChroot) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(expect_failure(R"sh(
+    install -d -o 4001 -m 700 a/show/private; perl -e 'chroot("show/private") or warn($!), exit 1'
+  )sh",
+                             1, "Permission denied"));
 }
 
 // The check is expected to fail, because the mount cannot act as root.

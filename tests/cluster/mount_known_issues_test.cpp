@@ -18,11 +18,11 @@ TEST_F(MountKnownIssueTest, NewOwnerChangesTheModeThroughADescriptor) {
                           "Operation not permitted");
 }
 
-TEST_F(MountKnownIssueTest, RemovedFileIsOpenedThroughAPathDescriptor) {
+TEST_F(MountKnownIssueTest, RemotelyRemovedFileIsOpenedThroughAPathDescriptor) {
   ASSERT_TRUE(run_script("touch a/frame"));
   const FileDescriptor file = open_file("a/frame", O_PATH);
   const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), file.get_value());
-  ASSERT_TRUE(run_script("rm a/frame; while getfattr -d " + path + "; do sleep 0.2; done"));
+  ASSERT_TRUE(run_script("rm b/frame; while getfattr -d " + path + "; do sleep 0.2; done"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("cat " + path)), "Stale file handle");
 }
 

@@ -38,6 +38,15 @@ TEST_F(MountListingTest, RemovedDirectoryIsEmptyAfterItIsReclaimed) {
   )sh"));
 }
 
+TEST_F(MountListingTest, RemovedWorkingDirectoryIsOpenedAfterItIsReclaimed) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -m 755 a/shot; cd a/shot; rmdir "$OLDPWD"/b/shot
+    while getfattr -d .; do sleep 0.2; done
+    names=$(setpriv --reuid 9 ls -A)
+    test -z "$names"
+  )sh"));
+}
+
 TEST_F(MountListingTest, ReplacedFramesAppearUnderOneName) {
   constexpr int kFrameCount = 1100;
   constexpr int kRenameCount = 400;

@@ -59,6 +59,7 @@ TEST(SystemCallTest, FlagsDecideWhetherADirectoryIsDeleted) {
 }
 
 // The check is expected to fail: int 0x80 has the numbers of a 32-bit program, where 195 is stat64.
+// A daemon that cannot read kernel stacks has only this description.
 TEST(SystemCallTest, NumberOfA32BitCallInA64BitProgramIsIgnored) {
   const SystemCall call("195 0x804a000 0x804b000 0x0 0x0 0x0 0x0 0x7ffc00001000 0x401000");
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(call.needs_only_permissions()), "needs_only_permissions");
