@@ -13,3 +13,6 @@ assert those ids in any case.
 
 **Still open.** With squashing, a directory that belongs to root or that its owner may not read. That needs a token in the protocol.
 `MountExportTest.OpenDirectoryOfRootStaysReadableAfterAChmod` is an expected failure.
+
+I considered two fixes and made neither. A token would add a server request to each client's first open of every directory, and would let that client
+list new names after the `chmod`. Reading the entries during the open would list a whole directory for every `openat` or `fsync` descriptor.
