@@ -11,3 +11,6 @@ may be the other side's fault. `status` names the end of each broken Raft link t
 `StatusTest.NamesAPartlyConnectedNode` failed with the fix disabled. The script passes: the longest of 3,306 renames took 2.0 s.
 
 **Cost.** If every remaining voter of a shard is partly connected, an election starts 1 s later.
+
+**Second fix.** That scenario test failed with 9 of 40 seeds: a shard of the faulty node kept its leader, since each lane decided alone. All lanes of a node now resign
+if one needs the relays, and all 40 seeds pass.

@@ -5,4 +5,5 @@
 - **Cause:** Listeners accepted without a reserve, and `EMFILE` counted as an I/O error of the disk.
 - **Fix:** A node closes a new NFS connection when 5/8 of its descriptors are in use, and any other at 3/4. From 1/2 on it caches no further segment files. `EMFILE`, `ENFILE` and `ENOMEM` are transient for chunk reads and the label poll.
 - **Tests:** Both cases of `DescriptorLimitTest`, which failed without the fix.
-- **Cost and limits:** Native clients and other nodes share one port, so clients at the limit also keep a peer from opening a new connection. The log and RocksDB still end the process if they themselves get `EMFILE` or `ENFILE`, which incoming connections can no longer cause.
+- **Second fix:** Native clients at the limit kept other nodes from connecting. A client's connection is now closed after its handshake from 5/8 on. `TlsNetworkTest.ClientsLeaveDescriptorsToTheConnectionsOfNodes` failed without that.
+- **Limits:** The log and RocksDB still end the process if they themselves get `EMFILE` or `ENFILE`, which incoming connections can no longer cause.

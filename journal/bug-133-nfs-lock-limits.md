@@ -12,3 +12,5 @@
 `ContentionTest.DirectoryMovesAcrossAtMost4096Levels` failed before the fix.
 
 NFSv4 in Linux 6.1 returns `ENOLCK` only before it sends a request (fs/nfs/nfs4proc.c:7609, :7613), and turns an unknown status into `EREMOTEIO` (nfs4xdr.c:7593).
+
+**Numeric metric labels** (from the test of the status page) now come from the request's type when its handler is registered. `ReportNamesTest.MethodsBetweenNodesHaveNames` failed before.

@@ -6,4 +6,5 @@
 - **Fix:** paths use the cache after one second. The text names both node counts, and groups without a spare copy. The capacity is unknown while fewer nodes of a larger cluster answer than there are copies.
   The page knows the missing operations, and the server accepts `HEAD` and `LOCALHOST`.
 - **Test:** `StatusTest.ActivityIsPromptDuringAnOutage` and `OutageStatusTest`, which failed before the fix, and two new lines of `MonitoringTest`. The plot's classes have no test.
-- **Cost and limits:** still open: three nodes that share a file system gain capacity when one dies, the headline lags a paused node by up to 7 s, many `method_requests_total` labels are numbers, and names that differ only in invalid UTF-8 look the same.
+- **Second fix:** a file system that all nodes share is divided by at least the number of copies. The headline turns to `degraded` with the first activity report that lacks a node. JSON keeps invalid UTF-8 distinct.
+  `CapacityTest.FailureOfANodeOnASharedFileSystemAddsNoCapacity` and `ReportNamesTest` failed before. The headline's new line in `MonitoringTest` was not run without the fix.

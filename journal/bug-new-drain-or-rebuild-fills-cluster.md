@@ -14,3 +14,5 @@
   `MachineOfANearlyFullClusterIsReplaced` and `FullRackTest.RackThatHasLostAMachineDoesNotStopWrites`. Each failed before its fix. The tester's script then passed 8 of 8 runs.
 - **Cost and limits:** data that does not fit waits with less redundancy, and new copies can be in two racks; `status` is `degraded` for both. Planning an evacuation takes about twice the work.
   A rack of nodes without data disks is still needed, because its disks also hold metadata. Clients can fill its margin.
+- **Retest:** an independent retest found that every forecast fitted while the available space was 0, and that running handovers hid members from it. The forecast now finishes those first,
+  checks the space without an incomplete rack too, and fails if members stay for lack of space. `FullClusterRefusesADrain`, `RunningMovesDoNotHideTheSizeOfADrain` and `RebuildBesideAFullRackLeavesSpaceInTheOthers` failed before.

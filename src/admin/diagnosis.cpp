@@ -90,7 +90,7 @@ class Diagnosis {
           .chunk_groups.push_back(group.group);
     }
     if ((!info.is_closed || group.member_bytes > 0) && !policy_.is_group_spread(info))
-      diagnose_spread().chunk_groups.push_back(group.group);
+      diagnose_group_spread(info).chunk_groups.push_back(group.group);
     if (!info.leaving_members.empty()) diagnose_move().chunk_groups.push_back(group.group);
     for (size_t index = 0; index < members.size(); ++index) {
       const bool is_receiving = info.is_member_receiving(index) && is_serving(members[index]);
@@ -317,6 +317,17 @@ class Diagnosis {
     return get_problem(Health::kDegraded, "copies or fragments are in too few racks or machines",
                        "start or replace the nodes that do not answer, and add space to full "
                        "racks; then wait for the moves");
+  }
+
+  Problem& diagnose_group_spread(const ChunkGroupInfo& group) {
+    if (!group.is_encoded() || policy_.is_spread_possible(group, map_.replica_count - 1U))
+      return diagnose_spread();
+    // An upgrade waits for a healthy status after each node, and cannot change this.
+    return get_problem(
+        map_.feature_version < kNewestFeatureVersion ? Health::kHealthy : Health::kDegraded,
+        "older stripes have a code that the present racks and machines cannot spread",
+        "wait until their files are rewritten, which needs 20% of the capacity, and delete the "
+        "snapshots from before that; or add machines to the small racks");
   }
 
   Problem& diagnose_move() {

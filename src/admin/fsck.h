@@ -36,6 +36,8 @@ enum class DamageKind : uint8_t {
 struct Finding {
   DamageKind kind = DamageKind::kUnchecked;
   std::string description;
+  // Set if `description` should end with a path of this file.
+  InodeId file;
 };
 
 struct FsckOptions {

@@ -9,6 +9,7 @@
 #include "protocol/lease_operations.h"
 #include "protocol/namespace_operations.h"
 #include "raft/host/wire.h"
+#include "rpc/method_names.h"
 #include "topology/shard_router.h"
 
 namespace reelfs::admin {
@@ -71,12 +72,13 @@ std::string get_operation_name(MethodId method) {
       {rpc::kProbeMethod, "probe"},
       {raft::MessageBatch::kMethod, "raft_batch"},
   });
-  if (method.value >= kShardMethodOffset)
-    return "shard_" + get_operation_name(MethodId(method.value - kShardMethodOffset));
+  const bool is_routed = method.value >= kShardMethodOffset;
+  const MethodId base_method(method.value - (is_routed ? kShardMethodOffset : 0));
+  const std::string prefix = is_routed ? "shard_" : "";
   for (const auto& [known_method, name] : kNames) {
-    if (known_method == method) return std::string(name);
+    if (known_method == base_method) return prefix + std::string(name);
   }
-  return fmt::format("method_{}", method);
+  return prefix + rpc::find_method_name(method).value_or(fmt::format("method_{}", base_method));
 }
 
 std::string format_sessions_text(const std::vector<SessionSummary>& sessions) {

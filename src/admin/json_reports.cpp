@@ -1,4 +1,5 @@
 // The JSON forms of the reports. They share a file because the JSON library is slow to compile.
+#include <boost/locale/utf.hpp>
 #include <nlohmann/json.hpp>
 
 #include "admin/display_text.h"
@@ -125,9 +126,37 @@ ReportJson convert_activity(NodeId node, const server::NodeActivity& activity) {
           {"collected_bytes", activity.maintenance.collected_bytes}};
 }
 
+// Replaces each byte that is not valid UTF-8, or is part of U+FFFD, with U+FFFD and two hexadecimal
+// digits. Different names thus stay different.
+std::string escape_invalid_utf8(std::string_view text) {
+  using Utf8 = boost::locale::utf::utf_traits<char>;
+  constexpr char32_t kReplacementCharacter = U'\ufffd';
+  std::string escaped;
+  while (!text.empty()) {
+    const char* end = text.data();
+    const auto code_point = Utf8::decode(end, text.data() + text.size());
+    size_t size = end - text.data();
+    if (boost::locale::utf::is_valid_codepoint(code_point) && code_point != kReplacementCharacter) {
+      escaped += text.substr(0, size);
+    } else {
+      escaped += fmt::format("\ufffd{:02x}", static_cast<uint8_t>(text.front()));
+      size = 1;
+    }
+    text.remove_prefix(size);
+  }
+  return escaped;
+}
+
+void escape_strings(ReportJson& json) {
+  if (json.is_string()) json = escape_invalid_utf8(json.get_ref<const std::string&>());
+  if (!json.is_structured()) return;
+  for (ReportJson& element : json) escape_strings(element);
+}
+
 // File names need not be valid UTF-8.
-std::string format_json_line(const ReportJson& json) {
-  return json.dump(-1, ' ', false, ReportJson::error_handler_t::replace) + "\n";
+std::string format_json_line(ReportJson json) {
+  escape_strings(json);
+  return json.dump() + "\n";
 }
 
 }  // namespace
@@ -158,7 +187,7 @@ std::string format_status_json(const ClusterStatus& status) {
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
     json["chunk_groups"].push_back(convert_chunk_group(group, status.chunk_groups[group.id.value]));
   }
-  return format_json_line(json);
+  return format_json_line(std::move(json));
 }
 
 std::string format_sessions_json(const std::vector<SessionSummary>& sessions) {
@@ -170,7 +199,7 @@ std::string format_sessions_json(const std::vector<SessionSummary>& sessions) {
                     {"idle_seconds", convert_to_seconds(session.idle_time)},
                     {"open_file_count", session.held_inode_count}});
   }
-  return format_json_line(json);
+  return format_json_line(std::move(json));
 }
 
 std::string format_locks_json(const std::vector<LockSummary>& locks) {
@@ -186,7 +215,7 @@ std::string format_locks_json(const std::vector<LockSummary>& locks) {
                     {"first_byte", lock.first_byte},
                     {"last_byte", lock.last_byte}});
   }
-  return format_json_line(json);
+  return format_json_line(std::move(json));
 }
 
 std::string format_activity_json(const ClusterActivity& activity) {
@@ -199,7 +228,7 @@ std::string format_activity_json(const ClusterActivity& activity) {
   for (size_t index = 0; index + 1 < gateway::kLatencyBucketCount; ++index) {
     json["latency_bounds_seconds"].push_back(gateway::get_latency_bound(index).count());
   }
-  return format_json_line(json);
+  return format_json_line(std::move(json));
 }
 
 std::string format_fsck_json(const FsckReport& report) {
@@ -218,7 +247,7 @@ std::string format_fsck_json(const FsckReport& report) {
     json["findings"].push_back(
         {{"kind", get_damage_name(finding.kind)}, {"description", finding.description}});
   }
-  return format_json_line(json);
+  return format_json_line(std::move(json));
 }
 
 }  // namespace reelfs::admin

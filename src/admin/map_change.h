@@ -30,6 +30,13 @@ Task<Result<typename Request::Response>> send_command(ClusterConnection& connect
       }
     }
     auto response = co_await router.call_leader(kControllerShard, request, timeout);
+    if constexpr (requires { request.accepts_data_loss; }) {
+      if (request.accepts_data_loss && has_error(response, ErrorCode::kCorruptData)) {
+        co_return make_error(ErrorCode::kNotSupported,
+                             "the controller's leader runs a release without --accept-data-loss; "
+                             "upgrade the running nodes first");
+      }
+    }
     if (!has_error(response, ErrorCode::kSupersededRequest) || get_loop().get_time() >= deadline)
       co_return response;
   }

@@ -66,7 +66,8 @@ struct ChunkStore::Components {
     RETURN_IF_ERROR(space.refresh_usage());
     writer = std::make_unique<BatchWriter>(process, disk, files, index, checker, space,
                                            next_segment, options, std::move(count_log_entries));
-    reclaimer = std::make_unique<SegmentReclaimer>(files, index, space, *writer, options);
+    reclaimer =
+        std::make_unique<SegmentReclaimer>(files, index, space, *writer, scrub_log, options);
     return {};
   }
 

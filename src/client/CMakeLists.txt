@@ -1,1 +1,1 @@
-add_reelfs_module(client DEPENDS reelfs_protocol reelfs_rpc)
+add_reelfs_module(client DEPENDS reelfs_protocol reelfs_rpc reelfs_topology)

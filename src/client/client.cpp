@@ -4,6 +4,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
+#include "topology/revocation_query.h"
 
 namespace reelfs::client {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 // the disks' rate. This many gateways serve a session's bulk transfers, each on its own connection.
 constexpr uint64_t kStripeCount = 6;
 constexpr Duration kLayoutTimeout = 1s;
+constexpr Duration kRevocationTimeout = 10s;
 constexpr Duration kNodeDirectoryRefreshInterval = 60s;
 constexpr Duration kMinimumRefreshInterval = 1s;
 
@@ -120,7 +122,14 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
 }
 
 Task<> Client::refresh_node_directory() {
+  size_t revocation_count = 0;
   while (true) {
+    auto revocations =
+        co_await call(own_route_, ListRevocationsRequest{revocation_count}, kRevocationTimeout);
+    if (revocations && revocations->size() > revocation_count) {
+      revocation_count = revocations->size();
+      nodes_.refuse_revoked_nodes(std::move(*revocations));
+    }
     co_await sleep_for(kMinimumRefreshInterval);
     co_await router_.wait_until_directory_is_due(add_jitter(kNodeDirectoryRefreshInterval));
     // After a failure the known directory stays in use.

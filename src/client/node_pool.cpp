@@ -46,6 +46,18 @@ void NodePool::set_directory(const NodeDirectory& directory) {
   data_lane_count_ = directory.data_lane_count;
 }
 
+void NodePool::refuse_revoked_nodes(std::vector<Revocation> revocations) {
+  std::ranges::sort(revocations);
+  const auto check_server = [revocations =
+                                 std::move(revocations)](const PeerIdentity& identity) -> Status {
+    if (!is_revoked(revocations, identity)) return {};
+    return make_error(ErrorCode::kUnavailable, "the certificate of server '{}' is revoked",
+                      identity.name);
+  };
+  endpoint_.set_admission_check(check_server);
+  bulk_endpoint_.set_admission_check(check_server);
+}
+
 bool NodePool::are_all_seeds_untrusted(const Route& route, CallTraits traits) {
   return !options_.addresses.empty() &&
          std::ranges::all_of(options_.addresses, [&](const std::string& address) {

@@ -6,6 +6,7 @@
 #include "protocol/session_operations.h"
 #include "rpc/endpoint.h"
 #include "runtime/task_scope.h"
+#include "topology/revocation.h"
 
 namespace reelfs::client {
 
@@ -15,6 +16,8 @@ class NodePool {
   NodePool(Network& network, const ClientOptions& options, ProofTable& proofs);
 
   void set_directory(const NodeDirectory& directory);
+  // Closes the connections to the servers among `revocations`, and sends nothing on new ones.
+  void refuse_revoked_nodes(std::vector<Revocation> revocations);
   [[nodiscard]] const NodeSelector& get_selector() const { return selector_; }
 
   // Called when the client starts to route directly. It then probes every suspected node.

@@ -60,14 +60,17 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
 }
 
 void Balancer::shrink_sets() {
+  const auto is_working = [&](NodeId node) {
+    return observation_.is_alive(node) && !observation_.nodes[node.value].status->is_disk_stalled;
+  };
   for (ReplicaSet& set : sets_) {
     bool must_wait = set.is_changing();
     while (set.is_movable && set.members->size() > member_count_) {
       NodeId node = std::ranges::min(*set.members, {}, [&](NodeId member) {
-        return std::pair(observation_.is_alive(member), is_active(member));
+        return std::pair(is_working(member), is_active(member));
       });
       if (std::exchange(must_wait, false) && is_active(node)) break;
-      if (is_active(node) && observation_.is_alive(node)) node = find_worst_member(set);
+      if (is_active(node) && is_working(node)) node = find_worst_member(set);
       record_coverage("controller.shrink_set");
       remove_member(set, node);
     }

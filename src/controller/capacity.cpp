@@ -1,7 +1,6 @@
 #include "controller/capacity.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <numeric>
 #include <set>
@@ -13,9 +12,10 @@ namespace reelfs::controller {
 namespace {
 
 // Nodes that share a file system get equal parts of it. Each has already divided it among its own
-// data disks.
+// data disks. If all share one, it also needs space for the copies of the absent nodes.
 std::map<NodeId, uint64_t> sum_node_bytes(const TargetTable& targets, StorageClass storage_class,
-                                          uint64_t TargetStatus::* byte_count) {
+                                          uint64_t TargetStatus::* byte_count,
+                                          size_t replica_count) {
   std::map<uint64_t, std::map<NodeId, uint64_t>> bytes_by_file_system;
   for (const TargetStatus& status : targets.list_targets()) {
     if (status.is_alive && status.state == NodeState::kActive && status.stores_class(storage_class))
@@ -23,8 +23,10 @@ std::map<NodeId, uint64_t> sum_node_bytes(const TargetTable& targets, StorageCla
   }
   std::map<NodeId, uint64_t> node_bytes;
   for (const auto& [file_system_id, nodes] : bytes_by_file_system) {
+    const bool is_shared_by_all = bytes_by_file_system.size() == 1 && nodes.size() > 1;
+    const size_t part_count = std::max(nodes.size(), is_shared_by_all ? replica_count : 1);
     for (const auto& [node, bytes] : nodes)
-      node_bytes[node] += file_system_id == 0 ? bytes : bytes / nodes.size();
+      node_bytes[node] += file_system_id == 0 ? bytes : bytes / part_count;
   }
   return node_bytes;
 }
@@ -40,7 +42,8 @@ class DomainSpace {
               std::optional<uint32_t> omitted_rack = std::nullopt) {
     const std::vector<uint32_t> outer = number_failure_domains(map.nodes, DomainLevel::kOuter);
     const std::vector<uint32_t> inner = number_failure_domains(map.nodes, DomainLevel::kInner);
-    std::map<NodeId, uint64_t> node_bytes = sum_node_bytes(targets, storage_class, byte_count);
+    std::map<NodeId, uint64_t> node_bytes =
+        sum_node_bytes(targets, storage_class, byte_count, map.replica_count);
     std::erase_if(node_bytes,
                   [&](const auto& entry) { return outer[entry.first.value] == omitted_rack; });
     uint64_t inner_domain_count = 0;
@@ -220,16 +223,25 @@ ClusterCapacity compute_capacity(const ClusterMap& map,
 
 bool leaves_space_for_writes(const ClusterMap& map, const TargetTable& current,
                              const TargetTable& forecast) {
-  return std::ranges::all_of(std::array{true, false}, [&](bool is_flash) {
-    const auto count_bytes = [&](const TargetTable& targets, uint64_t TargetStatus::* byte_count) {
-      return (is_flash ? DomainSpace(map, targets, StorageClass::kFlashReplicated, byte_count)
-                       : find_bulk_space(map, targets, byte_count))
-          .find_storable_bytes();
-    };
+  using ByteCount = uint64_t TargetStatus::*;
+  const auto leaves_space = [&](const auto& count_bytes) {
     return count_bytes(forecast, &TargetStatus::writable_bytes) >=
            std::min(2 * count_bytes(forecast, &TargetStatus::total_bytes) / kNearlyFullDivisor,
                     count_bytes(current, &TargetStatus::writable_bytes) / 2);
-  });
+  };
+  const auto count_flash_bytes = [&](const TargetTable& targets, ByteCount byte_count) {
+    return DomainSpace(map, targets, StorageClass::kFlashReplicated, byte_count)
+        .find_storable_bytes();
+  };
+  const auto count_spread_bytes = [&](const TargetTable& targets, ByteCount byte_count) {
+    return find_bulk_space(map, targets, byte_count).find_storable_bytes();
+  };
+  const auto count_bulk_bytes = [&](const TargetTable& targets, ByteCount byte_count) {
+    return std::max(count_spread_bytes(targets, byte_count),
+                    find_bytes_without_incomplete_rack(map, targets, byte_count));
+  };
+  return leaves_space(count_flash_bytes) && leaves_space(count_spread_bytes) &&
+         leaves_space(count_bulk_bytes);
 }
 
 Status check_capacity_with_node(ClusterMap map, const std::string& failure_domain) {
@@ -238,8 +250,12 @@ Status check_capacity_with_node(ClusterMap map, const std::string& failure_domai
   const NodeId node(map.nodes.size());
   map.nodes.push_back({.id = node, .failure_domain = failure_domain});
   const uint64_t new_capacity = compute_uniform_capacity(map);
-  if (number_failure_domains(map.nodes, DomainLevel::kOuter).back() != node.value ||
-      100 * new_capacity >= kMinimumPercent * old_capacity) {
+  const std::vector<uint32_t> racks = number_failure_domains(map.nodes, DomainLevel::kOuter);
+  const bool has_rack = std::ranges::any_of(map.nodes, [&](const NodeInfo& other) {
+    return other.id != node && racks[other.id.value] == racks.back() &&
+           (other.state == NodeState::kActive || other.state == NodeState::kDead);
+  });
+  if (has_rack || 100 * new_capacity >= kMinimumPercent * old_capacity) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,

@@ -31,8 +31,8 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
                                                std::span<const NodeStatus* const> statuses);
 
 // True if moves that turn `current` into `forecast` leave a tenth of the capacity available, or
-// half of what is available now. That must hold with the full spread, for metadata and for large
-// files.
+// half of what is available now. That must hold for metadata, and for large files both with and
+// without a rack that lacks a disk.
 [[nodiscard]] bool leaves_space_for_writes(const ClusterMap& map, const TargetTable& current,
                                            const TargetTable& forecast);
 

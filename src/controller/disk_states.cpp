@@ -10,6 +10,8 @@ namespace reelfs::controller {
 namespace {
 
 constexpr size_t kMaximumDataDiskIndex = std::numeric_limits<uint16_t>::max() - 1;
+// Stalls that are further apart are separate failures.
+constexpr Duration kMaximumStallInterval = 10s;
 
 // The index of a loading disk can take hours to rebuild, which is still less than a repair.
 bool has_disk_failed(const DataDiskStatus& disk) {
@@ -44,12 +46,14 @@ Status check_disk_removal(const ClusterMap& map, const Observation& observation,
 }  // namespace
 
 void record_disk_failures(const NodeStatus& status, TimePoint now,
-                          std::map<DiskId, TimePoint>& failure_times) {
+                          std::map<DiskId, DiskFailure>& failure_times) {
   // A disk whose operations take many seconds alternates between stalled and slow.
   const auto record_disk = [&](DiskId disk, bool has_failed, DiskCondition condition) {
     if (has_failed) {
-      failure_times.try_emplace(disk, now);
-    } else if (condition != DiskCondition::kSlow) {
+      failure_times.try_emplace(disk, DiskFailure{now}).first->second.last_report_time = now;
+    } else if (failure_times.contains(disk) &&
+               (condition != DiskCondition::kSlow ||
+                now - failure_times.at(disk).last_report_time > kMaximumStallInterval)) {
       failure_times.erase(disk);
     }
   };

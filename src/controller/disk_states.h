@@ -7,10 +7,16 @@
 
 namespace reelfs::controller {
 
+struct DiskFailure {
+  TimePoint start_time;
+  TimePoint last_report_time;
+};
+
 // Updates `failure_times`, which has the time since which each data disk of a node has been
-// unavailable, stalled or failing, and its metadata disk stalled. Only slow periods may intervene.
+// unavailable, stalled or failing, and its metadata disk stalled. Only short slow periods may
+// intervene.
 void record_disk_failures(const NodeStatus& status, TimePoint now,
-                          std::map<DiskId, TimePoint>& failure_times);
+                          std::map<DiskId, DiskFailure>& failure_times);
 
 // Registers the data disks that nodes report, marks those dead that are replaced or have failed for
 // `dead_disk_timeout`, and those active that work again.

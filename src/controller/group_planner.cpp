@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "chunk/peers.h"
+#include "controller/group_membership.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::controller {
@@ -26,6 +27,27 @@ constexpr uint32_t kUnitsPerMove = 16;
 
 auto list_member_indexes(const ChunkGroupInfo& group) {
   return std::views::iota(size_t{0}, group.members.size());
+}
+
+// Returns whether `group` had any.
+bool finish_all_handovers(ChunkGroupInfo& group) {
+  const std::vector<Handover> handovers = group.list_handovers();
+  for (const Handover& handover : handovers) finish_handover(group, handover.member_index);
+  return !handovers.empty();
+}
+
+// `targets` belong to `map`, and `current` has the space with which the result is compared.
+bool does_evacuation_fit(const ClusterMap& map, TargetTable targets, const TargetTable& current) {
+  const GroupPlanner::Forecast forecast = GroupPlanner::forecast_evacuation(map, targets);
+  if (!leaves_space_for_writes(map, current, forecast.targets)) return false;
+  if (forecast.unmoved_group_count == 0) return true;
+  // A member can also stay for lack of machines, which more space would not change.
+  constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 60;
+  for (const TargetStatus& status : current.list_targets()) {
+    if (status.is_alive) targets.set_available_bytes(status.target, kUnlimitedBytes);
+  }
+  return forecast.unmoved_group_count <=
+         GroupPlanner::forecast_evacuation(map, std::move(targets)).unmoved_group_count;
 }
 
 }  // namespace
@@ -202,26 +224,33 @@ void GroupPlanner::evacuate_group(ChunkGroupInfo& group, bool keeps_margin) {
   }
 }
 
-TargetTable GroupPlanner::forecast_evacuation(ClusterMap map, TargetTable targets) {
+GroupPlanner::Forecast GroupPlanner::forecast_evacuation(ClusterMap map, TargetTable targets) {
   GroupPlanner planner(map, targets, std::numeric_limits<uint32_t>::max() / kUnitsPerMove);
+  // A running handover would keep other members of its group from leaving.
+  std::ranges::for_each(map.chunk_groups, finish_all_handovers);
   const std::vector<ChunkGroupId> groups = planner.list_groups_to_evacuate();
-  if (groups.empty()) return targets;
+  if (groups.empty()) return {std::move(targets)};
   // The members that went to other racks count too, or the last lost ones would always fit.
   for (ChunkGroupInfo& group : map.chunk_groups) {
     const auto has_space = [&](StorageTarget target) { return planner.can_hold(target, group, 0); };
     for (size_t index = 0; index < group.members.size() && !planner.policy_.is_group_spread(group);
          ++index) {
-      if (planner.can_start_handover(group, index))
-        planner.try_widen_spread(group, index, has_space);
+      planner.try_widen_spread(group, index, has_space);
+      finish_all_handovers(group);
     }
   }
-  for (const ChunkGroupId id : groups)
-    planner.evacuate_group(map.chunk_groups[id.value], /*keeps_margin=*/false);
+  for (const ChunkGroupId id : groups) {
+    do {
+      planner.evacuate_group(map.chunk_groups[id.value], /*keeps_margin=*/false);
+    } while (finish_all_handovers(map.chunk_groups[id.value]));
+  }
   for (const TargetStatus& status : planner.targets_.list_targets()) {
     targets.set_available_bytes(
         status.target, std::max<int64_t>(planner.get_budget(status.target).remaining_bytes, 0));
   }
-  return targets;
+  const auto has_data = [&](ChunkGroupId id) { return planner.member_sizes_[id.value] > 0; };
+  return {std::move(targets),
+          static_cast<size_t>(std::ranges::count_if(planner.list_groups_to_evacuate(), has_data))};
 }
 
 bool GroupPlanner::breaks_spread(const ChunkGroupInfo& group, size_t index, StorageTarget target) {
@@ -485,7 +514,7 @@ void GroupPlanner::count_move(const ChunkGroupInfo& group, size_t index, Storage
 }
 
 bool can_finish_evacuation(const ClusterMap& map, const TargetTable& targets) {
-  return leaves_space_for_writes(map, targets, GroupPlanner::forecast_evacuation(map, targets));
+  return does_evacuation_fit(map, targets, targets);
 }
 
 Status check_drain_space(ClusterMap map, std::span<const NodeStatus* const> statuses,
@@ -496,9 +525,7 @@ Status check_drain_space(ClusterMap map, std::span<const NodeStatus* const> stat
   NodeInfo& node = map.nodes[target.node.value];
   (target.disk == kMetadataDisk ? node.state : node.data_disks[target.disk.value - 1].state) =
       NodeState::kDraining;
-  if (leaves_space_for_writes(map, current,
-                              GroupPlanner::forecast_evacuation(map, {map, statuses})))
-    return {};
+  if (does_evacuation_fit(map, {map, statuses}, current)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the drain would leave less than 10% of the capacity available; add disks or "
                     "delete files first");

@@ -25,9 +25,15 @@ class GroupPlanner {
   GroupPlanner(const GroupPlanner&) = delete;
   GroupPlanner& operator=(const GroupPlanner&) = delete;
 
-  // Returns `targets` with the space that would remain if the rebuilds and drains of `map` could
-  // fill the disks, and went to the best failure domains.
-  static TargetTable forecast_evacuation(ClusterMap map, TargetTable targets);
+  struct Forecast {
+    // With the space that would remain.
+    TargetTable targets;
+    // The groups with data of which a member would find no destination.
+    size_t unmoved_group_count = 0;
+  };
+  // Returns the result of all rebuilds and drains of `map` if they could fill the disks, and went
+  // to the best failure domains.
+  static Forecast forecast_evacuation(ClusterMap map, TargetTable targets);
 
   // Adds the groups that new disks need, or else groups for the disks that have space, but only
   // groups with a full member.

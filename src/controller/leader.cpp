@@ -319,8 +319,9 @@ Observation Leader::observe_cluster() const {
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
     observation.add_node(has_recent_report(node) ? &*node.status : nullptr, silence);
-    for (const auto& [disk, failure_time] : node.disk_failure_times)
-      observation.nodes.back().disk_failure_durations[disk] = get_loop().get_time() - failure_time;
+    for (const auto& [disk, failure] : node.disk_failure_times)
+      observation.nodes.back().disk_failure_durations[disk] =
+          get_loop().get_time() - failure.start_time;
   }
   observation.finished_handovers = handovers_.list_finished_handovers(get_map());
   return observation;

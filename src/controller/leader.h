@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "controller/disk_states.h"
 #include "controller/group_schedule.h"
 #include "controller/handover_monitor.h"
 #include "controller/observation.h"
@@ -59,7 +60,7 @@ class Leader {
     // The value of silent_nodes_version_ at the last answer to the node.
     uint64_t silent_nodes_version = 0;
     // See record_disk_failures.
-    std::map<DiskId, TimePoint> disk_failure_times;
+    std::map<DiskId, DiskFailure> disk_failure_times;
   };
 
   [[nodiscard]] const ClusterMap& get_map() const { return *recent_maps_.back(); }

@@ -1,6 +1,7 @@
 #include "controller/placement.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace reelfs::controller {
@@ -27,10 +28,13 @@ uint64_t mix_bits(uint64_t value) {
 Placement::Placement(const std::vector<NodeInfo>& nodes) {
   const std::vector<uint32_t> outer_domains = number_failure_domains(nodes, DomainLevel::kOuter);
   const std::vector<uint32_t> inner_domains = number_failure_domains(nodes, DomainLevel::kInner);
+  std::set<uint32_t> active_domains;
   for (size_t index = 0; index < nodes.size(); ++index) {
     nodes_.push_back({.outer_domain = outer_domains[index], .inner_domain = inner_domains[index]});
-    if (outer_domains[index] == index) ++outer_domain_count_;
+    if (nodes[index].state == NodeState::kActive) active_domains.insert(outer_domains[index]);
   }
+  // As in choose_voter_count.
+  outer_domain_count_ = active_domains.size();
 }
 
 void Placement::add_set(std::span<const NodeId> members, uint64_t weight) {

@@ -279,6 +279,16 @@ Result<NodeId> add_node(ClusterMap& map, const std::string& address,
   RETURN_IF_ERROR(check_node_address(address));
   for (const NodeInfo& node : map.nodes) {
     if (node.address != address || node.state == NodeState::kRemoved) continue;
+    const auto is_member = [&](const ChunkGroupInfo& group) {
+      return std::ranges::count(group.members, node.id) > 0;
+    };
+    if (node.state != NodeState::kActive || std::ranges::any_of(map.chunk_groups, is_member)) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "node {0} has the address {1}; start it there on an empty data directory, "
+                        "or run 'reelfs node remove --node {0}' first",
+                        node.id, address);
+    }
+    // An interrupted command is repeated.
     if (node.failure_domain == failure_domain) return node.id;
     return make_error(ErrorCode::kAlreadyExists,
                       "node {} has the address {}, in failure domain '{}'", node.id, address,

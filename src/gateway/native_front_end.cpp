@@ -2,6 +2,7 @@
 
 #include "gateway/client_access.h"
 #include "protocol/export_operations.h"
+#include "topology/revocation_query.h"
 
 namespace reelfs::gateway {
 namespace {
@@ -306,6 +307,14 @@ Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway
   return confirm_map_and_execute(router, gateway, std::forward<Request>(request), call);
 }
 
+Task<Result<std::vector<Revocation>>> list_revocations(const ShardRouter& router, Gateway& gateway,
+                                                       ListRevocationsRequest request) {
+  // A revoked node fails here, because it receives no further map.
+  CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().ensure_validity());
+  const std::vector<Revocation>& revocations = router.get_map().revocations;
+  co_return revocations.size() > request.known_count ? revocations : std::vector<Revocation>();
+}
+
 template <typename... Requests>
 void register_requests(ShardRouter& router, Gateway& gateway) {
   (router.get_endpoint().register_handler<Requests>(
@@ -330,6 +339,10 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
   router.get_endpoint().register_handler<GetRootSquashingRequest>(
       PeerRole::kClient, [&router, &gateway](GetRootSquashingRequest, rpc::CallContext call) {
         return get_root_squashing(router, gateway, call);
+      });
+  router.get_endpoint().register_handler<ListRevocationsRequest>(
+      PeerRole::kClient, [&router, &gateway](ListRevocationsRequest request, rpc::CallContext) {
+        return list_revocations(router, gateway, request);
       });
   register_requests<
       LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,

@@ -9,6 +9,7 @@
 
 #include "rpc/channel.h"
 #include "rpc/method.h"
+#include "rpc/method_names.h"
 #include "rpc/server.h"
 
 namespace reelfs::rpc {
@@ -41,12 +42,14 @@ class Endpoint {
   void register_handler(
       PeerRole minimum_role,
       std::function<Task<Result<typename Request::Response>>(Request, CallContext)> handler) {
+    record_method_type(Request::kMethod, typeid(Request));
     server_->add_handler(Request::kMethod, std::make_unique<RequestHandler<Request>>(
                                                minimum_role, std::move(handler)));
   }
   template <typename Message>
   void register_message_handler(PeerRole minimum_role,
                                 std::function<void(Message, CallContext)> handler) {
+    record_method_type(Message::kMethod, typeid(Message));
     server_->add_handler(Message::kMethod, std::make_unique<MessageHandler<Message>>(
                                                minimum_role, std::move(handler)));
   }

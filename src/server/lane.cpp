@@ -93,6 +93,14 @@ size_t Lane::transfer_leaderships() {
   return replica_supervisor_ ? replica_supervisor_->transfer_leaderships() : 0;
 }
 
+// A lane learns of broken links only from its own calls, but they affect every lane of the node.
+bool Lane::is_node_partly_connected() {
+  const bool is_partly_connected = router_.is_partly_connected();
+  if (std::exchange(is_partly_connected_, is_partly_connected) != is_partly_connected)
+    context_.partly_connected_lane_count += is_partly_connected ? 1 : -1;
+  return context_.partly_connected_lane_count > 0;
+}
+
 void Lane::refuse_revoked_peers() {
   endpoint_.set_admission_check([this](const PeerIdentity& identity) {
     return check_not_revoked(map_holder_.get_map(), identity);
@@ -127,7 +135,7 @@ void Lane::start_metadata_services() {
                         .on_silent_peer = report_silent_peer,
                         .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit(),
                         .disk_monitor = &context_.get_disk_monitor(),
-                        .is_partly_connected = [this] { return router_.is_partly_connected(); },
+                        .is_partly_connected = [this] { return is_node_partly_connected(); },
                         .get_peer_features = get_peer_features,
                         .volatile_disk = &context_.process.get_volatile_disk()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});

@@ -46,6 +46,7 @@ class Lane {
   size_t transfer_leaderships();
 
  private:
+  bool is_node_partly_connected();
   void refuse_revoked_peers();
   void start_metadata_services();
   void start_data_services();
@@ -55,6 +56,7 @@ class Lane {
   NodeContext& context_;
   LaneIndex index_;
   uint64_t won_election_count_ = 0;
+  bool is_partly_connected_ = false;
   rpc::Endpoint endpoint_;
   ClusterMapHolder map_holder_;
   ShardRouter router_;

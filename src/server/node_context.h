@@ -67,6 +67,8 @@ struct NodeContext {
   std::optional<chunk::ChunkStoreSet> chunk_stores;
   // The paths of the data disks whose indexes are in use. Only for lane 0.
   std::map<DiskId, std::string> open_data_disks;
+  // The lanes for which ShardRouter::is_partly_connected was last true. Used on every lane.
+  std::atomic<int> partly_connected_lane_count = 0;
   chunk::ChunkCache chunk_cache;
   // Both are null if the node does not serve NFS.
   std::shared_ptr<nfs::NodeServices> nfs_services;

@@ -64,6 +64,8 @@ TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
     curl $url/metrics >metrics
     grep -Fx 'reelfs_operation_duration_seconds_bucket{operation="link",le="+Inf"} 1' metrics
     grep -Fx 'reelfs_method_requests_total{method="link"} 1' metrics
+    [[ -z $(grep -E 'method_[0-9]+"' metrics) ]]
+    [[ -z $(grep -o '^reelfs_method_requests_total{[^}]*' metrics | sort | uniq -d) ]]
     for name in $(grep -o 'reelfs_[a-z_]*' "$SOURCE_DIRECTORY/packaging/alerts.yml"); do
       until curl $url/metrics | grep "^$name[ {]" >/dev/null; do echo "no $name"; sleep 1; done
     done
@@ -103,6 +105,8 @@ TEST_F(MonitoringTest, PageShowsThatItsNodeHangsOrHasDiedAndLeavesAGapInThePlots
     line_count='document.querySelector("#node-plot path").getAttribute("d").match(/M/g).length'
     open_page $url/
     wait_for_page "$health == 'healthy' && $line_count > 0"
+    # The activity reports a silent node seconds before the status does.
+    wait_for_page "$health == 'healthy' && (samples.at(-1).down = 1) && (showHealth(), $health == 'degraded')"
     trap 'kill -CONT $node_pid' EXIT
     kill -STOP $node_pid
     wait_for_page "$health == 'unknown' && (window.previousLineCount = $line_count) > 0"

@@ -18,5 +18,7 @@ Task<Status> check_sessions(Context& context);
 Task<Status> check_replicas(Context& context);
 // Every member of its group has an intact copy of each chunk of a live file or a snapshot.
 Task<Status> check_chunks(Context& context);
+// Appends one path of Finding::file to each description, unless only snapshots have the file.
+Task<Status> add_paths_to_findings(Context& context);
 
 }  // namespace reelfs::admin::fsck

@@ -53,7 +53,8 @@ std::optional<Finding> check_copies(const ChunkUse& use,
         fmt::format("chunk {:016x} of inode {}, near offset {}, in group {}{}", use.chunk.id.nonce,
                     use.chunk.id.inode,
                     metadata::Key::parse_integer(use.block_key, 1) * metadata::file::kBlockSize,
-                    use.chunk.group, details)};
+                    use.chunk.group, details),
+        use.chunk.id.inode};
   }
   if (!unreachable_node) return std::nullopt;
   return Finding{DamageKind::kUnchecked,
@@ -84,7 +85,8 @@ class ChunkCheck {
       if (get_loop().get_time() >= deadline) break;
     }
     for (ChunkUse& suspect : suspects_)
-      context_.add_finding(suspect.finding.kind, std::move(suspect.finding.description));
+      context_.add_finding(suspect.finding.kind, std::move(suspect.finding.description),
+                           suspect.finding.file);
     if (!is_truncated_) co_return Status();
     co_return make_error(ErrorCode::kOutOfRange,
                          "shard {} has over {} chunks with a copy that is not intact", shard_,
@@ -199,8 +201,10 @@ Task<Status> check_shard_chunks(Context& context, ShardId shard) {
 Task<Status> check_chunks(Context& context) {
   context.begin_phase("reading file data");
   context.get_report().maximum_scrub_age = context.get_options().maximum_scrub_age;
-  return context.visit_shards(context.get_connection().get_map().shards.size(),
-                              [&](ShardId shard) { return check_shard_chunks(context, shard); });
+  CO_RETURN_IF_ERROR(co_await context.visit_shards(
+      context.get_connection().get_map().shards.size(),
+      [&](ShardId shard) { return check_shard_chunks(context, shard); }));
+  co_return co_await add_paths_to_findings(context);
 }
 
 }  // namespace reelfs::admin::fsck

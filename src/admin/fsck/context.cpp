@@ -24,12 +24,12 @@ Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,
 
 }  // namespace
 
-void Context::add_finding(DamageKind kind, std::string description) {
+void Context::add_finding(DamageKind kind, std::string description, InodeId file) {
   found_kinds_.insert(kind);
   if (report_.findings.size() >= std::max<size_t>(options_.maximum_finding_count, 1)) {
     ++report_.omitted_finding_count;
   } else if (std::ranges::count(report_.findings, description, &Finding::description) == 0) {
-    report_.findings.push_back({kind, std::move(description)});
+    report_.findings.push_back({kind, std::move(description), file});
   }
 }
 

@@ -54,7 +54,7 @@ class Context {
     return initial_feature_version_;
   }
 
-  void add_finding(DamageKind kind, std::string description);
+  void add_finding(DamageKind kind, std::string description, InodeId file = {});
   // Includes the findings that the report omits.
   [[nodiscard]] bool has_finding(DamageKind kind) const { return found_kinds_.contains(kind); }
   void report_progress(const std::string& line) const;

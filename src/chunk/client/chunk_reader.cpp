@@ -102,7 +102,21 @@ Task<Result<Bytes>> ChunkReader::read_stored_chunk(ChunkReference chunk) {
   // A leaving member with a faulty disk is the last resort.
   Result<Bytes> data = co_await read_from_holders(chunk, 0, chunk.size, answers);
   if (data) co_return data;
+  if (has_error(siblings, ErrorCode::kCorruptData) && chunk.size > kBlockSize)
+    co_return co_await assemble_fragment(chunk, *index);
   co_return make_error(siblings.error());
+}
+
+Task<Result<Bytes>> ChunkReader::assemble_fragment(ChunkReference fragment, FragmentIndex index) {
+  const uint32_t payload_size = fragment.size - kFragmentTrailerSize;
+  CO_ASSIGN_OR_RETURN(const FragmentMap trailers,
+                      co_await read_siblings(fragment, payload_size, kFragmentTrailerSize));
+  CO_ASSIGN_OR_RETURN(const Bytes payload, co_await read_range(fragment, 0, payload_size));
+  std::string content(payload.get_view());
+  content += get_stripe_description(trailers.begin()->second.get_view());
+  content += static_cast<char>(index);
+  CO_RETURN_IF_ERROR(verify_fragment(content, index));
+  co_return Bytes(std::move(content));
 }
 
 Task<Result<Bytes>> ChunkReader::read_at_once(ChunkReference chunk, uint32_t offset,

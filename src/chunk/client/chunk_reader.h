@@ -25,6 +25,8 @@ class ChunkReader {
   [[nodiscard]] uint64_t get_decoded_bytes() const { return decoded_bytes_; }
 
  private:
+  // Rebuilds a fragment block by block, if too few of its siblings are wholly intact.
+  Task<Result<Bytes>> assemble_fragment(ChunkReference fragment, FragmentIndex index);
   // Succeeds if some copy, or enough fragments, are intact in the whole range.
   Task<Result<Bytes>> read_at_once(ChunkReference chunk, uint32_t offset, uint32_t length);
   Task<Result<Bytes>> read_from_holders(ChunkReference chunk, uint32_t offset, uint32_t length,

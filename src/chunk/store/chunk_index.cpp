@@ -159,6 +159,28 @@ Status ChunkIndex::mark_segments_checked(const std::vector<SegmentId>& segments)
   return {};
 }
 
+Status ChunkIndex::set_range_unread(const UnreadRange& range, bool is_unread) {
+  const std::string key =
+      make_index_key(IndexTable::kUnreadRange, {range.segment.value, range.begin, range.end});
+  const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();
+  if (is_unread) {
+    batch->put_value(key, {});
+  } else {
+    batch->erase_row(key);
+  }
+  return batch->commit_writes();
+}
+
+Result<std::vector<UnreadRange>> ChunkIndex::list_unread_ranges() {
+  std::vector<UnreadRange> ranges;
+  RETURN_IF_ERROR(visit_table(IndexTable::kUnreadRange, [&](const storage::Row& row) {
+    ranges.push_back({SegmentId(parse_index_key(row.key, 0)), parse_index_key(row.key, 1),
+                      parse_index_key(row.key, 2)});
+    return Status();
+  }));
+  return ranges;
+}
+
 Status ChunkIndex::store_recheck_progress(const RecheckProgress& progress,
                                           size_t checked_chunk_count) {
   const std::unique_ptr<storage::KeyValueBatch> batch = store_.create_batch();

@@ -40,6 +40,13 @@ struct RecheckProgress {
   SegmentRange remaining_segments;
 };
 
+// A part of a segment that may have batches whose headers recovery could not read.
+struct UnreadRange {
+  SegmentId segment;
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+};
+
 // Maps chunks to their locations. Only the summaries of segments and buckets are in memory; they
 // are stored in the same atomic batches as the locations, so they agree after a crash. Thread-safe.
 // Methods that return a Result may block; the others do not.
@@ -66,6 +73,10 @@ class ChunkIndex {
   // becomes unchecked.
   Status add_batch(SegmentId segment, const StoredBatch& batch,
                    const std::vector<bool>& is_relocation = {});
+  // Indexes those chunks of a batch from an UnreadRange that have no other location.
+  Status add_unread_batch(SegmentId segment, const StoredBatch& batch);
+  Status set_range_unread(const UnreadRange& range, bool is_unread);
+  Result<std::vector<UnreadRange>> list_unread_ranges();
   // Returns those of `chunks` that existed.
   Result<std::vector<ChunkReference>> erase_chunks(std::span<const ChunkReference> chunks);
   // Takes effect in memory even if it fails.

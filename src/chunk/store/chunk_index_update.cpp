@@ -152,6 +152,19 @@ Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
   return update.commit_changes();
 }
 
+Status ChunkIndex::add_unread_batch(SegmentId segment, const StoredBatch& batch) {
+  Update update(*this);
+  SegmentSummary& summary = update.edit_segment(segment);
+  summary.size = std::max(summary.size, batch.end_offset);
+  if (has_batch_rows_) update.add_batch_row(segment, batch);
+  for (const auto& [chunk, location] : batch.chunks) {
+    ASSIGN_OR_RETURN(const std::optional<ChunkLocation> current, find_location(chunk));
+    if (!current)
+      RETURN_IF_ERROR(update.set_location(chunk, &location, /*requires_existence=*/false));
+  }
+  return update.commit_changes();
+}
+
 Result<std::vector<ChunkReference>> ChunkIndex::erase_chunks(
     std::span<const ChunkReference> chunks) {
   Update update(*this);

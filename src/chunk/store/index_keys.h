@@ -21,6 +21,8 @@ enum class IndexTable : uint8_t {
   // The following are from feature version 2.
   kBatch = 6,    // segment, end offset or 0, page: std::vector<ChunkReference>
   kRecheck = 7,  // none: RecheckProgress
+  // Earlier releases ignore it.
+  kUnreadRange = 8,  // segment, begin offset, end offset: empty
 };
 
 inline constexpr char kIndexKeyPrefix = '\xfc';

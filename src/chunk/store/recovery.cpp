@@ -18,7 +18,7 @@ Status rewrite_range(File& file, uint64_t offset, const Bytes& content) {
 // Removes the torn chunks from `batch`, which starts at `offset`, and makes the others durable.
 // After a failed write-back the page cache holds them in pages that it considers clean, so another
 // fdatasync alone would not write them.
-Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch) {
+Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch, ScrubLog& scrub_log) {
   const uint64_t header_end =
       batch.chunks.empty() ? batch.end_offset : batch.chunks.front().location.offset;
   ASSIGN_OR_RETURN(const Bytes header, file.read_at(offset, header_end - offset));
@@ -26,6 +26,12 @@ Status recover_last_batch(File& file, uint64_t offset, StoredBatch& batch) {
   for (LocatedChunk& entry : std::exchange(batch.chunks, {})) {
     const Result<Bytes> data = read_verified_range(file, entry.location, 0, entry.location.size);
     if (has_error(data, ErrorCode::kUnavailable)) return make_error(data.error());
+    // The chunk may be acknowledged and intact, so only the scrub may replace it.
+    if (has_error(data, ErrorCode::kIoError)) {
+      scrub_log.record_unverified_segment(entry.location.segment);
+      batch.chunks.push_back(std::move(entry));
+      continue;
+    }
     if (!data) {
       record_coverage("chunk.torn_batch");
       continue;
@@ -68,36 +74,64 @@ Status replay_batch(File& file, SegmentId segment, const StoredBatch& batch, Chu
   return {};
 }
 
-// Returns the first batch from `offset` on whose header is intact, and sets `offset` to its start.
-// Anti-entropy restores the chunks of the skipped batches.
-Result<std::optional<StoredBatch>> read_intact_batch(File& file, SegmentId segment,
-                                                     uint64_t& offset, ScrubLog& scrub_log) {
-  Result<std::optional<StoredBatch>> batch = read_batch(file, segment, offset);
-  if (batch ? batch->has_value() : !has_error(batch, ErrorCode::kIoError)) return batch;
-  ASSIGN_OR_RETURN(const auto next_offset, find_next_batch(file, segment, offset));
-  // The damage may extend into the preceding chunks.
-  if (next_offset || !batch) scrub_log.record_unverified_segment(segment);
-  if (!next_offset) return std::nullopt;
-  spdlog::warn("chunk segment {} has a damaged header at offset {}; recovery continues at {}",
-               segment, offset, *next_offset);
-  offset = *next_offset;
-  return read_batch(file, segment, offset);
-}
+// Reads the batches of a part of a segment, and skips those with a damaged or unreadable header.
+class BatchScan {
+ public:
+  using BatchVisitor = std::function<Status(StoredBatch&)>;
+  using RangeVisitor = std::function<Status(const UnreadRange&)>;
 
-// A batch is written after its predecessor is durable, so only the last one can be torn.
-Status replay_segment(File& file, SegmentId segment, ChunkIndex& index, ScrubLog& scrub_log) {
-  uint64_t offset = index.get_segment(segment).size;
-  ASSIGN_OR_RETURN(std::optional<StoredBatch> batch,
-                   read_intact_batch(file, segment, offset, scrub_log));
-  while (batch) {
-    const uint64_t batch_offset = std::exchange(offset, batch->end_offset);
-    ASSIGN_OR_RETURN(std::optional<StoredBatch> next_batch,
-                     read_intact_batch(file, segment, offset, scrub_log));
-    if (!next_batch) RETURN_IF_ERROR(recover_last_batch(file, batch_offset, *batch));
-    RETURN_IF_ERROR(replay_batch(file, segment, *batch, index));
-    batch = std::move(next_batch);
+  BatchScan(File& file, UnreadRange range, ScrubLog& scrub_log, RangeVisitor visit_unread_range)
+      : file_(file),
+        range_(range),
+        scrub_log_(scrub_log),
+        visit_unread_range_(std::move(visit_unread_range)) {}
+
+  // A batch is written after its predecessor is durable, so only the last one can be torn.
+  Status visit_batches(const BatchVisitor& visit_batch) {
+    uint64_t offset = range_.begin;
+    ASSIGN_OR_RETURN(std::optional<StoredBatch> batch, read_intact_batch(offset));
+    while (batch && offset < range_.end) {
+      const uint64_t batch_offset = std::exchange(offset, batch->end_offset);
+      ASSIGN_OR_RETURN(std::optional<StoredBatch> next_batch, read_intact_batch(offset));
+      if (!next_batch) RETURN_IF_ERROR(recover_last_batch(file_, batch_offset, *batch, scrub_log_));
+      RETURN_IF_ERROR(visit_batch(*batch));
+      batch = std::move(next_batch);
+    }
+    return {};
   }
-  return {};
+
+ private:
+  // Returns the first batch from `offset` on whose header is intact, and sets `offset` to its
+  // start. Anti-entropy restores the chunks of the skipped batches.
+  Result<std::optional<StoredBatch>> read_intact_batch(uint64_t& offset) {
+    const SegmentId segment = range_.segment;
+    Result<std::optional<StoredBatch>> batch = read_batch(file_, segment, offset);
+    if (batch ? batch->has_value() : !has_error(batch, ErrorCode::kIoError)) return batch;
+    bool has_read_error = !batch;
+    ASSIGN_OR_RETURN(const auto next_offset,
+                     find_next_batch(file_, segment, offset, has_read_error));
+    // The damage may extend into the preceding chunks.
+    if (next_offset || !batch) scrub_log_.record_unverified_segment(segment);
+    if (has_read_error && next_offset != offset)
+      RETURN_IF_ERROR(visit_unread_range_({segment, offset, next_offset.value_or(UINT64_MAX)}));
+    if (!next_offset) return std::nullopt;
+    spdlog::warn("chunk segment {} has a damaged header at offset {}; recovery continues at {}",
+                 segment, offset, *next_offset);
+    offset = *next_offset;
+    return read_batch(file_, segment, offset);
+  }
+
+  File& file_;
+  UnreadRange range_;
+  ScrubLog& scrub_log_;
+  RangeVisitor visit_unread_range_;
+};
+
+Status replay_segment(File& file, SegmentId segment, ChunkIndex& index, ScrubLog& scrub_log) {
+  BatchScan scan(file, {segment, index.get_segment(segment).size}, scrub_log,
+                 [&](const UnreadRange& range) { return index.set_range_unread(range, true); });
+  return scan.visit_batches(
+      [&](const StoredBatch& batch) { return replay_batch(file, segment, batch, index); });
 }
 
 // Returns false if the segment has no header file that fits it. That file is written after the last
@@ -156,6 +190,28 @@ Result<std::vector<SegmentId>> omit_truncated_segments(const SegmentFiles::Listi
 }
 
 }  // namespace
+
+Status replay_unread_range(const UnreadRange& range, SegmentFiles& files, ChunkIndex& index,
+                           ScrubLog& scrub_log) {
+  const Result<std::shared_ptr<File>> file = files.open_segment(range.segment);
+  if (has_error(file, ErrorCode::kNotFound)) return index.set_range_unread(range, false);
+  RETURN_IF_ERROR(file);
+  Status read_status;
+  BatchScan scan(**file, range, scrub_log, [&](const UnreadRange& part) {
+    if (part.begin < range.end) {
+      read_status = make_error(ErrorCode::kIoError, "offset {} is unreadable", part.begin);
+    }
+    return Status();
+  });
+  RETURN_IF_ERROR(scan.visit_batches([&](StoredBatch& batch) {
+    std::erase_if(batch.chunks,
+                  [&](const LocatedChunk& entry) { return is_punched_chunk(**file, entry); });
+    return index.add_unread_batch(range.segment, batch);
+  }));
+  RETURN_IF_ERROR(read_status);
+  return index.set_range_unread(range, false);
+}
+
 Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index, ScrubLog& scrub_log) {
   RETURN_IF_ERROR(index.load_summaries());
   ASSIGN_OR_RETURN(const SegmentFiles::Listing listing, files.open_directory());

@@ -111,7 +111,8 @@ Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uin
   });
 }
 
-Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, uint64_t offset) {
+Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, uint64_t offset,
+                                                bool& has_read_error) {
   ASSIGN_OR_RETURN(const uint64_t file_size, file.get_size());
   const std::string encoded_segment = encode_value(segment);
   bool has_readable_page = false;
@@ -121,6 +122,7 @@ Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, u
        page_offset += kSearchPageSize) {
     const Result<Bytes> page = file.read_at(page_offset, kSearchPageSize);
     window.erase(0, window.size() - (page ? std::min(window.size(), kSearchOverlapSize) : 0));
+    has_read_error |= !page;
     if (has_error(page, ErrorCode::kIoError)) continue;
     RETURN_IF_ERROR(page);
     has_readable_page = true;
@@ -136,6 +138,7 @@ Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, u
         continue;
       }
       const auto batch = read_batch(file, segment, candidate);
+      has_read_error |= !batch;
       if (has_error(batch, ErrorCode::kIoError)) continue;
       RETURN_IF_ERROR(batch);
       if (*batch) return candidate;

@@ -69,7 +69,9 @@ StoredBatch locate_chunks(BatchHeader header, size_t header_size);
 Result<std::optional<StoredBatch>> read_batch(File& file, SegmentId segment, uint64_t offset);
 // Returns the offset of the first intact header from `offset` on, and skips unreadable pages. Fails
 // if no page is readable, not even the first of the file, since the whole disk may be detached.
-Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, uint64_t offset);
+// Sets `has_read_error` if it skips anything.
+Result<std::optional<uint64_t>> find_next_batch(File& file, SegmentId segment, uint64_t offset,
+                                                bool& has_read_error);
 // Returns the batches that the concatenated `headers` of `segment` describe.
 Result<std::vector<StoredBatch>> parse_batch_headers(const Bytes& headers, SegmentId segment);
 

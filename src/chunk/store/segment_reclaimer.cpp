@@ -1,7 +1,11 @@
 #include "chunk/store/segment_reclaimer.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <bit>
+
+#include "chunk/store/recovery.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::chunk {
@@ -50,11 +54,29 @@ Result<UndeletedChunks> SegmentReclaimer::find_undeleted_chunks(
   return result;
 }
 
+Result<std::set<SegmentId>> SegmentReclaimer::retry_unread_ranges() {
+  // Each failed read makes the disk count as failing for a while, so the interval doubles.
+  const bool is_retry_due = std::has_single_bit(++pass_count_);
+  ASSIGN_OR_RETURN(const std::vector<UnreadRange> ranges, index_.list_unread_ranges());
+  std::set<SegmentId> segments;
+  for (const UnreadRange& range : ranges) {
+    if (is_retry_due) {
+      const Status status = replay_unread_range(range, files_, index_, scrub_log_);
+      if (status) continue;
+      spdlog::warn("chunk segment {} is kept until it is readable: {}", range.segment,
+                   describe_error(status.error()));
+    }
+    segments.insert(range.segment);
+  }
+  return segments;
+}
+
 Result<std::vector<SegmentId>> SegmentReclaimer::prepare_empty_segments() {
+  ASSIGN_OR_RETURN(const std::set<SegmentId> unread_segments, retry_unread_ranges());
   writer_.seal_idle_segments([this](const SegmentSummary& summary) { return is_sparse(summary); });
   std::vector<SegmentId> empty_segments;
-  const auto is_empty = [](SegmentId /*segment*/, const SegmentSummary& summary) {
-    return summary.is_sealed && summary.chunk_count == 0;
+  const auto is_empty = [&](SegmentId segment, const SegmentSummary& summary) {
+    return summary.is_sealed && summary.chunk_count == 0 && !unread_segments.contains(segment);
   };
   for (const auto& [segment, summary] : index_.find_segments(is_empty))
     empty_segments.push_back(segment);

@@ -17,8 +17,13 @@ struct UndeletedChunks {
 class SegmentReclaimer {
  public:
   SegmentReclaimer(SegmentFiles& files, ChunkIndex& index, DiskSpace& space, BatchWriter& writer,
-                   const StoreOptions& options)
-      : files_(files), index_(index), space_(space), writer_(writer), options_(options) {}
+                   ScrubLog& scrub_log, const StoreOptions& options)
+      : files_(files),
+        index_(index),
+        space_(space),
+        writer_(writer),
+        scrub_log_(scrub_log),
+        options_(options) {}
 
   // These implement the methods of ChunkStore that have the same names.
   Result<std::vector<ChunkReference>> delete_chunks(std::span<const ChunkReference> chunks);
@@ -38,6 +43,8 @@ class SegmentReclaimer {
   [[nodiscard]] std::vector<SegmentId> list_sparse_segments() const;
 
  private:
+  // Returns the segments that must stay, because they may have chunks that the index lacks.
+  Result<std::set<SegmentId>> retry_unread_ranges();
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool is_sparse(const SegmentSummary& summary) const;
   Result<std::vector<ChunkReference>> list_chunks_from_headers(SegmentId segment);
@@ -49,7 +56,9 @@ class SegmentReclaimer {
   ChunkIndex& index_;
   DiskSpace& space_;
   BatchWriter& writer_;
+  ScrubLog& scrub_log_;
   const StoreOptions options_;
+  uint64_t pass_count_ = 0;
   std::set<ChunkReference> unflushed_deletions_;
   // The deleted fragments before and after the flush. What a crash drops is left to compaction.
   std::vector<ChunkLocation> unflushed_holes_;

@@ -61,7 +61,7 @@ Status TcpRecordNetwork::listen_on(const std::string& address) {
 }
 
 Task<> TcpRecordNetwork::accept_sockets(FileDescriptor listener) {
-  SocketAcceptor acceptor(std::move(listener), {}, DescriptorShare::kNfsConnection);
+  SocketAcceptor acceptor(std::move(listener), {}, DescriptorShare::kClientConnection);
   while (true) deliver_socket(co_await acceptor.wait_for_socket());
 }
 

@@ -166,6 +166,12 @@ Task<> TlsNetwork::complete_incoming_connection(const TlsContext& context,
                 describe_error(socket.error()));
     co_return;
   }
+  if (socket->peer_identity.role == PeerRole::kClient &&
+      exceeds_share(socket->descriptor, DescriptorShare::kClientConnection)) {
+    spdlog::warn("closed the connection from {}, because {} descriptors are open; raise ulimit -n",
+                 accepted.peer_address, socket->descriptor.get_value());
+    co_return;
+  }
   LaneAcceptor* const acceptor = find_acceptor(socket->lane);
   if (acceptor == nullptr) {
     spdlog::debug("closed the connection from {}: lane {} does not exist", accepted.peer_address,

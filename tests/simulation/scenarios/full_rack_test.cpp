@@ -49,5 +49,30 @@ TEST_F(FullRackTest, DrainThatStopsFittingDegradesTheStatus) {
   EXPECT_THAT(admin::format_status_text(status), testing::HasSubstr("lack the space"));
 }
 
+TEST_F(FullRackTest, StripesThatNewRacksCannotSpreadNameTheSnapshotsAndDoNotBlockAnUpgrade) {
+  ClusterOptions options = make_rack_options(7);
+  options.rack_count = 1;
+  start_with_stripes(options);
+  const admin::ClusterStatus initial_status = collect_status();
+  ClusterMap map = *initial_status.map;
+  map.nodes[6].failure_domain = "new-rack/host";
+  for (ChunkGroupInfo& group : map.chunk_groups) group.is_closed = group.is_encoded();
+  for (const FeatureVersion version : {kFeatureVersion2, kFeatureVersion3}) {
+    map.feature_version = version;
+    const admin::ClusterStatus status =
+        admin::evaluate_status(std::make_shared<ClusterMap>(map), initial_status.nodes, {}, {});
+    std::vector<admin::Problem> problems = status.problems;
+    std::erase_if(problems, [&](const admin::Problem& problem) {
+      return std::ranges::none_of(problem.chunk_groups, [&](ChunkGroupId id) {
+        return map.chunk_groups[id.value].is_encoded();
+      });
+    });
+    ASSERT_EQ(problems.size(), 1);
+    EXPECT_THAT(problems[0].remedy, testing::HasSubstr("delete the snapshots"));
+    EXPECT_EQ(problems[0].severity,
+              version == kFeatureVersion2 ? admin::Health::kHealthy : admin::Health::kDegraded);
+  }
+}
+
 }  // namespace
 }  // namespace reelfs::simulation

@@ -123,6 +123,13 @@ TEST_F(FsckTest, DetectsAChunkWithoutAnIntactCopy) {
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kUnreadableChunk));
 }
 
+TEST_F(FsckTest, NamesThePathOfAnUnreadableFileThatHasLeftItsFirstDirectory) {
+  ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, {inner_, "frame"}, {outer_, "moved"}))));
+  corrupt_all_copies();
+  find_damage();
+  EXPECT_THAT(format_fsck_text(report_), testing::HasSubstr("; path \"/outer/moved\""));
+}
+
 TEST_F(FsckTest, IsNotCleanWhileACopyCannotBeChecked) {
   cluster_->get_host(NodeId(1)).kill_process();
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kUnchecked));

@@ -334,6 +334,34 @@ TEST_F(ChunkStoreTest, RecoveryContinuesAfterAnUnreadableHeader) {
   expect_intact(later_chunks);
 }
 
+TEST_F(ChunkStoreTest, ChunksThatRecoveryCouldNotReadReturnWithTheirSector) {
+  // The sector has a middle header, the last header, or the data of the last batch.
+  for (const auto [later_count, distance] : {std::pair{2, 0}, {0, 0}, {0, 5000}}) {
+    SCOPED_TRACE(fmt::format("later_count={} distance={}", later_count, distance));
+    std::vector<ChunkReference> other_chunks = write_chunks(2, 9000);
+    const std::string path = list_segment_paths(disk_).back();
+    const uint64_t header_offset =
+        disk_.open_file(path, OpenMode::kExisting).value()->get_size().value();
+    const std::vector<ChunkReference> chunks = write_chunks(1, 9000);
+    std::ranges::copy(write_chunks(later_count, 9000), std::back_inserter(other_chunks));
+    disk_.set_bad_sector({path, header_offset + distance});
+    ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+    ASSERT_TRUE(is_ok(run_task(store_->delete_chunks(other_chunks))));
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
+      ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+    }
+
+    disk_.set_bad_sector({});
+    ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
+    expect_intact(chunks);
+    EXPECT_EQ(store_->get_usage().chunk_count, 1);
+    ASSERT_TRUE(is_ok(run_task(store_->delete_chunks(chunks))));
+    compact_segments();
+    EXPECT_THAT(list_segment_paths(disk_), testing::IsEmpty());
+  }
+}
+
 TEST_F(ChunkStoreTest, RecoveryDiscardsNothingWhileAllReadsFail) {
   const std::vector<ChunkReference> chunks = write_chunks(3, 9000);
   host_.cut_power();

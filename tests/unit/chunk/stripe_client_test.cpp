@@ -132,6 +132,9 @@ TEST_F(StripeClientTest, FragmentsDamagedInDifferentBlocksAreCombined) {
     corrupt_fragment(stripe, index, index < 4 ? 0 : kBlockSize);
   }
   expect_range(stripe, 0, stripe.size);
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_copies({stripe}, CopyState::kIntact), kNodeCount);
+  expect_range(stripe, 0, stripe.size);
 }
 
 TEST_F(StripeClientTest, FragmentOfAnotherIndexIsNeitherReturnedNorStored) {

@@ -38,6 +38,13 @@ TEST_F(CapacityTest, FullestOfThreeNodesIsTheLimit) {
   EXPECT_EQ(get_capacity().available_bytes, 2 * kTerabyte);
 }
 
+TEST_F(CapacityTest, FailureOfANodeOnASharedFileSystemAddsNoCapacity) {
+  add_nodes("", {9, 9, 9});
+  for (NodeStatus& status : statuses_) status.file_system_id = 1;
+  map_.nodes[2].state = NodeState::kDead;
+  EXPECT_EQ(get_capacity().available_bytes, 3 * kTerabyte);
+}
+
 TEST_F(CapacityTest, OneFullDiskOfFiveCostsOnlyItsOwnSpace) {
   add_nodes("", {0, 9, 9, 9, 9});
   EXPECT_EQ(get_capacity().available_bytes, 12 * kTerabyte);

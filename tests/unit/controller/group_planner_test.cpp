@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "chunk/chunk_reference.h"
 #include "controller/disk_states.h"
+#include "controller/group_membership.h"
 #include "controller/group_schedule.h"
 #include "controller/planner.h"
 #include "unit/controller/map_fixtures.h"
@@ -393,6 +394,39 @@ TEST_F(GroupPlannerTest, DrainThatDoesNotFitIsRefusedUnlessItsDiskHasFailed) {
   EXPECT_TRUE(set_node_state(map_, observe_cluster(), NodeId(0), NodeState::kDraining));
 }
 
+TEST_F(GroupPlannerTest, FullClusterRefusesADrain) {
+  create_cluster(12, 3, 2);
+  fill_groups(kDiskBytes / 90);
+  ASSERT_EQ(get_capacity().available_bytes, 0);
+  EXPECT_FALSE(set_disk_state(map_, observe_cluster(), kFirstDisk, NodeState::kDraining));
+}
+
+TEST_F(GroupPlannerTest, RunningMovesDoNotHideTheSizeOfADrain) {
+  create_cluster(12, 3, 2);
+  fill_groups(kDiskBytes / 110);
+  // Each group has as many handovers as it may have.
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    for (size_t index = 0; group.is_encoded() && group.leaving_members.size() < 4; ++index) {
+      const StorageTarget member = group.get_member_target(index);
+      if (member.node.value % 3 != 0)
+        replace_member(group, index, {member.node, DiskIndex(3 - member.disk.value)},
+                       map_.feature_version);
+    }
+  }
+  for (auto& [target, size] : disk_sizes_) size *= target.node.value % 3 == 0 ? 1 : 2;
+  EXPECT_FALSE(set_disk_state(map_, observe_cluster(), kFirstDisk, NodeState::kDraining));
+}
+
+TEST_F(GroupPlannerTest, RebuildBesideAFullRackLeavesSpaceInTheOthers) {
+  create_cluster(12, 3, 1);
+  fill_groups(kDiskBytes / 110);
+  for (const uint32_t node : {3, 6, 9})
+    disk_sizes_[{NodeId(node), DiskIndex(1)}] = 90 * member_bytes_;
+  dead_nodes_ = {NodeId(0)};
+  map_.nodes[0].state = NodeState::kDead;
+  EXPECT_FALSE(can_finish_evacuation(map_, {map_, observe_cluster().list_statuses()}));
+}
+
 TEST_F(GroupPlannerTest, MachineOfANearlyFullClusterIsReplaced) {
   for (const bool is_drain : {true, false}) {
     fill_groups(0);
@@ -415,6 +449,9 @@ TEST_F(GroupPlannerTest, FirstNodeOfARackIsRefusedIfItLimitsTheCapacity) {
   EXPECT_TRUE(check_capacity_with_node(map_, "0/7"));
   EXPECT_FALSE(check_capacity_with_node(map_, "1/7"));
   EXPECT_FALSE(check_capacity_with_node(map_, "host7"));
+  add_machine(1);
+  map_.nodes.back().state = NodeState::kRemoved;
+  EXPECT_FALSE(check_capacity_with_node(map_, "1/8"));
   create_cluster(12, 3, 1);
   EXPECT_TRUE(check_capacity_with_node(map_, "3/12"));
   for (size_t machine_count = 3; machine_count < 14; ++machine_count) {

@@ -361,6 +361,44 @@ TEST_F(PlannerTest, FiveVotersNeedTheFeatureVersionAndGiveNoRackAMajority) {
   expect_voters(3);
 }
 
+TEST_F(PlannerTest, RemovedRackDoesNotPreventFiveVoters) {
+  ClusterSpecification specification = make_specification(5);
+  for (size_t index = 0; index < 5; ++index)
+    specification.nodes[index].failure_domain = fmt::format("{}/{}", index / 2, index);
+  map_ = create_initial_map(specification).value();
+  ASSERT_TRUE(request_state(4, NodeState::kDraining).has_value());
+  plan_until_stable();
+  ASSERT_TRUE(request_state(4, NodeState::kRemoved).has_value());
+  ASSERT_TRUE(add_node(map_, "node5:7000", "1/5"));
+  plan_until_stable();
+  for (const ShardInfo& shard : map_.shards) ASSERT_EQ(shard.replicas.size(), 5);
+}
+
+TEST_F(PlannerTest, ShrinkingShardDropsAVoterWithAHungDisk) {
+  create_map(5);
+  plan_until_stable();
+  map_.nodes[0].state = NodeState::kDraining;
+  const Observation observation = observe_cluster();
+  statuses_[1].is_disk_stalled = true;
+  plan_map_changes(map_, observation, options_, 0);
+  for (const ShardInfo& shard : map_.shards) {
+    ASSERT_EQ(shard.replicas.size(), 3);
+    ASSERT_EQ(std::ranges::count(shard.replicas, NodeId(1)), 0);
+  }
+}
+
+TEST_F(PlannerTest, AddressOfANodeThatHasServedIsRefusedUntilItsRemoval) {
+  create_map(4);
+  const NodeInfo node = map_.nodes[3];
+  const auto add_replacement = [&] { return add_node(map_, node.address, node.failure_domain); };
+  EXPECT_TRUE(has_error(add_replacement(), ErrorCode::kAlreadyExists));
+  silences_[node.id] = options_.dead_node_timeout;
+  plan_until_stable();
+  EXPECT_TRUE(has_error(add_replacement(), ErrorCode::kAlreadyExists));
+  ASSERT_TRUE(request_state(3, NodeState::kRemoved).has_value());
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(add_replacement(), NodeId(4));
+}
+
 TEST_F(PlannerTest, SeveralNodesOnFourMachinesHaveThreeVoters) {
   create_map(12, 3);
   for (const ShardInfo& shard : map_.shards) EXPECT_EQ(shard.replicas.size(), 3);

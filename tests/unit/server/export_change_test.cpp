@@ -185,13 +185,6 @@ TEST_F(ExportChangeTest, StatusNamesARevokedNode) {
               testing::ContainsRegex("certificate of node 2 .* is revoked"));
 }
 
-TEST_F(ExportChangeTest, KnownIssueClientRefusesARevokedNode) {
-  revoke_credential({cluster_->get_host(NodeId(0)).get_name()});
-  simulator_.run_for(5s);
-  const bool is_answered = start_worker().send_raw(ListNodesRequest()).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
-}
-
 TEST_F(ExportChangeTest, KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
   RestrictedClient worker = start_worker();
   const SessionId session = worker.session->get_id();

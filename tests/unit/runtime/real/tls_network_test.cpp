@@ -1,6 +1,8 @@
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <openssl/pem.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <deque>
@@ -120,6 +122,26 @@ TEST_F(TlsNetworkTest, ClockBeforeTheStartOfTheValidityDoesNotPreventAConnection
   NetworkHost server(credentials);
   client_.connect_to(server.start_listening());
   EXPECT_TRUE(wait_until([&] { return server.get_end_count() == 1; }));
+}
+
+TEST_F(TlsNetworkTest, ClientsLeaveDescriptorsToTheConnectionsOfNodes) {
+  NetworkHost node(issue_for_role(PeerRole::kNode));
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &original_limit); };
+  const rlimit limit{800, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  std::vector<FileDescriptor> descriptors;
+  do {
+    ASSERT_TRUE(descriptors.emplace_back(open("/dev/null", O_RDONLY | O_CLOEXEC)).is_open());
+  } while (descriptors.back().get_value() < 520);
+
+  const RecordedConnection& end = client_.connect_to(address_);
+  EXPECT_TRUE(
+      client_.wait_for_condition([&] { return end.close_cause || server_.get_end_count() > 0; }));
+  EXPECT_EQ(server_.get_end_count(), 0);
+  node.connect_to(address_);
+  server_.wait_for_end(0);
 }
 
 class HostNameTest : public TlsNetworkTest {
