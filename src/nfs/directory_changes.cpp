@@ -42,7 +42,10 @@ Task<std::optional<uint64_t>> DirectoryChanges::read_counter(InodeId directory) 
   const Future<Result<Attributes>> result;
   TaskScope fetch;
   fetch.spawn_task(fetch_attributes(directory, result));
-  if (!co_await result.wait_for(kCounterTimeout)) {
+  // On a single node, no shard can lose its leader alone.
+  const Duration timeout =
+      router_.get_map().nodes.size() > 1 ? kCounterTimeout : kDefaultShardTimeout;
+  if (!co_await result.wait_for(timeout)) {
     suspend_measurement(directory);
     co_return std::nullopt;
   }

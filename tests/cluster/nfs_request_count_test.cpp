@@ -39,10 +39,13 @@ constexpr std::string_view kGuestScript = R"sh(
     mount --mkdir -t nfs4 -o "vers=4.2,nosharecache,addr=10.0.2.2,port=$port,$1" 10.0.2.2:/ "$2"
   }
   print_counts() {
-    local name count _
+    local name count columns
     declare -A totals
-    while read -r name count _; do
+    while read -r name count columns; do
       name=${name%:}
+      # Lease renewals, and the renames that get NFS4ERR_DELAY, depend on the speed of the machine.
+      [[ $name != SEQUENCE ]] || continue
+      [[ $name != RENAME ]] || count=$((count - ${columns##* }))
       totals[${name%_NOATTR}]=$((${totals[${name%_NOATTR}]:-0} + count))
     done < <(sed -nE '/mounted on \/mnt with fstype nfs/,$ { /^\s*[A-Z_]+: [0-9]/p }' \
       /proc/self/mountstats)
