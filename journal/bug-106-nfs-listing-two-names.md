@@ -10,6 +10,7 @@
 
 **After the failure of that node.** A second node, in another rack if possible, now filters every page of a listing that has several. `NfsListing.RenamedEntryIsListedOnceAfterTheFirstNodeFails` failed without that.
 It costs one more call per such page, and the table's memory on both nodes.
+A simulated listing then took 13 s while a rack was isolated, so a node whose last call has failed is now skipped.
 
 **Still open.** The failure of both nodes during one listing, and a second listing by the same client (`NfsListing.KnownIssueRenamedEntryIsListedOnceBesideASecondListing`).
 Linux has one verifier and one page cache per directory, so the first listing continues in the pages of the second, which must have the new name.

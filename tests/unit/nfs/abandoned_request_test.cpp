@@ -95,6 +95,25 @@ TEST_F(NfsAbandonedRequest, SlowRequestOfAWaitingClientFinishes) {
   EXPECT_GT(get_coverage("nfs.mutation_delayed"), 0);
 }
 
+// The check is expected to fail, because each request starts with the shortest timeout.
+TEST_F(NfsAbandonedRequest, KnownIssueSlowClusterDoesNotRepeatEveryRemoval) {
+  constexpr int kFileCount = 8;
+  for (int index = 0; index < kFileCount; ++index)
+    native_.create_file(kRootInode, std::to_string(index));
+  simulator_.get_network().set_conditions({.minimum_delay = 130ms, .maximum_delay = 131ms});
+  int delay_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string name = std::to_string(index);
+    while (delay_count < kFileCount &&
+           nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{name}).status ==
+               NfsStatus::kDelay) {
+      ++delay_count;
+    }
+  }
+  simulator_.get_network().set_conditions({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_count, kFileCount), "delay_count");
+}
+
 TEST_F(NfsAbandonedRequest, IsNotOvertakenByALaterRequestOfItsConnection) {
   // The node then answers from its cache, which is faster than the removal.
   for (int count = 0; count < 20; ++count) {

@@ -1,0 +1,10 @@
+# An overload of NFS renames outlasts its cause (partly fixed)
+
+**Found by** a later independent test of the core: 60 s after a surge of 10 s, calls still took 94 s. 0.3.0 recovered within 17 s.
+
+**Cause.** The [fix for killed requests](bug-011-killed-nfs-unlink.md) refuses a rename after 250 ms, and each attempt logged an announcement and a refusal.
+
+**Partial fix.** A request that has already expired is not announced. On a busy machine the script then passed in 2 of 3 runs, and in 0 of 2 without the change.
+
+**Still open.** Each request starts with 250 ms again. A timeout that follows the latency would let a killed `unlink` apply that much later, and so was not tried.
+`NfsAbandonedRequest.KnownIssueSlowClusterDoesNotRepeatEveryRemoval` expects the failure.
