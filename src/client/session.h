@@ -109,7 +109,7 @@ class Session {
 
   [[nodiscard]] SessionId get_id() const { return id_; }
   [[nodiscard]] bool squashes_root() const { return squashes_root_; }
-  // False once refresh_root_squashing has found no export, or a node that cannot report it.
+  // False once refresh_root_squashing has found that the credential has no export.
   [[nodiscard]] bool may_have_export() const { return squashing_expiry_ != TimePoint::max(); }
   // True once the session is known to have expired, or was closed.
   [[nodiscard]] bool has_ended() const { return has_ended_; }

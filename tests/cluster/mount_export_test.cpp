@@ -147,6 +147,24 @@ TEST_F(MountExportTest, BindMountBecomesWritableWithItsExport) {
   )sh"));
 }
 
+TEST_F(MountExportTest, KnownIssueMountWithoutRootBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  const Outcome outcome = run_script(R"sh(
+    unshare --mount bash -euc '
+      mount -t tmpfs -o uid=65534 tmpfs /mnt
+      cp worker/* "$(command -v reelfs)" /mnt; mkdir /mnt/show; chown 65534 /mnt/*
+      mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+      run_as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups env -C /mnt "$@"; }
+      run_as_user ./reelfs mount --config client.toml --foreground show &>user.log &
+      trap "umount -lc /mnt/show; wait" EXIT
+      until grep -q " /mnt/show " /proc/mounts; do kill -0 $!; sleep 0.1; done
+      reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+      until grep -q "stays read-only" user.log || run_as_user test -w show; do sleep 0.2; done
+      run_as_user touch show/frame'
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
+}
+
 TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
   ASSERT_TRUE(mount_export("--read-write"));
   ASSERT_TRUE(run_script(R"sh(
