@@ -8,6 +8,10 @@
 namespace reelfs::server {
 namespace {
 
+// A replica that leads again this soon after a transfer has passed the leadership to a node that
+// cannot win an election. Each such attempt stops the shard for an election timeout.
+constexpr Duration kFailedReturnTime = 3s;
+constexpr Duration kFailedReturnPause = 1min;
 // The preferred replica is examined this many times during leadership_return_delay.
 constexpr int kChecksPerReturnDelay = 10;
 // The changes that wait for the leases of a failed node finish before its shards move again.
@@ -148,7 +152,13 @@ void ReplicaSupervisor::return_leadership(const raft::GroupStatus& status, NodeI
   preferred.node = preferred_node;
   preferred.term = status.term;
   preferred.previous_commit_index = status.commit_index;
+  ReturnAttempt& attempt = return_attempts_[status.shard];
+  if (attempt.node == preferred_node && attempt.term != status.term) {
+    attempt.has_failed |= now < attempt.time + kFailedReturnTime;
+    if (attempt.has_failed && now < attempt.time + kFailedReturnPause) return;
+  }
   if (now - preferred.current_since < delay) return;
+  attempt = {preferred_node, status.term, now};
   record_coverage("server.return_leadership");
   // A failed attempt is repeated after another delay.
   preferred.current_since = now;

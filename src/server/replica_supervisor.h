@@ -33,6 +33,12 @@ class ReplicaSupervisor {
     LogIndex previous_commit_index;
     TimePoint current_since;
   };
+  struct ReturnAttempt {
+    NodeId node;
+    Term term;
+    TimePoint time = TimePoint::min();
+    bool has_failed = false;
+  };
 
   Task<> fetch_first_new_shard();
   Task<> supervise_leaderships();
@@ -51,6 +57,7 @@ class ReplicaSupervisor {
   std::map<ShardId, PreferredReplica> preferred_replicas_;
   // The last term in which this node both led a shard and was its preferred leader.
   std::map<ShardId, Term> preferred_terms_;
+  std::map<ShardId, ReturnAttempt> return_attempts_;
   std::map<ShardId, uint64_t> byte_counts_;
   TaskScope tasks_;
 };

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kCongestionByteLimit = size_t{16} << 20;
 // A replica whose state machine refuses entries for this long gives up its leadership.
 constexpr TickCount kBlockedApplyTicks = 40;
+// A new leader serves only after it has applied its log, so a longer backlog prevents a transfer.
+constexpr TickCount kApplyBacklogTicks = 20;
 constexpr Duration kLogReadRetryDelay = 100ms;
 constexpr Duration kBlockedApplyRetryDelay = 2ms;
 constexpr Duration kMinimumHedgeDelay = 2ms;
@@ -74,13 +76,14 @@ void Replica::complete_write() {
 void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) {
   const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
+  update_apply_backlog();
   core_.set_peer_features(context_.peers.get_features());
   leadership_policy_.set_partly_connected(
       context_.is_partly_connected ||
       context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
   leadership_policy_.advance_tick(
       blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled,
-      has_recent_delay);
+      has_recent_delay || has_apply_backlog_);
   core_.advance_tick();
   if (Leader* leader = core_.get_leader()) {
     watch_followers(*leader);
@@ -93,6 +96,17 @@ void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) 
   snapshot_sender_.advance_tick();
   snapshot_receiver_.advance_tick();
   schedule_flush();
+}
+
+void Replica::update_apply_backlog() {
+  const bool is_late = ++timed_apply_ticks_ >= kApplyBacklogTicks;
+  if (applied_index_ < timed_apply_index_) {
+    has_apply_backlog_ |= is_late;
+    return;
+  }
+  timed_apply_index_ = get_applicable_index();
+  timed_apply_ticks_ = 0;
+  has_apply_backlog_ = is_late && applied_index_ < timed_apply_index_;
 }
 
 void Replica::watch_followers(Leader& leader) {

@@ -54,6 +54,7 @@ class Replica final : public Group {
   // Follows each input to the core, before any other code can observe the group.
   void notify_state_machine();
   [[nodiscard]] LogIndex get_applicable_index() const;
+  void update_apply_backlog();
   void apply_entries();
   Task<> retry_blocked_apply();
   void apply_entry(const Entry& entry);
@@ -75,6 +76,10 @@ class Replica final : public Group {
   bool is_reading_to_apply_ = false;
   bool is_apply_retry_scheduled_ = false;
   TickCount blocked_apply_ticks_ = 0;
+  // One entry at a time is timed from becoming applicable until it is applied.
+  LogIndex timed_apply_index_;
+  TickCount timed_apply_ticks_ = 0;
+  bool has_apply_backlog_ = false;
 
   // Set while the state machine believes that it leads.
   std::optional<Term> leadership_term_;

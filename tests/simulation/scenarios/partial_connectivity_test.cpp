@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/cluster_test.h"
 
@@ -59,6 +60,48 @@ TEST_F(PartialConnectivityTest, NodeThatReachesFewOthersBlocksNoTransaction) {
                                              {&cluster_->get_host(kFaultyNode)});
   }
   expect_service_without_faulty_leader();
+}
+
+TEST_F(PartialConnectivityTest, LeadershipIsNotReturnedRepeatedlyToANodeThatCannotWin) {
+  start_cluster(make_options(5));
+  const auto get_host = [&](int index) { return &cluster_->get_host(NodeId(index)); };
+  const auto count_returns = [&] {
+    return simulator_.get_hooks().get_coverage_count("server.return_leadership");
+  };
+  // Only node 0 reaches a majority, so it leads every shard.
+  simulator_.get_network().partition_hosts({get_host(1)}, {get_host(2), get_host(3), get_host(4)});
+  simulator_.get_network().partition_hosts({get_host(2)}, {get_host(3), get_host(4)});
+  simulator_.get_network().partition_hosts({get_host(3)}, {get_host(4)});
+  simulator_.run_for(20s);
+  const uint64_t return_count = count_returns();
+  simulator_.run_for(30s);
+  EXPECT_EQ(count_returns(), return_count);
+  simulator_.get_network().heal_partitions();
+  EXPECT_TRUE(simulator_.run_until([&] { return count_returns() > return_count; }, 1min));
+}
+
+// The check is expected to fail: a node that reaches a replica of a shard tries no other relay.
+TEST_F(PartialConnectivityTest, KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGroups) {
+  start_cluster(make_options(7));
+  const std::vector<NodeId> replicas =
+      collect_status().map->find_shard(get_home_shard(kRootInode))->replicas;
+  SimulatedNetwork::Hosts majority;
+  SimulatedNetwork::Hosts other_hosts;
+  for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next()) {
+    if (node == replicas.back()) continue;
+    (std::ranges::count(replicas, node) > 0 ? majority : other_hosts)
+        .push_back(&cluster_->get_host(node));
+  }
+  SimulatedHost* const client = &client_->process.get_host();
+  SimulatedNetwork& network = simulator_.get_network();
+  network.partition_hosts(majority, {client, other_hosts[0], &cluster_->get_host(replicas.back())});
+  network.partition_hosts({client}, {other_hosts[1]});
+  const Future<Status> result =
+      start_on_loop(client_->process.get_main_loop(), publish_nested_files());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_task(wait_for_result(result))),
+                          "wait_for_result");
+  network.heal_partitions();
+  EXPECT_TRUE(simulator_.run_task(wait_for_result(result)));
 }
 
 }  // namespace

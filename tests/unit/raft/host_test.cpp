@@ -278,6 +278,20 @@ TEST_F(HostTest, LeaderThatAppliesOnlyBetweenItsTicksKeepsItsTerm) {
   EXPECT_EQ(get_term(0), term);
 }
 
+TEST_F(HostTest, FollowerWithUnappliedEntriesDoesNotGetTheLeadership) {
+  ListStateMachine& follower = *cluster_.find_replica(1, kShard);
+  follower.set_apply_interval(100ms);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(cluster_.commit_payload(kShard, fmt::format("entry{}", index)));
+  run_for(3s);
+  for (int attempt = 0; attempt < 100 && is_leader(0); ++attempt) {
+    static_cast<void>(cluster_.get_host(0).find_group(kShard)->transfer_leadership(NodeId(1)));
+    run_for(200ms);
+  }
+  EXPECT_THAT(follower.get_payloads(), testing::Contains("entry99"));
+  EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1); }));
+}
+
 TEST_F(HostTest, IdleReplicaResumesBlockedApplyBeforeTheNextTick) {
   ListStateMachine& follower = *cluster_.find_replica(1, kShard);
   // The rounds unblock the follower at different offsets from its ticks.

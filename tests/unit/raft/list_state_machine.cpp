@@ -104,6 +104,7 @@ void ListStateMachine::install_state(State state) {
 }
 
 void ListStateMachine::apply_entry(LogIndex index, const Bytes& payload) {
+  next_apply_time_ = get_loop().get_time() + apply_interval_;
   REELFS_CHECK(index.value == state_.payloads.size() + 1, "index={} is applied after index={}",
                index, state_.payloads.size());
   const std::string& applied = state_.payloads.emplace_back(payload.get_view());

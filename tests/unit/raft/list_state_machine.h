@@ -41,6 +41,7 @@ class ListStateMachine final : public StateMachine {
   void set_snapshot_write_delay(Duration delay) { snapshot_write_delay_ = delay; }
   [[nodiscard]] Duration get_snapshot_write_delay() const { return snapshot_write_delay_; }
   void set_snapshot_chunk_delay(Duration delay) { snapshot_chunk_delay_ = delay; }
+  void set_apply_interval(Duration interval) { apply_interval_ = interval; }
   void set_apply_blocked(bool is_blocked) { is_apply_blocked_ = is_blocked; }
   // Requires get_group().is_leader().
   LogIndex propose_payload(std::string payload);
@@ -49,7 +50,9 @@ class ListStateMachine final : public StateMachine {
   void install_state(State state);
 
   void apply_entry(LogIndex index, const Bytes& payload) override;
-  [[nodiscard]] bool can_apply() const override { return !is_apply_blocked_; }
+  [[nodiscard]] bool can_apply() const override {
+    return !is_apply_blocked_ && get_loop().get_time() >= next_apply_time_;
+  }
   [[nodiscard]] LogIndex get_durable_index() const override { return durable_index_; }
   void request_flush() override;
   void on_leadership_gained(Term term) override;
@@ -72,6 +75,8 @@ class ListStateMachine final : public StateMachine {
   Term leadership_term_;
   std::map<LogIndex, std::string> proposals_;
   bool is_apply_blocked_ = false;
+  Duration apply_interval_{};
+  TimePoint next_apply_time_ = TimePoint::min();
   Duration snapshot_chunk_delay_ = 500us;
   Duration snapshot_write_delay_{};
 };
