@@ -41,16 +41,18 @@ TEST_F(NfsHistoryTest, HistoryIsLinearizableWhileNodesAreKilledAndPaused) {
     EXPECT_TRUE(wait_until([&] { return get_count() >= expected_count; }));
   };
 
-  EXPECT_TRUE(run_task_on_loop(loop, active.apply_event("failure")));
   for (size_t index = 0; index < kNodeCount; ++index) {
     wait_for_progress();
+    EXPECT_TRUE(run_task_on_loop(loop, active.apply_event("failure")));
     EXPECT_TRUE(kill_nodes({index}));
     wait_for_progress();
     EXPECT_TRUE(start_node(index));
     const pid_t paused_pid = get_node((index + 1) % kNodeCount).pid;
+    EXPECT_TRUE(run_task_on_loop(loop, active.apply_event("failure")));
     kill(paused_pid, SIGSTOP);
     wait_for_progress();
     kill(paused_pid, SIGCONT);
+    EXPECT_TRUE(run_task_on_loop(loop, active.apply_event("recovered")));
   }
   EXPECT_TRUE(run_task_on_loop(loop, active.finish_workloads()));
   EXPECT_THAT(

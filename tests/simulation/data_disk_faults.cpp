@@ -8,6 +8,9 @@
 namespace reelfs::simulation {
 namespace {
 
+// After so many failures, a disk stays closed until a reload.
+constexpr size_t kDataDiskFailureLimit = 3;
+
 struct ChosenDisk {
   NodeId node;
   size_t position = 0;
@@ -78,6 +81,14 @@ void hang_data_disk(FaultContext& context) {
     context.cluster.get_host(chosen.node).set_disk_stalled(*chosen.disk, true);
 }
 
+void fail_data_disk_reads(FaultContext& context) {
+  for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_nodes(1))) {
+    chosen.disk->set_read_error(ErrorCode::kIoError, "chunks/");
+    // Each attempt to open the disk may fail.
+    context.nodes[chosen.node.value].data_disk_failure_count += kDataDiskFailureLimit;
+  }
+}
+
 void unmount_data_disk(FaultContext& context) {
   for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_nodes(1)))
     set_disk_offline(context, chosen);
@@ -141,13 +152,19 @@ void replace_data_disks(FaultContext& context) {
   }
 }
 
+void accept_failed_data_disks(SimulatedCluster& cluster) {
+  for (NodeId node; node.value < cluster.get_node_count(); node = node.get_next()) {
+    for (size_t position = 0; position < cluster.get_data_disk_count(node); ++position)
+      static_cast<void>(cluster.get_data_disk(node, position).remove_file("failed"));
+  }
+}
+
 void heal_data_disks(FaultContext& context, NodeId node) {
-  // After so many failures, a disk stays closed until a reload.
-  constexpr size_t kFailureLimit = 3;
   SimulatedCluster& cluster = context.cluster;
   for (size_t position = 0; position < cluster.get_data_disk_count(node); ++position) {
     SimulatedDisk& disk = cluster.get_data_disk(node, position);
     disk.set_offline(false);
+    disk.set_read_error(std::nullopt);
     disk.set_latency(cluster.get_simulator().get_random().choose_value<Duration>({300us, 8ms}));
     disk.set_capacity(SimulatedDisk::kDefaultCapacity);
     disk.set_next_sync_failing(false);
@@ -155,7 +172,7 @@ void heal_data_disks(FaultContext& context, NodeId node) {
     if (!disk.open_file("label", OpenMode::kExisting)) cluster.replace_data_disk(node, position);
   }
   size_t& failure_count = context.nodes[node.value].data_disk_failure_count;
-  if (failure_count < kFailureLimit) return;
+  if (failure_count < kDataDiskFailureLimit) return;
   // The node may notice the last failure only after the reload.
   failure_count = 1;
   cluster.reload_node(node);

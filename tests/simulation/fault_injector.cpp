@@ -97,9 +97,14 @@ Status FaultInjector::run_lasting_fault(Duration duration) {
   RETURN_IF_ERROR(wait_until_healthy());
   record_coverage("fault.lasting");
   spdlog::info("the next fault lasts {} s", duration / 1s);
-  recorder_.begin_fault(checker::FaultKind::kFailure);
-  inject_fault(*context_.get_random().choose_element(faults));
+  const Fault& fault = *context_.get_random().choose_element(faults);
+  // The other faults affect one node, link or rack.
+  const size_t failure_count =
+      fault.impact >= FaultImpact::kDiskRollback ? context_.cluster.get_replica_count() / 2 : 1;
+  recorder_.begin_failures(failure_count);
+  inject_fault(fault);
   simulator_.run_for(duration);
+  simulator_.get_hooks().set_trigger(nullptr);
   RETURN_IF_ERROR(heal_faults());
   recorder_.finish_faults();
   return {};
@@ -130,6 +135,7 @@ Status FaultInjector::wait_until_healthy() {
       return make_error(ErrorCode::kTimeout, "the cluster is not healthy and scrubbed at {} s:\n{}",
                         simulator_.get_time() / 1s, admin::format_status_text(status));
     }
+    accept_failed_data_disks(context_.cluster);
     cancel_drains(context_, *status.map);
   }
 }
@@ -144,9 +150,7 @@ Status FaultInjector::change_membership() {
     admin::ClusterConnection& connection = cluster.get_admin_connection();
     RETURN_IF_ERROR(
         simulator_.run_task(admin::set_node_state(connection, node, NodeState::kDraining)));
-    ClusterMap map = connection.get_map();
-    map.nodes[node.value].state = NodeState::kDraining;
-    context_.voter_count = controller::choose_voter_count(map);
+    context_.voter_count = controller::choose_voter_count(make_map_with_drain(context_, node));
     return {};
   }
   record_coverage("fault.add_node");

@@ -223,14 +223,20 @@ void slow_disk(FaultContext& context) {
 
 void stall_disk(FaultContext& context) { context.choose_host().set_disk_stalled(true); }
 
-void fill_disks(FaultContext& context) {
+void fill_metadata_disks(FaultContext& context, size_t count) {
   constexpr uint64_t kMaximumFreeBytes = 200'000;
-  const size_t count = context.get_random().generate_between(1, context.cluster.get_node_count());
   for (const NodeId node : context.choose_nodes(count)) {
     context.fill_disk(context.cluster.get_host(node).get_data_disk(),
                       context.get_random().generate_below(kMaximumFreeBytes));
   }
 }
+
+void fill_disks(FaultContext& context) {
+  fill_metadata_disks(context,
+                      context.get_random().generate_between(1, context.cluster.get_node_count()));
+}
+
+void fill_one_disk(FaultContext& context) { fill_metadata_disks(context, 1); }
 
 void fail_reads(FaultContext& context) {
   const NodeId node = context.choose_node();
@@ -441,12 +447,12 @@ std::span<const Fault> get_faults() {
   constexpr bool kAllowsService = true;
   static constexpr auto kFaults = std::to_array<Fault>({
       {"kill_node", kill_node, FaultImpact::kNone, kAllowsService},
-      {"restart_node", restart_node},
+      {"restart_node", restart_node, FaultImpact::kNone, kAllowsService},
       {"kill_all_nodes", kill_all_nodes},
       {"restart_nodes_repeatedly", restart_nodes_repeatedly},
-      {"kill_at_rare_path", kill_at_rare_path},
-      {"pause_at_rare_path", pause_at_rare_path},
-      {"isolate_at_rare_path", isolate_at_rare_path},
+      {"kill_at_rare_path", kill_at_rare_path, FaultImpact::kNone, kAllowsService},
+      {"pause_at_rare_path", pause_at_rare_path, FaultImpact::kNone, kAllowsService},
+      {"isolate_at_rare_path", isolate_at_rare_path, FaultImpact::kNone, kAllowsService},
       {"kill_before_sync", kill_before_sync},
       {"pause_node", pause_node, FaultImpact::kNone, kAllowsService},
       {"stop_clock", stop_clock},
@@ -466,6 +472,7 @@ std::span<const Fault> get_faults() {
       {"slow_disk", slow_disk, FaultImpact::kNone, kAllowsService},
       {"stall_disk", stall_disk, FaultImpact::kNone, kAllowsService},
       {"fill_disks", fill_disks},
+      {"fill_one_disk", fill_one_disk, FaultImpact::kNone, kAllowsService},
       {"fail_sync", fail_sync, FaultImpact::kNone, kAllowsService},
       {"degrade_data_disk", degrade_data_disk, FaultImpact::kNone, kAllowsService},
       {"unmount_data_disk", unmount_data_disk, FaultImpact::kNone, kAllowsService},
@@ -475,20 +482,21 @@ std::span<const Fault> get_faults() {
       {"cut_power_at_rare_path", cut_power_at_rare_path, FaultImpact::kReboot},
       {"cut_all_power", cut_all_power, FaultImpact::kReboot},
       {"cut_power_while_encoding", cut_power_while_encoding, FaultImpact::kReboot},
-      {"restore_disks", restore_disks, FaultImpact::kDiskRollback},
+      {"restore_disks", restore_disks, FaultImpact::kDiskRollback, kAllowsService},
       {"roll_back_majority_member", roll_back_majority_member, FaultImpact::kDiskRollback},
       {"resume_candidate_after_rollback", resume_candidate_after_rollback,
        FaultImpact::kDiskRollback},
-      {"corrupt_chunks", corrupt_chunks, FaultImpact::kDiskLoss},
+      {"corrupt_chunks", corrupt_chunks, FaultImpact::kDiskLoss, kAllowsService},
       {"lose_segments", lose_segments, FaultImpact::kDiskLoss},
       {"cut_power_while_repairing", cut_power_while_repairing, FaultImpact::kDiskLoss},
-      {"fail_reads", fail_reads, FaultImpact::kDiskLoss},
+      {"fail_reads", fail_reads, FaultImpact::kDiskLoss, kAllowsService},
       {"wipe_disks", wipe_disks, FaultImpact::kDiskLoss, kAllowsService},
       {"corrupt_disk", corrupt_disk, FaultImpact::kDiskLoss},
       {"restore_data_disks", restore_data_disks, FaultImpact::kDiskRollback},
       {"lose_data_disks", lose_data_disks, FaultImpact::kDiskLoss, kAllowsService},
       {"replace_data_disks", replace_data_disks, FaultImpact::kDiskLoss},
       {"hang_data_disk", hang_data_disk, FaultImpact::kNone, kAllowsService},
+      {"fail_data_disk_reads", fail_data_disk_reads, FaultImpact::kDiskLoss, kAllowsService},
       {"fail_two_data_disks", fail_two_data_disks, FaultImpact::kDiskLoss},
       {"lose_two_data_disks", lose_two_data_disks, FaultImpact::kDiskLoss},
       {"partition_partially", partition_partially, FaultImpact::kNone, kAllowsService},
@@ -497,7 +505,7 @@ std::span<const Fault> get_faults() {
       {"cut_rack_power", cut_rack_power, FaultImpact::kReboot, kAllowsService},
       {"start_node_drain", start_node_drain, FaultImpact::kNone, kAllowsService},
       {"start_disk_drain", start_disk_drain, FaultImpact::kNone, kAllowsService},
-      {"drain_while_repairing", drain_while_repairing, FaultImpact::kDiskLoss},
+      {"drain_while_repairing", drain_while_repairing, FaultImpact::kDiskLoss, kAllowsService},
   });
   return kFaults;
 }

@@ -4,6 +4,8 @@ namespace reelfs::simulation {
 namespace {
 
 constexpr uint64_t kKibibyte = 1024;
+// So many machines choose 8+4 by themselves, or 4+4 in two racks.
+constexpr size_t kWideStripeNodeCount = 12;
 
 void generate_storage_options(Random& random, server::NodeOptions& options) {
   options.cache_bytes = random.choose_value<size_t>({16, 256, 65536}) * kKibibyte;
@@ -62,6 +64,7 @@ void generate_erasure_options(Random& random, ClusterOptions& options) {
   client.minimum_bulk_bytes = random.choose_value<size_t>({100, 5000});
   options.node.metadata.files.encoding_delay = random.choose_value<Duration>({50ms, 300ms, 2s});
   const size_t minimum_parity_count = options.specification.replica_count - 1;
+  if (options.node_count == kWideStripeNodeCount) return;
   if (options.node_count < 2 + minimum_parity_count || random.generate_bool(0.2)) return;
   const size_t fragment_count =
       random.generate_between(2 + minimum_parity_count, options.node_count);
@@ -78,6 +81,7 @@ ClusterOptions generate_cluster_options(Random& random) {
   specification.replica_count = random.choose_value<uint16_t>({3, 3, 5});
   options.node_count =
       std::max<size_t>(specification.replica_count, random.choose_value({3, 3, 4, 4, 5, 5, 6, 7}));
+  if (random.generate_bool(0.04)) options.node_count = kWideStripeNodeCount;
   specification.metadata_lane_count = random.generate_between(1, 2);
   specification.data_lane_count = 1;
   specification.shards_per_node = random.generate_between(1, 2);

@@ -288,7 +288,7 @@ class Scenario {
     const checker::ScopeId scope =
         recorder_.add_scope({"refusal by minorities (P5)", checker::ScopeKind::kProbes});
     const std::vector<NodeId> nodes = injector.get_context().choose_minority();
-    recorder_.begin_fault(checker::FaultKind::kFailure);
+    recorder_.begin_failures(nodes.size());
     injector.get_context().partition_nodes(nodes);
     const Duration start_time = recorder_.get_time();
     for (const Duration delay : {0ms, 1ms, 100ms, 400ms, 1000ms}) {

@@ -9,9 +9,6 @@
 namespace reelfs::simulation {
 namespace {
 
-// Is never absent.
-constexpr checker::ClientId kSnapshotClient{UINT32_MAX};
-
 const SnapshotEntry* find_snapshot_entry(const SnapshotEntry& root, InodeId inode) {
   if (root.inode.inode == inode) return &root;
   for (const SnapshotEntry& child : root.children) {
@@ -22,8 +19,8 @@ const SnapshotEntry* find_snapshot_entry(const SnapshotEntry& root, InodeId inod
 
 struct ScopeSnapshotRecorder {
   void add_read(checker::Call call, checker::Outcome outcome) const {
-    history.operations.push_back(
-        {scope, kSnapshotClient, SessionId(), creation, std::move(call), std::move(outcome)});
+    history.operations.push_back({scope, checker::kSnapshotClient, SessionId(), creation,
+                                  std::move(call), std::move(outcome)});
   }
 
   // The attribute reads also name the inodes of the creates whose outcome is unknown.

@@ -6,6 +6,7 @@
 
 #include "admin/maintenance.h"
 #include "controller/placement.h"
+#include "topology/erasure_policy.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -21,7 +22,9 @@ std::vector<NodeId> list_unretired_nodes(const FaultContext& context) {
 // True if `nodes` can hold all copies of a chunk within the limit for each rack.
 bool satisfies_rack_limit(const SimulatedCluster& cluster, const std::vector<NodeId>& nodes) {
   const size_t rack_count = std::max<size_t>(cluster.get_rack_count(), 1);
-  const size_t rack_limit = controller::get_rack_limit(cluster.get_replica_count(), rack_count);
+  const size_t rack_limit =
+      rack_count == 2 ? cluster.get_replica_count() - 1
+                      : controller::get_rack_limit(cluster.get_replica_count(), rack_count);
   std::vector<size_t> node_counts(rack_count);
   const size_t copy_count = std::ranges::count_if(
       nodes, [&](NodeId node) { return ++node_counts[node.value % rack_count] <= rack_limit; });
@@ -91,10 +94,19 @@ void cancel_drains(const FaultContext& context, const ClusterMap& map) {
   }
 }
 
+ClusterMap make_map_with_drain(const FaultContext& context, NodeId node) {
+  ClusterMap map = context.cluster.get_admin_connection().get_map();
+  map.nodes[node.value].state = NodeState::kDraining;
+  return map;
+}
+
 bool can_retire_node(const FaultContext& context, NodeId node) {
   std::vector<NodeId> nodes = list_unretired_nodes(context);
   std::erase(nodes, node);
-  return satisfies_rack_limit(context.cluster, nodes);
+  // Unlike the codes that a cluster chooses, that of a seed may need every machine.
+  return satisfies_rack_limit(context.cluster, nodes) &&
+         ErasurePolicy(make_map_with_drain(context, node)).get_code() ==
+             ErasurePolicy(context.cluster.get_admin_connection().get_map()).get_code();
 }
 
 bool has_space_for_all_copies(const FaultContext& context) {

@@ -15,7 +15,8 @@ void start_disk_drain(FaultContext& context);
 // Tries once to cancel each drain in `map`, except that of FaultContext::retired_node.
 void cancel_drains(const FaultContext& context, const ClusterMap& map);
 
-// True if the nodes other than `node` can hold all copies, and survive a rack if they did before.
+[[nodiscard]] ClusterMap make_map_with_drain(const FaultContext& context, NodeId node);
+// True if the nodes other than `node` can hold all copies and fragments, in enough racks.
 [[nodiscard]] bool can_retire_node(const FaultContext& context, NodeId node);
 // False if FaultContext::full_disks leaves too few active nodes or racks with space.
 [[nodiscard]] bool has_space_for_all_copies(const FaultContext& context);

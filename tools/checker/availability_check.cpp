@@ -52,7 +52,7 @@ std::optional<std::string> find_slow_call(const History& history, const Operatio
                                           Duration call_timeout) {
   for (const Operation* operation : operations) {
     const auto* lock = std::get_if<LockCall>(&operation->call);
-    if (lock != nullptr && lock->is_blocking) continue;
+    if ((lock != nullptr && lock->is_blocking) || operation->client == kSnapshotClient) continue;
     const auto* fetch = std::get_if<FetchCall>(&operation->call);
     const Duration limit = call_timeout + (fetch == nullptr ? Duration() : fetch->hold_time);
     if (operation->time.end - operation->time.start <= limit) continue;

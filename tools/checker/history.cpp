@@ -81,8 +81,8 @@ bool Operation::is_outcome_known() const {
                               outcome->error->code == ErrorCode::kSessionExpired);
 }
 
-bool History::has_fault_during(FaultKind kind, Interval time) const {
-  return std::ranges::any_of(faults, [&](const FaultPeriod& fault) {
+size_t History::count_faults_during(FaultKind kind, Interval time) const {
+  return std::ranges::count_if(faults, [&](const FaultPeriod& fault) {
     return fault.kind == kind && fault.time.overlaps_interval(time);
   });
 }

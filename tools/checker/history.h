@@ -15,6 +15,8 @@ namespace reelfs::checker {
 
 // A machine with one or more sessions.
 using ClientId = StrongId<struct ClientIdTag, uint32_t>;
+// Reads snapshots. Its intervals contain the instant of a snapshot, and are not durations of calls.
+inline constexpr ClientId kSnapshotClient{UINT32_MAX};
 // An index into History::scopes.
 using ScopeId = StrongId<struct ScopeIdTag, uint32_t>;
 
@@ -228,9 +230,9 @@ struct NodeIsolation {
 };
 
 enum class FaultKind : uint8_t {
-  // Nodes may be down or unreachable, but the cluster must serve.
+  // One node or rack may be down or unreachable. The cluster must serve, also if these overlap.
   kFailure,
-  // The same, but calls may block.
+  // Any nodes may be down or unreachable, and calls may block.
   kOutage,
   // Too few failure domains have space, so calls that add data or entries may get kNoSpace.
   kFullCluster,
@@ -242,7 +244,10 @@ struct FaultPeriod {
 };
 
 struct History {
-  [[nodiscard]] bool has_fault_during(FaultKind kind, Interval time) const;
+  [[nodiscard]] size_t count_faults_during(FaultKind kind, Interval time) const;
+  [[nodiscard]] bool has_fault_during(FaultKind kind, Interval time) const {
+    return count_faults_during(kind, time) > 0;
+  }
 
   std::vector<Scope> scopes;
   std::vector<Operation> operations;

@@ -98,10 +98,10 @@ bool may_be_replaced_during(const NameChanges& changes, Interval listing) {
   });
 }
 
-// The node of an NFS listing's first page keeps its links, and only in memory (docs/nfs.md).
+// Two nodes keep the links of an NFS listing, and only in memory (docs/nfs.md).
 bool may_have_lost_links(const History& history, const Operation& listing) {
   return listing.outcome->has_reconnected &&
-         (history.has_fault_during(FaultKind::kFailure, listing.time) ||
+         (history.count_faults_during(FaultKind::kFailure, listing.time) > 1 ||
           history.has_fault_during(FaultKind::kOutage, listing.time));
 }
 

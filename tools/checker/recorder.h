@@ -33,6 +33,9 @@ class Recorder {
     operation.outcome = std::move(outcome);
   }
   void begin_fault(FaultKind kind) { history_.faults.push_back({kind, {get_time()}}); }
+  void begin_failures(size_t count) {
+    for (; count > 0; --count) begin_fault(FaultKind::kFailure);
+  }
   // Records a period that finish_faults does not end.
   void add_fault(FaultKind kind, Duration duration) {
     const Duration now = get_time();

@@ -177,12 +177,12 @@ TEST_F(CheckHistoryTest, MountListsAReplacingFileUnderOneName) {
   EXPECT_THAT(check_history(history_, {.has_old_mounts = true}), IsEmpty());
 }
 
-TEST_F(CheckHistoryTest, ReconnectionWithoutAFaultExcusesNoSecondName) {
+TEST_F(CheckHistoryTest, ReconnectionAfterOneFailureExcusesNoSecondName) {
   add_operation(1, 2, CreateCall{{kTop, "old"}}, make_file(1));
   add_operation(4, 5, RenameCall{{kTop, "old"}, {kTop, "new"}});
   add_operation(3, 6, ListCall{kTop},
                 {.entries = {make_entry("old", 1), make_entry("new", 1)}, .has_reconnected = true});
-  history_.faults = {{FaultKind::kFailure, {1s, 2s}}};
+  history_.faults = {{FaultKind::kFailure, {1s, 2s}}, {FaultKind::kFailure, {5s, 7s}}};
   expect_violation("second name");
   history_.faults[0].time.end = 4s;
   expect_valid();
