@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for nested exports](bug-058-nested-exports.md) put the present export into a file's handle, so Linux made a second inode. The server had one open for both handles, which the first CLOSE ended.
 
-**Fix.** From feature version 3, each handle has its own opens. A file that the client has open also keeps the export root of its directory's handle, unless that would give it other rules.
+**Fix.** From feature version 3, each handle has its own opens. A file that the client has open also keeps its handle, unless that would give it other rules.
 
 **Tests.** `NfsExportChange.CloseOfASecondHandleKeepsTheLocksOfTheFirst` and `FileKeepsItsHandleWhileItsRulesAreEqual` failed before the fix.
 
@@ -19,6 +19,9 @@
 
 Both tests failed before, and the three scripts pass.
 
-**Cost.** In a directory whose export has changed since its handle was issued, each LOOKUP and OPEN of a file reads at the home shard, and listings have no attributes of files.
+That second fix kept only a handle with the root of the directory's handle. Its independent retest moved a directory to another export and back, and two appenders lost 50 of 100 records.
+Any handle of an open is now kept. `OpenFileKeepsItsHandleAfterASecondChangeOfItsExport` failed before, and the script passes.
 
-**Remains.** A file that stays open follows the earlier export. Linux caches two handles of one file separately.
+**Cost** (not measured). If a client has several exports, or another directory was exported earlier, each LOOKUP and OPEN of a file, and each page of a listing with attributes, reads at the home shard.
+
+**Remains.** A file that stays open follows the earlier export, also for that client's later opens through an export with equal rules. Linux caches two handles of one file separately.

@@ -9,3 +9,6 @@
 **Fix.** A handle of an exported snapshot needs no search. `export add` refuses `.snapshot` itself, which no release has served.
 
 **Test.** `NfsExportChange.SnapshotCanBeExported` failed without the fix.
+
+**After its deletion,** such an export served the later snapshot that reused its tag, as a script of the independent retest describes. That snapshot's creation now removes the export.
+`NfsExportChange.ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag` failed without that.

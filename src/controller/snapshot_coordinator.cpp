@@ -207,6 +207,10 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
     catalog.has_pending_attempt = false;
     catalog.last_tag = snapshot.tag;
     std::erase(catalog.released_tags, snapshot.tag);
+    // The export of a deleted snapshot would serve this one.
+    std::erase_if(map.exports, [&](const Export& entry) {
+      return get_snapshot_tag(entry.root) == snapshot.tag;
+    });
     catalog.snapshots.push_back(snapshot);
     remove_expired_snapshots(map, snapshot.schedule_name);
     return {};

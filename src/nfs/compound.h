@@ -131,9 +131,9 @@ class Compound {
   // The same, but a file that the client has open keeps its handle where possible, because a client
   // caches and locks each handle separately.
   Task<Result<SelectedFile>> find_child_file(InodeId inode, FileType type);
-  // True if the last two methods may differ: the export around the current directory has changed
-  // since its handle was issued.
-  [[nodiscard]] bool has_changed_export() const;
+  // False if the last two methods cannot differ, because no other export can have covered a file.
+  [[nodiscard]] bool may_have_other_handles() const;
+
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;
   Result<FileHandle> get_current_directory() const;
@@ -193,6 +193,8 @@ class Compound {
   Task<Status> pin_resolution(Status status);
   // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
   Task<Result<InodeId>> find_covering_root(FileHandle handle);
+  // True if the export around the current directory has changed since its handle was issued.
+  [[nodiscard]] bool has_changed_export() const;
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;

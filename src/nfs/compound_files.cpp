@@ -79,21 +79,33 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
 
 Task<Result<SelectedFile>> Compound::find_child_file(InodeId inode, FileType type) {
   SelectedFile child = make_child_file(inode, type);
-  if (type != FileType::kRegular || !has_changed_export()) co_return child;
-  FileHandle earlier_handle = child.handle;
-  earlier_handle.export_root = current_file->handle.export_root;
-  CO_ASSIGN_OR_RETURN(const std::vector<InodeId> roots,
-                      co_await call_home(home::ListOpenExportRootsRequest{get_client(), inode}));
-  // An open from before feature version 3 would end with the CLOSE of a second handle.
-  const bool has_shared_open = std::ranges::count(roots, InodeId()) > 0;
-  if (!has_shared_open && std::ranges::count(roots, earlier_handle.export_root) == 0)
-    co_return child;
-  const Result<InodeId> earlier_root = co_await find_covering_root(earlier_handle);
-  if (metadata::has_transient_error(earlier_root)) co_return make_error(earlier_root.error());
-  if (earlier_root &&
-      (has_shared_open || *exports_->find_rules(*earlier_root) == get_export_rules()))
-    child.handle = earlier_handle;
+  if (type != FileType::kRegular || !may_have_other_handles()) co_return child;
+  const home::ListOpenExportRootsRequest request{get_client(), {inode}};
+  CO_ASSIGN_OR_RETURN(const auto roots, co_await call_home(request));
+  if (std::ranges::count(roots.at(0), child.handle.export_root) > 0) co_return child;
+  for (const InodeId root : roots.at(0)) {
+    // An open from before feature version 3 would end with the CLOSE of a second handle.
+    const bool is_shared = root == InodeId();
+    FileHandle earlier_handle = child.handle;
+    earlier_handle.export_root = is_shared ? current_file->handle.export_root : root;
+    const Result<InodeId> earlier_root = co_await find_covering_root(earlier_handle);
+    if (metadata::has_transient_error(earlier_root)) co_return make_error(earlier_root.error());
+    if (earlier_root && (is_shared || *exports_->find_rules(*earlier_root) == get_export_rules())) {
+      child.handle = earlier_handle;
+      break;
+    }
+  }
   co_return child;
+}
+
+bool Compound::may_have_other_handles() const {
+  if (current_file->handle.type != FileType::kDirectory ||
+      get_map().feature_version < kFeatureVersion3)
+    return false;
+  return has_changed_export() || exports_->has_several_roots() ||
+         std::ranges::any_of(get_map().former_exports, [this](const FormerExport& former) {
+           return former.root != current_file->covering_root;
+         });
 }
 
 // Before feature version 3, every node must issue the handles of the earlier releases.

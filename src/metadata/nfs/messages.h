@@ -237,13 +237,14 @@ struct FailOpenRequest {
   Error error;
 };
 
-// Returns OpenState::export_root of each open of `inode` by `client`. From feature version 3.
+// Returns, for each inode, OpenState::export_root of each open of `client`, oldest first. From
+// feature version 3.
 struct ListOpenExportRootsRequest {
   static constexpr MethodId kMethod{528};
-  using Response = std::vector<InodeId>;
+  using Response = std::vector<std::vector<InodeId>>;
 
   SessionId client;
-  InodeId inode;
+  std::vector<InodeId> inodes;
 };
 
 struct HoldQuery {

@@ -241,12 +241,16 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
       });
 }
 
-Task<Result<std::vector<InodeId>>> OpenTable::handle_request(ListOpenExportRootsRequest request) {
+Task<Result<ListOpenExportRootsRequest::Response>> OpenTable::handle_request(
+    ListOpenExportRootsRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<std::vector<InodeId>> {
-        const FileStates states = load_states(view, {request.inode, request.client});
-        std::vector<InodeId> roots(states.opens.size());
-        std::ranges::transform(states.opens, roots.begin(), &OpenState::export_root);
+      [&](storage::View& view) -> Result<ListOpenExportRootsRequest::Response> {
+        ListOpenExportRootsRequest::Response roots;
+        for (const InodeId inode : request.inodes) {
+          const FileStates states = load_states(view, {inode, request.client});
+          std::ranges::transform(states.opens, std::back_inserter(roots.emplace_back()),
+                                 &OpenState::export_root);
+        }
         return roots;
       });
 }

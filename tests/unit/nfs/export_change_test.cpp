@@ -114,6 +114,26 @@ TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExpo
   EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
+TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  set_export("/show/final", /*is_read_only=*/false);
+  const std::string frame = open_frame(shot).handle;
+  const auto check_handle = [&] {
+    EXPECT_EQ(open_frame(shot).handle, frame);
+    const auto listing = farm_.run_compound(
+        PutHandleOperation{shot},
+        ReadDirectoryOperation{.maximum_size = 4096, .attributes = {Attribute::kFileHandle}});
+    EXPECT_THAT(listing.get_result().entries.at(0).attributes.values,
+                testing::AnyOf("", encode_xdr(frame)));
+  };
+  rename_natively({final_, "shot"}, {show_, "shot"});
+  check_handle();
+  remove_export("/show/final");
+  check_handle();
+  set_export("/show/shot", /*is_read_only=*/false);
+  check_handle();
+}
+
 TEST_F(NfsUpgradeTest, OpenFileKeepsItsHandleInsideAnExportWithOtherRules) {
   native_.create_directory(kRootInode, "shot");
   const auto shot =
@@ -160,6 +180,22 @@ TEST_F(NfsExportChange, SnapshotCanBeExported) {
       ErrorCode::kInvalidArgument));
 }
 
+TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
+  admin::ClusterConnection& connection = cluster_.get_admin_connection();
+  const auto create_snapshot = [&] {
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
+    return connection.get_map().snapshot_catalog.last_tag;
+  };
+  const SnapshotTag tag = create_snapshot();
+  set_export("/.snapshot/daily", /*is_read_only=*/true);
+  const std::string root = look_up_handle(".snapshot", "daily");
+  do {
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
+  } while (create_snapshot() != tag);
+  EXPECT_EQ(farm_.run_compound(PutHandleOperation{root}, LookupOperation{"show"}).status,
+            NfsStatus::kStale);
+}
+
 TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
   const OpenedFile first = open_frame(look_up_handle("show", "final", "shot"));
   ASSERT_EQ(
@@ -167,6 +203,7 @@ TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
           .status,
       NfsStatus::kOk);
   set_export("/show/final", /*is_read_only=*/false);
+  set_export("/show", /*is_read_only=*/true);
   const OpenedFile second = open_frame(look_up_handle("show", "final", "shot"));
   ASSERT_NE(second.handle, first.handle);
   farm_.close_file(second);
