@@ -11,6 +11,8 @@ between a deletion and the reuse of its tag, and about 2,000 if few are kept. Th
 
 **Cost.** Up to 4 KiB in the cluster map.
 
-**Remains.** This is a partial fix. A descriptor or working directory on a mount that is kept for all that time, six weeks or more with an hourly schedule,
-then names the later snapshot (`KnownIssueInodeOfADeletedSnapshotStaysStale`; also seen on a real mount).
-The fix that is left to try is to add the epoch to the requests of mounts.
+**Mounts.** A descriptor that was kept for all that time still named the later snapshot. A mount now asks the inode's shard for the tag's epoch before it creates or uses a node in a snapshot.
+When the epoch has changed, the earlier nodes of that tag stay stale, and lookups create new ones. An answer is used for 100 ms, in which 1,022 snapshots cannot be created.
+That costs one read per 100 ms and snapshot in use. `SnapshotEpochsTest` failed while the servers refused the request. A script with 2,046 snapshots on a real mount now passes.
+
+**Limits.** Mounts of earlier releases do not ask. A single request that is delayed between the check and its execution for 1,022 snapshots is not covered.

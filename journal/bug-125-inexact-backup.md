@@ -16,8 +16,11 @@
 
 **Cost.** The files directly in the root are copied whenever the root changes. A moved directory with a link to a file outside it makes the diff list the whole tree.
 
-**A real entry `.snapshot`.** `cp -a` failed with "File exists", because the kernel found the virtual directory before it sent `mkdir`. A directory that is in no snapshot
-now has no `.snapshot`, instead of an empty one. `NewDirectoryHasNoEntryThatPreventsARestore` failed without that, and the report's case passes.
+**A real entry `.snapshot`.** `cp -a` failed with "File exists", because the kernel found the virtual directory before it sent `mkdir`. A mount now hides an empty virtual directory from a call that creates
+its name. `SnapshotBackupTest.RestoreIncludesRealEntriesWithTheReservedName` failed without that, and the report's case passes. A caller that the daemon cannot inspect still gets `EEXIST`.
+
+A first fix omitted the empty directory for every client. A retest showed that NFS clients then cached the miss beyond the next snapshot, so it was undone.
+
 The copy needs root, because [others could forge snapshots](bug-065-forged-snapshot-directory.md). It still fails if a snapshot is created between the two `mkdir` calls.
 
 The report's script was changed to use the new `rsync` options.

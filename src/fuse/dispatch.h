@@ -46,6 +46,12 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
                                                              request.prepare_operation());
       request.add_groups(proven_groups);
     }
+    const KernelNodeId node_id(header.nodeid);
+    if (const KernelNode* node = state.nodes.find_node(node_id);
+        status && node != nullptr && SnapshotEpochs::has_epoch(node->inode)) {
+      status = co_await state.killed_callers.watch_operation(
+          request, has_caller, state.snapshot_epochs.check_node(*request.get_session(), node_id));
+    }
     // Each permission check of the kernel begins with a getattr.
     if (status && opcode == FUSE_GETATTR && (header.uid == 0 || header.gid == 0)) {
       status = co_await state.killed_callers.watch_operation(

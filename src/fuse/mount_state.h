@@ -22,6 +22,7 @@
 #include "fuse/permission_refresh.h"
 #include "fuse/placeholder_table.h"
 #include "fuse/session_provider.h"
+#include "fuse/snapshot_epochs.h"
 
 namespace reelfs::fuse {
 
@@ -102,6 +103,7 @@ struct MountState {
   OverflowPool end_reader_pool;
   BackgroundRequests background_requests{kernel};
   NodeTable nodes;
+  SnapshotEpochs snapshot_epochs{nodes};
   // Part of each handle of name_to_handle_at. Node ids start again in the next mount.
   const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   LookupHistory lookups;

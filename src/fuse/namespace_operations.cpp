@@ -66,6 +66,8 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
   }
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
+  if (attributes && SnapshotEpochs::has_epoch(attributes->inode))
+    co_await state.snapshot_epochs.refresh_epoch(*request.get_session(), attributes->inode);
   // A directory of a deleted snapshot was not empty.
   if (has_error(attributes, ErrorCode::kStaleInode) &&
       is_snapshot_inode(request.get_inode(name.parent)))

@@ -114,6 +114,14 @@ void NodeTable::mark_hidden_reference(KernelNodeId id) {
   }
 }
 
+void NodeTable::invalidate_snapshot(SnapshotTag tag) {
+  for (auto& [id, node] : nodes_) {
+    if (get_snapshot_tag(node.inode) != tag) continue;
+    node.has_reused_tag = true;
+    remove_from_indexes(KernelNodeId(id));
+  }
+}
+
 void NodeTable::apply_removal(const ResolvedName& entry) {
   if (const std::optional<KernelNodeId> id = find_resolved_node(entry)) remove_from_indexes(*id);
   remove_name(entry.name);

@@ -107,6 +107,8 @@ struct KernelNode {
   // It may be a working directory, a mount point or the target of an O_PATH descriptor, or an
   // ancestor of one.
   bool may_have_hidden_reference = false;
+  // Its snapshot was deleted, and `inode` now belongs to another.
+  bool has_reused_tag = false;
   // Unused for a directory.
   KernelName last_file_name;
   // It has had several links, or a lookup has found it outside the parent of last_file_name.
@@ -147,6 +149,8 @@ class NodeTable {
   // Returns the current and the superseded nodes of the same file, without `id`.
   [[nodiscard]] std::vector<KernelNodeId> list_other_nodes(KernelNodeId id) const;
   void mark_hidden_reference(KernelNodeId id);
+  // Sets KernelNode::has_reused_tag of the nodes with `tag`. No lookup returns them again.
+  void invalidate_snapshot(SnapshotTag tag);
   // Records that `name` refers to no directory.
   void remove_name(const KernelName& name) { directories_by_name_.erase(name); }
   // These mirror a change that the kernel has made itself. An unknown directory is taken from the

@@ -2,6 +2,7 @@
 
 #include "fuse/kernel_stack.h"
 #include "protocol/permissions.h"
+#include "topology/snapshots.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -34,6 +35,15 @@ Task<bool> is_lookup_redundant(Request& request, const KernelName& name) {
       KernelStack(read_kernel_stack(thread_id)).is_lookup_outside_walk();
 }
 
+// The kernel would refuse to restore a real `.snapshot` if it found the virtual one.
+Task<bool> replaces_empty_snapshot_directory(Request& request, InodeId directory) {
+  const SystemCall call(co_await read_system_call(request.get_thread_id()));
+  if (!call.creates_name() && !call.creates_exclusively()) co_return false;
+  const auto page = co_await request.get_session()->call(ReadDirectoryRequest{
+      .credentials = request.read_credentials(), .directory = directory, .entry_limit = 1});
+  co_return page && page->entries.empty();
+}
+
 }  // namespace
 
 Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name) {
@@ -55,6 +65,9 @@ Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name
     if (has_error(*reply, ErrorCode::kNotFound) && request.is_caller_visible())
       lookups.record_miss(request.get_thread_id(), name);
   }
+  if (*reply && is_snapshot_directory((*reply)->inode) &&
+      co_await replaces_empty_snapshot_directory(request, (*reply)->inode))
+    co_return make_error(ErrorCode::kNotFound);
   co_return std::move(*reply);
 }
 

@@ -13,7 +13,13 @@ Gateway::Gateway(ShardRouter& router, metadata::DirectoryRouter& directory_route
       directory_router_(directory_router),
       lease_broker_(router, options),
       reader_(router, directory_router, lease_broker_, map_lease_),
-      data_path_(router, chunk_client, options.files) {}
+      data_path_(router, chunk_client, options.files) {
+  // It names no inode and no session, so no export applies to it.
+  router.get_endpoint().register_handler<GetSnapshotEpochRequest>(
+      PeerRole::kClient, [this](GetSnapshotEpochRequest request, rpc::CallContext) {
+        return execute_request(request);
+      });
+}
 
 template <typename Request>
 Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request request) {
@@ -122,6 +128,12 @@ Task<Result<SetLockRequest::Response>> Gateway::execute_request(SetLockRequest r
   if (is_snapshot_inode(request.inode) && request.lock.type != LockType::kExclusive)
     co_return std::nullopt;
   co_return co_await forward_request(request);
+}
+
+Task<Result<SnapshotEpoch>> Gateway::execute_request(GetSnapshotEpochRequest request) {
+  if (router_.get_map().feature_version < kFeatureVersion3)
+    co_return make_error(ErrorCode::kNotSupported);
+  co_return co_await router_.call_leader(request.shard, request);
 }
 
 Task<Result<OpenResponse>> Gateway::execute_request(OpenRequest request) {

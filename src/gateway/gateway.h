@@ -17,6 +17,7 @@
 #include "protocol/lock_operations.h"
 #include "protocol/namespace_operations.h"
 #include "protocol/session_operations.h"
+#include "protocol/snapshot_operations.h"
 
 namespace reelfs::gateway {
 
@@ -45,6 +46,7 @@ class Gateway {
   Task<Result<std::string>> execute_request(GetExtendedAttributeRequest request);
   Task<Result<std::vector<std::string>>> execute_request(ListExtendedAttributesRequest request);
   Task<Result<SetLockRequest::Response>> execute_request(SetLockRequest request);
+  Task<Result<SnapshotEpoch>> execute_request(GetSnapshotEpochRequest request);
   Task<Result<OpenResponse>> execute_request(OpenRequest request);
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);

@@ -35,20 +35,7 @@ Task<Result<std::optional<Attributes>>> NamespaceReader::find_snapshot_directory
   const auto has_snapshots = [&] { return !router_.get_map().snapshot_catalog.snapshots.empty(); };
   if (!has_snapshots()) CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
   if (!has_snapshots()) co_return std::nullopt;
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await describe_snapshot_directory(parent));
-  // A directory that is in no snapshot leaves the name free, so that a real entry can be restored.
-  metadata::ReadInodesRequest query;
-  for (const SnapshotInfo& snapshot : router_.get_map().snapshot_catalog.snapshots)
-    query.inodes.push_back(assign_snapshot_tag(parent, snapshot.tag));
-  if (query.inodes.empty()) co_return std::nullopt;
-  const Result<Attributes> newest = co_await read_partial_attributes(query.inodes.back());
-  if (newest) co_return attributes;
-  if (!has_error(newest, ErrorCode::kStaleInode)) co_return make_error(newest.error());
-  // The newest snapshot may have been deleted meanwhile, or be incomplete.
-  CO_ASSIGN_OR_RETURN(const auto versions,
-                      co_await router_.call_leader(get_home_shard(parent), std::move(query)));
-  if (std::ranges::none_of(versions, &std::optional<Attributes>::has_value)) co_return std::nullopt;
-  co_return attributes;
+  co_return co_await describe_snapshot_directory(parent);
 }
 
 Task<Result<metadata::EntryDetails>> NamespaceReader::look_up_snapshot(EntryName entry) {

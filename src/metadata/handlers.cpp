@@ -14,6 +14,7 @@
 #include "metadata/snapshot/snapshot_manager.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
+#include "protocol/snapshot_operations.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -60,6 +61,10 @@ void register_lease_handlers(MetadataService& service) {
 }
 
 void register_snapshot_handlers(MetadataService& service) {
+  service.register_handler<GetSnapshotEpochRequest>(
+      [](ShardLeader& leader, GetSnapshotEpochRequest request) {
+        return leader.get_snapshots().find_epoch(request.tag);
+      });
   service.register_handler<snapshot::EnterBarrierRequest>(
       [](ShardLeader& leader, snapshot::EnterBarrierRequest request) {
         return leader.get_snapshots().enter_barrier(request);

@@ -31,6 +31,22 @@ TEST_F(SnapshotBackupTest, DiffBringsACopyUpToDate) {
   )sh"));
 }
 
+TEST_F(SnapshotBackupTest, RestoreIncludesRealEntriesWithTheReservedName) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -e
+    mkdir -p studio/shot/{.snapshot,frames}
+    echo old | tee studio/shot/{.snapshot/notes,frames/.snapshot}
+    reelfs snapshot create --config cluster/client.toml --name monday
+    rm -r studio/shot
+    cp -a studio/.snapshot/monday/shot studio
+    cmp studio/shot/{.snapshot/notes,frames/.snapshot}
+    mkdir -p studio/.snapshot studio/new
+    test -d studio/.snapshot/monday -a -d studio/new/.snapshot
+  )sh"));
+}
+
 TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(mount_through_node(0, "studio"));

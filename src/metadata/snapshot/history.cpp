@@ -118,13 +118,16 @@ bool History::is_virtual_key(std::string_view key) const {
 }
 
 // A failed attempt that is not removed yet can have the tag of a later one.
+const ShardSnapshot* SnapshotState::find_snapshot(SnapshotTag tag) const {
+  const auto snapshot =
+      std::ranges::find(snapshots.rbegin(), snapshots.rend(), tag, &ShardSnapshot::tag);
+  return snapshot == snapshots.rend() ? nullptr : &*snapshot;
+}
+
 const ShardSnapshot* History::find_snapshot_with(InodeId tagged_inode) const {
-  const auto& snapshots = state_.snapshots;
-  const auto snapshot = std::ranges::find(snapshots.rbegin(), snapshots.rend(),
-                                          get_snapshot_tag(tagged_inode), &ShardSnapshot::tag);
-  return snapshot == snapshots.rend() || snapshot->precedes_inode(get_live_inode(tagged_inode))
-             ? nullptr
-             : &*snapshot;
+  const ShardSnapshot* const snapshot = state_.find_snapshot(get_snapshot_tag(tagged_inode));
+  return snapshot == nullptr || snapshot->precedes_inode(get_live_inode(tagged_inode)) ? nullptr
+                                                                                       : snapshot;
 }
 
 std::optional<Bytes> History::read_virtual_row(storage::View& view, std::string_view key) const {

@@ -29,6 +29,9 @@ struct SnapshotState {
   SnapshotEpoch last_epoch;
   // Set from a removal until the history that only it needed is erased.
   bool needs_purge = false;
+
+  // Returns nullptr for an unknown tag.
+  [[nodiscard]] const ShardSnapshot* find_snapshot(SnapshotTag tag) const;
 };
 
 // The value that the row `key` had before its first change in `epoch`.

@@ -79,6 +79,16 @@ Task<Result<rpc::Empty>> SnapshotManager::leave_barrier(LeaveBarrierRequest requ
   co_return rpc::Empty();
 }
 
+Task<Result<SnapshotEpoch>> SnapshotManager::find_epoch(SnapshotTag tag) {
+  return leader_.get_leadership().execute_step([tag](storage::View& view) -> Result<SnapshotEpoch> {
+    // Unlike the leader's copy of the state, the row makes the step wait for its commit.
+    const auto state =
+        view.get_row<SnapshotState>(Key(Table::kSnapshotState)).value_or(SnapshotState());
+    const ShardSnapshot* const snapshot = state.find_snapshot(tag);
+    return snapshot == nullptr ? SnapshotEpoch() : snapshot->epoch;
+  });
+}
+
 Task<> SnapshotManager::limit_suspension(SnapshotEpoch epoch) {
   co_await sleep_for(kMaximumSuspension);
   if (requested_epoch_ == epoch) leader_.set_changes_suspended(false);

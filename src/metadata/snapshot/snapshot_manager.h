@@ -22,6 +22,8 @@ class SnapshotManager {
 
   Task<Result<rpc::Empty>> enter_barrier(EnterBarrierRequest request);
   Task<Result<rpc::Empty>> leave_barrier(LeaveBarrierRequest request);
+  // See GetSnapshotEpochRequest.
+  Task<Result<SnapshotEpoch>> find_epoch(SnapshotTag tag);
 
  private:
   Task<> limit_suspension(SnapshotEpoch epoch);

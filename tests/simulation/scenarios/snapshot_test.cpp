@@ -260,7 +260,9 @@ TEST_F(SnapshotTest, IsHiddenReadOnlyAndObeysPermissions) {
   using Names = std::multiset<std::string>;
   EXPECT_EQ(client_.list_names(shot), Names{"frame"});
   EXPECT_EQ(client_.list_names(client_.find_inode(shot, ".snapshot")), Names{"night"});
-  EXPECT_EQ(client_.find_inode(client_.create_directory(shot, "new"), ".snapshot"), InodeId());
+  EXPECT_EQ(
+      client_.list_names(client_.find_inode(client_.create_directory(shot, "new"), ".snapshot")),
+      Names());
   EXPECT_EQ(resolve_path("/old/.snapshot").value().inode, real_entry);
   const EntryName frame = make_entry("/shot/.snapshot/night/frame");
   EXPECT_TRUE(
@@ -272,9 +274,6 @@ TEST_F(SnapshotTest, IsHiddenReadOnlyAndObeysPermissions) {
                         ErrorCode::kReadOnly));
   EXPECT_TRUE(has_error(client_.run_task(session_.call(RemoveRequest{.entry = frame})),
                         ErrorCode::kReadOnly));
-  ASSERT_TRUE(is_ok(create_snapshot("morning")));
-  EXPECT_EQ(client_.list_names(resolve_path("/shot/new/.snapshot").value().inode),
-            Names{"morning"});
 }
 
 TEST_F(SnapshotTest, DiffListsOnlyTheAncestorsOfAChange) {

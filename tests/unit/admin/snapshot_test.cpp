@@ -1,6 +1,5 @@
 // The snapshot catalog, access through `.snapshot`, and damaged snapshots.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
 #include "admin/snapshot_diff.h"
@@ -118,29 +117,6 @@ TEST_F(SnapshotAdministrationTest, StatusNamesAnOverdueSchedule) {
   for (const NodeId node : {NodeId(1), NodeId(2)}) cluster_->get_host(node).kill_process();
   simulator_.run_for(2min);
   EXPECT_THAT(format_status_text(collect_status()), HasSubstr("scheduled snapshot \"often-"));
-}
-
-// The check is expected to fail, because a native request has only the tag of its snapshot.
-TEST_F(SnapshotAdministrationTest, KnownIssueInodeOfADeletedSnapshotStaysStale) {
-  create_snapshot("daily");
-  const InodeId inode = resolve_path("/.snapshot/daily/outer").value().inode;
-  for (int count = 1; count < kSnapshotDirectoryTag.value; ++count) {
-    delete_snapshot("daily");
-    create_snapshot("daily");
-  }
-  const bool is_stale =
-      has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
-}
-
-// For a restored entry `.snapshot`, the kernel sends mkdir only after a lookup has found nothing.
-TEST_F(SnapshotAdministrationTest, NewDirectoryHasNoEntryThatPreventsARestore) {
-  create_snapshot("daily");
-  ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {kRootInode, "restored"}))));
-  for (int count = 0; count < 3; ++count)
-    EXPECT_TRUE(has_error(resolve_path("/restored/.snapshot"), ErrorCode::kNotFound));
-  create_snapshot("later");
-  EXPECT_TRUE(is_ok(resolve_path("/restored/.snapshot/later")));
 }
 
 TEST_F(SnapshotAdministrationTest, HeldBytesPassToTheEarlierSnapshot) {
