@@ -11,4 +11,4 @@ dropped.
 
 **Test.** `MountLostWriteTest.ExpiredLockHolderCannotWriteThroughAnotherMapping` failed before the fix. The report's script passes.
 
-**Cost.** The stores of other processes to the same pages fail too. [Later opens](bug-new-expired-holder-fails-later-stores.md) get their own pages.
+**Cost.** Until that descriptor is closed, the stores of other processes on that mount to the file fail too.

@@ -28,3 +28,6 @@ The second independent test of clients found both. Both tests failed before thei
   the lock changes (`MountRecordLockTest.PageThatIsReadDuringAPartialUnlockKeepsTheReleasedRecord`).
 - Find 3: any lock in a page caused the loss of the attempt above, for unlocked bytes. Now only an exclusive lock does, which needs the baseline
   (`KnownIssueOnlyAnExclusiveLockHidesTheStoreOfAnOutdatedValue`).
+
+The second retest of file data found that the first of these fixes also gave a baseline to a lock call that only waited. Now only an unlock adds one in advance.
+`WaitingLockCallHidesNoStore` failed before, and the script passes.

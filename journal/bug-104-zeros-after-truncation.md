@@ -24,7 +24,11 @@ the fix. The reports' scripts pass.
 **Test.** `ReadAfterARemoteTruncationReturnsNoZeros`, `ReadDuringALocalTruncationReturnsNoZeros` and `AppendAfterARemoteTruncationExposesNoPadding` failed before
 the fix. Three readers beside 60 truncations per second had zeros in about 1% of their reads, and now in none, also beside `chmod`, `link` and lock calls.
 
-**Cost.** The first read at the end of a shortened file takes some milliseconds more. If the size cannot be lowered in 8 s, the request fails with `EIO`.
+**Cost.** The first read at the end of a shortened file takes some milliseconds more.
+
+**Retest.** The second retest of file data found stalls of 8 s and `EIO`. An extending write or a `fallocate` sets `FUSE_I_SIZE_UNSTABLE`, and can then wait for the page of the read.
+The mount now sends the short reply once the kernel has ignored its attempts, or after about 2 s. `ShortReadDuringAnExtendingWriteReturnsItsContent` failed before,
+and the four scripts pass. Such a read can still have zeros.
 
 **Still open.** `fuse_write_update_attr` sets the size after an append from the offset at the start of the call, whatever the daemon has done meanwhile.
 Beside a continuous appender, 0.1 to 0.3% of those reads still had zeros, instead of 31%. Holding the reads for the whole append stalled them for 16 s,

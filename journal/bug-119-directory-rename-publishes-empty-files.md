@@ -22,3 +22,7 @@ A search of the renamed tree runs beside that after 0.1 s, so an unrelated shard
 
 Reading showed a second omission. The mount's own lookup for a size refresh recorded the root as the file's parent, so its mapped stores were not collected.
 `DirectoryRenameCommitsTheStoresOfAFileWhoseSizeWasRefreshed` failed before the fix.
+
+The second independent test of clients found that a lost write of a file that had been moved away still failed the rename (find 9). The mount now checks its path, and searches
+the tree if that has changed. It does the same for closed files that the kernel has cached. `LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALink` and
+`LostStoreOfAClosedFileFailsTheRenameOfItsNewDirectory` failed before. The scripts of that find and of find 8, a second link, pass.

@@ -22,3 +22,7 @@ On Linux 6.1 and 7.3, `syncfs` on libfuse's `passthrough_ll` example returns 0 w
 |---|---|---|---|
 | Buffered | 118, 133 | 257, 314 | 204, 232 |
 | Each committed | 1.7, 1.7 | 22, 24 | 89, 94 |
+
+A dirty inode would make `sync` wait for the setattr of `fuse_write_inode`. But without the kernel's write-back cache every inode has `S_NOATIME` and `S_NOCMTIME`
+(Linux 6.1, `fs/fuse/inode.c:439-441`), so FUSE's only `mark_inode_dirty_sync` (`dir.c:883-885`) never runs. With that cache the kernel ignores remote sizes
+(`fuse_get_cache_mask`). A dirty page is not awaited (`file.c:2133`). A buffered write is sent within 500 ms, so `sync` leaves at most that and the commit exposed, or an outage.

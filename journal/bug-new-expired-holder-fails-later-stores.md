@@ -1,4 +1,4 @@
-# An expired lock holder's descriptor failed the mapped stores of later holders
+# An expired lock holder's descriptor fails the mapped stores of later holders (open)
 
 **Found by** the independent retest of file data on mounts, find 3.
 
@@ -8,11 +8,8 @@ are discarded.
 **Cause.** This is the cost of the fix of bug 35. The kernel reports no mappings and writes a page back through any mapped handle, so the mount cannot
 tell whose stores a page has. To accept them would let the expired holder overwrite synced data.
 
-**Fix.** The next lookup returns a new node for the file, so later opens have their own pages. Read-only descriptors keep the old node, whose pages
-each change through the new one drops.
+**Attempt.** In a12b62a the next lookup returned a new node, so that later opens had their own pages. The report's script passed. But read-only descriptors and
+bind mounts of the file kept the old node, and the second retest of file data showed stale reads and a silently reverted synced write on one mount. That is worse
+than an error, so it was undone. `MountExpiredHolderTest.EarlierReaderSharesThePagesOfALaterOpen` fails with that attempt.
 
-**Test.** `MountExpiredHolderTest.StoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen` and
-`MountLostWriteTest.ExpiredLockHolderCannotStoreToThePagesOfTheNextHolder` failed before the fix. The report's script passes.
-
-**Remains.** An open without a lookup, through `/proc/PID/fd` or a bind mount of the file, gets the old node and `EIO` for its stores. If the expired holder
-has lost data, `msync` of the next holder commits its stores but reports that loss, like every `fsync`.
+**Test.** `MountExpiredHolderTest.KnownIssueStoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen` is expected to fail.

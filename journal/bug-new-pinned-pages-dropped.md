@@ -14,3 +14,9 @@
 
 **Still open.** Opens and lock calls must drop outdated pages, and no notification spares pinned ones (`KnownIssueLockCallKeepsAPinnedPage`). The mount does not tell its own
 changes from remote ones there, and no fix was tried. A daemon without root, or before Linux 5.16, still uses the invalidation.
+
+The second retest of file data found two effects of this fix:
+
+- On Linux 6.1 a directory's rename omitted the write-backs that the kernel withholds during a truncation. It now waits for a truncation that the daemon has received.
+  `MountLateWriteBackTest.PrecedesADirectoryRenameDuringATruncation` failed there before, and the script passes.
+- The daemon's open breaks a write lease (`KnownIssueRenameKeepsAWriteLease`). That is open: `sync_file_range` accepts no `O_PATH` descriptor.

@@ -16,6 +16,7 @@ The boundary is commit 0c58a97f919c, "fuse: remove tmp folio for writebacks and 
 
 The limit is now the highest that the kernel grants to any daemon, 334 per GiB of memory. A file still has at most 256 active write-backs, and the others wait
 in the daemon with a copy of their data. `BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile` failed before that.
+A retest measured 17 s for an unrelated read behind a prefetch of 400 MiB, so a file also has at most 32 MiB of active page cache reads.
 
 **Remains.** At the new limit these calls still wait before Linux 6.16, because the kernel does not show whose write-backs it has queued. On every
 kernel, so does the rename of a directory with a writable descriptor below it.

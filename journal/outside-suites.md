@@ -53,3 +53,11 @@ fsx, a node was killed about every 7 s.
 
 The failures are COUR2 and 19 DELEG tests, eight of them new in this revision. The warnings are for delegations and ACLs. fsx copies within one file, for which
 Linux sent no `COPY`, so `cp` and `cmp` of 9 MB ran beside it, 96 times. Every `fsck` was clean.
+
+## After the fixes of mapped stores
+
+With a12b62a and the next change to directory renames, on three nodes: pjdfstest passed 8,798 of 8,798. Six fsx instances on two mounts made 176,572 operations in four runs with 25 node kills,
+without a mismatch. Three more made 4,510 on Linux 6.1.
+
+Two longer runs filled their tmpfs of 4 GiB and ended with `ENOSPC`. In one of them, two instances first saw an old size and zeros, as a failed buffered write causes
+before its error is reported. Their times were not recorded, so that explanation is not proved.

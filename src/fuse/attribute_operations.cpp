@@ -1,4 +1,5 @@
 // The FUSE operations on attributes, extended attributes and the whole file system.
+#include <absl/cleanup/cleanup.h>
 #include <sys/xattr.h>
 
 #include "fuse/conversions.h"
@@ -52,7 +53,7 @@ Task<Result<Attributes>> read_committed_attributes(Request& request, KernelNodeI
 Task<Status> serve_own_getattr(Request& request, KernelNodeId node) {
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await request.get_session()->get_attributes(request.get_inode(node)));
-  attributes.size = prepare_lowering_reply(request.get_state(), node);
+  prepare_lowering_reply(request.get_state(), node, attributes);
   request.reply_with_attributes(node, attributes);
   co_return Status();
 }
@@ -126,7 +127,10 @@ Task<Result<Attributes>> change_attributes(Request& request, SetAttributesReques
 
 Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttributesRequest changes,
                                   std::optional<HandleId> handle) {
-  const PageCacheState::LockHolder lock_holder(request.get_state().nodes.get_node(node).page_cache);
+  PageCacheState& page_cache = request.get_state().nodes.get_node(node).page_cache;
+  const PageCacheState::LockHolder lock_holder(page_cache);
+  page_cache.set_truncating(changes.size.has_value());
+  const absl::Cleanup end_truncation = [&page_cache] { page_cache.set_truncating(false); };
   changes.credentials = request.read_credentials();
   changes.inode = request.get_inode(node);
   const bool truncates = changes.size.has_value();

@@ -1,9 +1,7 @@
 #include "fuse/file_growth.h"
 
-#include "fuse/session_recovery.h"
 #include "fuse/stale_pages.h"
 #include "fuse/system_call.h"
-#include "fuse/write_back.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -130,9 +128,6 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
                                 bool holds_inode_lock) {
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
-  co_await drop_pages_of_other_nodes(state, id, kWholeFile);
-  // The kernel discards no write-back that it has started, and waits for them only in a setattr.
-  if (!holds_inode_lock) static_cast<void>(co_await drop_mapped_pages(state, id));
   // These discard a raise that has not reached its store.
   if (holds_inode_lock)
     node.file_size.record_unapplied_reply(request.get_thread_id(), holds_inode_lock, size);

@@ -77,7 +77,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   }
   Credentials credentials = request.read_credentials();
   std::optional<PageCacheState::TruncatingOpen> truncation;
-  if (options.truncates) truncation.emplace(get_page_cache(request, node));
+  if (options.truncates) {
+    // The kernel discards no write-back that it has started, and waits for them only in a setattr.
+    CO_RETURN_IF_ERROR(co_await drop_mapped_pages(request.get_state(), node));
+    truncation.emplace(get_page_cache(request, node));
+  }
   CO_ASSIGN_OR_RETURN(auto file,
                       co_await session.open_file(credentials, request.get_inode(node), options));
   truncation.reset();
@@ -150,15 +154,17 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
   PageCacheState& page_cache = get_page_cache(request, node);
   const ByteSpan span{offset, offset + length};
   std::optional<PageCacheState::Transfer> transfer;
+  Semaphore::Permit permit;
   if (is_cached) {
     transfer.emplace(page_cache, span);
     page_cache.mark_populated(span);
+    permit = co_await page_cache.acquire_read_permit(length);
     if (!co_await wait_for_unsent_write(request.get_state(), node, *transfer)) {
       page_cache.record_read(request.get_thread_id(), span);
     }
   }
   Bytes data;
-  for (size_t attempt_index = 0;;) {
+  for (LoweringAttempts attempts;;) {
     if (transfer) {
       co_await page_cache.wait_for_pending_write(span);
       transfer->take_overlap();
@@ -173,8 +179,8 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
     bool may_reply = true;
     if (data.size() < length) {
       transfer->set_waiting(true);
-      CO_ASSIGN_OR_RETURN(may_reply, co_await prepare_short_reply(
-                                         request, node, offset + data.size(), attempt_index++));
+      if (transfer->take_lock_holder() || page_cache.is_truncating()) attempts.ignored_count = 0;
+      may_reply = co_await prepare_short_reply(request, node, offset + data.size(), attempts);
       transfer->set_waiting(false);
     }
     if (may_reply && !transfer->take_overlap()) break;

@@ -38,8 +38,6 @@ struct FileHandle {
   client::OpenOptions options;
   std::shared_ptr<SessionFile> current;
   std::optional<PageCacheState::Refresh> unconfirmed_refresh;
-  // It had failed when its node was superseded, and must not recover.
-  bool is_superseded = false;
 };
 
 struct DirectoryHandle {
@@ -115,7 +113,7 @@ struct MountState {
   dev_t device = 0;
   HandleTable<FileHandle> files;
   // Each stays until its release is complete.
-  absl::btree_map<std::pair<KernelNodeId, HandleId>, FileHandle*> writable_handles;
+  absl::btree_map<std::pair<KernelNodeId, HandleId>, const FileHandle*> writable_handles;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
   nfs::GroupResolver name_service;

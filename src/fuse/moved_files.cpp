@@ -99,4 +99,17 @@ Task<UncommittedFiles> locate_or_commit_files(Request& request, InodeId director
   co_return co_await result.take_value();
 }
 
+Task<bool> may_still_be_below(Request& request, InodeId directory, InodeId inode) {
+  const Result<Attributes> attributes = co_await request.get_session()->get_attributes(inode);
+  if (has_error(attributes, ErrorCode::kStaleInode) ||
+      (attributes && attributes->link_count == 0)) {
+    co_return false;
+  }
+  const KernelNodeId node = request.get_state().nodes.find_file(inode).value_or(KernelNodeId());
+  const UncommittedFiles files = {{inode, {node, request.read_credentials()}}};
+  if (co_await has_known_location(request, inode, files.at(inode))) co_return true;
+  const auto found_files = co_await search_directory_tree(request, directory, files);
+  co_return !found_files || !found_files->empty();
+}
+
 }  // namespace reelfs::fuse

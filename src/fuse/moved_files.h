@@ -12,7 +12,7 @@ namespace reelfs::fuse {
 
 struct UncommittedFile {
   KernelNodeId node;
-  // Those of an open of the file.
+  // For the lookups of its path.
   Credentials credentials;
 };
 using UncommittedFiles = std::map<InodeId, UncommittedFile>;
@@ -21,5 +21,8 @@ using UncommittedFiles = std::map<InodeId, UncommittedFile>;
 // committed. Only a directory that the caller cannot list can hide a file that has lost a write.
 Task<UncommittedFiles> locate_or_commit_files(Request& request, InodeId directory,
                                               UncommittedFiles files);
+
+// For a file that was last seen below `directory`. False if it is known to have no link there now.
+Task<bool> may_still_be_below(Request& request, InodeId directory, InodeId inode);
 
 }  // namespace reelfs::fuse

@@ -88,25 +88,6 @@ void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {
   nodes_.erase(id.value);
 }
 
-void NodeTable::supersede_file(KernelNodeId id) {
-  remove_from_indexes(id);
-  get_node(id).is_superseded = true;
-  superseded_nodes_.emplace(get_node(id).inode, id);
-}
-
-std::vector<KernelNodeId> NodeTable::list_other_nodes(KernelNodeId id) const {
-  const KernelNode& node = nodes_.at(id.value);
-  std::vector<KernelNodeId> ids;
-  for (auto entry = superseded_nodes_.lower_bound({node.inode, KernelNodeId()});
-       entry != superseded_nodes_.end() && entry->first == node.inode; ++entry) {
-    if (entry->second != id) ids.push_back(entry->second);
-  }
-  if (const auto current = node.is_superseded ? find_inode(node.inode) : std::nullopt) {
-    ids.push_back(*current);
-  }
-  return ids;
-}
-
 void NodeTable::mark_hidden_reference(KernelNodeId id) {
   for (KernelNode* node = find_node(id); node != nullptr && !node->may_have_hidden_reference;) {
     node->may_have_hidden_reference = true;
@@ -326,7 +307,6 @@ void NodeTable::remove_former_locations(KernelNodeId id, std::optional<KernelNod
 void NodeTable::remove_from_indexes(KernelNodeId id) {
   const KernelNode& node = get_node(id);
   erase_if_mapped_to(ids_by_inode_, node.inode, id);
-  superseded_nodes_.erase({node.inode, id});
   if (!node.directory) return;
   erase_if_mapped_to(directories_by_previous_name_, node.directory->previous_location, id);
   erase_if_mapped_to(directories_by_name_, node.directory->location, id);

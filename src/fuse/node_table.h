@@ -5,7 +5,6 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <unordered_map>
 #include <utility>
@@ -113,8 +112,6 @@ struct KernelNode {
   KernelName last_file_name;
   // It has had several links, or a lookup has found it outside the parent of last_file_name.
   bool may_have_other_parent = false;
-  // See session_recovery.h.
-  bool is_superseded = false;
   // Lookups have found the file under several names, so the kernel may have a dentry for each.
   bool may_have_other_dentry = false;
   // See link_removal.h.
@@ -133,8 +130,8 @@ struct KernelNode {
   KernelPermissions permissions;
 };
 
-// The inodes that the kernel knows. Each has one node, apart from superseded ones and aliases:
-// nodes that stand in for it in one call. The directories below an alias are aliases too.
+// The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for
+// it in one call. The directories below an alias are aliases too.
 class NodeTable {
  public:
   NodeTable();
@@ -144,10 +141,6 @@ class NodeTable {
   // Counts one reply with a new node, which no later lookup returns.
   KernelNodeId add_alias(const KernelName& name, const Attributes& attributes);
   void forget_lookups(KernelNodeId id, uint64_t lookup_count);
-  // Makes later lookups of the file return a new node.
-  void supersede_file(KernelNodeId id);
-  // Returns the current and the superseded nodes of the same file, without `id`.
-  [[nodiscard]] std::vector<KernelNodeId> list_other_nodes(KernelNodeId id) const;
   void mark_hidden_reference(KernelNodeId id);
   // Sets KernelNode::has_reused_tag of the nodes with `tag`. No lookup returns them again.
   void invalidate_snapshot(SnapshotTag tag);
@@ -209,7 +202,6 @@ class NodeTable {
 
   std::unordered_map<uint64_t, KernelNode> nodes_;
   absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
-  std::set<std::pair<InodeId, KernelNodeId>> superseded_nodes_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
   KernelNodeId last_id_ = kRootNode;

@@ -35,6 +35,7 @@ class PageCacheState {
       page_cache.transfers_.push_back(*this);
     }
     [[nodiscard]] bool has_seen_lock_holder() const { return has_seen_lock_holder_; }
+    bool take_lock_holder() { return std::exchange(has_seen_lock_holder_, false); }
     // True if a pending write to the span has begun since the previous call.
     bool take_overlap() { return std::exchange(has_overlap_, false); }
     // Hides a short read from has_transfer while it waits for the holder of the inode lock.
@@ -86,10 +87,12 @@ class PageCacheState {
     while (truncating_open_count_ > 0) co_await truncation_waiters_.wait();
   }
 
-  // Bounds the write-backs that wait for capacity in the file's write buffer.
+  // These keep one file from filling the queues of the session.
   Task<Semaphore::Permit> acquire_write_back_permit() {
-    if (!write_back_permits_) write_back_permits_.emplace(kMaximumActiveWriteBackCount);
-    return write_back_permits_->acquire();
+    return acquire_permit(write_back_permits_, kMaximumActiveWriteBackCount);
+  }
+  Task<Semaphore::Permit> acquire_read_permit(size_t length) {
+    return acquire_permit(read_permits_, kMaximumActiveReadBytes, length);
   }
 
   // Returns nothing if the kernel may keep its pages for an open that saw `change_counter`.
@@ -115,6 +118,9 @@ class PageCacheState {
   }
   [[nodiscard]] bool may_have_pages() const { return may_have_pages_; }
 
+  // True while a setattr with a size is served.
+  [[nodiscard]] bool is_truncating() const { return is_truncating_; }
+  void set_truncating(bool is_truncating) { is_truncating_ = is_truncating; }
   [[nodiscard]] bool has_waiting_read() const {
     return std::ranges::any_of(transfers_, &Transfer::is_waiting_);
   }
@@ -168,6 +174,13 @@ class PageCacheState {
 
  private:
   static constexpr size_t kMaximumActiveWriteBackCount = 256;
+  static constexpr size_t kMaximumActiveReadBytes = size_t{32} << 20;
+
+  static Task<Semaphore::Permit> acquire_permit(std::optional<Semaphore>& permits, size_t capacity,
+                                                size_t unit_count = 1) {
+    if (!permits) permits.emplace(capacity);
+    return permits->acquire(unit_count);
+  }
 
   void select_thread(pid_t thread_id) {
     if (std::exchange(thread_id_, thread_id) == thread_id && thread_id != 0) return;
@@ -178,10 +191,12 @@ class PageCacheState {
   std::optional<uint64_t> cached_counter_;
   uint64_t epoch_ = 0;
   bool may_have_pages_ = false;
+  bool is_truncating_ = false;
   uint32_t lock_holder_count_ = 0;
   uint32_t truncating_open_count_ = 0;
   WaitList truncation_waiters_;
   std::optional<Semaphore> write_back_permits_;
+  std::optional<Semaphore> read_permits_;
   pid_t thread_id_ = 0;
   ByteSpan reads_of_thread_;
   ByteSpan reads_of_other_threads_;

@@ -21,6 +21,11 @@ bool was_seen_below(MountState& state, InodeId file, InodeId directory) {
 UncommittedFiles list_other_files(Request& request, InodeId directory) {
   MountState& state = request.get_state();
   UncommittedFiles files;
+  for (const InodeId inode : request.get_session()->get_lost_writes().list_inodes()) {
+    const std::optional<KernelNodeId> node = state.nodes.find_file(inode);
+    if (node && !was_seen_below(state, inode, directory))
+      files[inode] = {*node, request.read_credentials()};
+  }
   for (const auto& [key, handle] : state.writable_handles) {
     const client::OpenFile& file = *handle->current->file;
     if (state.nodes.find_node(handle->node) != nullptr &&
@@ -38,9 +43,6 @@ Task<Status> commit_directory(Request& request, InodeId directory) {
   MountState& state = request.get_state();
   const UncommittedFiles moved_files =
       co_await locate_or_commit_files(request, directory, list_other_files(request, directory));
-  const auto is_below = [&](InodeId inode) {
-    return moved_files.contains(inode) || was_seen_below(state, inode, directory);
-  };
   std::vector<KernelNodeId> nodes;
   std::vector<Task<Status>> commits;
   for (const auto& [key, handle] : state.writable_handles) {
@@ -52,7 +54,8 @@ Task<Status> commit_directory(Request& request, InodeId directory) {
       continue;
     }
     nodes.push_back(handle->node);
-    commits.push_back(commit_file(request, handle->node, inode, is_below(inode)));
+    const bool is_below = moved_files.contains(inode) || was_seen_below(state, inode, directory);
+    commits.push_back(commit_file(request, handle->node, inode, is_below));
   }
   CO_RETURN_IF_ERROR(co_await collect_write_backs(state, std::move(nodes)));
   for (Status& status : co_await wait_for_all(std::move(commits))) {
@@ -61,11 +64,9 @@ Task<Status> commit_directory(Request& request, InodeId directory) {
   client::LostWrites& losses = request.get_session()->get_lost_writes();
   Status status;
   for (const InodeId inode : losses.list_inodes()) {
-    if (inode != directory) {
-      if (!is_below(inode)) continue;
-      // The rename does not publish a file without links.
-      const Result<Attributes> file = co_await request.get_session()->get_attributes(inode);
-      if (has_error(file, ErrorCode::kStaleInode) || (file && file->link_count == 0)) continue;
+    if (inode != directory && !moved_files.contains(inode)) {
+      if (!was_seen_below(state, inode, directory)) continue;
+      if (!co_await may_still_be_below(request, directory, inode)) continue;
     }
     if (Status loss = losses.report_loss(inode); !loss) status = std::move(loss);
   }

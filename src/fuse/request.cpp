@@ -131,7 +131,6 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
-  supersede_expired_node(state_, attributes.inode);
   const KernelNodeId id = state_.nodes.add_lookup(name, attributes);
   const fuse_entry_param entry{
       .ino = id.value, .generation = state_.node_generation, .attr = convert_to_stat(attributes)};

@@ -2,10 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <functional>
-
-#include "fuse/write_back.h"
-
 namespace reelfs::fuse {
 namespace {
 
@@ -24,15 +20,7 @@ void drop_pages_of_failed_handles(MountState& state) {
 }  // namespace
 
 bool has_failed_by_expiry(const FileHandle& handle) {
-  return handle.is_superseded ||
-         (handle.current->session->has_ended() && !handle.current->file->is_replaceable());
-}
-
-bool may_have_expired_stores(MountState& state, KernelNodeId id) {
-  return state.nodes.get_node(id).is_superseded ||
-         has_writable_handle_with(state, id, [](const FileHandle& handle) {
-           return is_readable_handle(handle) && has_failed_by_expiry(handle);
-         });
+  return handle.current->session->has_ended() && !handle.current->file->is_replaceable();
 }
 
 Task<Status> reopen_handle(MountState& state, HandleId id) {
@@ -51,25 +39,6 @@ Task<Status> reopen_handle(MountState& state, HandleId id) {
     handle->current = std::make_shared<SessionFile>(session, std::move(*file));
   }
   co_return Status();
-}
-
-void supersede_expired_node(MountState& state, InodeId inode) {
-  const std::optional<KernelNodeId> id = state.nodes.find_inode(inode);
-  // The mappings of a working handle must share their pages with those of later opens.
-  if (!id || !may_have_expired_stores(state, *id) ||
-      has_writable_handle_with(state, *id, std::not_fn(has_failed_by_expiry))) {
-    return;
-  }
-  for (const auto& [key, handle] : state.writable_handles) handle->is_superseded |= key.first == id;
-  state.nodes.supersede_file(*id);
-}
-
-Task<> drop_pages_of_other_nodes(MountState& state, KernelNodeId id, ByteSpan span) {
-  for (const KernelNodeId other_id : state.nodes.list_other_nodes(id)) {
-    const auto invalidation = state.file_notifier.start_invalidation(other_id, span);
-    // A write can keep its own pages locked, so two nodes must not wait for each other.
-    if (other_id < id) co_await invalidation->get_completion().get_value();
-  }
 }
 
 Task<> recover_handles_after_expiries(MountState& state) {

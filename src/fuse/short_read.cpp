@@ -10,13 +10,11 @@
 namespace reelfs::fuse {
 namespace {
 
-// The timeout doubles with each attempt, so they take 8 s in all.
+// The timeout doubles with each attempt, so they take about 2 s in all.
 constexpr Duration kFirstLoweringTimeout = 1ms;
-constexpr size_t kMaximumLoweringAttemptCount = 13;
-// After it has applied a reply, a caller can wait for the pages of the read. This ends the wait for
-// one that cannot be inspected.
-constexpr size_t kAttemptCountForUnappliedReply = 11;
+constexpr size_t kMaximumLoweringAttemptCount = 11;
 constexpr size_t kAttemptsPerSetattr = 5;
+constexpr size_t kMaximumIgnoredAttemptCount = 2;
 
 // Returns the kernel's size afterwards.
 std::optional<uint64_t> send_lowering_request(const OwnMount& mount, KernelNodeId id, uint64_t end,
@@ -39,9 +37,8 @@ std::optional<uint64_t> send_lowering_request(const OwnMount& mount, KernelNodeI
   return find_cached_size(path);
 }
 
-// Sets `result` to the kernel's size if that is at most `end`, and to nothing if the mount point is
-// unreachable. The request that lowers the size then waits for the pages of the read, so only a
-// later call has a result.
+// Sets `result` to the kernel's size, or to nothing if the mount point is unreachable. The request
+// that lowers the size then waits for the pages of the read, so only a later call has a result.
 Task<> lower_kernel_size(MountState& state, KernelNodeId id, uint64_t end, size_t attempt_index,
                          Future<std::optional<uint64_t>> result) {
   const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
@@ -50,22 +47,23 @@ Task<> lower_kernel_size(MountState& state, KernelNodeId id, uint64_t end, size_
     *size = send_lowering_request(mount, id, end, attempt_index);
     return 0;
   };
-  if (co_await state.kernel.call_own_mount(read_size) == 0 && size->value_or(0) <= end) {
-    result.set_value(*size);
-  }
+  if (co_await state.kernel.call_own_mount(read_size) == 0) result.set_value(*size);
 }
 
 }  // namespace
 
-Task<Result<bool>> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
-                                       size_t attempt_index) {
+Task<bool> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
+                               LoweringAttempts& attempts) {
   MountState& state = request.get_state();
   // The read keeps the node.
   KernelNode& node = state.nodes.get_node(id);
   KernelFileSize& file_size = node.file_size;
   file_size.record_short_read(end);
-  if (!file_size.has_unverified_shrink()) co_return true;
-  if (attempt_index == kMaximumLoweringAttemptCount) co_return make_error(ErrorCode::kIoError);
+  const size_t attempt_index = attempts.total_count++;
+  if (!file_size.has_unverified_shrink() || attempt_index >= kMaximumLoweringAttemptCount ||
+      attempts.ignored_count >= kMaximumIgnoredAttemptCount) {
+    co_return true;
+  }
   const Duration timeout = kFirstLoweringTimeout * (1 << attempt_index);
   // lower_kernel_size needs these, and an outage must not use up the attempts.
   static_cast<void>(co_await request.get_session()->refresh_root_squashing());
@@ -73,10 +71,11 @@ Task<Result<bool>> prepare_short_reply(Request& request, KernelNodeId id, uint64
   static_cast<void>(co_await request.get_session()->get_attributes(node.inode));
 
   watch_unapplied_reply(state, id);
+  // After it has applied a reply, a caller can wait for the pages of the read.
   const auto may_restore_size = [&] {
     const UnappliedReply* reply = file_size.get_unapplied_reply();
     return reply != nullptr && reply->holds_inode_lock && reply->size > end &&
-           attempt_index < kAttemptCountForUnappliedReply && !is_waiting_for_page(reply->thread_id);
+           !is_waiting_for_page(reply->thread_id);
   };
   if (may_restore_size()) {
     if (!co_await file_size.get_unapplied_reply()->application.wait_for(timeout)) co_return false;
@@ -90,17 +89,25 @@ Task<Result<bool>> prepare_short_reply(Request& request, KernelNodeId id, uint64
   state.requests.spawn_task(lower_kernel_size(state, id, end, attempt_index, result));
   if (!co_await result.wait_for(timeout)) co_return false;
   const std::optional<uint64_t> size = result.take_ready_value();
+  if (size > end) {
+    const UnappliedReply* reply = file_size.get_unapplied_reply();
+    if (attempt_index >= kAttemptsPerSetattr && (reply == nullptr || !reply->holds_inode_lock))
+      ++attempts.ignored_count;
+    co_await sleep_for(timeout);
+    co_return false;
+  }
   if (is_stable && size && *size <= file_size.get_size()) file_size.verify_version(version);
   co_return !may_restore_size();
 }
 
-uint64_t prepare_lowering_reply(MountState& state, KernelNodeId id) {
+void prepare_lowering_reply(MountState& state, KernelNodeId id, Attributes& attributes) {
   const KernelNode& node = state.nodes.get_node(id);
-  if (!node.page_cache.has_waiting_read() || node.file_size.has_valid_store() ||
-      node.link_removal_count > 0) {
+  if (!node.page_cache.has_waiting_read() || node.file_size.has_valid_store()) {
     state.kernel.invalidate_attributes(id);
   }
-  return node.file_size.get_size();
+  attributes.size = node.file_size.get_size();
+  // See link_removal.h.
+  attributes.link_count += node.link_removal_count;
 }
 
 }  // namespace reelfs::fuse

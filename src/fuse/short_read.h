@@ -7,15 +7,24 @@
 
 namespace reelfs::fuse {
 
+struct LoweringAttempts {
+  size_t total_count = 0;
+  // Those after the first setattr that the kernel has ignored, since the last request that held the
+  // inode lock.
+  size_t ignored_count = 0;
+};
+
 // Must precede the reply to a page cache read of the node `id` that ends early, at `end`. Returns
-// false if the caller must read again and then call this with the next `attempt_index`. Returns
-// kIoError after the last attempt.
-Task<Result<bool>> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
-                                       size_t attempt_index);
+// false if the caller must read again and then repeat this call.
+//
+// It gives up if the kernel keeps its size. An extending write or a fallocate makes it do so while
+// that call waits for the pages of the read.
+Task<bool> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
+                               LoweringAttempts& attempts);
 
 // Must directly precede the reply to a getattr or a lookup that can be from prepare_short_reply.
-// Returns the size for that reply, which the kernel ignores unless a read waits for it. A raise
-// would wait for the pages of the read, so there is none.
-uint64_t prepare_lowering_reply(MountState& state, KernelNodeId id);
+// Adjusts the attributes for that reply, which the kernel ignores unless a read waits for it. A
+// raise would wait for the pages of the read, so there is none.
+void prepare_lowering_reply(MountState& state, KernelNodeId id, Attributes& attributes);
 
 }  // namespace reelfs::fuse

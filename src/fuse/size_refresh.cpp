@@ -95,7 +95,7 @@ Task<Status> serve_size_lookup(Request& request, KernelNodeId id, std::string na
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await request.get_session()->get_attributes(request.get_inode(id)));
   if (name.size() > kMaximumNameLength + 1) {
-    attributes.size = prepare_lowering_reply(request.get_state(), id);
+    prepare_lowering_reply(request.get_state(), id, attributes);
   } else {
     co_await announce_file_size(request, id, attributes);
   }

@@ -45,7 +45,7 @@ Task<> retire_unlocked_pages(MountState& state, KernelNodeId id, ByteSpan span) 
 
 Task<bool> wait_for_unsent_write(MountState& state, KernelNodeId id,
                                  const PageCacheState::Transfer& read) {
-  if (read.has_seen_lock_holder() || !has_writable_handle_with(state, id, is_readable_handle)) {
+  if (read.has_seen_lock_holder() || !has_read_write_handle(state, id)) {
     co_return true;
   }
   // Each blocked notification occupies a thread.

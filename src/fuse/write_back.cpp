@@ -11,6 +11,17 @@
 namespace reelfs::fuse {
 namespace {
 
+template <typename Predicate>
+bool has_writable_handle_with(const MountState& state, KernelNodeId node, Predicate predicate) {
+  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
+                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
+                     [&](const auto& entry) { return predicate(*entry.second); });
+}
+
+bool is_readable_handle(const FileHandle& handle) {
+  return (handle.options.access_mask & kAccessRead) != 0;
+}
+
 Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                                Bytes data) {
   MountState& state = request.get_state();
@@ -26,7 +37,12 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
     attributes = co_await open->session->get_attributes(open->file->get_inode());
   } while (has_error(attributes, ErrorCode::kSessionExpired));
   if (!attributes) co_return make_error(std::move(attributes.error()));
-  if (may_have_expired_stores(state, node)) co_return make_error(ErrorCode::kSessionExpired);
+  // The kernel writes a page back through any handle, so it may hold a former lock holder's stores.
+  if (has_writable_handle_with(state, node, [](const FileHandle& handle) {
+        return is_readable_handle(handle) && has_failed_by_expiry(handle);
+      })) {
+    co_return make_error(ErrorCode::kSessionExpired);
+  }
   for (ByteSpan span : spans) {
     while (!span.is_empty()) {
       // The page can have a store that follows that write.
@@ -47,23 +63,16 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
 
 }  // namespace
 
-bool has_writable_handle_with(const MountState& state, KernelNodeId node,
-                              absl::FunctionRef<bool(const FileHandle&)> predicate) {
-  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
-                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
-                     [&](const auto& entry) { return predicate(*entry.second); });
-}
-
-bool is_readable_handle(const FileHandle& handle) {
-  return (handle.options.access_mask & kAccessRead) != 0;
-}
-
 bool has_writable_handle(const MountState& state, KernelNodeId node) {
   return has_writable_handle_with(state, node, [](const FileHandle& /*handle*/) { return true; });
 }
 
+bool has_read_write_handle(const MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, is_readable_handle);
+}
+
 bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
-  return has_writable_handle_with(state, node, is_readable_handle) &&
+  return has_read_write_handle(state, node) &&
          state.nodes.get_node(node).page_cache.may_have_pages();
 }
 
@@ -82,10 +91,17 @@ Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
     return sync_file_range(open_own_node(mount, node, O_RDONLY | O_NONBLOCK).get_value(), 0, 0,
                            SYNC_FILE_RANGE_WRITE_AND_WAIT);
   };
-  if (kMayOmitFlush && co_await state.kernel.call_own_mount(write_pages) == 0) {
-    co_return co_await collect_invalidated_pages(state, node);
+  if (!kMayOmitFlush || co_await state.kernel.call_own_mount(write_pages) != 0) {
+    co_return co_await drop_mapped_pages(state, node);
   }
-  co_return co_await drop_mapped_pages(state, node);
+  CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(state, node));
+  // Before Linux 6.16, that omits the write-backs which the kernel withholds during a truncation.
+  if (const KernelNode* file = state.nodes.find_node(node);
+      file == nullptr || !file->page_cache.is_truncating()) {
+    co_return Status();
+  }
+  co_await state.file_notifier.wait_for_inode_lock(node);
+  co_return co_await collect_invalidated_pages(state, node);
 }
 
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node) {
@@ -131,8 +147,6 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
     request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
                                                          status.error().code);
     state.file_notifier.start_invalidation(node, span);
-  } else {
-    co_await drop_pages_of_other_nodes(state, node, span);
   }
   fuse_reply_write(request.take_handle(), data.size());
   co_return Status();

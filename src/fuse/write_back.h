@@ -3,18 +3,15 @@
 // return before the mount has received them.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "fuse/request.h"
 
 namespace reelfs::fuse {
 
-[[nodiscard]] bool is_readable_handle(const FileHandle& handle);
-[[nodiscard]] bool has_writable_handle_with(const MountState& state, KernelNodeId node,
-                                            absl::FunctionRef<bool(const FileHandle&)> predicate);
 [[nodiscard]] bool has_writable_handle(const MountState& state, KernelNodeId node);
 // True if the node has a handle that can be mapped for writing. The kernel does not report a
 // mapping.
+[[nodiscard]] bool has_read_write_handle(const MountState& state, KernelNodeId node);
+// The same, if the node may also have pages.
 [[nodiscard]] bool may_have_dirty_pages(MountState& state, KernelNodeId node);
 
 // Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the

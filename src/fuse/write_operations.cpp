@@ -7,7 +7,6 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_growth.h"
-#include "fuse/session_recovery.h"
 #include "fuse/stale_pages.h"
 #include "fuse/system_call.h"
 #include "fuse/write_back.h"
@@ -126,7 +125,6 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
   const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;
   CO_RETURN_IF_ERROR(co_await perform(request, id, *open->file, write));
-  co_await drop_pages_of_other_nodes(request.get_state(), id, write.get_span());
   node.file_size.record_extension(write.get_span().end, open->file->get_known_size());
   // After an append to a file that has shrunk, the kernel restores its old size.
   if (open->file->get_known_size() < write.get_span().end) {
@@ -148,7 +146,6 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
   if (allocation.zeroes_range) begin_direct_change(node.page_cache, span);
   CO_RETURN_IF_ERROR(co_await open->file->allocate_range(allocation));
   node.page_cache.set_pending_write({});
-  co_await drop_pages_of_other_nodes(request.get_state(), id, span);
   // The kernel zeroes its pages only after the reply, and can write them back until then.
   if (allocation.zeroes_range && may_have_dirty_pages(request.get_state(), id)) {
     co_await request.get_state().file_notifier.invalidate_pages(id, span);

@@ -36,14 +36,21 @@ class MountDelayedMessageTest : public MountSemanticsTest {
     MountSemanticsTest::TearDown();
   }
 
-  // Delays the first message of `first_call` with a body of `body_length` bytes, and starts
-  // `second_call` meanwhile. That may wait for the message.
+  // Delays the first message of `call` with a body of `body_length` bytes, until the file "delayed"
+  // is removed.
+  [[nodiscard]] std::future<void> start_delayed_call(size_t body_length,
+                                                     const std::function<void()>& call) const {
+    EXPECT_TRUE(
+        open_file(fmt::format("delay-{}", sizeof(fuse_out_header) + body_length)).is_open());
+    auto completion = std::async(std::launch::async, call);
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    return completion;
+  }
+
+  // Starts `second_call` during that delay. It may wait for the message.
   void run_during_delay(size_t body_length, const std::function<void()>& first_call,
                         const std::function<void()>& second_call) const {
-    ASSERT_TRUE(
-        open_file(fmt::format("delay-{}", sizeof(fuse_out_header) + body_length)).is_open());
-    const auto first_completion = std::async(std::launch::async, first_call);
-    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    const auto first_completion = start_delayed_call(body_length, first_call);
     const auto second_completion = std::async(std::launch::async, second_call);
     second_completion.wait_for(200ms);
     std::filesystem::remove(get_path("delayed"));
@@ -124,6 +131,29 @@ TEST_F(MountDelayedMessageTest, AppendAfterARemoteTruncationExposesNoPadding) {
       sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(appender, "new")); },
       [&] { EXPECT_EQ(read_range_text(local_, 0, 6), "new"); });
   EXPECT_EQ(read_range_text(local_, 0, 6), "new");
+}
+
+TEST_F(MountDelayedMessageTest, TruncatingOpenWritesNoPageBackAfterItsTruncation) {
+  const SharedMapping mapping(local_, 3);
+  mapping.store_text(0, "old");
+  run_during_delay(
+      sizeof(fuse_notify_inval_inode_out),
+      [&] { EXPECT_TRUE(open_file("a/file", O_WRONLY | O_TRUNC).is_open()); },
+      [&] { EXPECT_TRUE(write_file_text(remote_, "new")); });
+  ASSERT_EQ(fsync(local_.get_value()), 0);
+  const std::string content = read_file_text(open_file("b/file"));
+  EXPECT_TRUE(content.empty() || content == "new") << content;
+}
+
+// The kernel keeps its size during such a write, which can wait for the page of a read.
+TEST_F(MountDelayedMessageTest, ShortReadDuringAnExtendingWriteReturnsItsContent) {
+  const FileDescriptor writer = open_file("a/file", O_RDWR | O_SYNC);
+  const auto completion = start_delayed_call(
+      sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(writer, "x", kOldSize)); });
+  EXPECT_EQ(ftruncate(remote_.get_value(), 3), 0);
+  EXPECT_EQ(read_range_text(local_, 0, 3), "xxx");
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
 }
 
 TEST_F(MountDelayedMessageTest, StatAndRenamesKeepAPinnedPage) {

@@ -13,12 +13,6 @@ namespace {
 
 using MountLostWriteTest = MountOpenFilesTest;
 
-// Without a lookup, the result shares its pages with `file` even after an expiry.
-FileDescriptor reopen_descriptor(const FileDescriptor& file) {
-  return FileDescriptor(
-      open(fmt::format("/proc/self/fd/{}", file.get_value()).c_str(), O_RDWR | O_CLOEXEC));
-}
-
 // The mapping of a failed descriptor cannot fill its page, so `reader` does that.
 bool store_zero_after_read(const SharedMapping& mapping, const FileDescriptor& reader,
                            std::string_view expected_content) {
@@ -89,7 +83,7 @@ TEST_F(MountLostWriteTest, ExpiredLockHolderCannotWriteThroughAnotherMapping) {
   ASSERT_TRUE(replace_session());
   ASSERT_TRUE(run_script("flock b/file printf written 1<>b/file"));
 
-  const FileDescriptor file = reopen_descriptor(expired_file);
+  const FileDescriptor file = open_file("a/file");
   const SharedMapping unused_mapping(file, 1);
   ASSERT_TRUE(store_zero_after_read(expired_mapping, file, "written"));
   EXPECT_EQ(expired_mapping.synchronize_pages(), EIO);
@@ -98,36 +92,33 @@ TEST_F(MountLostWriteTest, ExpiredLockHolderCannotWriteThroughAnotherMapping) {
   EXPECT_EQ(read_file_text(open_file("b/file")), "written");
 }
 
-TEST_F(MountLostWriteTest, ExpiredLockHolderCannotStoreToThePagesOfTheNextHolder) {
-  ASSERT_TRUE(run_script("printf old >b/file"));
-  const FileDescriptor reader = open_file("a/file", O_RDONLY);
-  const FileDescriptor expired_file = open_file("a/file");
-  const SharedMapping expired_mapping(expired_file, 3);
-  ASSERT_EQ(flock(expired_file.get_value(), LOCK_EX), 0);
-  ASSERT_TRUE(replace_session());
-  const SharedMapping mapping(open_file("a/file"), 3);
-  mapping.store_text(0, "new");
-  ASSERT_EQ(mapping.synchronize_pages(), 0);
-  ASSERT_TRUE(store_zero_after_read(expired_mapping, reader, "new"));
-  EXPECT_EQ(expired_mapping.synchronize_pages(), EIO);
-  EXPECT_STREQ(mapping.get_data(), "new");
-  EXPECT_EQ(read_file_text(open_file("b/file")), "new");
-}
-
 TEST_F(MountLostWriteTest, LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALink) {
   ASSERT_TRUE(run_script("mkdir a/source; printf old >a/source/file"));
   const FileDescriptor expired_file = open_file("a/source/file");
   ASSERT_EQ(lock_range(expired_file, F_OFD_SETLK, F_WRLCK), 0);
   ASSERT_TRUE(replace_session());
-  const SharedMapping mapping(reopen_descriptor(expired_file), 1);
+  const SharedMapping mapping(open_file("a/source/file"), 1);
   mapping.store_text(0, "x");
   ASSERT_EQ(mapping.synchronize_pages(), EIO);
   EXPECT_EQ(rename_path("a/source", "a/destination"), EIO);
   ASSERT_TRUE(run_script("mkdir b/other; mv b/source/file b/other"));
   EXPECT_EQ(rename_path("a/other", "a/destination"), EIO);
-  ASSERT_TRUE(run_script("mv b/other/file b/source"));
+  ASSERT_TRUE(run_script("mv a/source a/empty; mv a/empty a/source; mv b/other/file b/source"));
   ASSERT_EQ(unlink(get_path("a/source/file").c_str()), 0);
   EXPECT_EQ(rename_path("a/source", "a/destination"), 0);
+}
+
+TEST_F(MountLostWriteTest, LostStoreOfAClosedFileFailsTheRenameOfItsNewDirectory) {
+  ASSERT_TRUE(run_script("mkdir a/wip; printf old >a/file"));
+  const FileDescriptor cached_path = open_file("a/file", O_PATH);
+  {
+    const FileDescriptor file = open_file("a/file");
+    ASSERT_EQ(flock(file.get_value(), LOCK_EX), 0);
+    ASSERT_TRUE(replace_session());
+    SharedMapping(open_file("a/file"), 1).store_text(0, "x");
+  }
+  ASSERT_TRUE(run_script("mv b/file b/wip"));
+  EXPECT_EQ(rename_path("a/wip", "a/final"), EIO);
 }
 
 TEST_F(MountLostWriteTest, OnlyDescriptorsThatLostALockFailAfterAnExpiry) {

@@ -198,8 +198,8 @@ TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
   run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 4);
 }
 
-TEST_F(MountOlderKernelTest, LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent) {
-  run_guest_tests("MountLateWriteBack*:*.ReadAfterARemoteTrunc*:*.EarlierReaderSees*", 4);
+TEST_F(MountOlderKernelTest, LateWriteBacksAndTruncationsCauseNoWrongContent) {
+  run_guest_tests("MountLateWriteBack*", 3);
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
 // The order of write-backs and other calls.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <array>
+#include <csignal>
+#include <future>
 
 #include "cluster/mount_open_files_fixture.h"
 
@@ -34,6 +37,44 @@ TEST_F(MountLateWriteBackTest, DoesNotReplaceALaterModificationTime) {
   ASSERT_EQ(utimensat(AT_FDCWD, get_path("a/file").c_str(), times.data(), 0), 0);
   ASSERT_EQ(fsync(open_file("a/file").get_value()), 0);
   EXPECT_TRUE(run_script("stat -c 'time %Y.' b/file", "time 7."));
+}
+
+// The lease of the stopped daemon delays only the truncation.
+TEST_F(MountLateWriteBackTest, PrecedesADirectoryRenameDuringATruncation) {
+  ASSERT_TRUE(run_script(R"sh(
+    source functions
+    start_daemon stopped
+    trap - EXIT
+    echo $daemon_pid >daemon_pid
+    mkdir a/wip
+    printf old >a/wip/frame
+  )sh"));
+  const pid_t daemon_id = std::stoi(read_file_text(open_file("daemon_pid")));
+  const FileDescriptor file = open_file("a/wip/frame");
+  const FileDescriptor leased_file = open_file("stopped/wip/frame", O_RDONLY);
+  ASSERT_TRUE(run_script("fusermount3 -uz stopped; sleep 1.5"));
+  const SharedMapping mapping(file, 3);
+  mapping.store_text(0, "new");
+  for (int count = 0; count < 5; ++count) read_descriptor_size(leased_file, AT_STATX_FORCE_SYNC);
+  ASSERT_EQ(kill(daemon_id, SIGSTOP), 0);
+  const auto truncation =
+      std::async(std::launch::async, [&] { return ftruncate(file.get_value(), 3); });
+  truncation.wait_for(100ms);
+  EXPECT_EQ(rename_path("a/wip", "a/final"), 0);
+  EXPECT_EQ(read_file_text(open_file("b/final/frame", O_RDONLY)), "new");
+  EXPECT_EQ(kill(daemon_id, SIGCONT), 0);
+}
+
+// The check is expected to fail, because the daemon opens the file to write its pages back.
+TEST_F(MountOpenFilesTest, KnownIssueRenameKeepsAWriteLease) {
+  const FileDescriptor file = open_file("a/file");
+  ASSERT_TRUE(write_file_text(file, "x"));
+  // The default action of this signal is to ignore it.
+  ASSERT_EQ(fcntl(file.get_value(), F_SETSIG, SIGURG), 0);
+  ASSERT_EQ(fcntl(file.get_value(), F_SETLEASE, F_WRLCK), 0);
+  ASSERT_EQ(rename_path("a/file", "a/renamed"), 0);
+  const int lease_type = fcntl(file.get_value(), F_GETLEASE);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lease_type, F_WRLCK), "lease_type");
 }
 
 }  // namespace
