@@ -8,5 +8,9 @@
 
 **Test.** `AccessControlTest.EveryCopyOfAMutationGetsTheSameReplyAfterItsExportHasChanged` failed without the fix.
 
-**Cost.** One commit per refusal. **Remains:** if another directory is at that path or export, the proofs of the client no longer match, and the refusal is not recorded
-(`ExportChangeTest.KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExported`).
+**Cost.** One commit per refusal.
+
+**After a rename, or with another directory at that path,** the client's proofs no longer matched. The cluster map now has the last 64 former exports, whose proofs suffice for a refusal or a replay.
+`ExportChangeTest.ResendKeepsItsReplyAfterAnotherDirectoryIsExported` was an expected failure before that. Each mutation of a path with a former export has its proofs checked twice.
+
+**Remains.** A request names its export's root as inode 1 without a proof, so a resend for that directory itself runs again in the newly exported one. That test expects this failure.

@@ -91,8 +91,10 @@ Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
     std::erase_if(map.exports,
                   [&](const Export& entry) { return entry.path == request.removed_path; });
     Status status = request.added ? add_export(map.exports, *request.added) : Status();
-    if (map.exports != previous_exports && map.feature_version >= kFeatureVersion3)
+    if (map.exports != previous_exports && map.feature_version >= kFeatureVersion3) {
       ++map.export_change_count;
+      record_former_exports(map.former_exports, previous_exports, map.exports);
+    }
     return status;
   }));
 }

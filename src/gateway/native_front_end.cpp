@@ -151,6 +151,27 @@ Task<Result<InodeId>> find_export_root(Gateway& gateway, const Result<ClientAcce
   co_return root;
 }
 
+// Returns the directory that was exported at the client's path when it got the proofs of `request`,
+// unless those are valid for `access`.
+template <Mutation Request>
+std::optional<InodeId> find_former_root(const ClusterMap& map, const PeerIdentity& identity,
+                                        const Result<ClientAccess>& access,
+                                        const Request& request) {
+  const auto has_valid_proofs = [&](InodeId root) {
+    Request copy = request;
+    return ClientAccess::create_for_root(map, identity, root).admit_request(copy).has_value();
+  };
+  if (std::ranges::count(map.former_exports, identity.export_path, &FormerExport::path) == 0 ||
+      (access && has_valid_proofs(access->get_export_root()))) {
+    return std::nullopt;
+  }
+  std::optional<InodeId> root;
+  for (const FormerExport& former : map.former_exports) {
+    if (former.path == identity.export_path && has_valid_proofs(former.root)) root = former.root;
+  }
+  return root;
+}
+
 // Succeeds if another copy of the admitted `request` has succeeded, whose reply it then replays.
 template <Mutation Request>
 Task<Status> record_refusal(Gateway& gateway, Request& request, Error error) {
@@ -166,8 +187,11 @@ template <Mutation Request, typename Response = typename Request::Response>
 Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gateway,
                                        PeerIdentity identity, Result<ClientAccess> refusing_access,
                                        Request request, Error error) {
-  const Result<InodeId> root =
-      co_await find_export_root(gateway, refusing_access, identity.export_path);
+  const std::optional<InodeId> former_root =
+      find_former_root(router.get_map(), identity, refusing_access, request);
+  Result<InodeId> root = former_root.value_or(InodeId());
+  if (!former_root)
+    root = co_await find_export_root(gateway, refusing_access, identity.export_path);
   if (!root) co_return make_error(is_transient(root.error().code) ? root.error() : error);
   const ClientAccess access = ClientAccess::create_for_root(router.get_map(), identity, *root);
   if (!access.admit_request(request)) co_return make_error(std::move(error));
@@ -271,6 +295,10 @@ Task<Result<Response>> admit_and_execute(const ShardRouter& router, Gateway& gat
       release_access ? *release_access : get_client_access(router.get_map(), call);
   if constexpr (Mutation<Request>) {
     Status status = access ? access->check_write_access(request) : make_error(access.error());
+    if (status && access->is_confined() &&
+        find_former_root(router.get_map(), *call.identity, access, request))
+      status = make_error(ErrorCode::kStaleInode, "another directory is exported at {}",
+                          call.identity->export_path);
     if (!status) {
       return refuse_mutation(router, gateway, *call.identity, access,
                              std::forward<Request>(request), std::move(status.error()));

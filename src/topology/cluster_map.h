@@ -124,6 +124,8 @@ struct ClusterMap {
   uint64_t recovery_nonce = 0;
   // Rises with each change of `exports`. From feature version 3.
   uint64_t export_change_count = 0;
+  // For the proofs of resent mutations. Oldest first. From feature version 3.
+  std::vector<FormerExport> former_exports;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

@@ -172,6 +172,23 @@ Status add_export(std::vector<Export>& exports, Export added) {
   return {};
 }
 
+void record_former_exports(std::vector<FormerExport>& former_exports,
+                           const std::vector<Export>& previous,
+                           const std::vector<Export>& current) {
+  constexpr size_t kMaximumFormerExportCount = 64;
+  for (const Export& entry : previous) {
+    const auto has_same_directory = [&](const Export& other) {
+      return other.root == entry.root && other.path == entry.path;
+    };
+    if (std::ranges::any_of(current, has_same_directory)) continue;
+    const FormerExport former{entry.path, entry.root};
+    std::erase(former_exports, former);
+    if (former_exports.size() == kMaximumFormerExportCount)
+      former_exports.erase(former_exports.begin());
+    former_exports.push_back(former);
+  }
+}
+
 std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
                                        std::string_view peer_address) {
   std::vector<ExportMatch> matches;

@@ -42,6 +42,14 @@ struct Export {
   friend bool operator==(const Export&, const Export&) = default;
 };
 
+// A directory that is no longer exported at `path`.
+struct FormerExport {
+  std::string path;
+  InodeId root;
+
+  friend bool operator==(const FormerExport&, const FormerExport&) = default;
+};
+
 struct ExportRules {
   bool is_read_only = true;
   bool squashes_root = true;
@@ -84,6 +92,9 @@ Result<std::vector<std::string>> split_export_path(std::string_view path);
 // root get its rules for those networks, and its restrictions for networks inside them. Fails with
 // kInvalidArgument.
 Status add_export(std::vector<Export>& exports, Export added);
+// Appends the directories that `previous` has at a path and `current` lacks. Keeps the newest 64.
+void record_former_exports(std::vector<FormerExport>& former_exports,
+                           const std::vector<Export>& previous, const std::vector<Export>& current);
 [[nodiscard]] std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
                                                      std::string_view peer_address);
 // The most specific network decides the directory of each path, and the rules of each directory.

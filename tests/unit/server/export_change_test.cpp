@@ -185,7 +185,7 @@ TEST_F(ExportChangeTest, StatusNamesARevokedNode) {
               testing::ContainsRegex("certificate of node 2 .* is revoked"));
 }
 
-TEST_F(ExportChangeTest, KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
+TEST_F(ExportChangeTest, ResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
   RestrictedClient worker = start_worker();
   const SessionId session = worker.session->get_id();
   const InodeId shot =
@@ -194,13 +194,26 @@ TEST_F(ExportChangeTest, KnownIssueResendKeepsItsReplyAfterAnotherDirectoryIsExp
       .id = {session, SlotIndex(100), SequenceNumber(1)},
       .entry = {shot, "new"},
       .proofs = {worker.host.client.get_proofs().find_session(session), {worker.get_proof(shot)}}};
-  ASSERT_TRUE(is_ok(worker.send_raw(request)));
+  CreateRequest root_request = request;
+  root_request.id.slot = SlotIndex(101);
+  root_request.entry.directory = kRootInode;
+  const InodeId created = worker.send_raw(request).value().attributes.inode;
+  const InodeId created_in_root = worker.send_raw(root_request).value().attributes.inode;
+  const auto resend_request = [&](const CreateRequest& copy) {
+    return worker.send_raw(copy).value_or(CreateResponse()).attributes.inode;
+  };
   ASSERT_TRUE(is_ok(remove_show_export()));
   rename_entry({kRootInode, "show"}, {kRootInode, "delivered"});
+  EXPECT_EQ(resend_request(request), created);
   rename_entry({kRootInode, "private"}, {kRootInode, "show"});
   ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false)));
-  const auto reply = worker.send_raw(request);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(reply)), "not reached through the export");
+  EXPECT_EQ(resend_request(request), created);
+  CreateRequest new_request = request;
+  new_request.id.sequence = SequenceNumber(2);
+  new_request.entry.name = "refused";
+  EXPECT_EQ(get_error_code(worker.send_raw(new_request)), ErrorCode::kStaleInode);
+  // The check is expected to fail, because a request does not say which root it means.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resend_request(root_request), created_in_root), "root_request");
 }
 
 class MapConfirmationTest : public ExportChangeTest {
