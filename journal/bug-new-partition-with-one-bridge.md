@@ -9,5 +9,6 @@ A replica that leads again within 3 s of such a transfer now waits 1 minute befo
 **Cost.** A node that fails within 3 s of getting a leadership can get it back up to 1 minute later.
 
 **Second cause, open.** `ShardRouter::find_relay` tries only the shard's replicas if it reaches one, so it does not find a bridge that has no replica.
-`PartialConnectivityTest.KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGroups` shows that. Trying every node would open connections across the cluster during each failover, and was not tried.
-With the first fix, 9 of about 500 seeds with only this fault still failed. They were not all traced, so there may be further causes. The seeds inject this fault only within fault cycles.
+`PartialConnectivityTest.KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGroups` shows that. It passes if every node is tried as a relay. That was not kept: it opens connections
+across the cluster during each failover, and 40 nested publications in that partition still took over 20 s.
+With the first fix, 9 of about 500 seeds with only this fault still failed. They were not all traced, and there are probably further causes. The seeds inject this fault only within fault cycles.

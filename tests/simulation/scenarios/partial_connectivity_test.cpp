@@ -19,6 +19,11 @@ class PartialConnectivityTest : public ClusterTest {
     co_return Status();
   }
 
+  Task<Status> change_root_mode() {
+    CO_RETURN_IF_ERROR(co_await session_->set_attributes({.inode = kRootInode, .mode = 0775}));
+    co_return Status();
+  }
+
   // The faulty node may not answer the administrator, so the other replicas name the leaders.
   void expect_service_without_faulty_leader() {
     Future<Status> result = start_on_loop(client_->process.get_main_loop(), publish_nested_files());
@@ -95,9 +100,8 @@ TEST_F(PartialConnectivityTest, KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGro
   SimulatedHost* const client = &client_->process.get_host();
   SimulatedNetwork& network = simulator_.get_network();
   network.partition_hosts(majority, {client, other_hosts[0], &cluster_->get_host(replicas.back())});
-  network.partition_hosts({client}, {other_hosts[1]});
-  const Future<Status> result =
-      start_on_loop(client_->process.get_main_loop(), publish_nested_files());
+  network.partition_hosts({client}, {other_hosts[1], &cluster_->get_host(replicas.back())});
+  const Future<Status> result = start_on_loop(client_->process.get_main_loop(), change_root_mode());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_task(wait_for_result(result))),
                           "wait_for_result");
   network.heal_partitions();
