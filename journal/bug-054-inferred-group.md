@@ -12,5 +12,3 @@
 
 **Cost.** A daemon outside its callers' PID namespace needs the name service. Groups that exist only in the process do not apply, and the servers also
 apply those that it has dropped.
-
-[A later fix](bug-new-container-groups.md) accepts the groups that every mode of the kernel proves, and replaced that test.

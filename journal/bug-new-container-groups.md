@@ -1,4 +1,4 @@
-# A daemon in a container refused groups that its name service lacks
+# A daemon in a container refuses groups that its name service lacks (open)
 
 **Found by** the independent retest of the mount's names, find 3.
 
@@ -6,15 +6,11 @@
 
 **Cause.** The fix of bug 54 deleted the inference of groups, which had assumed that the kernel checked the current mode.
 
-**Fix.** Each node keeps all permissions that its kernel inode was told. A request gets a group only if none of them lets the caller pass
-without that one group. A local setattr replaces the previous value, because the kernel applies it before the call returns.
+**Attempt.** Commit 20b366c kept all permissions that each kernel inode had been told, and gave a request a group only if none of them let the caller
+pass without it. The scripts of this bug and of bug 54 both passed.
 
-**Test.** `PidNamespaceTest.GroupFromSetgroupsApplies` failed before the fix. `PassedCheckOfTheKernelGrantsNoGroupAfterARemoteChange` guards against
-bug 54. The scripts of both bugs pass.
+**Why it was undone.** It was still an inference, and could widen access. A caller that passed a check by a capability got the group's rights, and a
+call that overlapped a local `chmod` could succeed by the earlier mode. It also still refused members after a remote `chmod`. The mount must never add a group.
 
-**Cost.** An invisible caller other than root that passes a check by a capability gets the group's rights for that request. A call that overlaps a
-local `chmod` can succeed by the mode before it, even if another client has just made the same change.
-
-**Still open.** After another client has changed an inode's permissions, so that an earlier value needs no group or another one, the name service
-decides until the kernel forgets the inode (`KnownIssueGroupFromSetgroupsAppliesAfterARemoteChmod`). It also decides the right to write a moved
-directory whose parents prove no such group. A request of Linux 6.1 carries one group and, for such a caller, no thread id.
+**Still open.** A request of Linux 6.1 carries one group and, for such a caller, no thread id (`fuse_in_header`). The daemon needs the callers' PID
+namespace, or their groups in its name service. `PidNamespaceTest.GroupFromSetgroupsApplies` is an expected failure.

@@ -12,4 +12,6 @@
 
 **Cost.** That part of bug 127 is open again: such a refusal detaches the mounts below the directory, unless a getattr can return the error.
 
-[Most such groups](bug-new-container-groups.md) now apply, and [a squashed root](bug-050-squashed-root-reference.md) whose stack is readable gets `EACCES`.
+**Still open.** The group is refused, because a passed check of the kernel is no evidence of a membership (bug 54).
+
+[An attempt](bug-new-container-groups.md) to accept it was undone. [A squashed root](bug-050-squashed-root-reference.md) whose stack is readable now gets `EACCES`.

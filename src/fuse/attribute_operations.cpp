@@ -138,17 +138,17 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
   if (changes.modification_time) {
     CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), node));
   }
-  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await change_attributes(request, changes, handle));
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await change_attributes(request, std::move(changes), handle));
   if (truncates) {
     co_await prepare_truncation_reply(request, node, attributes.size, /*holds_inode_lock=*/true);
   } else {
     attributes.size =
         co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
   }
-  KernelPermissions& permissions = request.get_state().nodes.get_node(node).permissions;
-  permissions.record_local_change(changes, attributes);
   request.reply_with_attributes(node, attributes);
   // The kernel applies the reply to a setattr unconditionally.
+  KernelPermissions& permissions = request.get_state().nodes.get_node(node).permissions;
   permissions.record_refresh(permissions.get_version());
   co_return Status();
 }

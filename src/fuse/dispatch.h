@@ -7,7 +7,6 @@
 
 #include "fuse/kernel_request.h"
 #include "fuse/moved_directory.h"
-#include "fuse/proven_groups.h"
 #include "fuse/request.h"
 
 namespace reelfs::fuse {
@@ -39,12 +38,8 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   if (opcode != FUSE_FLUSH && opcode != FUSE_RELEASE) {
     if (auto session = state.sessions.find_live_session()) request.set_session(std::move(session));
     if (!request.get_session() || !request.is_caller_visible()) {
-      std::vector<GroupId> proven_groups;
-      if (!request.is_caller_visible())
-        proven_groups = list_proven_groups(state.nodes, state.kernel.get_request());
       status = co_await state.killed_callers.watch_operation(request, has_caller,
                                                              request.prepare_operation());
-      request.add_groups(proven_groups);
     }
     const KernelNodeId node_id(header.nodeid);
     if (const KernelNode* node = state.nodes.find_node(node_id);

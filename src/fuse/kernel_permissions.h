@@ -1,10 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
-#include <vector>
 
-#include "protocol/inode_operations.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -19,31 +16,8 @@ class KernelPermissions {
   // inode, so they need no refresh.
   void observe_attributes(const Attributes& attributes) {
     const Permissions permissions = get_permissions(attributes);
-    if (permissions_ && permissions_ != permissions) {
-      version_ = version_.get_next();
-      if (!has_overflowed() && std::ranges::count(earlier_values_, *permissions_) == 0)
-        earlier_values_.push_back(*permissions_);
-    }
+    if (permissions_.value_or(permissions) != permissions) version_ = version_.get_next();
     permissions_ = permissions;
-  }
-  // Returns the permissions that a check of the kernel can have used, or none if they are unknown.
-  [[nodiscard]] std::vector<Permissions> list_possible_values() const {
-    if (!permissions_ || has_overflowed()) return {};
-    std::vector<Permissions> values = earlier_values_;
-    values.push_back(*permissions_);
-    return values;
-  }
-  // Must precede observe_attributes for the `result` of a setattr. The kernel applies that before
-  // the call returns, so only a concurrent check can use what it has replaced, as in a local file
-  // system. That does not hold for the permissions that another client has replaced.
-  void record_local_change(const SetAttributesRequest& changes, const Attributes& result) {
-    if (!permissions_ || !earlier_values_.empty()) return;
-    const bool has_same_access_bits = ((permissions_->mode ^ result.mode) & ACCESSPERMS) == 0;
-    if ((changes.mode || has_same_access_bits) &&
-        (changes.user || permissions_->user == result.user) &&
-        (changes.group || permissions_->group == result.group)) {
-      permissions_ = get_permissions(result);
-    }
   }
   [[nodiscard]] PermissionVersion get_version() const { return version_; }
   [[nodiscard]] bool needs_refresh() const { return refreshed_version_ != version_; }
@@ -53,14 +27,7 @@ class KernelPermissions {
   }
 
  private:
-  static constexpr size_t kMaximumEarlierValueCount = 8;
-
-  [[nodiscard]] bool has_overflowed() const {
-    return earlier_values_.size() > kMaximumEarlierValueCount;
-  }
-
   std::optional<Permissions> permissions_;
-  std::vector<Permissions> earlier_values_;
   PermissionVersion version_;
   PermissionVersion refreshed_version_;
 };

@@ -36,12 +36,6 @@ class Request {
   // Reads the groups of a visible caller. It must have succeeded before a reply depends on them.
   // A caller that /proc hides gets those of the name service.
   Task<Status> load_groups();
-  // Extends the groups that prepare_operation has obtained, within the limit of the servers.
-  void add_groups(const std::vector<GroupId>& groups) {
-    if (!groups_ || groups.empty()) return;
-    groups_->insert(groups_->begin(), groups.begin(), groups.end());
-    groups_->resize(std::min(groups_->size(), kMaximumGroupCount));
-  }
   // True if every request of `opcode` by this caller needs load_groups.
   [[nodiscard]] bool requires_groups(uint32_t opcode) const;
   [[nodiscard]] Credentials read_credentials() const;
