@@ -12,6 +12,7 @@ so a node that it declares lost has had such a downtime. This uses the assumptio
 The recovering node also logs the position after which each shard continues, and every other replica logs where its own log ended.
 
 **Test.** `LostNodeTest.LostNodesServeNothingUntilTheyReachTheSurvivor` failed without the fix. The report's script passes. Three other `LostNodeTest`s bound the cost.
+`RecoveryTest` runs the command on real processes, and does not finish without its wait.
 
 **Cost.** `recover` takes 22 s longer. If all available voters of a shard were stopped for more than 20 s, two of three or three of five now wait for another voter,
 or for `recover`, as they do after a reboot. One voter that kept running prevents that.
