@@ -91,15 +91,17 @@ Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
     return sync_file_range(open_own_node(mount, node, O_RDONLY | O_NONBLOCK).get_value(), 0, 0,
                            SYNC_FILE_RANGE_WRITE_AND_WAIT);
   };
+  const auto is_truncating = [&state, node] {
+    const KernelNode* file = state.nodes.find_node(node);
+    return file != nullptr && file->page_cache.is_truncating();
+  };
+  const bool was_truncating = is_truncating();
   if (!kMayOmitFlush || co_await state.kernel.call_own_mount(write_pages) != 0) {
     co_return co_await drop_mapped_pages(state, node);
   }
   CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(state, node));
   // Before Linux 6.16, that omits the write-backs which the kernel withholds during a truncation.
-  if (const KernelNode* file = state.nodes.find_node(node);
-      file == nullptr || !file->page_cache.is_truncating()) {
-    co_return Status();
-  }
+  if (!was_truncating && !is_truncating()) co_return Status();
   co_await state.file_notifier.wait_for_inode_lock(node);
   co_return co_await collect_invalidated_pages(state, node);
 }

@@ -132,17 +132,6 @@ class MountUnavailableFilesTest : public ClusterFixture {
       done
     )sh" + script);
   }
-
-  // Reads and locks the small file and renames its directory, after `script` has started reads.
-  [[nodiscard]] Outcome use_small_file_beside(const std::string& script) const {
-    return run_without_data_disks("mkdir a/source; mv a/small a/source" + script + R"sh(
-      {
-        timeout -s KILL 30 cat
-        timeout -s KILL 30 flock --nonblock 0
-        timeout -s KILL 30 mv a/source a/destination
-      } <>a/source/small
-    )sh");
-  }
 };
 
 TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailableOne) {
@@ -157,19 +146,37 @@ TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailable
 }
 
 TEST_F(MountUnavailableFilesTest, BlockedDirectReadsDoNotDelayTheLockOrRenameOfAWritableFile) {
-  EXPECT_TRUE(use_small_file_beside(R"sh(
-    for index in {1..300}; do dd if=a/large1 of=/dev/null iflag=direct count=1 status=none & done
-    sleep 2
+  // The daemon of `c` cannot read the kernel's limit on background requests, so it has one of 256.
+  EXPECT_TRUE(run_without_data_disks(R"sh(
+    mkdir c a/source
+    mv a/small a/source
+    unshare --mount bash -ec '
+      [[ ! -d /sys/module/fuse ]] || mount -t tmpfs tmpfs /sys/module/fuse
+      reelfs mount --config cluster/client.toml c
+      trap "umount -l c" EXIT
+      for index in {1..300}; do dd if=c/large1 of=/dev/null iflag=direct count=1 status=none & done
+      sleep 2
+      exec <>c/source/small
+      cat
+      timeout -s KILL 30 flock --nonblock 0
+      timeout -s KILL 30 mv c/source c/destination'
   )sh"));
 }
 
 TEST_F(MountUnavailableFilesTest, BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile) {
-  EXPECT_TRUE(use_small_file_beside(R"sh(
+  EXPECT_TRUE(run_without_data_disks(R"sh(
+    mkdir a/source
+    mv a/small a/source
     perl -e '($fadvise_call, $will_need) = (221, 3);
       for (<a/large[12]>) {
         open(my $file, "<", $_) or die $!;
         syscall($fadvise_call, fileno($file), 4096 * $_, 4096, $will_need) for 1..128;
       }'
+    {
+      timeout -s KILL 30 cat
+      timeout -s KILL 30 flock --nonblock 0
+      timeout -s KILL 30 mv a/source a/destination
+    } <>a/source/small
   )sh"));
 }
 
