@@ -15,4 +15,4 @@ If that holder is blocked, the write-back omits only the bytes that equal the ol
 **Cost.** One notification for each page cache read of such a file: 1,000 to 1,700 fills of one page per second became 700 to 1,200, at a load of 50.
 
 **Still open.** A writer that waits for the page of a read looks like one that has copied to its predecessor. A store that restores the old value before that write
-returns is then lost. That took 8% of such stores while a third process dropped the pages continuously, and 1 of 3,700 without it. No test shows it.
+returns is then lost. That took 8% of such stores while a third process dropped the pages continuously, and 1 of 3,700 without it. `KnownIssueStoreRestoresAByteOfARunningWrite` shows it.

@@ -8,10 +8,13 @@
 #include <sys/uio.h>
 
 #include <bit>
+#include <csignal>
 #include <functional>
 #include <future>
+#include <thread>
 
 #include "cluster/mount_open_files_fixture.h"
+#include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -92,6 +95,30 @@ TEST_F(MountSplitWriteTest, StoreToARefilledPageDoesNotRevertTheWrite) {
   });
   ASSERT_EQ(fsync(file.get_value()), 0);
   EXPECT_EQ(read_file_text(open_file("b/file")).substr(0, 3), "nnn");
+}
+
+// The check is expected to fail, because the mount cannot tell that the write follows the read.
+TEST_F(MountSplitWriteTest, KnownIssueStoreRestoresAByteOfARunningWrite) {
+  const FileDescriptor file = open_file("a/file", O_RDWR | O_CREAT | O_SYNC);
+  ASSERT_TRUE(write_file_text(file, "o"));
+  const SharedMapping mapping(file, 1);
+  std::future<void> store;
+  write_with_pause(file, "", [&] {
+    EXPECT_STREQ(mapping.get_data(), "o");
+    EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+    store = std::async(std::launch::async, [&] {
+      EXPECT_TRUE(wait_until([&] { return *mapping.get_data() == '\0'; }));
+      // An earlier store becomes part of the write's request.
+      std::this_thread::sleep_for(200ms);
+      mapping.store_text(0, "o");
+      EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
+    });
+  });
+  store.get();
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  const std::string content = read_file_text(open_file("b/file"));
+  if (content == "o") GTEST_SKIP() << "the race did not occur";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "o"), "content");
 }
 
 TEST_F(MountSplitWriteTest, AppendFlagFromFcntlIsAtomicForAWriteOnlyDescriptor) {
