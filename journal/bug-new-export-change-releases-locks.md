@@ -21,7 +21,9 @@ Both tests failed before, and the three scripts pass.
 
 That second fix kept only a handle with the root of the directory's handle. Its independent retest moved a directory to another export and back, and two appenders lost 50 of 100 records.
 Any handle of an open is now kept. `OpenFileKeepsItsHandleAfterASecondChangeOfItsExport` failed before, and the script passes.
+An earlier directory handle also keeps it between two writable exports with other rules, as in 0.3.0 (`OpenFileKeepsItsHandleWhileBothExportsAreWritable`, which failed before).
 
 **Cost** (not measured). If a client has several exports, or another directory was exported earlier, each LOOKUP and OPEN of a file, and each page of a listing with attributes, reads at the home shard.
 
-**Remains.** A file that stays open follows the earlier export, also for that client's later opens through an export with equal rules. Linux caches two handles of one file separately.
+**Remains.** A file that stays open follows the earlier export, also for that client's later opens through an export with equal rules. Linux caches two handles of one file separately. They still arise if a file is opened
+under an export with other rules, and its directory then returns (`KnownIssueOpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules`). 0.3.0 ignored that export, and had one handle.

@@ -4,12 +4,16 @@
 
 **Cause.** `nfs_post_op_update_inode_force_wcc_locked` attributes the whole difference of the change counter after a WRITE to that WRITE.
 
-**Fix.** From feature version 3, the change attribute is twice the counter. The GETATTR after WRITE, ALLOCATE and DEALLOCATE returns one less, unless it asks for the type too, which Linux does not.
+**Fix.** From feature version 3, the change attribute is twice the counter. The GETATTR after WRITE, ALLOCATE and DEALLOCATE returns one more, unless it asks for the type too, which Linux does not.
 The client then finds a change at its next GETATTR.
 
 **The first fix lost data.** It omitted the attribute, so Linux took a delayed reply from before the WRITE for a newer one (`nfs_inode_attrs_cmp`), and lowered the size. A later independent test of clients found that
 a single appender lost 1 to 5% of its records beside readers. Declaring the attribute as unordered would not reach the mounts that predate an upgrade.
 
-**Test.** `NfsOpen.ChangeAttributeAfterAChangeOfContentLiesBetweenTheOldAndTheNewOne` failed with the first fix. The scripts of both finds pass: 0 of 22,038 records were lost.
+**So did the second,** which returned one less. Its independent retest lost up to 2% of the records of a writer that alternated buffered and direct writes.
+With one more, no reply can seem newer that would not with the true value. The attribute is now also declared unordered, so new mounts do not compare it at all.
+
+**Tests.** `NfsOpen.ChangeAttributeAfterAChangeOfContentLiesBetweenTheNewAndTheNextOne` and `ChangeAttributeIsDeclaredUnordered` failed with the second fix.
+The scripts of all three finds pass, also with the ordered declaration that earlier mounts keep.
 
 **Cost.** A client reads a file from the server again after it has written and closed it.

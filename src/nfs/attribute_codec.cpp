@@ -57,7 +57,7 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kType:
       return write(convert_file_type(inode.type));
     case Attribute::kChange:
-      return write(make_change_attribute(source.map, inode.change_counter) -
+      return write(make_change_attribute(source.map, inode.change_counter) +
                    (source.has_intermediate_change ? 1 : 0));
     case Attribute::kSize:
       return write(inode.size);
@@ -115,8 +115,11 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kUniqueHandles:
     case Attribute::kExtendedAttributeSupport:
       return write(true);
-    // NFS4_CHANGE_TYPE_IS_MONOTONIC_INCR, FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
+    // NFS4_CHANGE_TYPE_IS_UNDEFINED. With an ordered type, Linux applies the size of a delayed
+    // reply after a direct write, which does not raise its copy of the change attribute.
     case Attribute::kChangeType:
+      return write(uint32_t{4});
+    // FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
     case Attribute::kHandleExpiryType:
     case Attribute::kReadError:
     case Attribute::kAclSupport:

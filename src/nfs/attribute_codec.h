@@ -24,7 +24,7 @@ struct AttributeSource {
   const Attributes& attributes;
   FileSystemUsage usage;
   uint32_t minor_version = kNfsMinorVersion;
-  // The change attribute is then between that of the previous change counter and that of this one.
+  // The change attribute is then between that of this change counter and that of the next one.
   bool has_intermediate_change = false;
 };
 

@@ -90,7 +90,12 @@ Task<Result<SelectedFile>> Compound::find_child_file(InodeId inode, FileType typ
     earlier_handle.export_root = is_shared ? current_file->handle.export_root : root;
     const Result<InodeId> earlier_root = co_await find_covering_root(earlier_handle);
     if (metadata::has_transient_error(earlier_root)) co_return make_error(earlier_root.error());
-    if (earlier_root && (is_shared || *exports_->find_rules(*earlier_root) == get_export_rules())) {
+    if (!earlier_root) continue;
+    const ExportRules& earlier_rules = *exports_->find_rules(*earlier_root);
+    // Two writable handles would have separate sizes, and overwrite each other's appends.
+    const bool are_both_writable = !earlier_rules.is_read_only && !get_export_rules().is_read_only;
+    if (is_shared || earlier_rules == get_export_rules() ||
+        (are_both_writable && has_changed_export())) {
       child.handle = earlier_handle;
       break;
     }

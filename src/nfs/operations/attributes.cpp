@@ -130,8 +130,8 @@ Task<Status> execute_operation(Compound& compound, const AccessOperation& operat
 
 Task<Status> execute_operation(Compound& compound, const GetAttributesOperation& operation) {
   // Linux attributes the whole difference of the change attribute to its own change, and with the
-  // final value would keep pages that another client has overwritten. The value must still rise,
-  // or a delayed reply would lower the size. Other clients ask for all attributes here.
+  // final value would keep pages that another client has overwritten. With a lower one,
+  // a delayed reply would lower the size. Other clients ask for all attributes here.
   const bool has_intermediate_change = compound.follows_content_change() &&
                                        !operation.attributes.has_attribute(Attribute::kType) &&
                                        compound.get_map().feature_version >= kFeatureVersion3;

@@ -134,6 +134,39 @@ TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   check_handle();
 }
 
+TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  const std::string frame = open_frame(shot).handle;
+  const auto look_up_frame = [&] {
+    return std::string(
+        farm_.run_compound(PutHandleOperation{shot}, LookupOperation{"frame"}, GetHandleOperation())
+            .get_result());
+  };
+  const Export squashing{.path = "/show/final",
+                         .networks = {parse_ip_network("10.0.0.0/8").value()},
+                         .is_read_only = false};
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), squashing))));
+  EXPECT_EQ(look_up_frame(), frame);
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_EQ(write_file(look_up_frame()), NfsStatus::kReadOnly);
+}
+
+// The check is expected to fail: the first handle would bypass the rules of the second export.
+TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  Export inner = make_loopback_export();
+  inner.path = "/show/final";
+  inner.networks = {parse_ip_network("10.0.0.0/8").value()};
+  inner.resolves_groups = true;
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), inner))));
+  const std::string frame = open_frame(shot).handle;
+  rename_natively({final_, "shot"}, {show_, "shot"});
+  const std::string second_handle = open_frame(shot).handle;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_handle, frame), "second_handle");
+}
+
 TEST_F(NfsUpgradeTest, OpenFileKeepsItsHandleInsideAnExportWithOtherRules) {
   native_.create_directory(kRootInode, "shot");
   const auto shot =

@@ -62,7 +62,7 @@ TEST_F(NfsOpen, ExtendedAttributeChangeDoesNotReportTheCounterOfARemoteWrite) {
 
 // Linux would attribute the whole difference, with the writes of other clients, to its own change.
 // It also lowers the size after a delayed reply whose change attribute is not less than its own.
-TEST_F(NfsOpen, ChangeAttributeAfterAChangeOfContentLiesBetweenTheOldAndTheNewOne) {
+TEST_F(NfsOpen, ChangeAttributeAfterAChangeOfContentLiesBetweenTheNewAndTheNextOne) {
   nfs_.minor_version = kExtendedMinorVersion;
   const OpenedFile file = nfs_.open_file("frame");
   const auto get_change_after = [&](const auto&... operations) {
@@ -71,15 +71,24 @@ TEST_F(NfsOpen, ChangeAttributeAfterAChangeOfContentLiesBetweenTheOldAndTheNewOn
     return XdrDecoder(reply.get_result().values).read_value<uint64_t>();
   };
   const auto check_operation = [&](const auto& operation) {
-    const uint64_t before = get_change_after();
     const uint64_t reported = get_change_after(operation);
-    EXPECT_LT(before, reported);
+    EXPECT_LT(get_change_after(), reported);
+    nfs_.write_file(file, 0, "next");
     EXPECT_LT(reported, get_change_after());
   };
   const AllocateOperation range{file.state, 0, 10};
   check_operation(WriteOperation{.data = "tile"});
   check_operation(range);
   check_operation(DeallocateOperation{range});
+}
+
+// With an ordered type, Linux applies the size of a delayed reply after a direct write.
+TEST_F(NfsOpen, ChangeAttributeIsDeclaredUnordered) {
+  constexpr uint32_t kUndefinedChangeType = 4;
+  nfs_.minor_version = kExtendedMinorVersion;
+  const auto reply =
+      nfs_.run_compound(PutRootHandleOperation(), GetAttributesOperation{{Attribute::kChangeType}});
+  EXPECT_EQ(reply.get_result().values, encode_xdr(kUndefinedChangeType));
 }
 
 }  // namespace
