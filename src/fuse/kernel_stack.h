@@ -30,6 +30,7 @@ class KernelStack {
     return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+")) &&
            !is_path_walk();
   }
+  [[nodiscard]] bool is_in_overlay() const { return absl::StrContains(frames_, " ovl_"); }
   // True for the lookup of a name that has a dentry. No reply to it moves a dentry.
   [[nodiscard]] bool is_revalidation() const {
     return absl::StrContains(frames_, " fuse_dentry_revalidate+");

@@ -39,7 +39,9 @@ Task<Status> run_link_removal(Request& request, InodeId inode, Task<Status> remo
   auto held_inode = id ? hold_if_referenced(request, state.nodes.get_node(*id)) : nullptr;
   CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await std::move(removal)));
   KernelNode* node = held_inode ? state.nodes.find_node(*id) : nullptr;
-  if (node != nullptr && !node->may_have_other_dentry) node->held_inode = std::move(held_inode);
+  // An inotify watch keeps a node that has another link.
+  if (node != nullptr && !node->may_have_other_dentry && !node->may_have_other_parent)
+    node->held_inode = std::move(held_inode);
   co_return Status();
 }
 

@@ -162,6 +162,8 @@ void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes
 void Request::reply_with_node(KernelNodeId id, const Attributes& attributes) {
   KernelNode& node = state_.nodes.get_node(id);
   ++node.lookup_count;
+  node.may_have_other_dentry = true;
+  node.held_inode.reset();
   node.permissions.observe_attributes(attributes);
   send_entry({.ino = id.value, .attr = convert_to_stat(attributes)});
 }

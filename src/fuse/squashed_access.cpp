@@ -35,10 +35,9 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   // A special file is writable in a read-only file system.
   const bool needs_check =
       is_squashed ? access_mask != 0 : (access_mask & kAccessWrite) != 0 && !is_special;
-  if (!needs_check ||
-      (node.directory && !KernelStack(read_kernel_stack(thread_id)).is_getattr_outside_walk())) {
-    co_return Status();
-  }
+  if (!needs_check) co_return Status();
+  const KernelStack stack(read_kernel_stack(thread_id));
+  if (node.directory && !stack.is_getattr_outside_walk()) co_return Status();
   // The daemon enters its own root in order to open file handles.
   if (is_own_thread(thread_id)) co_return Status();
   if (is_special) {
@@ -47,7 +46,9 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   }
   if (is_squashed) CO_RETURN_IF_ERROR(co_await request.load_groups());
   Status status = co_await session.check_access(request.read_credentials(), inode, access_mask);
-  const bool is_refused = has_error(status, ErrorCode::kReadOnly) ||
+  // overlayfs writes to a copy of its lower inode.
+  const bool needs_writable_inode = stack.is_permission_check() && !stack.is_in_overlay();
+  const bool is_refused = (needs_writable_inode && has_error(status, ErrorCode::kReadOnly)) ||
                           (is_squashed && has_error(status, ErrorCode::kAccessDenied));
   co_return is_refused ? status : Status();
 }

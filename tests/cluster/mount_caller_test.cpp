@@ -196,6 +196,19 @@ TEST_F(MountSemanticsTest, LocallyRemovedFileIsHeldUntilItsPathDescriptorIsClose
   )sh"));
 }
 
+// The size refresh creates a second dentry, which prevents the kernel's FORGET.
+TEST_F(MountSemanticsTest, RemovedFileIsReclaimedAfterASizeRefresh) {
+  ASSERT_TRUE(run_script("echo old >a/log"));
+  ASSERT_TRUE(open_file("a/log", O_PATH).is_open());
+  const FileDescriptor remote_file = open_file("b/log", O_PATH);
+  EXPECT_TRUE(run_script(fmt::format(R"sh(
+    exec 3<a/log; cat <&3; echo longer >>b/log; cat a/log; exec 3<&-
+    rm a/log
+    while getfattr -d /proc/{}/fd/{}; do sleep 0.2; done
+  )sh",
+                                     getpid(), remote_file.get_value())));
+}
+
 // Gives user 1000 the groups 2001 to 2003 in the name service of a new mount namespace.
 constexpr char kNameServiceScript[] = R"sh(
   echo artist:x:1000:1000::/:/bin/false >passwd

@@ -180,6 +180,32 @@ TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
   EXPECT_TRUE(run_script("test -w show/fifo; : <>show/fifo"));
 }
 
+TEST_F(MountExportTest, OverlayOfAReadOnlyExportIsWritable) {
+  if (!run_script("grep -w overlay /proc/filesystems")) GTEST_SKIP() << "overlayfs is not loaded";
+  ASSERT_TRUE(mount_export("--no-root-squash"));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir a/show/shot layers; touch a/show/shot/frame
+    unshare --mount bash -euxc '
+      mount -t tmpfs tmpfs layers; cd layers; mkdir upper work merged
+      mount -t overlay -o lowerdir=../show,upperdir=upper,workdir=work overlay merged
+      test -w merged/shot; test -w merged/shot/frame'
+  )sh"));
+}
+
+TEST_F(MountExportTest, KnownIssuePropagatedMountBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  const Outcome outcome = run_script(R"sh(
+    mkdir shared copy; mount -t tmpfs --make-shared tmpfs shared; mkdir shared/show
+    mount --bind --make-slave shared copy
+    trap 'umount -l copy shared' EXIT
+    reelfs mount --config worker/client.toml shared/show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until test -w shared/show; do ((SECONDS < 60)); sleep 0.2; done
+    touch copy/show/frame
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
+}
+
 TEST_F(MountExportTest, AccessReportsThatASnapshotIsReadOnly) {
   ASSERT_TRUE(run_script(
       "touch a/frame; reelfs snapshot create --config cluster/client.toml --name nightly"));
