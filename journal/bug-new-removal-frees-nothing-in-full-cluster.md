@@ -4,7 +4,8 @@
 
 **Cause.** [An earlier fix](bug-069-deletion-in-full-cluster.md) postpones the reclamation of an inode whose inline data would be copied into a snapshot. That also kept all of its chunks.
 
-**Fix.** Such an inode now loses its blocks at once. Only the inline data and the extended attributes wait.
+**Fix.** From feature version 3, such an inode loses its blocks at once. Only the inline data and the extended attributes wait.
+The inode is stale from then on; a retest noticed that a delayed NFS open could otherwise read the truncated file.
 
 **Test.** `FullClusterSnapshotTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without the fix. The report's script passes.
 

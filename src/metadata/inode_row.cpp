@@ -26,7 +26,7 @@ std::optional<Duration> find_minimum_time_step(const InodeRow& row, const Change
 
 Result<InodeRow> load_inode(storage::View& view, InodeId inode) {
   std::optional<InodeRow> row = view.get_row<InodeRow>(make_inode_key(inode));
-  if (!row) return make_error(ErrorCode::kStaleInode);
+  if (!row || row->is_partly_reclaimed) return make_error(ErrorCode::kStaleInode);
   return std::move(*row);
 }
 

@@ -64,6 +64,8 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   FileTail tail;
   // From feature version 3.
   std::optional<CreatingOpen> creating_open;
+  // Set by reclaim_blocks, after which load_inode fails. From feature version 3.
+  bool is_partly_reclaimed = false;
 };
 
 // Exceeds every change counter that a forced recovery until `term` has discarded.

@@ -72,7 +72,7 @@ Task<Status> ContentMaintenance::continue_erasure(InodeId inode) {
   EditOutcome outcome;
   const auto erase_blocks = [&](storage::View& view) -> Status {
     outcome = {};
-    const Result<InodeRow> stored_row = load_inode(view, inode);
+    const auto stored_row = view.get_row<InodeRow>(make_inode_key(inode));
     // The erasure of a reclaimed inode continues without its row.
     InodeRow row = stored_row.value_or(InodeRow{.has_pending_erasure = true});
     ContentEditor(view, inode, row, leader_.get_options().files, outcome).continue_erasure();

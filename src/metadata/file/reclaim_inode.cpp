@@ -17,6 +17,7 @@ void reclaim_blocks(storage::View& view, InodeId inode, InodeRow row, const Opti
   if (row.block_count == 0 || row.has_pending_erasure) return;
   // Only a pending erasure makes it fail.
   static_cast<void>(ContentEditor(view, inode, row, options, outcome).set_size(row.inline_size));
+  row.is_partly_reclaimed = true;
   view.put_row(make_inode_key(inode), row);
 }
 

@@ -246,7 +246,7 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
       file::EditOutcome outcome;
       for (const InodeId inode : batch) {
         if (retained_inodes_.contains(inode)) continue;
-        Result<InodeRow> row = load_inode(view, inode);
+        std::optional<InodeRow> row = view.get_row<InodeRow>(make_inode_key(inode));
         if (row && row->link_count == 0 && needs_another_cycle(inode, *row)) {
           has_held_orphans_ = true;
           if (row->anonymous_state == AnonymousState::kWasLinked)
@@ -255,7 +255,10 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
         }
         if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row)) {
           record_coverage("session.reclamation_awaits_space");
-          file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files, outcome);
+          if (leader_.get_router().get_map().feature_version >= kFeatureVersion3) {
+            file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files,
+                                 outcome);
+          }
           has_held_orphans_ = true;
           continue;
         }

@@ -187,8 +187,14 @@ TEST_F(FullClusterSnapshotTest, RemovalFreesTheChunksThatNoSnapshotHas) {
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
   simulator_.run_for(1min);
   EXPECT_EQ(count_chunk_bytes(), 0);
+  // A delayed open must not find a truncated file.
+  EXPECT_TRUE(
+      has_error(run_client(session_->call(GetAttributesRequest{inode_})), ErrorCode::kStaleInode));
   published_files_ = {{"/.snapshot/before/frame", published_files_.at("/frame")}};
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(contents_), 0);
 }
 
 TEST_F(FullClusterSnapshotTest, TruncationThatWouldCopyContentIsRefused) {
