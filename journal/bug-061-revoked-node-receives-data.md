@@ -11,6 +11,6 @@
 **Tests.** `ExportChangeTest.RevokedNodeGetsNoFileData` and `StatusNamesARevokedNode` failed before the fix. `RevokedNodeTest` covers the TLS handshake.
 
 **Clients** accepted that node as a server. They now fetch the revocations from a node with a confirmed map after mounting and about once a minute, and check servers in the same way.
-`ClientRevocationTest.ClientsSendNothingToARevokedNode` counted 186 frames without the check. It replaces an expected failure that used a bare channel instead of the client library.
+`ClientRevocationTest.ClientsSendNothingToARevokedNode` counted 186 frames without the check.
 
-**Remains.** A client that only ever asks an impostor with the revoked key learns nothing, and older mounts never ask. Clients can read the revoked names.
+**Remains.** Until its next fetch, a client accepts the node (`KnownIssueFirstRequestOfAClientRefusesARevokedNode`). A client that only ever asks an impostor with the revoked key learns nothing, and older mounts never ask. Clients can read the revoked names.

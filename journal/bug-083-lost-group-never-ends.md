@@ -5,5 +5,5 @@
 - **Cause:** such a group never got successors, and there was no way to give a disk up.
 - **Fix:** lost members are replaced, so the group completes when the files are deleted. `disk remove` and `node remove` take `--accept-data-loss`, after which reads return `EIO`.
   Groups with unrecoverable chunks are repaired last.
-- **Test:** `HandoverTest.AcceptedLossFailsReadsAndEndsWhenTheFilesAreDeleted`. It needs the new option, so it could not run before the fix.
+- **Test:** `HandoverTest.AcceptedLossFailsReadsAndEndsWhenTheFilesAreDeleted`. It fails if the option is ignored, and if lost members are not replaced.
 - **Cost and limits:** without the option, reads still wait, because a replaced disk may return intact. Such a group blocks `safe-to-stop` until its lost files are deleted.

@@ -12,6 +12,6 @@ files whose names are lost to `/lost+found`.
 **Tests.** `FsckRepairTest.MissingPartitionGivesAnErrorUntilItIsCreatedAgain`, `RemovesAPartitionThatTheLayoutLacks` and `ShrinksAPartitionThatOverlapsTheNextOne`, which failed without the fix.
 
 **The half-moved directory** of find 11 needed no change here. Its script blocked 4 of 72 calls with the released build, and none with this one, also before the fix above.
-A variant that opens and lists both names passed too. Which earlier change of the mount ended the hang was not traced, and it has no regression test.
+A variant that opens and lists both names passed too. Which earlier change of the mount ended the hang was not traced. `MountDamagedTreeTest.DirectoryWithTwoNamesBlocksNoCaller` creates that damage; its `stat` blocked with the released build.
 
 **Remains.** Before feature version 3, lookups and listings still wait for the repair, because earlier releases do not confirm a `kWrongShard`.

@@ -4,5 +4,5 @@
 - **Symptom:** `node add` lowered `df` from 1,045 to 223 MiB, and writes failed.
 - **Cause:** with two racks, every chunk needs a copy in each.
 - **Fix:** `node add` refuses the first node of a rack if the capacity would fall by over 10%, unless `--new-rack` is given. Ignoring small racks was rejected, because it narrows the promise to survive a rack.
-- **Test:** `GroupPlannerTest.FirstNodeOfARackIsRefusedIfItLimitsTheCapacity`. It calls the new check, so it could not run before the fix.
+- **Test:** `GroupPlannerTest.FirstNodeOfARackIsRefusedIfItLimitsTheCapacity`. It fails with the check disabled.
 - **Cost and limits:** the estimate assumes equal machines. With `--new-rack`, the capacity is still low until the rack is complete.

@@ -16,3 +16,4 @@
   A rack of nodes without data disks is still needed, because its disks also hold metadata. Clients can fill its margin.
 - **Retest:** an independent retest found that every forecast fitted while the available space was 0, and that running handovers hid members from it. The forecast now finishes those first,
   checks the space without an incomplete rack too, and fails if members stay for lack of space. `FullClusterRefusesADrain`, `RunningMovesDoNotHideTheSizeOfADrain` and `RebuildBesideAFullRackLeavesSpaceInTheOthers` failed before.
+  `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` and `ClientWritesAfterTheRequestForADrainThatDoesNotFit` repeat the testers' scripts in the simulation. Both get `ENOSPC` with the earlier planner.

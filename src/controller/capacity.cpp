@@ -172,9 +172,30 @@ uint64_t find_bytes_without_incomplete_rack(const ClusterMap& map, const TargetT
   return storable_bytes;
 }
 
+// Returns the most that one group of copies with an absent data disk still takes. Writers store
+// those on a majority, as they do while the whole machine is down.
+uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& targets) {
+  uint64_t largest_bytes = 0;
+  for (const ChunkGroupInfo& group : map.chunk_groups) {
+    if (group.storage_class != StorageClass::kBulkReplicated || group.is_closed) continue;
+    size_t alive_count = 0;
+    uint64_t writable_bytes = UINT64_MAX;
+    for (size_t index = 0; index < group.members.size(); ++index) {
+      const TargetStatus& status = targets.get_status(group.get_member_target(index));
+      if (!status.is_alive) continue;
+      ++alive_count;
+      writable_bytes = std::min(writable_bytes, status.writable_bytes);
+    }
+    if (alive_count < group.members.size() && 2 * alive_count > group.members.size())
+      largest_bytes = std::max(largest_bytes, writable_bytes);
+  }
+  return largest_bytes;
+}
+
 uint64_t compute_uniform_capacity(ClusterMap map) {
   const NodeStatus status{.disk_usage = {.total_bytes = uint64_t{1} << 30}};
   for (NodeInfo& node : map.nodes) node.data_disks.clear();
+  map.chunk_groups.clear();
   return compute_capacity(map, std::vector(map.nodes.size(), &status)).total_bytes;
 }
 
@@ -203,13 +224,14 @@ ClusterCapacity compute_capacity(const ClusterMap& map,
   ClusterCapacity capacity{
       find_bulk_space(map, targets, &TargetStatus::total_bytes).find_storable_bytes(),
       available.find_storable_bytes()};
-  if (const uint64_t available_bytes =
-          find_bytes_without_incomplete_rack(map, targets, &TargetStatus::writable_bytes);
-      available_bytes > capacity.available_bytes && flash.find_storable_bytes() > 0) {
-    capacity.available_bytes = available_bytes;
+  const uint64_t degraded_bytes =
+      std::max(find_bytes_without_incomplete_rack(map, targets, &TargetStatus::writable_bytes),
+               find_bytes_of_degraded_group(map, targets));
+  if (degraded_bytes > capacity.available_bytes && flash.find_storable_bytes() > 0) {
+    capacity.available_bytes = degraded_bytes;
     capacity.total_bytes =
-        std::max(capacity.total_bytes,
-                 find_bytes_without_incomplete_rack(map, targets, &TargetStatus::total_bytes));
+        std::max({capacity.total_bytes, degraded_bytes,
+                  find_bytes_without_incomplete_rack(map, targets, &TargetStatus::total_bytes)});
   }
   // The number of a domain is the id of its first node.
   for (const uint32_t domain : available.list_limiting_domains()) {

@@ -199,15 +199,20 @@ std::vector<ChunkGroupId> GroupPlanner::list_groups_to_evacuate() const {
 }
 
 void GroupPlanner::evacuate_disks() {
-  const std::vector<ChunkGroupId> groups = list_groups_to_evacuate();
-  if (groups.empty()) return;
-  const bool keeps_margin = !can_finish_evacuation(map_, targets_);
-  for (const ChunkGroupId id : groups) evacuate_group(map_.chunk_groups[id.value], keeps_margin);
+  // The forecast takes 0.2 s for a rack of 96 disks, so it waits until a margin is at stake.
+  std::optional<bool> does_fit;
+  const auto may_use_margin = [&] {
+    if (!does_fit) does_fit = can_finish_evacuation(map_, targets_);
+    return *does_fit;
+  };
+  for (const ChunkGroupId id : list_groups_to_evacuate())
+    evacuate_group(map_.chunk_groups[id.value], may_use_margin);
 }
 
-void GroupPlanner::evacuate_group(ChunkGroupInfo& group, bool keeps_margin) {
+void GroupPlanner::evacuate_group(ChunkGroupInfo& group,
+                                  const std::function<bool()>& may_use_margin) {
   int64_t margin_factor = 0;
-  if (keeps_margin && member_sizes_[group.id.value] > 0)
+  if (member_sizes_[group.id.value] > 0)
     margin_factor =
         compute_repair_priority(map_, group) == RepairPriority::kMostUrgentRepair ? 1 : 2;
   for (const bool is_lost : {true, false}) {
@@ -217,7 +222,9 @@ void GroupPlanner::evacuate_group(ChunkGroupInfo& group, bool keeps_margin) {
         continue;
       }
       try_move(group, index, [&](StorageTarget target) {
-        return can_hold(target, group, margin_factor * get_nearly_full_limit(target)) &&
+        return can_hold(target, group, 0) &&
+               (can_hold(target, group, margin_factor * get_nearly_full_limit(target)) ||
+                may_use_margin()) &&
                (is_lost || !breaks_spread(group, index, target));
       });
     }
@@ -241,7 +248,7 @@ GroupPlanner::Forecast GroupPlanner::forecast_evacuation(ClusterMap map, TargetT
   }
   for (const ChunkGroupId id : groups) {
     do {
-      planner.evacuate_group(map.chunk_groups[id.value], /*keeps_margin=*/false);
+      planner.evacuate_group(map.chunk_groups[id.value], [] { return true; });
     } while (finish_all_handovers(map.chunk_groups[id.value]));
   }
   for (const TargetStatus& status : planner.targets_.list_targets()) {

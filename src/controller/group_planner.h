@@ -96,7 +96,7 @@ class GroupPlanner {
                              ChunkGroupId stored_group);
   // Returns the groups with a member that must leave, the most urgent first.
   [[nodiscard]] std::vector<ChunkGroupId> list_groups_to_evacuate() const;
-  void evacuate_group(ChunkGroupInfo& group, bool keeps_margin);
+  void evacuate_group(ChunkGroupInfo& group, const std::function<bool()>& may_use_margin);
   // Moves member `index` to a target with fewer conflicts that `has_space` accepts.
   bool try_widen_spread(ChunkGroupInfo& group, size_t index, const TargetFilter& has_space);
   // True if moving member `index` to `target` leaves the chunks of `group` less protected than they

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""24 mounts each write one 16 MiB frame as stripes, to seven nodes whose data disks take 3 MiB/s. That needs about 30 s, but
-writes are given up and repeated, and few frames are stored.
+"""12 mounts each write one 16 MiB frame as stripes, to seven nodes whose data and metadata disks together take 1 MiB/s.
+That needs about 41 s, but writes are given up and repeated, and few frames are stored.
 
 --control writes the same frames one after another.
 """
@@ -9,7 +9,7 @@ import time
 
 from fixture import ChildCall, Cluster, build_slow_disk_prefix, run_scenario, write_file
 
-DISK_MIB_PER_SECOND, MOUNT_COUNT, FRAME_MIB = 3, 24, 16
+DISK_MIB_PER_SECOND, MOUNT_COUNT, FRAME_MIB = 1, 12, 16
 TIMEOUT_SECONDS = 100
 
 

@@ -1,4 +1,6 @@
 // Workers with a cache each, as mounts have, while nodes fail and return. All times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/run_workload.h"
 #include "support/cluster_test.h"
 
@@ -14,7 +16,7 @@ class FarmFaultTest : public ClusterTest {
     start_cluster(make_options(kNodeCount));
     simulator_.get_network().set_conditions({.minimum_delay = 1ms, .maximum_delay = 2ms});
     return run_workload(*cluster_, load_, /*sessions_per_client=*/1, [&] {
-      set_packet_costs(*cluster_, {.packet = 150us, .handshake = 1ms});
+      set_packet_costs(*cluster_, {.packet = packet_cost_, .handshake = 1ms});
       inject_fault();
       simulator_.run_for(2s);
       simulator_.get_network().heal_partitions();
@@ -32,6 +34,7 @@ class FarmFaultTest : public ClusterTest {
     }
   }
 
+  Duration packet_cost_ = 150us;
   bench::Options load_{.workload = "farm",
                        .session_count = 60,
                        .duration = 10s,
@@ -65,6 +68,18 @@ TEST_F(FarmFaultTest, OverloadEndsWithTheLoad) {
   EXPECT_LT(first_count, load_.surge_factor * load_.rate / 2);
   EXPECT_GT(measurements.timeline.at(1).operations.get_count(), first_count * 9 / 10);
   expect_no_backlog(measurements, 3);
+}
+
+TEST_F(FarmFaultTest, KnownIssueVerySlowServersKeepServingAfterASurge) {
+  packet_cost_ = 600us;
+  load_.session_count = 300;
+  load_.rate = 800;
+  load_.move_rate = 4;
+  load_.surge_factor = 10;
+  load_.surge_duration = 3s;
+  const bench::Measurements measurements = run_farm([] {});
+  const uint64_t operation_count = measurements.timeline.at(8).operations.get_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(operation_count, load_.rate / 2), "operation_count");
 }
 
 }  // namespace

@@ -11,7 +11,41 @@ class FullRackTest : public HandoverFixture {
   static constexpr size_t kMebibyte = size_t{1} << 20;
 
   void fill_disk(uint32_t node) { get_disk(node).set_capacity(get_disk(node).get_used_bytes()); }
+  void start_with_small_disks(const ClusterOptions& options, uint64_t disk_bytes) {
+    start_cluster(options);
+    for (NodeId node; node.value < options.node_count; node = node.get_next()) {
+      for (size_t index = 0; index < options.data_disk_count; ++index)
+        cluster_->get_data_disk(node, index).set_capacity(disk_bytes);
+    }
+    simulator_.run_for(10s);
+    capacity_bytes_ = collect_status().capacity.total_bytes;
+  }
+  // `percent` is of the initial capacity.
+  void write_frames(uint64_t percent, Duration interval) {
+    for (uint64_t size = 0; size < capacity_bytes_ * percent / 100; size += kMebibyte / 2) {
+      const std::string path = fmt::format("/{}", published_files_.size());
+      ASSERT_TRUE(is_ok(run_client(publish_file(path, kMebibyte / 2))));
+      simulator_.run_for(interval);
+    }
+  }
+
+  uint64_t capacity_bytes_ = 0;
 };
+
+TEST_F(FullRackTest, ClientWritesThroughoutARebuildThatDoesNotFitItsRack) {
+  start_with_small_disks(make_rack_options(6), 100 * kMebibyte);
+  ASSERT_NO_FATAL_FAILURE(write_frames(60, 0s));
+  get_host(5).cut_power();
+  write_frames(10, 1s);
+}
+
+TEST_F(FullRackTest, ClientWritesAfterTheRequestForADrainThatDoesNotFit) {
+  start_with_small_disks(make_disk_options(3, 2, 10s), 64 * kMebibyte);
+  ASSERT_NO_FATAL_FAILURE(write_frames(55, 50ms));
+  EXPECT_FALSE(set_disk_state(get_first_disk(0), NodeState::kDraining));
+  simulator_.run_for(25s);
+  write_frames(20, 200ms);
+}
 
 TEST_F(FullRackTest, RackThatHasLostAMachineDoesNotStopWrites) {
   start_with_files(make_rack_options(6));
@@ -25,6 +59,33 @@ TEST_F(FullRackTest, RackThatHasLostAMachineDoesNotStopWrites) {
   get_disk(2).set_capacity(SimulatedDisk::kDefaultCapacity);
   cluster_->start_node(NodeId(5));
   expect_recovery();
+}
+
+TEST_F(FullRackTest, MachineThatHasLostADiskDoesNotStopTheWritesOfThree) {
+  start_with_files(make_disk_options(3, 2, 10s));
+  fill_disk(0);
+  cluster_->get_data_disk(NodeId(0), 1).set_offline(true);
+  // The metadata disks keep their last quarter, and so take no file data.
+  SimulatedDisk& flash = get_host(0).get_data_disk();
+  ASSERT_TRUE(
+      flash.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(160 * kMebibyte));
+  flash.set_capacity(200 * kMebibyte);
+  simulator_.run_for(60s);
+  ASSERT_NO_FATAL_FAILURE(publish_files(kFileCount));
+  EXPECT_GE(get_coverage("chunk.majority_write"), kFileCount);
+  get_disk(0).set_capacity(SimulatedDisk::kDefaultCapacity);
+  cluster_->get_data_disk(NodeId(0), 1).set_offline(false);
+  cluster_->reload_node(NodeId(0));
+  expect_recovery();
+}
+
+TEST_F(FullRackTest, RestartBesideAFullDiskDoesNotStopWrites) {
+  start_with_files(make_disk_options(4, 1, 60min));
+  const NodeId leader = collect_status().shards.back().leader.value();
+  get_host(leader.value).kill_process();
+  fill_disk((leader.value + 1) % 4);
+  simulator_.run_for(30s);
+  publish_files(kFileCount);
 }
 
 TEST_F(FullRackTest, CompleteRackThatIsFullStopsWrites) {

@@ -1,5 +1,6 @@
 // Compaction on a real file system whose reserve is smaller than a segment.
 #include <absl/cleanup/cleanup.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/mount.h>
 
@@ -65,29 +66,42 @@ TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
     EXPECT_EQ(run_task_on_loop(loop, store->verify_chunk(chunk)), CopyState::kIntact);
 }
 
-using SmallSimulatedDiskTest = ChunkClusterTest;
+class SmallSimulatedDiskTest : public ChunkClusterTest {
+ protected:
+  // Fills a disk with chunks of one block, and deletes a third. The first `large_disk_chunk_count`
+  // are written before the disk shrinks. Returns whether a third of the deleted space returns.
+  bool does_space_return(uint64_t large_disk_chunk_count) {
+    options_.store = {};
+    options_.maintenance.abandoned_write_delay = 60min;
+    start_cluster(3);
+    ChunkStore& store = *nodes_[0]->store;
+    std::vector<ChunkReference> deleted_chunks;
+    for (uint64_t nonce = 0;; ++nonce) {
+      if (nonce == large_disk_chunk_count) get_disk(0).set_capacity(uint64_t{32} << 20);
+      const ChunkReference chunk{.id = {kRootInode, shard_->get_epoch(), nonce},
+                                 .size = kBlockSize};
+      if (!run_on_node(0, store.write_chunk(chunk, generate_content(nonce, kBlockSize)))) break;
+      if (nonce % 3 == 0) {
+        deleted_chunks.push_back(chunk);
+      } else {
+        EXPECT_TRUE(shard_->commit_chunk(chunk));
+      }
+    }
+    EXPECT_TRUE(run_on_node(0, store.delete_chunks(deleted_chunks)));
+    const uint64_t chunk_count = store.get_usage().chunk_count;
+    simulator_.run_for(1min);
+    EXPECT_EQ(store.get_usage().chunk_count, chunk_count);
+    return store.get_available_bytes() > deleted_chunks.size() * kBlockSize / 3;
+  }
+};
 
 TEST_F(SmallSimulatedDiskTest, DeletedSpaceOfSingleBlockChunksReturns) {
-  options_.store = {};
-  options_.maintenance.abandoned_write_delay = 60min;
-  start_cluster(3);
-  get_disk(0).set_capacity(uint64_t{32} << 20);
-  ChunkStore& store = *nodes_[0]->store;
-  std::vector<ChunkReference> deleted_chunks;
-  for (uint64_t nonce = 0;; ++nonce) {
-    const ChunkReference chunk{.id = {kRootInode, shard_->get_epoch(), nonce}, .size = kBlockSize};
-    if (!run_on_node(0, store.write_chunk(chunk, generate_content(nonce, kBlockSize)))) break;
-    if (nonce % 3 == 0) {
-      deleted_chunks.push_back(chunk);
-    } else {
-      ASSERT_TRUE(shard_->commit_chunk(chunk));
-    }
-  }
-  ASSERT_TRUE(run_on_node(0, store.delete_chunks(deleted_chunks)));
-  const uint64_t chunk_count = store.get_usage().chunk_count;
-  simulator_.run_for(1min);
-  EXPECT_GT(store.get_available_bytes(), deleted_chunks.size() * kBlockSize / 3);
-  EXPECT_EQ(store.get_usage().chunk_count, chunk_count);
+  EXPECT_TRUE(does_space_return(0));
+}
+
+TEST_F(SmallSimulatedDiskTest, KnownIssueDeletedSpaceOfSingleBlockChunksReturnsFromALargeSegment) {
+  const bool has_returned = does_space_return(440);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // What clients do about a revoked node.
+#include <gtest/gtest-spi.h>
+
 #include "restricted_client.h"
 
 namespace reelfs::server {
@@ -38,6 +40,13 @@ TEST_F(ClientRevocationTest, ClientsSendNothingToARevokedNode) {
         is_ok(simulator_.run_task(process->get_main_loop(), session->call(ListNodesRequest()))));
   EXPECT_EQ(request_count, 0);
   cluster_->get_host(NodeId(0)).kill_process();
+}
+
+TEST_F(ClientRevocationTest, KnownIssueFirstRequestOfAClientRefusesARevokedNode) {
+  revoke_credential({cluster_->get_host(NodeId(0)).get_name()});
+  simulator_.run_for(5s);
+  const bool is_answered = start_worker().send_raw(ListNodesRequest()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered), "is_answered");
 }
 
 }  // namespace
