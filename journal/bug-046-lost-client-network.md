@@ -15,3 +15,4 @@ Probing only other nodes would miss a failure between the node and the clients.
 A Linux guest that ignored pings waited 6.9 s when its node lost it. That costs eight broadcasts per second and node while no ping is answered.
 
 **Remains:** routed clients that ignore pings (`KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe`), and a failure that leaves one sampled client reachable.
+A retest also found that nothing is probed while no node has a connection (`KnownIssueNodeYieldsItsAddressesWhileNoClientIsConnected`). No fix was tried.

@@ -23,7 +23,9 @@ That second fix kept only a handle with the root of the directory's handle. Its 
 Any handle of an open is now kept. `OpenFileKeepsItsHandleAfterASecondChangeOfItsExport` failed before, and the script passes.
 An earlier directory handle also keeps it between two writable exports with other rules, as in 0.3.0 (`OpenFileKeepsItsHandleWhileBothExportsAreWritable`, which failed before).
 
+Keeping any handle was wrong too, as the next retest found: an open through one export got the handle of an open through another. A file's handle and its opens now also have the export root of the directory's handle,
+and only a handle from that root is kept. `OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport` and `OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules` failed before.
+
 **Cost** (not measured). If a client has several exports, or another directory was exported earlier, each LOOKUP and OPEN of a file, and each page of a listing with attributes, reads at the home shard.
 
-**Remains.** A file that stays open follows the earlier export, also for that client's later opens through an export with equal rules. Linux caches two handles of one file separately. They still arise if a file is opened
-under an export with other rules, and its directory then returns (`KnownIssueOpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules`). 0.3.0 ignored that export, and had one handle.
+**Remains.** A file that stays open follows the earlier export. If only one of the exports is writable, Linux caches the two handles separately.

@@ -12,3 +12,5 @@
 
 **After its deletion,** such an export served the later snapshot that reused its tag, as a script of the independent retest describes. That snapshot's creation now removes the export.
 `NfsExportChange.ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag` failed without that.
+
+**After its replacement,** `export add` kept the deleted snapshot, which the shards still served for a moment. The same retest found that. The command now reads the catalog (`ExportOfAReplacedSnapshotMovesToTheNewOne`).

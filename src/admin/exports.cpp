@@ -41,6 +41,12 @@ Task<Result<std::vector<Export>>> list_usable_exports(ClusterConnection& connect
   std::vector<Export> usable_exports;
   for (Export& entry : exports) {
     if (entry.path != path) continue;
+    // A shard serves a deleted snapshot until it has the new map.
+    if (is_snapshot_inode(entry.root) &&
+        std::ranges::count(connection.get_map().snapshot_catalog.snapshots,
+                           get_snapshot_tag(entry.root), &SnapshotInfo::tag) == 0) {
+      continue;
+    }
     const Result<Attributes> root = co_await caller.call_gateway(GetAttributesRequest{entry.root});
     if (has_error(root, ErrorCode::kStaleInode)) continue;
     CO_RETURN_IF_ERROR(root);

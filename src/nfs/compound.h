@@ -133,6 +133,10 @@ class Compound {
   Task<Result<SelectedFile>> find_child_file(InodeId inode, FileType type);
   // False if the last two methods cannot differ, because no other export can have covered a file.
   [[nodiscard]] bool may_have_other_handles() const;
+  // Returns those of a file's `opens` that were reached through a directory handle with the export
+  // root of the current one, or none if one of them has the handle of make_child_file.
+  [[nodiscard]] std::vector<home::OpenState> select_opens_with_other_handles(
+      std::vector<home::OpenState> opens) const;
 
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;

@@ -67,7 +67,8 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
       child.handle.snapshot_epoch = snapshot->epoch;
   }
   if (type != FileType::kDirectory) {
-    if (has_changed_export()) child.handle.export_root = child.covering_root;
+    if (has_changed_export())
+      child.handle.snapshot_origin = std::exchange(child.handle.export_root, child.covering_root);
     return child;
   }
   if (exports_->is_export_root(get_live_inode(inode)))
@@ -81,26 +82,36 @@ Task<Result<SelectedFile>> Compound::find_child_file(InodeId inode, FileType typ
   SelectedFile child = make_child_file(inode, type);
   if (type != FileType::kRegular || !may_have_other_handles()) co_return child;
   const home::ListOpenExportRootsRequest request{get_client(), {inode}};
-  CO_ASSIGN_OR_RETURN(const auto roots, co_await call_home(request));
-  if (std::ranges::count(roots.at(0), child.handle.export_root) > 0) co_return child;
-  for (const InodeId root : roots.at(0)) {
+  CO_ASSIGN_OR_RETURN(const auto opens, co_await call_home(request));
+  for (const home::OpenState& open : select_opens_with_other_handles(opens.at(0))) {
     // An open from before feature version 3 would end with the CLOSE of a second handle.
-    const bool is_shared = root == InodeId();
+    const bool is_shared = open.export_root == InodeId();
     FileHandle earlier_handle = child.handle;
-    earlier_handle.export_root = is_shared ? current_file->handle.export_root : root;
+    earlier_handle.export_root = is_shared ? current_file->handle.export_root : open.export_root;
+    earlier_handle.snapshot_origin = open.directory_root;
     const Result<InodeId> earlier_root = co_await find_covering_root(earlier_handle);
     if (metadata::has_transient_error(earlier_root)) co_return make_error(earlier_root.error());
     if (!earlier_root) continue;
     const ExportRules& earlier_rules = *exports_->find_rules(*earlier_root);
     // Two writable handles would have separate sizes, and overwrite each other's appends.
     const bool are_both_writable = !earlier_rules.is_read_only && !get_export_rules().is_read_only;
-    if (is_shared || earlier_rules == get_export_rules() ||
-        (are_both_writable && has_changed_export())) {
+    if (is_shared || earlier_rules == get_export_rules() || are_both_writable) {
       child.handle = earlier_handle;
       break;
     }
   }
   co_return child;
+}
+
+std::vector<home::OpenState> Compound::select_opens_with_other_handles(
+    std::vector<home::OpenState> opens) const {
+  std::erase_if(opens, [this](const home::OpenState& open) {
+    const InodeId root = open.directory_root != InodeId() ? open.directory_root : open.export_root;
+    return root != InodeId() && root != current_file->handle.export_root;
+  });
+  if (std::ranges::count(opens, current_file->covering_root, &home::OpenState::export_root) > 0)
+    opens.clear();
+  return opens;
 }
 
 bool Compound::may_have_other_handles() const {

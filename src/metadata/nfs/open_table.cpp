@@ -245,13 +245,10 @@ Task<Result<ListOpenExportRootsRequest::Response>> OpenTable::handle_request(
     ListOpenExportRootsRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<ListOpenExportRootsRequest::Response> {
-        ListOpenExportRootsRequest::Response roots;
-        for (const InodeId inode : request.inodes) {
-          const FileStates states = load_states(view, {inode, request.client});
-          std::ranges::transform(states.opens, std::back_inserter(roots.emplace_back()),
-                                 &OpenState::export_root);
-        }
-        return roots;
+        ListOpenExportRootsRequest::Response opens;
+        for (const InodeId inode : request.inodes)
+          opens.push_back(load_states(view, {inode, request.client}).opens);
+        return opens;
       });
 }
 

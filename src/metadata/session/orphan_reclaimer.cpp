@@ -206,7 +206,7 @@ Task<Result<std::vector<InodeId>>> OrphanReclaimer::exclude_files_held_by_creato
     };
     CO_ASSIGN_OR_RETURN(const auto open,
                         co_await leader_.get_leadership().evaluate_step(load_open));
-    if (open && !is_bug_planted("session.reclaim_held_inode")) {
+    if (open) {
       requests[get_home_shard(open->client)].queries.push_back(
           {inode, {open->client, open->slot, open->sequence}});
     } else {

@@ -121,10 +121,9 @@ Task<Status> omit_other_handles(Compound& compound, std::vector<DirectoryEntry>&
     request.inodes.push_back(entry.inode);
   }
   if (files.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto roots, co_await compound.call_home(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto opens, co_await compound.call_home(std::move(request)));
   for (size_t index = 0; index < files.size(); ++index) {
-    if (!roots.at(index).empty() &&
-        std::ranges::count(roots[index], compound.current_file->covering_root) == 0)
+    if (!compound.select_opens_with_other_handles(opens.at(index)).empty())
       files[index]->attributes.reset();
   }
   co_return Status();

@@ -80,6 +80,7 @@ class OpenExecution {
     // The exports may have changed since the first execution of a resent request.
     file.handle.export_root =
         added.open.export_root != InodeId() ? added.open.export_root : start.export_root;
+    file.handle.snapshot_origin = added.open.directory_root;
     if (found && found->inode == state.inode) file.attributes = *found;
     // No clock can rule out a reclamation since find_file, because it may have been stopped.
     if (!is_snapshot_inode(state.inode)) CO_RETURN_IF_ERROR(co_await retain_inode(state));
@@ -233,7 +234,10 @@ class OpenExecution {
       if (compound_.get_map().feature_version >= kFeatureVersion3) {
         CO_ASSIGN_OR_RETURN(const SelectedFile file,
                             co_await compound_.find_child_file(found->inode, FileType::kRegular));
-        request.export_root = file.handle.export_root;
+        const FileHandle& current = compound_.current_file->handle;
+        const FileHandle& handle = current.type == FileType::kDirectory ? file.handle : current;
+        request.export_root = handle.export_root;
+        request.directory_root = handle.snapshot_origin;
       }
       co_return co_await compound_.call_home(request);
     }

@@ -252,6 +252,15 @@ TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoP
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_network(0).has_address(kAddress)), "has_address");
 }
 
+// The check is expected to fail, because only the hosts of current connections are probed.
+TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesWhileNoClientIsConnected) {
+  call_manager(0, [](auto& manager) { manager.set_connections({}); });
+  simulator_.run_for(5s);
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_network(0).has_address(kAddress)), "has_address");
+}
+
 TEST_F(AddressManagerTest, NodeWithoutConnectionsProbesTheClientsOfItsNeighbors) {
   get_network(2).reaches_clients = false;
   simulator_.run_for(10s);

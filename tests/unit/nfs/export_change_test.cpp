@@ -152,8 +152,7 @@ TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   EXPECT_EQ(write_file(look_up_frame()), NfsStatus::kReadOnly);
 }
 
-// The check is expected to fail: the first handle would bypass the rules of the second export.
-TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
+TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   Export inner = make_loopback_export();
   inner.path = "/show/final";
@@ -163,8 +162,7 @@ TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsHandleAfterItReturnsToAnExport
       is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), inner))));
   const std::string frame = open_frame(shot).handle;
   rename_natively({final_, "shot"}, {show_, "shot"});
-  const std::string second_handle = open_frame(shot).handle;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_handle, frame), "second_handle");
+  EXPECT_EQ(open_frame(shot).handle, frame);
 }
 
 TEST_F(NfsUpgradeTest, OpenFileKeepsItsHandleInsideAnExportWithOtherRules) {
@@ -229,6 +227,29 @@ TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag)
             NfsStatus::kStale);
 }
 
+TEST_F(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
+  const InodeId ingest = native_.create_directory(kRootInode, "ingest");
+  set_export("/ingest", /*is_read_only=*/false);
+  open_frame(look_up_handle("ingest"));
+  rename_natively({ingest, "frame"}, {show_, "frame"});
+  const std::string frame = open_frame(look_up_handle("show")).handle;
+  remove_export("/ingest");
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+}
+
+TEST_F(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
+  admin::ClusterConnection& connection = cluster_.get_admin_connection();
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
+    set_export("/.snapshot/daily", /*is_read_only=*/true);
+    simulator_.run_for(5s);
+    const std::string root = look_up_handle(".snapshot", "daily");
+    EXPECT_EQ(farm_.run_compound(PutHandleOperation{root}, LookupOperation{"show"}).status,
+              NfsStatus::kOk);
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
+  }
+}
+
 TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
   const OpenedFile first = open_frame(look_up_handle("show", "final", "shot"));
   ASSERT_EQ(
@@ -236,7 +257,6 @@ TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
           .status,
       NfsStatus::kOk);
   set_export("/show/final", /*is_read_only=*/false);
-  set_export("/show", /*is_read_only=*/true);
   const OpenedFile second = open_frame(look_up_handle("show", "final", "shot"));
   ASSERT_NE(second.handle, first.handle);
   farm_.close_file(second);

@@ -134,13 +134,14 @@ TEST_F(NfsRecordedOutcome, ResentChangesOfADirectorySucceedAfterItsRemoval) {
 }
 
 // Before feature version 3, a create does not hold its file.
-TEST_F(NfsRecordedOutcome, ResentCreateSucceedsAfterItsFileWasReclaimed) {
-  simulator_.get_hooks().plant_bug("session.reclaim_held_inode");
+TEST_F(NfsUpgradeTest, ResentCreateSucceedsAfterItsFileWasReclaimed) {
   OpenOperation open = NfsClient::make_open("ticket");
   open.create_mode = OpenOperation::CreateMode::kGuarded;
   const GetAttributesOperation get_size{{Attribute::kSize}};
   const auto call = nfs_.make_call(PutRootHandleOperation(), open, get_size, GetHandleOperation());
   crash_during_call(call, "nfs.open_found_file");
+  cluster_.start_node(NodeId(0));
+  simulator_.run_for(10s);
   const InodeId inode = native_.find_inode(kRootInode, "ticket");
   remove_natively("ticket");
   simulator_.run_for(30s);
