@@ -264,6 +264,13 @@ TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
   farm_.close_file(first);
 }
 
+TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsHandleInALookupFromAboveANewExport) {
+  const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
+  set_export("/show/final", /*is_read_only=*/false);
+  const std::string second_handle = look_up_handle("show", "final", "shot", "frame");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_handle, frame), "second_handle");
+}
+
 TEST_F(NfsExportChange, KnownIssueNewInnerExportAppliesToEarlierFileHandles) {
   for (const char* name : {"frame", "draft"}) native_.create_file(shot_, name);
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
