@@ -31,3 +31,6 @@ The second independent test of clients found both. Both tests failed before thei
 
 The second retest of file data found that the first of these fixes also gave a baseline to a lock call that only waited. Now only an unlock adds one in advance.
 `WaitingLockCallHidesNoStore` failed before, and the script passes.
+
+The third retest found that a close during that unlock freed the baseline again, in 12 of 558 rounds on Linux 6.1. The unlock now keeps it.
+`PageBaselinesTest.CloseDuringAPartialUnlockKeepsItsPage` fails without that, and the script passes on both kernels.

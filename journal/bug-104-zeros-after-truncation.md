@@ -33,3 +33,4 @@ and the four scripts pass. Such a read can still have zeros.
 **Still open.** `fuse_write_update_attr` sets the size after an append from the offset at the start of the call, whatever the daemon has done meanwhile.
 Beside a continuous appender, 0.1 to 0.3% of those reads still had zeros, instead of 31%. Holding the reads for the whole append stalled them for 16 s,
 because the append waits for their pages. `tests/known_bugs/stress/zeros_after_remote_truncation.py` shows it. After `umount -l` the mount cannot lower the size.
+The third retest saw zeros once in about 220,000 reads beside only opens. The cause is unknown.

@@ -61,12 +61,14 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
   MountState& state = request.get_state();
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   // A page that is read again during a partial unlock must have a baseline when that takes effect.
+  std::optional<PageBaselines::PendingUnlock> unlock;
   if (lock.type == LockType::kUnlock) {
-    page_cache.get_baselines().add_pages({lock.first_byte, lock.last_byte + 1});
+    unlock.emplace(page_cache.get_baselines(), ByteSpan{lock.first_byte, lock.last_byte + 1});
   }
   CO_RETURN_IF_ERROR(co_await drop_mapped_pages(state, node));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   const absl::Cleanup free_baselines = [&] {
+    unlock.reset();
     page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
   };
   CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));

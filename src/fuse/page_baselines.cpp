@@ -24,6 +24,7 @@ bool PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
 void PageBaselines::retain_pages(const std::vector<uint64_t>& lock_boundaries) {
   PageBaselines retained;
   retained.add_pages(lock_boundaries);
+  for (const ByteSpan span : pending_unlocks_) retained.add_pages({span.begin, span.end});
   std::erase_if(pages_, [&](const auto& page) { return !retained.pages_.contains(page.first); });
 }
 

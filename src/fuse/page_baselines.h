@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
@@ -18,6 +19,22 @@ namespace reelfs::fuse {
 // then miss the store of a byte's old value.
 class PageBaselines {
  public:
+  // Keeps the pages at the ends of a range while that is being unlocked.
+  class PendingUnlock {
+   public:
+    PendingUnlock(PageBaselines& baselines, ByteSpan span)
+        : spans_(baselines.pending_unlocks_), position_(spans_.insert(spans_.end(), span)) {
+      baselines.add_pages({span.begin, span.end});
+    }
+    PendingUnlock(const PendingUnlock&) = delete;
+    PendingUnlock& operator=(const PendingUnlock&) = delete;
+    ~PendingUnlock() { spans_.erase(position_); }
+
+   private:
+    std::list<ByteSpan>& spans_;
+    std::list<ByteSpan>::iterator position_;
+  };
+
   // Each page in which a locked range begins or ends gets a baseline when the kernel next reads it.
   // Returns true if one of them is new.
   bool add_pages(const std::vector<uint64_t>& lock_boundaries);
@@ -42,6 +59,7 @@ class PageBaselines {
 
   // By offset. The content is empty while it is unknown.
   std::map<uint64_t, std::string> pages_;
+  std::list<ByteSpan> pending_unlocks_;
   std::optional<uint64_t> padding_offset_;
 };
 

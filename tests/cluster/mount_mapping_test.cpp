@@ -34,7 +34,17 @@ class MountMappingTest : public MountOpenFilesTest {
   FileDescriptor remote_;
 };
 
-using MountExpiredHolderTest = MountMappingTest;
+class MountExpiredHolderTest : public MountMappingTest {
+ protected:
+  // local_ loses a lock in that expiry.
+  FileDescriptor open_reader_before_expiry() {
+    create_file("old");
+    FileDescriptor reader = open_file("a/file", O_RDONLY);
+    EXPECT_EQ(lock_range(local_, F_OFD_SETLK, F_WRLCK), 0);
+    EXPECT_TRUE(replace_session());
+    return reader;
+  }
+};
 
 class MountConcurrentStoreTest : public MountMappingTest {
  protected:
@@ -239,15 +249,29 @@ TEST_F(MountExpiredHolderTest, KnownIssueStoreSucceedsWhileAnExpiredLockHolderHa
 }
 
 TEST_F(MountExpiredHolderTest, EarlierReaderSharesThePagesOfALaterOpen) {
-  create_file("old");
-  const FileDescriptor reader = open_file("a/file", O_RDONLY);
-  ASSERT_EQ(lock_range(local_, F_OFD_SETLK, F_WRLCK), 0);
-  ASSERT_TRUE(replace_session());
+  const FileDescriptor reader = open_reader_before_expiry();
   local_ = open_file("a/file");
   ASSERT_EQ(read_file_text(reader), "old");
   const SharedMapping mapping(local_, 3);
   mapping.store_text(0, "new");
   EXPECT_EQ(read_range_text(reader, 0, 3), "new");
+}
+
+TEST_F(MountExpiredHolderTest, EarlierReaderSeesTheChangesOfTheNextHolder) {
+  const FileDescriptor reader = open_reader_before_expiry();
+  const FileDescriptor holder = open_file("a/file");
+  ASSERT_EQ(lock_range(holder, F_OFD_SETLKW, F_WRLCK), 0);
+  ASSERT_EQ(read_file_text(reader), "old");
+  ASSERT_TRUE(write_file_text(holder, "new"));
+  EXPECT_EQ(read_range_text(reader, 0, 3), "new");
+  ASSERT_TRUE(write_file_text(holder, "er", 3));
+  EXPECT_EQ(read_file_text(reader), "newer");
+  ASSERT_EQ(ftruncate(holder.get_value(), 2), 0);
+  EXPECT_EQ(read_range_text(reader, 0, 3), "ne");
+  ASSERT_EQ(lock_range(holder, F_OFD_SETLK, F_UNLCK), 0);
+  ASSERT_EQ(ftruncate(remote_.get_value(), 1), 0);
+  ASSERT_EQ(lock_range(reader, F_OFD_SETLK, F_RDLCK), 0);
+  EXPECT_EQ(read_descriptor_size(reader, AT_STATX_DONT_SYNC), 1);
 }
 
 TEST_F(MountMappingTest, StoresAreNotReportedAsHoles) {
