@@ -119,6 +119,16 @@ TEST_F(SnapshotAdministrationTest, StatusNamesAnOverdueSchedule) {
   EXPECT_THAT(format_status_text(collect_status()), HasSubstr("scheduled snapshot \"often-"));
 }
 
+// An NFS client would cache the absence of `.snapshot` beyond the next snapshot.
+TEST_F(SnapshotAdministrationTest, NewDirectoryHasASnapshotDirectoryForLaterSnapshots) {
+  create_snapshot("daily");
+  ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {kRootInode, "new"}))));
+  EXPECT_TRUE(is_ok(resolve_path("/new/.snapshot")));
+  EXPECT_TRUE(has_error(resolve_path("/new/.snapshot/later"), ErrorCode::kNotFound));
+  create_snapshot("later");
+  EXPECT_TRUE(is_ok(resolve_path("/new/.snapshot/later")));
+}
+
 TEST_F(SnapshotAdministrationTest, HeldBytesPassToTheEarlierSnapshot) {
   const SnapshotEpoch oldest = create_snapshot("oldest").epoch;
   const auto truncate_file = [&](uint64_t size) {
