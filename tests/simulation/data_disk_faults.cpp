@@ -39,14 +39,6 @@ void lose_disk(FaultContext& context, const ChosenDisk& chosen) {
   set_disk_offline(context, chosen);
 }
 
-// False for a new disk that the administrator's map lacks, and for an unreadable one.
-bool is_active_disk(SimulatedCluster& cluster, const ChosenDisk& chosen) {
-  const ClusterMap& map = cluster.get_admin_connection().get_map();
-  const auto identity = server::read_disk_identity(*chosen.disk, map.cluster_id, chosen.node);
-  return identity && std::ranges::count(map.nodes[chosen.node.value].data_disks,
-                                        DataDiskInfo{identity->label.disk}) > 0;
-}
-
 bool is_safe_to_stop(SimulatedCluster& cluster, const admin::ClusterStatus& status,
                      const ChosenDisk& chosen) {
   if (chosen.node.value >= status.nodes.size() || !status.nodes[chosen.node.value]) return false;
@@ -130,10 +122,15 @@ void lose_two_data_disks(FaultContext& context) {
   const std::vector<ChosenDisk> disks = choose_data_disks(context, context.choose_nodes(2));
   if (disks.empty()) return;
   Simulator& simulator = context.cluster.get_simulator();
-  const bool was_active = is_active_disk(context.cluster, disks[0]);
+  const Result<server::DiskIdentity> identity = server::read_disk_identity(
+      *disks[0].disk, context.cluster.get_node_options().cluster_id, disks[0].node);
   context.cluster.replace_data_disk(disks[0].node, disks[0].position);
   admin::ClusterStatus status = context.cluster.collect_status().value();
-  REELFS_CHECK(!was_active || status.health != admin::Health::kHealthy,
+  // The cluster does not need a drained disk, or a new one that the map lacks.
+  const bool is_active =
+      identity && std::ranges::count(status.map->nodes[disks[0].node.value].data_disks,
+                                     DataDiskInfo{identity->label.disk}) > 0;
+  REELFS_CHECK(!is_active || status.health != admin::Health::kHealthy,
                "status is healthy although node {} has lost a data disk", disks[0].node);
   const Duration deadline = simulator.get_time() + 10s;
   while (!is_safe_to_stop(context.cluster, status, disks[1])) {
