@@ -63,6 +63,12 @@ TimePoint ShardRouter::get_available_bytes_time() const {
   return available_bytes_expiry_time_ - kAvailableBytesLifetime;
 }
 
+bool ShardRouter::can_bypass_full_disks() const {
+  if (get_map().feature_version < kFeatureVersion2) return false;
+  if (const std::optional<uint64_t> byte_count = get_available_bytes()) return *byte_count > 0;
+  return get_loop().get_time() < start_time_ + kAvailableBytesLifetime;
+}
+
 void ShardRouter::set_available_bytes(uint64_t byte_count, uint64_t total_bytes) {
   total_bytes_ = total_bytes;
   available_bytes_ = byte_count;

@@ -111,10 +111,9 @@ class ShardRouter {
   void set_available_bytes(uint64_t byte_count, uint64_t total_bytes);
   // The time of the last set_available_bytes.
   [[nodiscard]] TimePoint get_available_bytes_time() const;
-  // True if the cluster has space, so that the controller is about to route around full disks.
-  [[nodiscard]] bool can_bypass_full_disks() const {
-    return get_map().feature_version >= kFeatureVersion2 && get_available_bytes().value_or(0) > 0;
-  }
+  // True if the cluster has space, so that the controller is about to route around full disks. Also
+  // true while the controller's first report is due.
+  [[nodiscard]] bool can_bypass_full_disks() const;
 
  private:
   // How requests reach one lane of a node.
@@ -202,6 +201,7 @@ class ShardRouter {
   uint64_t total_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   TimePoint available_bytes_expiry_time_;
+  TimePoint start_time_ = get_loop().get_time();
   TaskScope searches_;
 };
 

@@ -327,10 +327,10 @@ CO_TEST_F(FileContentTest, ChunkErrorIsRecordedSoThatNoCopyAppliesLater) {
   const InodeId inode = co_await create_file();
   WriteRequest write{.id = make_request_id(co_await create_silent_session()), .inode = inode};
   const metadata::file::CommitWriteRequest failed{
-      write, Result<chunk::ChunkReference>(make_error(ErrorCode::kNoSpace))};
-  EXPECT_TRUE(is_error(co_await get_router().call_leader(kRootShard, failed), ErrorCode::kNoSpace));
+      write, Result<chunk::ChunkReference>(make_error(ErrorCode::kIoError))};
+  EXPECT_TRUE(is_error(co_await get_router().call_leader(kRootShard, failed), ErrorCode::kIoError));
   write.data = Bytes(large_data_);
-  EXPECT_TRUE(is_error(co_await send_request(write), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_error(co_await send_request(write), ErrorCode::kIoError));
   EXPECT_EQ(co_await read_data(inode, 0, 1), "");
 }
 
