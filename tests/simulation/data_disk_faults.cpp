@@ -76,6 +76,7 @@ void hang_data_disk(FaultContext& context) {
 void fail_data_disk_reads(FaultContext& context) {
   for (const ChosenDisk& chosen : choose_data_disks(context, context.choose_nodes(1))) {
     chosen.disk->set_read_error(ErrorCode::kIoError, "chunks/");
+    context.disks_with_read_errors.push_back(chosen.disk);
     // Each attempt to open the disk may fail.
     context.nodes[chosen.node.value].data_disk_failure_count += kDataDiskFailureLimit;
   }
@@ -149,11 +150,9 @@ void replace_data_disks(FaultContext& context) {
   }
 }
 
-void accept_failed_data_disks(SimulatedCluster& cluster) {
-  for (NodeId node; node.value < cluster.get_node_count(); node = node.get_next()) {
-    for (size_t position = 0; position < cluster.get_data_disk_count(node); ++position)
-      static_cast<void>(cluster.get_data_disk(node, position).remove_file("failed"));
-  }
+void accept_failed_data_disks(const FaultContext& context) {
+  for (SimulatedDisk* disk : context.disks_with_read_errors)
+    static_cast<void>(disk->remove_file("failed"));
 }
 
 void heal_data_disks(FaultContext& context, NodeId node) {

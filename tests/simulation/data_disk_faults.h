@@ -21,7 +21,7 @@ void fail_two_data_disks(FaultContext& context);
 void lose_two_data_disks(FaultContext& context);
 
 // Deletes the file that keeps a disk dead after read errors.
-void accept_failed_data_disks(SimulatedCluster& cluster);
+void accept_failed_data_disks(const FaultContext& context);
 // Undoes those faults, and replaces the lost disks.
 void heal_data_disks(FaultContext& context, NodeId node);
 

@@ -135,7 +135,7 @@ Status FaultInjector::wait_until_healthy() {
       return make_error(ErrorCode::kTimeout, "the cluster is not healthy and scrubbed at {} s:\n{}",
                         simulator_.get_time() / 1s, admin::format_status_text(status));
     }
-    accept_failed_data_disks(context_.cluster);
+    accept_failed_data_disks(context_);
     cancel_drains(context_, *status.map);
   }
 }

@@ -66,6 +66,8 @@ struct FaultContext {
   // Stays cut off when partitions heal.
   SimulatedHost* absent_client = nullptr;
   std::vector<const SimulatedDisk*> full_disks;
+  // The data disks whose reads have failed at any time.
+  std::vector<SimulatedDisk*> disks_with_read_errors;
   bool has_lost_frames = false;
   // Until the cluster is healthy again, a node or disk other than `retired_node` may be draining.
   bool has_requested_drain = false;

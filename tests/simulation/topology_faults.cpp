@@ -103,10 +103,11 @@ ClusterMap make_map_with_drain(const FaultContext& context, NodeId node) {
 bool can_retire_node(const FaultContext& context, NodeId node) {
   std::vector<NodeId> nodes = list_unretired_nodes(context);
   std::erase(nodes, node);
-  // Unlike the codes that a cluster chooses, that of a seed may need every machine.
+  const ClusterMap& map = context.cluster.get_admin_connection().get_map();
+  // Unlike the codes that a cluster chooses, one that the seed has set may need every machine.
   return satisfies_rack_limit(context.cluster, nodes) &&
-         ErasurePolicy(make_map_with_drain(context, node)).get_code() ==
-             ErasurePolicy(context.cluster.get_admin_connection().get_map()).get_code();
+         (!map.erasure_code || ErasurePolicy(make_map_with_drain(context, node)).get_code() ==
+                                   ErasurePolicy(map).get_code());
 }
 
 bool has_space_for_all_copies(const FaultContext& context) {
