@@ -195,3 +195,21 @@ Operations per second of `posix:NAME --seconds 3`, with 8 mounts and 64 threads.
 | `publish_frame:4` | 2,836; 2,399; 1,673 | 3,001; 978; 1,104 | 0.46; 1.06 | 277; 302 | 670; 357; 725 | **1.6**; 4.5 |
 | `stat` | 114,500; 98,681; 71,592 | 252,154; 57,910; 92,056 | 0.93; 2.20 | 27,869; 28,087 | Not run | **3.3**; 9.0 |
 | `list_directory` | 107,612; 101,285; 51,163 | 70,941; 29,662; 47,942 | 0.47; **0.66** | 25,633; 16,785 | Not run | [**Missed: 2.3; 2.8**](mount-requests.md#listings) |
+
+## fc62adc against 0.3.0 on a busy host
+
+Build fc62adc alternated with 0.3.0 (1634120) three times. In rounds of 74 to 90 s, the virtual CPUs together waited 8 to 26 s for the host.
+Two rounds of 0.3.0 reached a time limit of 90 s before their mount figures, so **the ratios for mounts rest on one run of 0.3.0**.
+
+| Operations per second | 0.3.0 | fc62adc | Ratio of medians |
+|---|---|---|---|
+| `peak --sessions 1000 --duration 4` | 137,299; 128,474; 156,266 | 193,005; 142,979; 111,424 | 1.04, within the noise |
+| `peak --protocol nfs --nfs-options handles --sessions 256 --duration 3` | 36,363; 28,028; 19,336 | 39,413; 27,850; 27,665 | 0.99, within the noise |
+| `posix:create_shared` | 4,325 | 3,953; 1,940; 3,452 | 0.80 |
+| `posix:stat` | 146,097 | 36,141; 26,949; 32,753 | 0.22 |
+| `posix:rename_cross_directory` | 3,059 | 1,439; 1,046; 1,253 | 0.41 |
+| `posix:publish_frame:4` | 2,318 | 1,386; 1,261; 828 | 0.54 |
+| `posix:publish_frame:8192` | 72 | 37; 42; 26 | 0.51 |
+| `posix:list_directory` | 40,877 | 2,179; 5,467; 15,463 | 0.13 |
+
+The `posix` workloads ran in one command, with `--seconds 2`.
