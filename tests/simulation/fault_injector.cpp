@@ -135,6 +135,9 @@ Status FaultInjector::wait_until_healthy() {
       return make_error(ErrorCode::kTimeout, "the cluster is not healthy and scrubbed at {} s:\n{}",
                         simulator_.get_time() / 1s, admin::format_status_text(status));
     }
+    if (simulator_.get_time() - start_time > kHealthTimeout / 2 &&
+        lacks_machine_for_stripes(status))
+      context_.retired_node.reset();
     accept_failed_data_disks(context_);
     cancel_drains(context_, *status.map);
   }

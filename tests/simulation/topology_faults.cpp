@@ -103,11 +103,16 @@ ClusterMap make_map_with_drain(const FaultContext& context, NodeId node) {
 bool can_retire_node(const FaultContext& context, NodeId node) {
   std::vector<NodeId> nodes = list_unretired_nodes(context);
   std::erase(nodes, node);
-  const ClusterMap& map = context.cluster.get_admin_connection().get_map();
-  // Unlike the codes that a cluster chooses, one that the seed has set may need every machine.
-  return satisfies_rack_limit(context.cluster, nodes) &&
-         (!map.erasure_code || ErasurePolicy(make_map_with_drain(context, node)).get_code() ==
-                                   ErasurePolicy(map).get_code());
+  return satisfies_rack_limit(context.cluster, nodes);
+}
+
+bool lacks_machine_for_stripes(const admin::ClusterStatus& status) {
+  const ErasurePolicy policy(*status.map);
+  return status.map->erasure_code && !policy.get_code() &&
+         std::ranges::any_of(status.chunk_groups, [&](const admin::ChunkGroupHealth& health) {
+           const ChunkGroupInfo& group = status.map->chunk_groups[health.group.value];
+           return group.is_encoded() && health.member_bytes > 0 && !policy.is_group_spread(group);
+         });
 }
 
 bool has_space_for_all_copies(const FaultContext& context) {
