@@ -6,11 +6,13 @@
 
 **Cause.** The export root in a handle decided its rules.
 
-**Fix.** A directory gets the innermost export around it now, and passes it to the files that are looked up in it. A file of a removed export gets the export around that root.
+**Fix.** A directory also gets the restrictions of the innermost export around it now. A file of a removed export gets the export around that root.
 
 **Tests.** `NfsExportChange.NewInnerExportAppliesToEarlierDirectoryHandles` and `OuterExportCoversTheHandlesOfARemovedInnerExport` failed before the fix.
 
 **Still open.**
 - An earlier handle of a file ignores a new inner export (`KnownIssueNewInnerExportAppliesToEarlierFileHandles`). An inode knows only the directory of its creation.
+- So does a later handle from an earlier directory handle (`KnownIssueLaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`). Putting the present export into it
+  [lost data](bug-new-export-change-splits-nfs-file.md), and was undone.
 - A renamed inner export cannot be mounted at its old path (`KnownIssueRenamedInnerExportKeepsItsPath`). A mount sends the same LOOKUP as any path walk, so
   every user of the outer export would see a name that does not exist.

@@ -6,14 +6,15 @@
 
 **Cause.** The [fix for nested exports](bug-058-nested-exports.md) put the present export into a file's handle, so Linux made a second inode. The server had one open for both handles, which the first CLOSE ended.
 
-**Fix.** From feature version 3, each handle has its own opens. A file that the client has open also keeps its handle, unless that would give it other rules.
+**Fix.** From feature version 3, each handle has its own opens. A file that the client had open also kept its handle, unless that would give it other rules.
+That second part, whose history follows, has been [replaced](bug-new-export-change-splits-nfs-file.md).
 
 **Tests.** `NfsExportChange.CloseOfASecondHandleKeepsTheLocksOfTheFirst` and `FileKeepsItsHandleWhileItsRulesAreEqual` failed before the fix.
 
 **Two flaws of the first fix,** found by the second independent test of the operator's tools:
 
 - Every file inherited that root, not only open ones. A restriction of the former export then discarded the writes to new files, and one of the present export missed them
-  (`NfsExportChange.LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`).
+  (now `NfsExportChange.KnownIssueLaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`).
 - An open from before feature version 3 serves every handle, so an upgrade still released locks. Such an open now keeps its handle whatever the rules are, and until that version every file has the handle of 0.3.0
   (`NfsUpgradeTest.OpenFileKeepsItsHandleInsideAnExportWithOtherRules`).
 
@@ -26,6 +27,4 @@ An earlier directory handle also keeps it between two writable exports with othe
 Keeping any handle was wrong too, as the next retest found: an open through one export got the handle of an open through another. A file's handle and its opens now also have the export root of the directory's handle,
 and only a handle from that root is kept. `OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport` and `OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules` failed before.
 
-**Cost** (not measured). If a client has several exports, or another directory was exported earlier, each LOOKUP and OPEN of a file, and each page of a listing with attributes, reads at the home shard.
-
-**Remains.** A file that stays open follows the earlier export. If only one of the exports is writable, Linux caches the two handles separately.
+**Remains.** The first of the two flaws is open again, as in 0.3.0.

@@ -39,8 +39,10 @@ struct SelectedFile {
   std::optional<NfsStateId> state;
   // From this compound's last read or mutation of the inode.
   std::optional<Attributes> attributes;
-  // The root of the export whose rules apply. The handle may be older than that export.
+  // The root of the innermost export around the file. The handle may be older than that export.
   InodeId covering_root = handle.export_root;
+  // The root of the innermost export around handle.export_root. Both exports restrict access.
+  InodeId handle_root = handle.export_root;
 };
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
@@ -128,15 +130,6 @@ class Compound {
   Task<Status> select_file(FileHandle handle);
   // Returns an entry of the current directory. The root of another export enters that export.
   [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
-  // The same, but a file that the client has open keeps its handle where possible, because a client
-  // caches and locks each handle separately.
-  Task<Result<SelectedFile>> find_child_file(InodeId inode, FileType type);
-  // False if the last two methods cannot differ, because no other export can have covered a file.
-  [[nodiscard]] bool may_have_other_handles() const;
-  // Returns those of a file's `opens` that were reached through a directory handle with the export
-  // root of the current one, or none if one of them has the handle of make_child_file.
-  [[nodiscard]] std::vector<home::OpenState> select_opens_with_other_handles(
-      std::vector<home::OpenState> opens) const;
 
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;
@@ -197,8 +190,6 @@ class Compound {
   Task<Status> pin_resolution(Status status);
   // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
   Task<Result<InodeId>> find_covering_root(FileHandle handle);
-  // True if the export around the current directory has changed since its handle was issued.
-  [[nodiscard]] bool has_changed_export() const;
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;

@@ -42,6 +42,12 @@ Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
       get_map().snapshot_catalog.has_epoch_ended(handle.snapshot_epoch))
     co_return make_error(ErrorCode::kStaleInode);
   CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));
+  if (handle.type != FileType::kDirectory) {
+    file.handle_root = file.covering_root;
+  } else if (file.covering_root != handle.export_root) {
+    const FileHandle root{handle.export_root, handle.export_root};
+    CO_ASSIGN_OR_RETURN(file.handle_root, co_await find_covering_root(root));
+  }
   co_return file;
 }
 
@@ -53,11 +59,14 @@ Task<Status> Compound::select_file(FileHandle handle) {
   co_return Status();
 }
 
-// A directory inherits the export root of its parent's handle, which is also its file system id.
+// An entry inherits the export root of its parent's handle, which is also its file system id. The
+// handle of a file must not depend on the exports: a client caches each handle's size separately,
+// so appends through two handles overwrite each other.
 SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
   const FileHandle& parent = current_file->handle;
   SelectedFile child{.handle = {parent.export_root, inode, type},
-                     .covering_root = current_file->covering_root};
+                     .covering_root = current_file->covering_root,
+                     .handle_root = current_file->handle_root};
   child.handle.snapshot_epoch = parent.snapshot_epoch;
   if (is_snapshot_directory(parent.inode)) {
     const auto& snapshots = get_map().snapshot_catalog.snapshots;
@@ -66,69 +75,12 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
     if (snapshot != snapshots.end() && snapshot->shard_count > 0)
       child.handle.snapshot_epoch = snapshot->epoch;
   }
-  if (type != FileType::kDirectory) {
-    if (has_changed_export())
-      child.handle.snapshot_origin = std::exchange(child.handle.export_root, child.covering_root);
-    return child;
-  }
+  if (type != FileType::kDirectory) return child;
   if (exports_->is_export_root(get_live_inode(inode)))
-    child.covering_root = child.handle.export_root = get_live_inode(inode);
+    child.covering_root = child.handle_root = child.handle.export_root = get_live_inode(inode);
   child.handle.snapshot_origin =
       is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
   return child;
-}
-
-Task<Result<SelectedFile>> Compound::find_child_file(InodeId inode, FileType type) {
-  SelectedFile child = make_child_file(inode, type);
-  if (type != FileType::kRegular || !may_have_other_handles()) co_return child;
-  const home::ListOpenExportRootsRequest request{get_client(), {inode}};
-  CO_ASSIGN_OR_RETURN(const auto opens, co_await call_home(request));
-  for (const home::OpenState& open : select_opens_with_other_handles(opens.at(0))) {
-    // An open from before feature version 3 would end with the CLOSE of a second handle.
-    const bool is_shared = open.export_root == InodeId();
-    FileHandle earlier_handle = child.handle;
-    earlier_handle.export_root = is_shared ? current_file->handle.export_root : open.export_root;
-    earlier_handle.snapshot_origin = open.directory_root;
-    const Result<InodeId> earlier_root = co_await find_covering_root(earlier_handle);
-    if (metadata::has_transient_error(earlier_root)) co_return make_error(earlier_root.error());
-    if (!earlier_root) continue;
-    const ExportRules& earlier_rules = *exports_->find_rules(*earlier_root);
-    // Two writable handles would have separate sizes, and overwrite each other's appends.
-    const bool are_both_writable = !earlier_rules.is_read_only && !get_export_rules().is_read_only;
-    if (is_shared || earlier_rules == get_export_rules() || are_both_writable) {
-      child.handle = earlier_handle;
-      break;
-    }
-  }
-  co_return child;
-}
-
-std::vector<home::OpenState> Compound::select_opens_with_other_handles(
-    std::vector<home::OpenState> opens) const {
-  std::erase_if(opens, [this](const home::OpenState& open) {
-    const InodeId root = open.directory_root != InodeId() ? open.directory_root : open.export_root;
-    return root != InodeId() && root != current_file->handle.export_root;
-  });
-  if (std::ranges::count(opens, current_file->covering_root, &home::OpenState::export_root) > 0)
-    opens.clear();
-  return opens;
-}
-
-bool Compound::may_have_other_handles() const {
-  if (current_file->handle.type != FileType::kDirectory ||
-      get_map().feature_version < kFeatureVersion3)
-    return false;
-  return has_changed_export() || exports_->has_several_roots() ||
-         std::ranges::any_of(get_map().former_exports, [this](const FormerExport& former) {
-           return former.root != current_file->covering_root;
-         });
-}
-
-// Before feature version 3, every node must issue the handles of the earlier releases.
-bool Compound::has_changed_export() const {
-  return current_file->handle.type == FileType::kDirectory &&
-         current_file->covering_root != current_file->handle.export_root &&
-         get_map().feature_version >= kFeatureVersion3;
 }
 
 Result<FileHandle> Compound::get_current_handle() const {
@@ -184,9 +136,17 @@ Result<NfsStateId> Compound::resolve_file_state(const NfsStateId& state) const {
   return resolved;
 }
 
+// A directory allows no more than the handles of its files, or else OPEN could truncate a file that
+// the client then cannot write.
 ExportRules Compound::get_export_rules() const {
-  const ExportRules* const rules = exports_->find_rules(current_file->covering_root);
-  return rules != nullptr ? *rules : ExportRules();
+  const ExportRules* const covering_rules = exports_->find_rules(current_file->covering_root);
+  const ExportRules* const handle_rules = exports_->find_rules(current_file->handle_root);
+  if (covering_rules == nullptr || handle_rules == nullptr) return {};
+  ExportRules rules = *handle_rules;
+  rules.is_read_only |= covering_rules->is_read_only;
+  rules.squashes_root |= covering_rules->squashes_root;
+  rules.resolves_groups |= covering_rules->resolves_groups;
+  return rules;
 }
 
 Credentials Compound::get_credentials() const {

@@ -34,7 +34,6 @@ class ExportView {
   ExportView(const ClusterMap& map, std::string_view peer_address);
 
   [[nodiscard]] bool is_empty() const { return rules_.empty(); }
-  [[nodiscard]] bool has_several_roots() const { return rules_.size() > 1; }
   [[nodiscard]] bool has_group_resolution() const { return has_group_resolution_; }
   [[nodiscard]] const FileHandle& get_root() const { return root_; }
   // True if the only export is that of the whole file system.

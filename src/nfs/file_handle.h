@@ -19,7 +19,6 @@ struct FileHandle {
   FileType type = FileType::kDirectory;
   // Set for a directory at or below a `.snapshot`: the parent of that. A client takes two paths to
   // one handle for a move.
-  // For any other file: export_root of its directory's handle, if that differs from its own.
   InodeId snapshot_origin;
   // Set in a snapshot of feature version 3 or later. Unlike the tag of `inode`, it is never reused.
   SnapshotEpoch snapshot_epoch;

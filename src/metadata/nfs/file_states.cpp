@@ -119,16 +119,14 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
   AddOpenResponse response;
   auto open = std::ranges::find_if(opens, [&](const OpenState& existing) {
     return existing.owner == request.owner &&
-           ((existing.export_root == request.export_root &&
-             existing.directory_root == request.directory_root) ||
-            existing.export_root == InodeId() || request.export_root == InodeId());
+           (existing.export_root == request.export_root || existing.export_root == InodeId() ||
+            request.export_root == InodeId());
   });
   if (open != opens.end()) {
     response.previous_open = *open;
   } else if (opens.size() < kMaximumOpensPerFile) {
     open = opens.insert(open, {generate_state_id(*this, request.inode), request.owner});
     open->export_root = request.export_root;
-    open->directory_root = request.directory_root;
   } else {
     return make_error(NfsStatus::kNoSpace);
   }

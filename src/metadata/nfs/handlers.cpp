@@ -32,7 +32,7 @@ void register_handlers(MetadataService& service) {
                           CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
                           PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
-                          FindHeldInodesRequest, ListOpenExportRootsRequest>(service);
+                          FindHeldInodesRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&pin_result);

@@ -202,9 +202,8 @@ struct OpenState {
   NfsStateId id;
   LockOwnerId owner;
   ShareMode mode;
-  // Both are those of the AddOpenRequest that created the open.
+  // That of the AddOpenRequest that created the open.
   InodeId export_root;
-  InodeId directory_root;
 };
 
 struct AddOpenResponse {
@@ -227,8 +226,6 @@ struct AddOpenRequest {
   // From feature version 3: that of the file handle, because each handle of an inode has its own
   // opens (RFC 8881, section 9.9). InodeId() matches any handle.
   InodeId export_root;
-  // From feature version 3: the export root in the handle of the file's directory, if that differs.
-  InodeId directory_root;
 };
 
 // Records `error` as the outcome of an open, unless an AddOpenRequest with this id came first.
@@ -238,16 +235,6 @@ struct FailOpenRequest {
 
   RequestId id;
   Error error;
-};
-
-// Returns, for each inode, the opens of `client` with their export roots, oldest first. From
-// feature version 3.
-struct ListOpenExportRootsRequest {
-  static constexpr MethodId kMethod{528};
-  using Response = std::vector<std::vector<OpenState>>;
-
-  SessionId client;
-  std::vector<InodeId> inodes;
 };
 
 struct HoldQuery {

@@ -241,15 +241,4 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
       });
 }
 
-Task<Result<ListOpenExportRootsRequest::Response>> OpenTable::handle_request(
-    ListOpenExportRootsRequest request) {
-  co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<ListOpenExportRootsRequest::Response> {
-        ListOpenExportRootsRequest::Response opens;
-        for (const InodeId inode : request.inodes)
-          opens.push_back(load_states(view, {inode, request.client}).opens);
-        return opens;
-      });
-}
-
 }  // namespace reelfs::metadata::nfs

@@ -48,8 +48,6 @@ class OpenTable {
   Task<Result<file::LockList>> handle_request(UndoLockRequest request);
   Task<Result<rpc::Empty>> handle_request(FreeStateRequest request);
   Task<Result<std::vector<InodeId>>> handle_request(FindHeldInodesRequest request);
-  Task<Result<ListOpenExportRootsRequest::Response>> handle_request(
-      ListOpenExportRootsRequest request);
 
  private:
   using Hold = std::pair<InodeId, SessionId>;

@@ -43,11 +43,8 @@ Result<FileHandle> get_source_handle(Compound& compound) {
   const FileHandle& source = compound.saved_file->handle;
   if (source.is_pseudo_directory() != compound.current_file->handle.is_pseudo_directory())
     return make_error(NfsStatus::kCrossDevice);
-  const ExportRules* const source_rules =
-      compound.get_exports().find_rules(compound.saved_file->covering_root);
   const bool keeps_handle = source.type != FileType::kDirectory &&
-                            source.export_root == compound.current_file->handle.export_root &&
-                            source_rules != nullptr && *source_rules == compound.get_export_rules();
+                            source.export_root == compound.current_file->handle.export_root;
   if (!keeps_handle && compound.saved_file->covering_root != compound.current_file->covering_root)
     compound.defer_refusal(make_error(NfsStatus::kCrossDevice));
   return source;

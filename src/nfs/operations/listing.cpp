@@ -111,24 +111,6 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
   }
 }
 
-// Makes the client look up the files that it has open with another handle than their entries get.
-Task<Status> omit_other_handles(Compound& compound, std::vector<DirectoryEntry>& entries) {
-  home::ListOpenExportRootsRequest request{compound.get_client()};
-  std::vector<DirectoryEntry*> files;
-  for (DirectoryEntry& entry : entries) {
-    if (entry.type != FileType::kRegular || !entry.attributes) continue;
-    files.push_back(&entry);
-    request.inodes.push_back(entry.inode);
-  }
-  if (files.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto opens, co_await compound.call_home(std::move(request)));
-  for (size_t index = 0; index < files.size(); ++index) {
-    if (!compound.select_opens_with_other_handles(opens.at(index)).empty())
-      files[index]->attributes.reset();
-  }
-  co_return Status();
-}
-
 // An entry without complete attributes has only kEntryAttributes, and the client looks it up.
 void encode_entry(Compound& compound, const DirectoryEntry& entry, Bitmap requested,
                   const FileSystemUsage& usage) {
@@ -162,8 +144,6 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   if (verifier != CookieVerifier()) key.emplace(compound.get_client(), directory.inode, verifier);
   CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,
                       co_await read_page(compound, directory, operation, key));
-  if (compound.may_have_other_handles())
-    CO_RETURN_IF_ERROR(co_await omit_other_handles(compound, page.entries));
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
                       co_await read_usage_for(compound, operation.attributes));
 

@@ -69,8 +69,7 @@ Task<Status> execute_operation(Compound& compound, const LookupOperation& operat
                 request, compound.current_file->covering_root})
           : compound.call_gateway(std::move(request));
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await lookup);
-  CO_ASSIGN_OR_RETURN(SelectedFile child,
-                      co_await compound.find_child_file(attributes.inode, attributes.type));
+  SelectedFile child = compound.make_child_file(attributes.inode, attributes.type);
   if (exports.find_rules(child.covering_root) == nullptr)
     co_return make_error(NfsStatus::kAccessDenied);
   child.attributes = attributes;

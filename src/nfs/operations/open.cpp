@@ -70,17 +70,16 @@ class OpenExecution {
     Future<ChangeInfo> change;
     TaskScope concurrent_tasks;
     concurrent_tasks.spawn_task(complete_future(describe_change(start.inode), change));
-    CO_ASSIGN_OR_RETURN(const home::AddOpenResponse added, co_await log_open(found));
+    CO_ASSIGN_OR_RETURN(const home::AddOpenResponse added,
+                        co_await log_open(found, start.export_root));
     if (added.needs_share_check) CO_RETURN_IF_ERROR(co_await check_share_reservations(added));
     reach_crash_point("nfs.open_logged");
 
     const NfsStateId& state = added.open.id;
     SelectedFile file = compound_.make_child_file(state.inode, FileType::kRegular);
     file.state = state;
-    // The exports may have changed since the first execution of a resent request.
-    file.handle.export_root =
-        added.open.export_root != InodeId() ? added.open.export_root : start.export_root;
-    file.handle.snapshot_origin = added.open.directory_root;
+    // The lookup of a resent request may have entered an export that has taken the name since.
+    file.handle.export_root = start.export_root;
     if (found && found->inode == state.inode) file.attributes = *found;
     // No clock can rule out a reclamation since find_file, because it may have been stopped.
     if (!is_snapshot_inode(state.inode)) CO_RETURN_IF_ERROR(co_await retain_inode(state));
@@ -226,19 +225,14 @@ class OpenExecution {
   }
 
   // A failure is logged too if another copy of the request may succeed, before or after this one.
-  Task<Result<home::AddOpenResponse>> log_open(const Result<Attributes>& found) {
+  Task<Result<home::AddOpenResponse>> log_open(const Result<Attributes>& found,
+                                               InodeId export_root) {
     const RequestId id = compound_.make_request_id(Step::kExecute);
     if (found) {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
-      if (compound_.get_map().feature_version >= kFeatureVersion3) {
-        CO_ASSIGN_OR_RETURN(const SelectedFile file,
-                            co_await compound_.find_child_file(found->inode, FileType::kRegular));
-        const FileHandle& current = compound_.current_file->handle;
-        const FileHandle& handle = current.type == FileType::kDirectory ? file.handle : current;
-        request.export_root = handle.export_root;
-        request.directory_root = handle.snapshot_origin;
-      }
+      if (compound_.get_map().feature_version >= kFeatureVersion3)
+        request.export_root = export_root;
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {
