@@ -6,3 +6,4 @@
 - **Fix:** the capacity is at least what one such group still takes.
 - **Tests:** `FullRackTest.RestartBesideAFullDiskDoesNotStopWrites` and `MachineThatHasLostADiskDoesNotStopTheWritesOfThree` failed before. Both scripts pass.
 - **Cost and limits:** that data has two copies until a disk returns or is added, and `df` shows only one group's space. Clusters without data disks are unchanged.
+- **Retest:** an independent retest found that a hung or failing disk still gave `ENOSPC`, because it did not count as absent. It now does. `FullRackTest.HungDiskBesideAFullDiskDoesNotStopWrites` failed before.

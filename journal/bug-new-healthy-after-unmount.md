@@ -5,4 +5,4 @@
 - **Cause:** Only a poll read the label. The check of the segment files uses the open directory, which outlives a lazy unmount, and finds nothing on an empty disk.
 - **Fix:** An administrator's status request starts the check of each label, and waits for it.
 - **Tests:** `DataDiskTest.StatusReportsAnUnmountedDiskAtOnce` failed without the fix, as did the fault `lose_two_data_disks` in 18 of 1,061 seeds.
-- **Cost and limits:** One label read per data disk and `status`. The request waits at most 0.5 s, so a disk that has only just begun to hang still counts.
+- **Cost and limits:** One label read per data disk and `status`. For a read that does not return, see [the hung idle disk](bug-new-hung-idle-disk.md).

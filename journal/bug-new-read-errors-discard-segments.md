@@ -8,4 +8,4 @@
 - **Test:** `ChunkStoreTest.ChunksThatRecoveryCouldNotReadReturnWithTheirSector` failed in all three cases before the fix. The tester's script passes.
 - **Cost and limits:** a header that stays unreadable keeps its segment file, up to 256 MiB. Until the first retry, 3 s after the start, a read finds no such copy.
   Abandoned writes in a range that becomes readable are not checked by the collector. The row is not gated by a feature version, since earlier releases read no unknown table.
-  Between retries the disk counts as complete. What a drain then does with a last copy in such a range is untested.
+  For drains, see [the last copy in an unread range](bug-new-drain-loses-unread-range.md).

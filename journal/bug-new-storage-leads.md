@@ -10,3 +10,8 @@ The independent tests of redundancy, stress and the operator's tools listed thes
 | A `fallocate` larger than the available space waits while the controller is down | Still so. It gets no wrong answer. |
 
 Not examined: background steps above 12 MiB, unlimited extents from hole punches, and the memory of row scans.
+
+Two scripted tests failed in a build whose status request ran one more work item per data disk, which changes the random schedule. Neither cause was traced:
+
+- `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` got `ENOSPC` ("the cluster has 0 bytes available").
+- `HandoverTest.HealthyClusterSurvivesARackAfterAnotherHasReturned` restored three copies after the rack had returned, where it expects none.

@@ -396,6 +396,12 @@ class Diagnosis {
       get_problem(Health::kHealthy, fmt::format("{} is full", name),
                   "remove other programs' files from the disk, delete files, or add disks");
     }
+    if (state == NodeState::kDraining && disk.usage.has_unread_range) {
+      get_problem(Health::kHealthy,
+                  fmt::format("{} has an unreadable range, which may hold file data", name),
+                  "if its drain does not finish, run 'reelfs fsck' and restore or delete the files "
+                  "that it reports");
+    }
     if (state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", name),
                   fmt::format("when it is empty, run {}; {} {}",

@@ -192,10 +192,14 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
 
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
   RETURN_IF_ERROR(controller::check_data_disk_exists(*status.map, disk));
+  const auto lists_all_chunks = [&](StorageTarget target) {
+    const controller::DataDiskStatus* data_disk = status.find_data_disk(target);
+    return status.is_serving(target) &&
+           (data_disk == nullptr || !data_disk->usage.has_unread_range);
+  };
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
-    if (!status.is_serving(disk) && std::ranges::count(group.list_leaving_targets(), disk) > 0 &&
-        may_have_unlisted_chunks(*status.map, group,
-                                 std::bind_front(&ClusterStatus::is_serving, &status))) {
+    if (!lists_all_chunks(disk) && std::ranges::count(group.list_leaving_targets(), disk) > 0 &&
+        may_have_unlisted_chunks(*status.map, group, lists_all_chunks)) {
       return make_error(
           ErrorCode::kUnavailable,
           "disk {} of node {} may have the last copies in chunk group {}; see 'reelfs status'",

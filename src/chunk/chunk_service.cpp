@@ -173,7 +173,10 @@ Task<Result<std::vector<CopyState>>> ChunkService::verify_chunks(VerifyChunksReq
 
 Task<Result<ChunkUsage>> ChunkService::get_usage(GetChunkUsageRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
-  co_return store->get_usage();
+  ChunkUsage usage = store->get_usage();
+  if (map_holder_.get_map().feature_version >= kFeatureVersion3)
+    usage.has_unread_range = store->has_unread_range();
+  co_return usage;
 }
 
 }  // namespace reelfs::chunk

@@ -371,6 +371,8 @@ ChunkUsage ChunkStore::get_usage() {
           .chunk_count = totals.chunk_count};
 }
 
+bool ChunkStore::has_unread_range() { return components_->index.has_unread_range(); }
+
 DiskMonitor& ChunkStore::get_disk_monitor() { return components_->disk_monitor; }
 
 uint64_t ChunkStore::get_write_count() { return components_->write_count; }

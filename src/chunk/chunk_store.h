@@ -84,6 +84,8 @@ class ChunkStore {
 
   // The disk figures are those of the last write, reclaim_segments or refresh_usage.
   [[nodiscard]] ChunkUsage get_usage();
+  // True if the disk may have chunks that the index lacks, because recovery could not read them.
+  [[nodiscard]] bool has_unread_range();
   [[nodiscard]] uint64_t get_available_bytes();
   [[nodiscard]] DiskMonitor& get_disk_monitor();
   Task<Status> refresh_usage();

@@ -14,6 +14,8 @@ struct ChunkUsage {
   uint64_t segment_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t chunk_count = 0;
+  // See ChunkStore::has_unread_range. From feature version 3, so ChunkStore leaves it unset.
+  bool has_unread_range = false;
 };
 
 }  // namespace reelfs::chunk

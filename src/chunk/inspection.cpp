@@ -20,12 +20,14 @@ constexpr size_t kVerificationPageSize = 128;
 struct TargetCheck {
   std::vector<ChunkGroupId> groups;
   bool is_reachable = false;
+  bool has_unread_range = false;
   std::set<ChunkGroupId> incomplete_groups;
 };
 
 Task<> probe_target(PeerPath path, DiskIndex disk, Duration timeout, TargetCheck& check) {
-  check.is_reachable =
-      (co_await call_with_one_retry(path, GetChunkUsageRequest{disk}, timeout)).has_value();
+  const auto usage = co_await call_with_one_retry(path, GetChunkUsageRequest{disk}, timeout);
+  check.is_reachable = usage.has_value();
+  check.has_unread_range = usage && usage->has_unread_range;
 }
 
 Task<> check_target(PeerPath path, DiskIndex disk, Duration timeout,
@@ -91,6 +93,10 @@ class GroupInspection {
 
   [[nodiscard]] bool is_reachable(StorageTarget target) const {
     return checks_.at(target).is_reachable;
+  }
+
+  [[nodiscard]] bool has_unread_range(StorageTarget target) const {
+    return checks_.at(target).has_unread_range;
   }
 
   // Requires that the member has been compared.
@@ -202,8 +208,11 @@ Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,
   }
   co_await inspection.compare_members(std::move(ignored_targets));
 
+  const auto is_fully_compared = [&](StorageTarget target) {
+    return is_working(target) && !inspection.has_unread_range(target);
+  };
   const auto is_compared_or_removed = [&](StorageTarget target) {
-    return is_working(target) || get_target_state(*map, target) == NodeState::kRemoved;
+    return is_fully_compared(target) || get_target_state(*map, target) == NodeState::kRemoved;
   };
   CopiedHandovers copied;
   for (Handover& handover : handovers) {
@@ -213,7 +222,7 @@ Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,
       continue;
     }
     const bool is_finished = std::ranges::all_of(handover.predecessors, is_compared_or_removed) ||
-                             !may_have_unlisted_chunks(*map, group, is_working);
+                             !may_have_unlisted_chunks(*map, group, is_fully_compared);
     (is_finished ? copied.finished : copied.unproven).insert(std::move(handover));
   }
   co_return copied;

@@ -30,7 +30,8 @@ Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, C
 struct CopiedHandovers {
   // The predecessors cannot have other chunks, or the administrator has accepted their loss.
   std::set<Handover> finished;
-  // A predecessor that is unreachable or faulty may have other chunks. See audit_handovers.
+  // A predecessor that is unreachable, is faulty or has an unread range may have other chunks. See
+  // audit_handovers.
   std::set<Handover> unproven;
 };
 

@@ -172,7 +172,7 @@ uint64_t find_bytes_without_incomplete_rack(const ClusterMap& map, const TargetT
   return storable_bytes;
 }
 
-// Returns the most that one group of copies with an absent data disk still takes. Writers store
+// Returns the most that one group of copies with a failed data disk still takes. Writers store
 // those on a majority, as they do while the whole machine is down.
 uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& targets) {
   uint64_t largest_bytes = 0;
@@ -182,7 +182,7 @@ uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& 
     uint64_t writable_bytes = UINT64_MAX;
     for (size_t index = 0; index < group.members.size(); ++index) {
       const TargetStatus& status = targets.get_status(group.get_member_target(index));
-      if (!status.is_alive) continue;
+      if (status.has_failed()) continue;
       ++alive_count;
       writable_bytes = std::min(writable_bytes, status.writable_bytes);
     }

@@ -149,6 +149,11 @@ Status format_data_disk(Disk& disk, const DiskLabel& label) {
   return store_disk_label(disk, label);
 }
 
+void drop_cached_disk_label(Disk& disk) {
+  if (const auto file = disk.open_file(kDiskLabelPath, OpenMode::kExisting))
+    (*file)->drop_cached_range(0, (*file)->get_size().value_or(0));
+}
+
 Result<DiskLabel> load_disk_label(Disk& disk, ClusterId cluster, NodeId node) {
   const Result<Bytes> file_content = read_whole_file(disk, kDiskLabelPath);
   if (has_error(file_content, ErrorCode::kNotFound)) {

@@ -56,6 +56,8 @@ Status format_data_disk(Disk& disk, const DiskLabel& label);
 // Fails with kNotFound if there is no label, and with kInvalidArgument for a label of another
 // `cluster` or `node`.
 Result<DiskLabel> load_disk_label(Disk& disk, ClusterId cluster, NodeId node);
+// Makes the next load_disk_label read from the device.
+void drop_cached_disk_label(Disk& disk);
 Status store_disk_label(Disk& disk, const DiskLabel& label);
 
 }  // namespace reelfs::server

@@ -12,7 +12,10 @@ namespace reelfs::server {
 namespace {
 
 constexpr Duration kDataDiskPollInterval = 1s;
-constexpr Duration kLabelCheckTimeout = 500ms;
+// Below the timeout of a status request.
+constexpr Duration kLabelCheckTimeout = 2s;
+// A poll includes the start of a thread, so the disk's monitor times only what exceeds this.
+constexpr Duration kUnmonitoredPollTime = 1s;
 // A disk that has failed this often stays closed, so that its chunks are rebuilt elsewhere.
 constexpr int kDataDiskFailureLimit = 3;
 // What a busy hard disk takes, even if its peers are idle and read from their caches.
@@ -26,6 +29,14 @@ void handle_index_error(const NodeContext& context, const Error& error) {
   if (error.code == ErrorCode::kIoError) context.process.exit_with_error(message);
   if (error.code == ErrorCode::kCorruptData)
     context.get_disk_monitor().record_permanent_error(message);
+}
+
+// Counts as an operation of `monitor` from kUnmonitoredPollTime until `completion` has a value.
+Task<> monitor_poll(DiskMonitor& monitor, Future<bool> completion) {
+  if (co_await completion.wait_for(kUnmonitoredPollTime)) co_return;
+  const DiskMonitor::Tick start_tick = monitor.begin_operation();
+  co_await completion.get_value();
+  monitor.finish_operation(start_tick, DiskOperationKind::kRead, {});
 }
 
 }  // namespace
@@ -55,9 +66,15 @@ controller::DataDiskStatus DataDisk::get_status() const {
   if (store_ != nullptr) {
     status.phase = controller::DataDiskPhase::kServing;
     status.usage = store_->get_usage();
+    if (context_.map.get_value()->feature_version >= kFeatureVersion3)
+      status.usage.has_unread_range = store_->has_unread_range();
     status.file_system_id = file_system_id_;
     status.scrub = store_->get_scrub_log().get_status(get_loop().get_wall_time());
     status.report = store_->get_disk_monitor().get_report();
+    if (is_label_check_overdue_ && !is_disk_faulty(status.report.condition)) {
+      status.report.condition = DiskCondition::kSlow;
+      status.report.cause = "the read of its label is overdue";
+    }
     if (status.usage.available_bytes == 0)
       status.report.condition = std::max(status.report.condition, DiskCondition::kFull);
     for (const ChunkGroupId group : store_->list_groups())
@@ -78,7 +95,8 @@ Task<> DataDisk::wait_for_label_check() {
   if (store_ == nullptr || is_disk_faulty(store_->get_disk_monitor().get_condition())) co_return;
   if (!requested_check_) requested_check_.emplace();
   request_arrival_.notify_all();
-  co_await requested_check_->wait_for(kLabelCheckTimeout);
+  const bool is_complete = co_await requested_check_->wait_for(kLabelCheckTimeout);
+  if (!is_complete) is_label_check_overdue_ = true;
 }
 
 void DataDisk::set_configured(bool is_configured) {
@@ -172,23 +190,31 @@ Task<Status> DataDisk::wait_for_failure(Attachment& attachment) {
     const Duration jitter(get_loop().generate_random() % kDataDiskPollInterval.count());
     if (!requested_check_) co_await request_arrival_.wait_for(kDataDiskPollInterval / 2 + jitter);
     const std::optional<Future<bool>> completion = std::exchange(requested_check_, {});
-    const Status status = co_await check_open_disk();
+    const Future<bool> poll_completion;
+    tasks_.spawn_task(monitor_poll(attachment.disk->get_monitor(), poll_completion));
+    const Status status = co_await check_open_disk(/*is_uncached=*/completion.has_value());
+    is_label_check_overdue_ = false;
     if (completion) completion->set_value(true);
+    if (status) {
+      co_await run_blocking(pool_, [&attachment,
+                                    is_dead = has_state_in_map(id_, NodeState::kDead)] {
+        attachment.failure_marker.update_marker(is_dead, attachment.store->get_read_error_count());
+        return true;
+      });
+    }
+    poll_completion.set_value(true);
     CO_RETURN_IF_ERROR(status);
-    co_await run_blocking(pool_, [&attachment, is_dead = has_state_in_map(id_, NodeState::kDead)] {
-      attachment.failure_marker.update_marker(is_dead, attachment.store->get_read_error_count());
-      return true;
-    });
   }
 }
 
-Task<Status> DataDisk::check_open_disk() {
+Task<Status> DataDisk::check_open_disk(bool is_uncached) {
   CO_RETURN_IF_ERROR(check_usable(id_));
   if (store_ == nullptr) co_return make_error(ErrorCode::kUnavailable, "data_disks has changed");
   if (store_->has_failed())
     co_return make_error({ErrorCode::kIoError, store_->get_disk_monitor().get_report().cause});
   // The locked directory would stay accessible after a lazy unmount, so the path is resolved again.
-  const Result<DiskIdentity> identity = co_await identify_disk(context_.process.create_disk(path_));
+  const Result<DiskIdentity> identity =
+      co_await identify_disk(context_.process.create_disk(path_), is_uncached);
   // The process lacks descriptors or memory.
   if (has_error(identity, ErrorCode::kUnavailable)) co_return Status();
   CO_RETURN_IF_ERROR(identity);
@@ -239,8 +265,9 @@ Task<Result<DiskIdentity>> DataDisk::lock_and_identify_disk(std::shared_ptr<Disk
   co_return locked_identity;
 }
 
-Task<Result<DiskIdentity>> DataDisk::identify_disk(std::shared_ptr<Disk> disk) {
-  return run_blocking(pool_, [disk = std::move(disk), &options = context_.options] {
+Task<Result<DiskIdentity>> DataDisk::identify_disk(std::shared_ptr<Disk> disk, bool is_uncached) {
+  return run_blocking(pool_, [disk = std::move(disk), &options = context_.options, is_uncached] {
+    if (is_uncached) drop_cached_disk_label(*disk);
     return read_disk_identity(*disk, options.cluster_id, options.node);
   });
 }

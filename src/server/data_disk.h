@@ -35,7 +35,8 @@ class DataDisk {
   [[nodiscard]] bool was_examined() const { return store_ != nullptr || !error_.empty(); }
   // Leaves the index unset.
   [[nodiscard]] controller::DataDiskStatus get_status() const;
-  // Closes the disk if it is no longer at the path. Does not wait for a slow or hung disk.
+  // Reads the label from the device, and closes the disk if it is no longer at the path. After a
+  // timeout, get_status reports a faulty disk until the read returns.
   Task<> wait_for_label_check();
 
   // Also allows further attempts to open a disk that has failed repeatedly.
@@ -63,11 +64,11 @@ class DataDisk {
   Task<Status> attach_and_serve();
   Task<Status> open_and_serve(Attachment& attachment, DiskIdentity identity);
   Task<Status> wait_for_failure(Attachment& attachment);
-  Task<Status> check_open_disk();
+  Task<Status> check_open_disk(bool is_uncached);
   // Blocks.
   Status open_store(Attachment& attachment, const DiskIdentity& identity) const;
   Task<Result<DiskIdentity>> lock_and_identify_disk(std::shared_ptr<Disk> disk);
-  Task<Result<DiskIdentity>> identify_disk(std::shared_ptr<Disk> disk);
+  Task<Result<DiskIdentity>> identify_disk(std::shared_ptr<Disk> disk, bool is_uncached = false);
   [[nodiscard]] Status check_usable(DiskId id) const;
   [[nodiscard]] bool has_state_in_map(DiskId id, NodeState state) const;
   void set_store(chunk::ChunkStore* store);
@@ -90,6 +91,7 @@ class DataDisk {
   chunk::ChunkStore* store_ = nullptr;
   // Completed by the next check that starts.
   std::optional<Future<bool>> requested_check_;
+  bool is_label_check_overdue_ = false;
   WaitList request_arrival_;
   TaskScope tasks_;
 };

@@ -19,6 +19,10 @@ add_library(wrong_clock MODULE preload/wrong_clock.cpp)
 add_dependencies(cluster_test wrong_clock)
 target_compile_definitions(cluster_test PRIVATE WRONG_CLOCK_LIBRARY="$<TARGET_FILE:wrong_clock>")
 
+add_library(hung_read MODULE preload/hung_read.cpp)
+add_dependencies(cluster_test hung_read)
+target_compile_definitions(cluster_test PRIVATE HUNG_READ_LIBRARY="$<TARGET_FILE:hung_read>")
+
 add_library(delayed_message MODULE preload/delayed_message.cpp)
 target_compile_options(delayed_message PRIVATE -fno-sanitize=all)
 target_link_options(delayed_message PRIVATE -fno-sanitize=all)

@@ -55,5 +55,28 @@ TEST_F(DataDiskCommandTest, DisksAreReplacedAddedAndRemovedWhileTheNodeServes) {
   EXPECT_TRUE(run_fsck());
 }
 
+TEST_F(DataDiskCommandTest, HungIdleDiskDegradesTheStatus) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "the sanitizers intercept pread too";
+#endif
+  ASSERT_TRUE(run_script("REELFS_HUNG_FILE=$PWD/hung-file LD_PRELOAD='" HUNG_READ_LIBRARY
+                         "' reelfs cluster start --directory cluster --nodes 3 --disks 2 "
+                         "--metadata-lanes 1 --data-lanes 1 --shards-per-node 1"));
+  ASSERT_TRUE(run_script(R"sh(
+    config=(--config cluster/client.toml)
+    check_disk() { reelfs disk safe-to-stop "${config[@]}" --node 2 --disk $1; }
+    check_other_disks() { check_disk 1 && check_disk 2; }
+    wait_until_safe() { until reelfs status "${config[@]}" && check_other_disks; do sleep 0.1; done; }
+    wait_until_safe
+    ln -s cluster/node-1/disk-1/label hung-file
+    if reelfs status "${config[@]}"; then exit 1; fi
+    until reelfs disk list "${config[@]}" | grep -E 'stalled.*node-1/disk-1'; do sleep 0.1; done
+    # The controller may have yet to add the chunk groups of the data disks.
+    while check_other_disks; do sleep 0.1; done
+    rm hung-file
+    wait_until_safe
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

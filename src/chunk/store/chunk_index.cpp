@@ -25,6 +25,7 @@ std::string make_bucket_start_key(ChunkGroupId group, size_t bucket) {
 
 Status ChunkIndex::load_summaries() {
   RETURN_IF_ERROR(check_format_version());
+  RETURN_IF_ERROR(refresh_unread_range_flag());
   RETURN_IF_ERROR(visit_table(IndexTable::kSegment, [this](const storage::Row& row) -> Status {
     ASSIGN_OR_RETURN(const SegmentSummary summary, decode_value<SegmentSummary>(row.value));
     set_segment(SegmentId(parse_index_key(row.key, 0)), summary);
@@ -168,7 +169,14 @@ Status ChunkIndex::set_range_unread(const UnreadRange& range, bool is_unread) {
   } else {
     batch->erase_row(key);
   }
-  return batch->commit_writes();
+  RETURN_IF_ERROR(batch->commit_writes());
+  return refresh_unread_range_flag();
+}
+
+Status ChunkIndex::refresh_unread_range_flag() {
+  ASSIGN_OR_RETURN(const std::vector<UnreadRange> ranges, list_unread_ranges());
+  has_unread_range_ = !ranges.empty();
+  return {};
 }
 
 Result<std::vector<UnreadRange>> ChunkIndex::list_unread_ranges() {

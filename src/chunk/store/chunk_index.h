@@ -77,6 +77,7 @@ class ChunkIndex {
   Status add_unread_batch(SegmentId segment, const StoredBatch& batch);
   Status set_range_unread(const UnreadRange& range, bool is_unread);
   Result<std::vector<UnreadRange>> list_unread_ranges();
+  [[nodiscard]] bool has_unread_range() const { return has_unread_range_; }
   // Returns those of `chunks` that existed.
   Result<std::vector<ChunkReference>> erase_chunks(std::span<const ChunkReference> chunks);
   // Takes effect in memory even if it fails.
@@ -113,6 +114,7 @@ class ChunkIndex {
   using RowVisitor = std::function<Status(const storage::Row&)>;
 
   Status check_format_version();
+  Status refresh_unread_range_flag();
   // Both require summary_mutex_.
   void set_bucket(ChunkGroupId group, size_t bucket, const BucketSummary& summary);
   void set_segment(SegmentId segment, const SegmentSummary& summary);
@@ -122,6 +124,7 @@ class ChunkIndex {
 
   storage::KeyValueStore& store_;
   std::atomic<bool> has_batch_rows_ = false;
+  std::atomic<bool> has_unread_range_ = false;
   // Serializes updates, and is held while they block.
   std::mutex update_mutex_;
   // Guards the members below, and is never held while blocking.

@@ -97,6 +97,11 @@ TEST_F(DataDiskTest, StatusReportsAnUnmountedDiskAtOnce) {
   EXPECT_FALSE(admin::check_safe_to_stop(status, other_disk));
 }
 
+TEST_F(DataDiskTest, StatusReadsTheLabelFromTheDevice) {
+  get_disk(0).set_bad_sector({.path = "label", .is_cached = true});
+  EXPECT_EQ(collect_status().health, admin::Health::kDegraded);
+}
+
 TEST_F(DataDiskTest, FailedSyncReopensOnlyTheDiskAndRepeatedFailuresCloseIt) {
   const std::vector<Term> terms = list_terms();
   while (simulator_.get_hooks().get_coverage_count("server.data_disk_closed") < 3) {

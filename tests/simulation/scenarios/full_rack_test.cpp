@@ -28,6 +28,17 @@ class FullRackTest : public HandoverFixture {
       simulator_.run_for(interval);
     }
   }
+  // Requires that no data disk of node 0 accepts writes.
+  void expect_majority_writes() {
+    // The metadata disks keep their last quarter, and so take no file data.
+    SimulatedDisk& flash = get_host(0).get_data_disk();
+    ASSERT_TRUE(
+        flash.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(160 * kMebibyte));
+    flash.set_capacity(200 * kMebibyte);
+    simulator_.run_for(60s);
+    ASSERT_NO_FATAL_FAILURE(publish_files(kFileCount));
+    EXPECT_GE(get_coverage("chunk.majority_write"), kFileCount);
+  }
 
   uint64_t capacity_bytes_ = 0;
 };
@@ -65,18 +76,18 @@ TEST_F(FullRackTest, MachineThatHasLostADiskDoesNotStopTheWritesOfThree) {
   start_with_files(make_disk_options(3, 2, 10s));
   fill_disk(0);
   cluster_->get_data_disk(NodeId(0), 1).set_offline(true);
-  // The metadata disks keep their last quarter, and so take no file data.
-  SimulatedDisk& flash = get_host(0).get_data_disk();
-  ASSERT_TRUE(
-      flash.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(160 * kMebibyte));
-  flash.set_capacity(200 * kMebibyte);
-  simulator_.run_for(60s);
-  ASSERT_NO_FATAL_FAILURE(publish_files(kFileCount));
-  EXPECT_GE(get_coverage("chunk.majority_write"), kFileCount);
+  ASSERT_NO_FATAL_FAILURE(expect_majority_writes());
   get_disk(0).set_capacity(SimulatedDisk::kDefaultCapacity);
   cluster_->get_data_disk(NodeId(0), 1).set_offline(false);
   cluster_->reload_node(NodeId(0));
   expect_recovery();
+}
+
+TEST_F(FullRackTest, HungDiskBesideAFullDiskDoesNotStopWrites) {
+  start_with_files(make_disk_options(3, 2, 10s));
+  fill_disk(0);
+  get_host(0).set_disk_stalled(cluster_->get_data_disk(NodeId(0), 1), true);
+  expect_majority_writes();
 }
 
 TEST_F(FullRackTest, RestartBesideAFullDiskDoesNotStopWrites) {

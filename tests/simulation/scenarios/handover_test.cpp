@@ -69,6 +69,36 @@ TEST_F(HandoverTest, AbsentDiskWithTheLastCopiesOfASnapshotIsKept) {
   expect_removal_after_return();
 }
 
+TEST_F(HandoverTest, DiskWithTheLastCopyInAnUnreadRangeIsKept) {
+  start_with_files(make_disk_options(3, 1, 60min), 0);
+  const DiskImage image = get_disk(1).copy_image();
+  write_two_copies();
+  // The sector gets the header of the next batch.
+  SimulatedDisk::BadSector sector;
+  for (const std::string& path : get_disk(0).list_file_paths()) {
+    if (path.ends_with(".segment"))
+      sector = {path, get_disk(0).open_file(path, OpenMode::kExisting).value()->get_size().value()};
+  }
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", kChunkedFileSize))));
+  for (const uint32_t node : {0, 1}) get_host(node).cut_power();
+  get_disk(0).set_bad_sector(sector);
+  get_disk(1).restore_image(image);
+  for (const uint32_t node : {0, 1, 2}) cluster_->start_node(NodeId(node));
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
+  // The disk is not failing between the later retries of the range.
+  simulator_.run_for(5min);
+  ASSERT_FALSE(cluster_->run_fsck().is_clean());
+  EXPECT_FALSE(admin::check_safe_to_stop(collect_status(), get_first_disk(0)));
+  EXPECT_THAT(admin::format_status_text(collect_status()), testing::HasSubstr("unreadable range"));
+  EXPECT_TRUE(
+      has_error(set_disk_state(get_first_disk(0), NodeState::kRemoved), ErrorCode::kNotEmpty));
+
+  get_disk(0).set_bad_sector({});
+  simulator_.run_for(6min);
+  expect_removal_after_return();
+}
+
 TEST_F(HandoverTest, AbsentDiskIsRemovedOnceItsFilesAreDeleted) {
   start_with_files(make_disk_options(3, 1, 5min), 0);
   write_two_copies();
