@@ -10,3 +10,7 @@ The inode is stale from then on; a retest noticed that a delayed NFS open could 
 **Test.** `FullClusterSnapshotTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without the fix. The report's script passes.
 
 **Limit.** A truncation into that inline data still gets `ENOSPC` in a full cluster.
+
+**Open.** Until an upgrade is complete, the removal still frees nothing, which a retest showed and release 0.3.0 does not have
+(`FullClusterUpgradeTest.KnownIssueRemovalFreesTheChunksThatNoSnapshotHas`). Older nodes cannot read the stale mark. Erasing the blocks without it
+would allow the truncated read, and reclaiming the whole inode would again copy rows on full disks. Neither was built.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
 #include "admin/row_scan.h"
@@ -127,8 +128,12 @@ TEST_F(FullDiskTest, FullClusterRefusesWithoutWaitingForTheNextReport) {
 // A full cluster whose snapshot "before" has the small file "/frame".
 class FullClusterSnapshotTest : public FullDiskTest {
  protected:
-  FullClusterSnapshotTest() {
-    start_cluster(make_options(3));
+  explicit FullClusterSnapshotTest(FeatureVersion feature_version = kFeatureVersion3) {
+    simulation::ClusterOptions options = make_options(4);
+    options.specification.feature_version = feature_version;
+    start_cluster(options);
+    // A stopped node keeps the feature version from rising.
+    if (feature_version < kFeatureVersion3) cluster_->get_host(NodeId(2)).kill_process();
     inode_ = run_client(publish_file("/frame", 1000)).value();
     EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "before"))));
     leave_little_space({0, 1, 2});
@@ -142,6 +147,30 @@ class FullClusterSnapshotTest : public FullDiskTest {
         admin::visit_rows(get_connection(), kRootShard, prefix, 5s,
                           [&](const storage::Row& /*row*/) { return ++row_count > 0; }))));
     return row_count;
+  }
+  uint64_t count_chunk_bytes() {
+    uint64_t byte_count = 0;
+    for (const auto& group : cluster_->get_node(NodeId(0)).get_statistics().chunk_groups)
+      byte_count += group.byte_count;
+    return byte_count;
+  }
+  void fill_cluster_and_remove_file() {
+    for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+    {
+      const auto file =
+          run_client(session_->open_file({}, inode_, {.access_mask = kAccessWrite})).value();
+      // More blocks than one step erases.
+      for (uint64_t index = 0; index < 100; ++index) {
+        const Bytes data(std::string(kChunkedFileSize, 'x'));
+        ASSERT_TRUE(is_ok(run_client(file->write_at(1000 + (index << 22), data))));
+      }
+      ASSERT_TRUE(is_ok(run_client(file->close_file())));
+    }
+    leave_little_space({0, 1, 2});
+    simulator_.run_for(5s);
+    ASSERT_GT(count_chunk_bytes(), 0);
+    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+    simulator_.run_for(1min);
   }
 
   const metadata::Key contents_{metadata::Table::kInlineData};
@@ -164,28 +193,7 @@ TEST_F(FullClusterSnapshotTest, RemovalCopiesNoContentAndFreesItWithTheSnapshot)
 }
 
 TEST_F(FullClusterSnapshotTest, RemovalFreesTheChunksThatNoSnapshotHas) {
-  const auto count_chunk_bytes = [&] {
-    uint64_t byte_count = 0;
-    for (const auto& group : cluster_->get_node(NodeId(0)).get_statistics().chunk_groups)
-      byte_count += group.byte_count;
-    return byte_count;
-  };
-  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
-  {
-    const auto file =
-        run_client(session_->open_file({}, inode_, {.access_mask = kAccessWrite})).value();
-    // More blocks than one step erases.
-    for (uint64_t index = 0; index < 100; ++index) {
-      const Bytes data(std::string(kChunkedFileSize, 'x'));
-      ASSERT_TRUE(is_ok(run_client(file->write_at(1000 + (index << 22), data))));
-    }
-    ASSERT_TRUE(is_ok(run_client(file->close_file())));
-  }
-  leave_little_space({0, 1, 2});
-  simulator_.run_for(5s);
-  ASSERT_GT(count_chunk_bytes(), 0);
-  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
-  simulator_.run_for(1min);
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_and_remove_file());
   EXPECT_EQ(count_chunk_bytes(), 0);
   // A delayed open must not find a truncated file.
   EXPECT_TRUE(
@@ -195,6 +203,16 @@ TEST_F(FullClusterSnapshotTest, RemovalFreesTheChunksThatNoSnapshotHas) {
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
   simulator_.run_for(1min);
   EXPECT_EQ(count_rows(contents_), 0);
+}
+
+class FullClusterUpgradeTest : public FullClusterSnapshotTest {
+ protected:
+  FullClusterUpgradeTest() : FullClusterSnapshotTest(kFeatureVersion2) {}
+};
+
+TEST_F(FullClusterUpgradeTest, KnownIssueRemovalFreesTheChunksThatNoSnapshotHas) {
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_and_remove_file());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_chunk_bytes(), 0), "count_chunk_bytes");
 }
 
 TEST_F(FullClusterSnapshotTest, TruncationThatWouldCopyContentIsRefused) {
