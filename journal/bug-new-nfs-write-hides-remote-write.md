@@ -11,9 +11,9 @@ The client then finds a change at its next GETATTR.
 a single appender lost 1 to 5% of its records beside readers. Declaring the attribute as unordered would not reach the mounts that predate an upgrade.
 
 **So did the second,** which returned one less. Its independent retest lost up to 2% of the records of a writer that alternated buffered and direct writes.
-With one more, no reply can seem newer that would not with the true value. The attribute is now also declared unordered, so new mounts do not compare it at all.
+With one more, no reply can seem newer that would not with the true value. Also declaring the attribute as unordered [lost other data](bug-new-nfs-open-keeps-old-size.md), and was undone.
 
-**Tests.** `NfsOpen.ChangeAttributeAfterAChangeOfContentLiesBetweenTheNewAndTheNextOne` and `ChangeAttributeIsDeclaredUnordered` failed with the second fix.
-The scripts of all three finds pass, also with the ordered declaration that earlier mounts keep.
+**Tests.** `NfsOpen.ChangeAttributeAfterAChangeOfContentLiesBetweenTheNewAndTheNextOne` failed with the second fix.
+The scripts of all three finds pass.
 
 **Cost.** A client reads a file from the server again after it has written and closed it.

@@ -115,10 +115,9 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kUniqueHandles:
     case Attribute::kExtendedAttributeSupport:
       return write(true);
-    // NFS4_CHANGE_TYPE_IS_UNDEFINED. With an ordered type, Linux applies the size of a delayed
-    // reply after a direct write, which does not raise its copy of the change attribute.
+    // NFS4_CHANGE_TYPE_IS_MONOTONIC_INCR. With an unordered type, Linux ignores the size in an OPEN
+    // reply if it has applied an older reply since it sent that OPEN.
     case Attribute::kChangeType:
-      return write(uint32_t{4});
     // FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
     case Attribute::kHandleExpiryType:
     case Attribute::kReadError:

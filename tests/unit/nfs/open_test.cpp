@@ -71,7 +71,9 @@ TEST_F(NfsOpen, ChangeAttributeAfterAChangeOfContentLiesBetweenTheNewAndTheNextO
     return XdrDecoder(reply.get_result().values).read_value<uint64_t>();
   };
   const auto check_operation = [&](const auto& operation) {
+    const uint64_t before = get_change_after();
     const uint64_t reported = get_change_after(operation);
+    EXPECT_LT(before, get_change_after());
     EXPECT_LT(get_change_after(), reported);
     nfs_.write_file(file, 0, "next");
     EXPECT_LT(reported, get_change_after());
@@ -82,13 +84,13 @@ TEST_F(NfsOpen, ChangeAttributeAfterAChangeOfContentLiesBetweenTheNewAndTheNextO
   check_operation(DeallocateOperation{range});
 }
 
-// With an ordered type, Linux applies the size of a delayed reply after a direct write.
-TEST_F(NfsOpen, ChangeAttributeIsDeclaredUnordered) {
-  constexpr uint32_t kUndefinedChangeType = 4;
+// With an unordered type, Linux keeps the size from the older of two concurrent OPEN replies.
+TEST_F(NfsOpen, ChangeAttributeIsDeclaredMonotonic) {
+  constexpr uint32_t kMonotonicChangeType = 0;
   nfs_.minor_version = kExtendedMinorVersion;
   const auto reply =
       nfs_.run_compound(PutRootHandleOperation(), GetAttributesOperation{{Attribute::kChangeType}});
-  EXPECT_EQ(reply.get_result().values, encode_xdr(kUndefinedChangeType));
+  EXPECT_EQ(reply.get_result().values, encode_xdr(kMonotonicChangeType));
 }
 
 }  // namespace
