@@ -8,3 +8,6 @@
 
 **Still open.** Each request starts with 250 ms again. A timeout that follows the latency would let a killed `unlink` apply that much later, and so was not tried.
 `NfsAbandonedRequest.KnownIssueSlowClusterDoesNotRepeatEveryRemoval` expects the failure.
+
+A reconnection also makes the server refuse a pending removal or truncation. In one simulated seed, a client with a silence timeout of 5 ms reconnected in each
+attempt of a truncation. Letting that client keep a longer timeout only hid the repetition, and was undone.

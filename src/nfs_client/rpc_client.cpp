@@ -1,7 +1,5 @@
 #include "nfs_client/rpc_client.h"
 
-#include <utility>
-
 #include "nfs/wire/onc_rpc.h"
 #include "nfs/wire/xdr.h"
 
@@ -28,7 +26,7 @@ std::string RpcClient::begin_call() {
 
 Task<Result<Bytes>> RpcClient::finish_call(std::string record) {
   reply_.reset();
-  if (!std::exchange(keeps_silence_timeout_, false)) silence_timeout_ = options_.silence_timeout;
+  Duration silence_timeout = options_.silence_timeout;
   for (size_t attempt_count = 0; !reply_; ++attempt_count) {
     if (attempt_count > 0 && !options_.should_resend) {
       co_return make_error(ErrorCode::kUnavailable, "the NFS connection ended without a reply");
@@ -36,7 +34,7 @@ Task<Result<Bytes>> RpcClient::finish_call(std::string record) {
     if (attempt_count > options_.addresses.size()) co_await sleep_for(kReconnectDelay);
     if (!connection_) open_connection();
     connection_->send_frame(record);
-    co_await wait_for_reply();
+    co_await wait_for_reply(silence_timeout);
   }
   nfs::XdrDecoder decoder(reply_->get_view());
   const auto header = decoder.read_value<nfs::AcceptedReplyHeader>();
@@ -68,9 +66,9 @@ void RpcClient::accept_record(Bytes record) {
 }
 
 // Returns with a reply or without a connection.
-Task<> RpcClient::wait_for_reply() {
-  if (co_await events_.wait_for(silence_timeout_)) co_return;
-  silence_timeout_ = std::min(2 * silence_timeout_, kMaximumSilenceTimeout);
+Task<> RpcClient::wait_for_reply(Duration& silence_timeout) {
+  if (co_await events_.wait_for(silence_timeout)) co_return;
+  silence_timeout = std::min(2 * silence_timeout, kMaximumSilenceTimeout);
   connection_.reset();
 }
 

@@ -34,22 +34,18 @@ class RpcClient {
   [[nodiscard]] std::string begin_call();
   // Returns the results that follow the reply header.
   Task<Result<Bytes>> finish_call(std::string record);
-  // The next call starts with the timeout that the last one has reached.
-  void keep_silence_timeout() { keeps_silence_timeout_ = true; }
   // The number of connections that were opened.
   [[nodiscard]] uint64_t get_connection_count() const { return connection_count_; }
 
  private:
   void open_connection();
   void accept_record(Bytes record);
-  Task<> wait_for_reply();
+  Task<> wait_for_reply(Duration& silence_timeout);
 
   RecordNetwork& network_;
   Options options_;
   std::string credential_;
   size_t address_index_;
-  Duration silence_timeout_{};
-  bool keeps_silence_timeout_ = false;
   uint64_t connection_count_ = 0;
   uint32_t transaction_id_;
   std::optional<Bytes> reply_;

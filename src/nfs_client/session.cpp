@@ -97,8 +97,6 @@ Task<Result<CompoundReply>> Session::call_sequence(std::string operations, uint3
       CO_RETURN_IF_ERROR(status);
       co_return reply;
     }
-    // A reconnection makes the server refuse a pending removal or truncation.
-    rpc_.keep_silence_timeout();
     co_await sleep_for(kDelayedCallRetryDelay);
   }
 }
