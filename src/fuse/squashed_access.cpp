@@ -30,8 +30,7 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
   const KernelNode& node = state.nodes.get_node(id);
   const bool is_special = node.last_attributes && !S_ISREG(node.last_attributes->st_mode);
-  const uint8_t access_mask =
-      call.get_access_mask() | (is_special ? call.get_open_access_mask() : 0);
+  uint8_t access_mask = call.get_access_mask() | (is_special ? call.get_open_access_mask() : 0);
   // A special file is writable in a read-only file system.
   const bool needs_check =
       is_squashed ? access_mask != 0 : (access_mask & kAccessWrite) != 0 && !is_special;
@@ -44,12 +43,17 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(inode));
     co_return co_await check_squashed_rights(request, attributes, access_mask);
   }
+  if (stack.is_in_overlay() && (access_mask & kAccessWrite) != 0) {
+    // overlayfs calls as its mounter, who only reads a lower file in order to copy it.
+    access_mask ^= kAccessWrite;
+    if (!node.directory) access_mask |= kAccessRead;
+  }
   if (is_squashed) CO_RETURN_IF_ERROR(co_await request.load_groups());
   Status status = co_await session.check_access(request.read_credentials(), inode, access_mask);
-  // overlayfs writes to a copy of its lower inode.
-  const bool needs_writable_inode = stack.is_permission_check() && !stack.is_in_overlay();
-  const bool is_refused = (needs_writable_inode && has_error(status, ErrorCode::kReadOnly)) ||
-                          (is_squashed && has_error(status, ErrorCode::kAccessDenied));
+  // An unreadable stack could be that of overlayfs.
+  const bool is_refused =
+      (stack.is_permission_check() && has_error(status, ErrorCode::kReadOnly)) ||
+      (is_squashed && has_error(status, ErrorCode::kAccessDenied));
   co_return is_refused ? status : Status();
 }
 

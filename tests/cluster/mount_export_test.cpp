@@ -180,16 +180,25 @@ TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
   EXPECT_TRUE(run_script("test -w show/fifo; : <>show/fifo"));
 }
 
+constexpr char kOverlayAccessScript[] = R"sh(
+  mkdir a/show/shot layers; touch a/show/shot/frame
+  unshare --mount bash -euxc '
+    mount -t tmpfs tmpfs layers; cd layers; mkdir upper work merged
+    mount -t overlay -o lowerdir=../show,upperdir=upper,workdir=work overlay merged
+    test -w merged/shot; test -w merged/shot/frame'
+)sh";
+
 TEST_F(MountExportTest, OverlayOfAReadOnlyExportIsWritable) {
   if (!run_script("grep -w overlay /proc/filesystems")) GTEST_SKIP() << "overlayfs is not loaded";
   ASSERT_TRUE(mount_export("--no-root-squash"));
-  EXPECT_TRUE(run_script(R"sh(
-    mkdir a/show/shot layers; touch a/show/shot/frame
-    unshare --mount bash -euxc '
-      mount -t tmpfs tmpfs layers; cd layers; mkdir upper work merged
-      mount -t overlay -o lowerdir=../show,upperdir=upper,workdir=work overlay merged
-      test -w merged/shot; test -w merged/shot/frame'
-  )sh"));
+  EXPECT_TRUE(run_script(kOverlayAccessScript));
+}
+
+TEST_F(MountExportTest, OverlayOfARootSquashedExportIsWritable) {
+  if (!run_script("grep -w overlay /proc/filesystems")) GTEST_SKIP() << "overlayfs is not loaded";
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(kOverlayAccessScript));
+  EXPECT_TRUE(run_script("test ! -w show/shot; test ! -w show/shot/frame"));
 }
 
 TEST_F(MountExportTest, KnownIssuePropagatedMountBecomesWritableWithItsExport) {
