@@ -12,3 +12,5 @@
 - **Still open:** At 1 MiB/s a piece takes the whole timeout, the disks count as stalled, and writers use copies on the metadata disks. If those are fast, the burst ends in 66 s. If they share that rate, no frame was stored in 200 s
   (`tests/known_bugs/stress/stripe_backlog_never_drains.py`). Pieces of 1 MiB stored 24 frames in 205 s and 20 in 200 s, but only move the limit and add twelve waits per batch, so they were not kept.
   Pieces that followed the disk's latency stored 1 frame in 255 s.
+  The rate is the trigger, and one writer suffices: in an independent retest, one writer at a time stored 1, 1 and 3 of 12 frames in 100 s. The script's control therefore runs at 3 MiB/s.
+  It stored 12 of 12 frames in 29 s, against 0 in 100 s at 1 MiB/s (one run each). CI does not run the control.

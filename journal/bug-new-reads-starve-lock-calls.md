@@ -20,3 +20,4 @@ A retest measured 17 s for an unrelated read behind a prefetch of 400 MiB, so a 
 
 **Remains.** At the new limit these calls still wait before Linux 6.16, because the kernel does not show whose write-backs it has queued. On every
 kernel, so does the rename of a directory with a writable descriptor below it.
+`KnownIssueReadsAtTheBackgroundLimitDoNotDelayARename` is the expected failure for the rename; with half of its reads, the rename finishes. No test shows the lock calls.

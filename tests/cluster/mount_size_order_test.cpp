@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -132,6 +133,21 @@ class MountUnavailableFilesTest : public ClusterFixture {
       done
     )sh" + script);
   }
+
+  // Like run_without_data_disks, with the small file in `source` and another mount, `c`. Its daemon
+  // cannot read the kernel's limit on background requests, so it has one of 256.
+  [[nodiscard]] Outcome run_with_low_background_limit(const std::string& script) const {
+    std::ofstream(get_path("workload")) << script;
+    return run_without_data_disks(R"sh(
+      mkdir c a/source
+      mv a/small a/source
+      unshare --mount bash -ec '
+        [[ ! -d /sys/module/fuse ]] || mount -t tmpfs tmpfs /sys/module/fuse
+        reelfs mount --config cluster/client.toml c
+        trap "umount -cl $PWD/c" EXIT
+        source ./workload'
+    )sh");
+  }
 };
 
 TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailableOne) {
@@ -146,32 +162,45 @@ TEST_F(MountUnavailableFilesTest, UnavailableFilesDoNotBlockTheLockOfAnAvailable
 }
 
 TEST_F(MountUnavailableFilesTest, BlockedDirectReadsDoNotDelayTheLockOrRenameOfAWritableFile) {
-  // The daemon of `c` cannot read the kernel's limit on background requests, so it has one of 256.
-  EXPECT_TRUE(run_without_data_disks(R"sh(
-    mkdir c a/source
-    mv a/small a/source
-    unshare --mount bash -ec '
-      [[ ! -d /sys/module/fuse ]] || mount -t tmpfs tmpfs /sys/module/fuse
-      reelfs mount --config cluster/client.toml c
-      trap "umount -l c" EXIT
-      for index in {1..300}; do dd if=c/large1 of=/dev/null iflag=direct count=1 status=none & done
-      sleep 2
-      exec <>c/source/small
-      cat
-      timeout -s KILL 30 flock --nonblock 0
-      timeout -s KILL 30 mv c/source c/destination'
+  EXPECT_TRUE(run_with_low_background_limit(R"sh(
+    for index in {1..300}; do dd if=c/large1 of=/dev/null iflag=direct count=1 status=none & done
+    sleep 2
+    exec <>c/source/small
+    timeout -s KILL 30 cat
+    timeout -s KILL 30 flock --nonblock 0
+    timeout -s KILL 30 mv c/source c/destination
   )sh"));
 }
 
-TEST_F(MountUnavailableFilesTest, BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile) {
-  EXPECT_TRUE(run_without_data_disks(R"sh(
-    mkdir a/source
-    mv a/small a/source
+// Defines a function that starts 128 page cache reads of each argument.
+constexpr char kReadAheadScript[] = R"sh(
+  start_read_aheads() {
     perl -e '($fadvise_call, $will_need) = (221, 3);
-      for (<a/large[12]>) {
+      for (@ARGV) {
         open(my $file, "<", $_) or die $!;
         syscall($fadvise_call, fileno($file), 4096 * $_, 4096, $will_need) for 1..128;
-      }'
+      }' "$@"
+  }
+)sh";
+
+// Only background jobs use `c` at the limit, so the script always ends and restores the disks.
+TEST_F(MountUnavailableFilesTest, KnownIssueReadsAtTheBackgroundLimitDoNotDelayARename) {
+  const Outcome outcome = run_with_low_background_limit(std::string(kReadAheadScript) + R"sh(
+    { cat; touch opened; exec tail --pid $$ -f /dev/null; } <>c/source/small &
+    until [[ -e opened ]]; do sleep 0.1; done
+    start_read_aheads c/large[12]
+    mv c/source c/destination &
+    sleep 3
+    [[ -d a/destination ]] || { echo "rename of" source "is blocked"; exit 1; }
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "rename of source is blocked");
+}
+
+TEST_F(MountUnavailableFilesTest, BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile) {
+  EXPECT_TRUE(run_without_data_disks(std::string(kReadAheadScript) + R"sh(
+    mkdir a/source
+    mv a/small a/source
+    start_read_aheads a/large[12]
     {
       timeout -s KILL 30 cat
       timeout -s KILL 30 flock --nonblock 0

@@ -324,14 +324,35 @@ CO_TEST_F(FileContentTest, GatewayRewritesChunkOfFencedEpoch) {
 }
 
 CO_TEST_F(FileContentTest, ChunkErrorIsRecordedSoThatNoCopyAppliesLater) {
-  const InodeId inode = co_await create_file();
-  WriteRequest write{.id = make_request_id(co_await create_silent_session()), .inode = inode};
-  const metadata::file::CommitWriteRequest failed{
-      write, Result<chunk::ChunkReference>(make_error(ErrorCode::kIoError))};
-  EXPECT_TRUE(is_error(co_await get_router().call_leader(kRootShard, failed), ErrorCode::kIoError));
-  write.data = Bytes(large_data_);
-  EXPECT_TRUE(is_error(co_await send_request(write), ErrorCode::kIoError));
-  EXPECT_EQ(co_await read_data(inode, 0, 1), "");
+  const auto set_disks_full = [&](bool is_full) {
+    for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+      SimulatedDisk& disk = cluster_.get_host(node).get_data_disk();
+      disk.set_capacity(is_full ? disk.get_used_bytes() / 11 * 12
+                                : SimulatedDisk::kDefaultCapacity);
+    }
+  };
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+    SimulatedDisk& disk = cluster_.get_host(node).get_data_disk();
+    CO_ASSERT_OK(disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(10 << 20));
+  }
+  constexpr Duration kSpaceReportDelay = 7s;
+  for (const ErrorCode code : {ErrorCode::kNoSpace, ErrorCode::kIoError}) {
+    const InodeId inode = co_await create_file(fmt::format("file-{}", static_cast<int>(code)));
+    WriteRequest write{.id = make_request_id(co_await create_silent_session()), .inode = inode};
+    // kNoSpace is a final result only while the cluster has no available space.
+    set_disks_full(code == ErrorCode::kNoSpace);
+    co_await sleep_for(kSpaceReportDelay);
+    const metadata::file::CommitWriteRequest failed{
+        write, Result<chunk::ChunkReference>(make_error(code))};
+    EXPECT_TRUE(is_error(co_await get_router().call_leader(kRootShard, failed), code));
+    set_disks_full(false);
+    co_await sleep_for(kSpaceReportDelay);
+    write.data = Bytes(large_data_);
+    EXPECT_TRUE(is_error(co_await send_request(write), code));
+    EXPECT_EQ(co_await read_data(inode, 0, 1), "");
+    write.id = make_request_id(co_await create_silent_session());
+    EXPECT_TRUE(is_ok(co_await send_request(write)));
+  }
 }
 
 CO_TEST_F(FileContentTest, ExtendedAttributesFollowModesAndLimits) {
