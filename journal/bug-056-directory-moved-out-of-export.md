@@ -12,7 +12,8 @@
 
 **Cost** (not measured). One more round trip, with one shared read per ancestor, for each such request below an export other than `/`. It needs the shards of those ancestors.
 
-**Remains.** A file has no parent pointer, so one that the client reached before the move stays accessible
-(`KnownIssueFileIsStaleWhileItIsOutsideTheExport`).
+**Files** over NFS are checked through [their link directory](bug-058-nested-exports.md) (`NfsExportChange.FileIsStaleWhileItIsOutsideTheExport`).
 
-**NFS-Ganesha 4.3** with Linux 6.1 also stores a write to an open file that has left its export. A check would need a parent pointer for each link, which no existing file has; that was not tried.
+**Remains.** A file without a link directory stays accessible, and so does any file that a mount reached before the move.
+
+**NFS-Ganesha 4.3** with Linux 6.1 also stores a write to an open file that has left its export.

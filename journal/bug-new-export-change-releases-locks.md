@@ -14,7 +14,7 @@ That second part, whose history follows, has been [replaced](bug-new-export-chan
 **Two flaws of the first fix,** found by the second independent test of the operator's tools:
 
 - Every file inherited that root, not only open ones. A restriction of the former export then discarded the writes to new files, and one of the present export missed them
-  (now `NfsExportChange.KnownIssueLaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`).
+  (now `NfsExportChange.LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`).
 - An open from before feature version 3 serves every handle, so an upgrade still released locks. Such an open now keeps its handle whatever the rules are, and until that version every file has the handle of 0.3.0
   (`NfsUpgradeTest.OpenFileKeepsItsHandleInsideAnExportWithOtherRules`).
 
@@ -27,4 +27,4 @@ An earlier directory handle also keeps it between two writable exports with othe
 Keeping any handle was wrong too, as the next retest found: an open through one export got the handle of an open through another. A file's handle and its opens now also have the export root of the directory's handle,
 and only a handle from that root is kept. `OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport` and `OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules` failed before.
 
-**Remains.** The first of the two flaws is open again, as in 0.3.0.
+The first of the two flaws now has [another fix](bug-058-nested-exports.md).

@@ -14,8 +14,6 @@ A directory has the restrictions of both its handle's export and the present one
 **Tests.** `NfsExportChange.FileHandleDependsOnlyOnTheDirectoryHandle` and `DirectoryHandleAllowsNoMoreThanTheHandlesOfItsFiles` failed before the fix.
 `FileCanBeLinkedInsideANewExportWithOtherRules` was run in its final form only with it.
 
-**Cost.** A bug of 0.3.0 is open again (`KnownIssueLaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport`): the files of an earlier directory handle follow the former export.
-If the present export becomes read-only, existing files stay writable. If the former one does, buffered writes are discarded and `fsync` returns `EROFS`.
-A fix must find a file's export without its handle, which needs a parent pointer for each link.
+The server now [finds a file's export without its handle](bug-058-nested-exports.md).
 
 **Remains.** A lookup from above the changed export gives another directory handle, and so a second file handle (`KnownIssueOpenFileKeepsItsHandleInALookupFromAboveANewExport`).

@@ -66,6 +66,9 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   std::optional<CreatingOpen> creating_open;
   // Set by reclaim_blocks, after which load_inode fails. From feature version 3.
   bool is_partly_reclaimed = false;
+  // Regular files only: the directory that has every link, or InodeId() if that is not known. From
+  // feature version 3.
+  InodeId link_directory;
 };
 
 // Exceeds every change counter that a forced recovery until `term` has discarded.

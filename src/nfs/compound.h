@@ -43,6 +43,8 @@ struct SelectedFile {
   InodeId covering_root = handle.export_root;
   // The root of the innermost export around handle.export_root. Both exports restrict access.
   InodeId handle_root = handle.export_root;
+  // True if both roots of a regular file were derived from InodeRow::link_directory.
+  bool has_link_directory = false;
 };
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
@@ -190,6 +192,12 @@ class Compound {
   Task<Status> pin_resolution(Status status);
   // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
   Task<Result<InodeId>> find_covering_root(FileHandle handle);
+  // The same for the directory that has the links of the regular file `handle`. Returns nothing if
+  // the export in the handle applies instead.
+  Task<Result<std::optional<InodeId>>> find_link_root(FileHandle handle);
+  // True if each later operation only reads attributes, or requires an existing open.
+  [[nodiscard]] bool uses_only_open_files() const;
+  Task<Result<SelectedFile>> resolve_regular_file(FileHandle handle);
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;

@@ -6,10 +6,22 @@ namespace {
 
 constexpr uint16_t kPseudoDirectoryMode = 0555;
 
+bool is_operation_of_open_file(const Operation& operation) {
+  using enum Opcode;
+  const auto requires_open = [](const NfsStateId& state) {
+    return state != kAnonymousStateId && state != kBypassStateId;
+  };
+  if (const auto* const read = std::get_if<ReadOperation>(&operation))
+    return requires_open(read->state);
+  if (const auto* const write = std::get_if<WriteOperation>(&operation))
+    return requires_open(write->state);
+  return is_one_of(get_opcode(operation),
+                   {kGetAttributes, kCommit, kLock, kUnlock, kDowngradeOpen, kClose});
+}
+
 }  // namespace
 
-// Only a directory has a parent pointer. Any other inode, and a removed directory, is taken to be
-// below the export root in its handle.
+// An inode other than an existing directory is taken to be below the export root in its handle.
 Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
   if (exports_->has_only_root_export()) co_return kRootInode;
   // Nothing moves inside an exported snapshot.
@@ -31,6 +43,50 @@ Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
   co_return **root;
 }
 
+Task<Result<std::optional<InodeId>>> Compound::find_link_root(FileHandle handle) {
+  const auto read_directory = [&] {
+    return call_shard(services_.router, get_home_shard(handle.inode),
+                      home::ReadLinkDirectoryRequest{handle.inode});
+  };
+  CO_ASSIGN_OR_RETURN(const InodeId directory, co_await read_directory());
+  if (directory == InodeId()) co_return std::nullopt;
+  const Result<InodeId> root = co_await find_covering_root({handle.export_root, directory});
+  if (root == handle.export_root || metadata::has_transient_error(root)) co_return root;
+  // The file may have left `directory` before that was moved.
+  CO_ASSIGN_OR_RETURN(const InodeId current_directory, co_await read_directory());
+  if (current_directory != directory) co_return std::nullopt;
+  if (root) co_return root;
+  CO_ASSIGN_OR_RETURN(const bool is_open,
+                      co_await call_home(home::HasOpenRequest{get_client(), handle.inode}));
+  if (is_open) co_return std::nullopt;
+  co_return root;
+}
+
+bool Compound::uses_only_open_files() const {
+  return std::all_of(call_.operations.begin() + index_ + 1, call_.operations.end(),
+                     is_operation_of_open_file);
+}
+
+// The export around the file applies. An open file also keeps the rights of its handle's export,
+// because the client discards its buffered data after a refused WRITE.
+Task<Result<SelectedFile>> Compound::resolve_regular_file(FileHandle handle) {
+  Result<InodeId> root = co_await find_covering_root(handle);
+  if (metadata::has_transient_error(root)) co_return make_error(root.error());
+  const bool is_allowed_by_handle =
+      root && uses_only_open_files() &&
+      !(has_later_operation(Opcode::kWrite) && exports_->find_rules(*root)->is_read_only);
+  std::optional<InodeId> link_root;
+  if (!is_allowed_by_handle) {
+    CO_ASSIGN_OR_RETURN(link_root, co_await find_link_root(handle));
+  }
+  if (link_root) root = *link_root;
+  CO_RETURN_IF_ERROR(root);
+  co_return SelectedFile{.handle = handle,
+                         .covering_root = *root,
+                         .handle_root = *root,
+                         .has_link_directory = link_root.has_value()};
+}
+
 Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
   SelectedFile file{handle};
   if (handle.is_pseudo_directory()) {
@@ -41,6 +97,10 @@ Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
   if (handle.snapshot_epoch != SnapshotEpoch() &&
       get_map().snapshot_catalog.has_epoch_ended(handle.snapshot_epoch))
     co_return make_error(ErrorCode::kStaleInode);
+  if (handle.type == FileType::kRegular && !is_snapshot_inode(handle.inode) &&
+      !exports_->has_only_root_export() && get_map().feature_version >= kFeatureVersion3) {
+    co_return co_await resolve_regular_file(handle);
+  }
   CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));
   if (handle.type != FileType::kDirectory) {
     file.handle_root = file.covering_root;

@@ -251,6 +251,24 @@ struct FindHeldInodesRequest {
   std::vector<HoldQuery> queries;
 };
 
+// Returns whether `client` has `inode` open. From feature version 3.
+struct HasOpenRequest {
+  static constexpr MethodId kMethod{528};
+  using Response = bool;
+
+  SessionId client;
+  InodeId inode;
+};
+
+// Sent to the inode's shard. Returns InodeRow::link_directory, or InodeId() for a reclaimed inode.
+// From feature version 3.
+struct ReadLinkDirectoryRequest {
+  static constexpr MethodId kMethod{529};
+  using Response = InodeId;
+
+  InodeId inode;
+};
+
 // Returns whether an open other than `open`, of a client with a current lease, conflicts with it.
 // If `open` denies access, later opens of the inode at this shard get needs_share_check.
 struct CheckShareRequest {

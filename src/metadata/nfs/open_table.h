@@ -48,6 +48,7 @@ class OpenTable {
   Task<Result<file::LockList>> handle_request(UndoLockRequest request);
   Task<Result<rpc::Empty>> handle_request(FreeStateRequest request);
   Task<Result<std::vector<InodeId>>> handle_request(FindHeldInodesRequest request);
+  Task<Result<bool>> handle_request(HasOpenRequest request);
 
  private:
   using Hold = std::pair<InodeId, SessionId>;

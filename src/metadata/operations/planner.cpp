@@ -127,22 +127,29 @@ Task<Result<ObservedEntry>> Planner::read_entry(HashedName name) {
   co_return ObservedEntry{shard, std::move(name), state};
 }
 
+InodeId Planner::make_link_directory(InodeId directory) const {
+  return leader_.get_router().get_map().feature_version >= kFeatureVersion3 ? directory : InodeId();
+}
+
 Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
-                                                        const Credentials& credentials) {
+                                                        const Credentials& credentials,
+                                                        InodeId destination_directory) {
   DirectoryRouter& router = leader_.get_lane().directory_router;
   const ShardId shard = router.find_owner(name.directory, name.hash);
   if (retry_time_ || shard == leader_.get_shard_id() ||
       should_force_path("metadata.peek_rename_source")) {
     co_return co_await read_entry(std::move(name));
   }
+  const InodeId link_directory = make_link_directory(destination_directory);
   const Result<RenameSource> source = co_await leader_.get_router().call_leader(
-      shard, PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name},
+      shard, PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name, link_directory},
       kPrepareTimeout);
   // A copy of the request may have left an intent, which must not belong to this attempt.
   if (!source.has_value() || !source->intent) attempt_.abandon_id();
   if (!source.has_value()) co_return co_await read_entry(std::move(name));
   if (source->intent)
-    attempt_.adopt_intent(*source->intent, make_source_steps(shard, name, source->state));
+    attempt_.adopt_intent(*source->intent,
+                          make_source_steps(shard, name, source->state, link_directory));
   plan_.add_check(shard, CheckEntry{name, source->state});
   co_return ObservedEntry{shard, std::move(name), source->state};
 }

@@ -41,13 +41,17 @@ class Planner {
   Task<Result<ObservedEntry>> read_entry(HashedName name);
   // Like read_entry, for the source of a rename to a free name. The source's shard may prepare its
   // steps at once, so the plan must read nothing else if the source is a file.
-  Task<Result<ObservedEntry>> read_rename_source(HashedName name, const Credentials& credentials);
+  Task<Result<ObservedEntry>> read_rename_source(HashedName name, const Credentials& credentials,
+                                                 InodeId destination_directory);
   Task<Result<InodeSnapshot>> read_inode(InodeId inode);
   // Like read_inode for the target of an entry. If the inode is gone, so is the entry: kConflict.
   Task<Result<InodeSnapshot>> read_target(const EntryTarget& target);
 
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
 
+  // Returns `directory` as a value of InodeRow::link_directory, or InodeId() before feature
+  // version 3.
+  [[nodiscard]] InodeId make_link_directory(InodeId directory) const;
   [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
   // The time that the earlier attempts of the mutation have taken.
   [[nodiscard]] Duration get_retry_time() const { return retry_time_.value_or(Duration()); }

@@ -55,7 +55,9 @@ Task<Status> plan_move(Planner& planner, const Credentials& credentials, const E
   planner.set_entry(destination, EntryTarget{target.inode, target.type, link});
   const ShardId shard = get_home_shard(target.inode);
   if (!is_directory_target(target) || old_directory == destination.name.directory) {
-    planner.get_plan().add_effect(shard, AddToLinkCount{target.inode, 0});
+    planner.get_plan().add_effect(
+        shard,
+        AddToLinkCount{target.inode, 0, planner.make_link_directory(destination.name.directory)});
     co_return {};
   }
   planner.get_plan().add_effect(shard, SetParent{target.inode, destination.name.directory});
@@ -75,7 +77,8 @@ Task<Result<ObservedEntry>> read_source(Planner& planner, const RenameRequest& r
       !check_insertion(planner, request.credentials, destination)) {
     return planner.read_entry(std::move(name));
   }
-  return planner.read_rename_source(std::move(name), request.credentials);
+  return planner.read_rename_source(std::move(name), request.credentials,
+                                    destination.name.directory);
 }
 
 Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& request,

@@ -26,10 +26,11 @@ bool can_prepare_source(ShardId shard, const PrepareRenameSourceRequest& request
 
 }  // namespace
 
-ShardSteps make_source_steps(ShardId shard, const HashedName& entry, const EntryState& state) {
+ShardSteps make_source_steps(ShardId shard, const HashedName& entry, const EntryState& state,
+                             InodeId link_directory) {
   ShardSteps steps{shard, {CheckEntry{entry, state}}};
   if (state.target && get_home_shard(state.target->inode) == shard) {
-    steps.effects.emplace_back(AddToLinkCount{state.target->inode, 0});
+    steps.effects.emplace_back(AddToLinkCount{state.target->inode, 0, link_directory});
   }
   steps.effects.emplace_back(SetEntry{entry, std::nullopt});
   return steps;
@@ -50,7 +51,8 @@ Task<Result<RenameSource>> prepare_rename_source(ShardLeader& leader,
   CO_ASSIGN_OR_RETURN(
       const IntentId intent,
       co_await leader.get_participant().prepare_intent(
-          {{request.attempt, request.age, make_source_steps(shard, request.entry, state)}}));
+          {{request.attempt, request.age,
+            make_source_steps(shard, request.entry, state, request.link_directory)}}));
   record_coverage("metadata.rename_source_prepared");
   co_return RenameSource{state, intent};
 }

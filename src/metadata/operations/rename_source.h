@@ -25,11 +25,13 @@ struct PrepareRenameSourceRequest {
   Age age;
   Credentials credentials;
   HashedName entry;
+  // See AddToLinkCount.
+  InodeId link_directory;
 };
 
 // Returns the steps on `shard` of a rename that moves the file at `entry` to another shard.
 [[nodiscard]] ShardSteps make_source_steps(ShardId shard, const HashedName& entry,
-                                           const EntryState& state);
+                                           const EntryState& state, InodeId link_directory);
 
 Task<Result<RenameSource>> prepare_rename_source(ShardLeader& leader,
                                                  PrepareRenameSourceRequest request);

@@ -78,6 +78,10 @@ class EffectWriter {
       }
       row.link_count += effect.increment;
       if (row.link_count == 0) add_orphan(effect.inode);
+      if (row.type == FileType::kRegular && effect.increment >= 0 &&
+          row.link_directory != effect.link_directory) {
+        row.link_directory = row.link_count == 1 ? effect.link_directory : InodeId();
+      }
     });
   }
 
@@ -185,7 +189,10 @@ class EffectWriter {
 
   void operator()(const SetLinkCount& effect) {
     if (!view_.get_value(make_inode_key(effect.inode))) return;
-    update_inode(effect.inode, [&](InodeRow& row) { row.link_count = effect.link_count; });
+    update_inode(effect.inode, [&](InodeRow& row) {
+      row.link_count = effect.link_count;
+      row.link_directory = {};
+    });
     const Key orphan_key(Table::kOrphan, effect.inode.value);
     if (effect.link_count > 0) {
       view_.erase_row(orphan_key);

@@ -82,6 +82,8 @@ struct CreateInode {
 struct AddToLinkCount {
   InodeId inode;
   int32_t increment = 0;
+  // The directory of the added or moved link. See InodeRow::link_directory.
+  InodeId link_directory;
 };
 struct SetParent {
   InodeId directory;

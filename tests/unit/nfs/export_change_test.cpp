@@ -64,6 +64,13 @@ class NfsExportChange : public NfsTest {
     return farm_.run_compound(PutHandleOperation{file}, WriteOperation()).status;
   }
 
+  NfsStatus link_file(std::string_view file, std::string_view directory) {
+    return farm_
+        .run_compound(PutHandleOperation{file}, SaveHandleOperation(),
+                      PutHandleOperation{directory}, LinkOperation{"link"})
+        .status;
+  }
+
   InodeId show_;
   InodeId final_;
   InodeId shot_;
@@ -90,6 +97,10 @@ TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
   EXPECT_EQ(create_file(shot), NfsStatus::kReadOnly);
   EXPECT_EQ(farm_.run_compound(PutHandleOperation{shot}, NfsClient::make_open("frame")).status,
             NfsStatus::kReadOnly);
+  EXPECT_EQ(write_file(look_up_frame(shot)), NfsStatus::kReadOnly);
+  const auto opened = farm_.run_compound(PutHandleOperation{shot}, OpenOperation{.name = "frame"},
+                                         GetHandleOperation());
+  EXPECT_EQ(write_file(opened.get_result()), NfsStatus::kReadOnly);
 }
 
 // Linux keeps the handle from a lookup without an open, and has a separate size for each handle.
@@ -140,16 +151,16 @@ TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
 }
 
-TEST_F(NfsExportChange, KnownIssueLaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
+TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
   set_export("/show", /*is_read_only=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kOk), "write_file");
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
   set_export("/show", /*is_read_only=*/false);
   set_export("/show/final", /*is_read_only=*/true);
   for (const std::string& handle : {frame, look_up_frame(shot)})
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(handle), NfsStatus::kReadOnly), "write_file");
+    EXPECT_EQ(write_file(handle), NfsStatus::kReadOnly);
 }
 
 TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
@@ -181,6 +192,8 @@ TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   ASSERT_TRUE(
       is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), squashing))));
   EXPECT_EQ(look_up_frame(shot), frame);
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_EQ(write_file(look_up_frame(shot)), NfsStatus::kReadOnly);
 }
 
 TEST_F(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
@@ -306,13 +319,13 @@ TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsHandleInALookupFromAboveANewEx
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_handle, frame), "second_handle");
 }
 
-TEST_F(NfsExportChange, KnownIssueNewInnerExportAppliesToEarlierFileHandles) {
+TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   for (const char* name : {"frame", "draft"}) native_.create_file(shot_, name);
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   const std::string draft = look_up_handle("show", "final", "shot", "draft");
   rename_natively({shot_, "draft"}, {show_, "draft"});
   set_export("/show/final", /*is_read_only=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly), "write_file");
+  EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
   EXPECT_EQ(write_file(draft), NfsStatus::kOk);
 }
 
@@ -350,11 +363,77 @@ TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, KnownIssueFileIsStaleWhileItIsOutsideTheExport) {
+TEST_F(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   rename_natively({show_, "frame"}, {kRootInode, "frame"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kStale), "write_file");
+  EXPECT_EQ(write_file(frame), NfsStatus::kStale);
+  rename_natively({kRootInode, "frame"}, {shot_, "frame"});
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+}
+
+TEST_F(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
+  const InodeId other = native_.create_directory(kRootInode, "other");
+  set_export("/other", /*is_read_only=*/false);
+  const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
+  rename_natively({final_, "shot"}, {other, "shot"});
+  set_export("/show", /*is_read_only=*/true);
+  farm_.write_file(frame, 0, "pix");
+  remove_export("/show");
+  farm_.write_file(frame, 3, "els");
+  EXPECT_EQ(farm_.read_file(frame), "pixels");
+  set_export("/other", /*is_read_only=*/true);
+  EXPECT_EQ(
+      farm_.run_compound(PutHandleOperation{frame.handle}, WriteOperation{frame.state}).status,
+      NfsStatus::kReadOnly);
+}
+
+TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
+  set_export("/show/final", /*is_read_only=*/true);
+  const OpenedFile frame = open_frame(look_up_handle("show"));
+  const PutHandleOperation put_frame{frame.handle};
+  rename_natively({show_, "frame"}, {shot_, "frame"});
+  farm_.write_file(frame, 0, "pix");
+  const OpenOperation reopen{.share_access = kNfsShareWrite,
+                             .claim = OpenOperation::Claim::kHandle};
+  EXPECT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kReadOnly);
+  rename_natively({shot_, "frame"}, {kRootInode, "frame"});
+  farm_.write_file(frame, 3, "els");
+  EXPECT_EQ(farm_.run_compound(put_frame, AccessOperation()).status, NfsStatus::kOk);
+  farm_.close_file(frame);
+  EXPECT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kStale);
+}
+
+TEST_F(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
+  const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_EQ(link_file(frame.handle, look_up_handle("show")), NfsStatus::kCrossDevice);
+}
+
+TEST_F(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  const std::string frame = open_frame(shot).handle;
+  ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
+  set_group_resolving_export("/show/final");
+  EXPECT_EQ(link_file(frame, shot), NfsStatus::kOk);
+}
+
+TEST_F(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
+  native_.create_file(show_, "frame");
+  const std::string frame = look_up_handle("show", "frame");
+  ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
+  rename_natively({show_, "link"}, {kRootInode, "link"});
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+  remove_natively("link");
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+}
+
+// The check is expected to fail, because such a file has no InodeRow::link_directory.
+TEST_F(NfsExportChange, KnownIssueNewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
+  const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
+  ASSERT_EQ(link_file(frame, look_up_handle("show", "final")), NfsStatus::kOk);
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly), "write_file");
 }
 
 TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
