@@ -18,6 +18,8 @@ The limit is now the highest that the kernel grants to any daemon, 334 per GiB o
 in the daemon with a copy of their data. `BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile` failed before that.
 A retest measured 17 s for an unrelated read behind a prefetch of 400 MiB, so a file also has at most 32 MiB of active page cache reads.
 
-**Remains.** At the new limit these calls still wait before Linux 6.16, because the kernel does not show whose write-backs it has queued. On every
-kernel, so does the rename of a directory with a writable descriptor below it.
-`KnownIssueReadsAtTheBackgroundLimitDoNotDelayARename` is the expected failure for the rename; with half of its reads, the rename finishes. No test shows the lock calls.
+A lock call now uses `fdatasync` on a descriptor of the daemon, which waits only for that file's write-backs. `ReadsAtTheBackgroundLimitDoNotDelayALockCall` fails at dadb3ca on Linux 6.1.
+
+**Remains.** `fdatasync` takes the inode lock, which `rename`, `link`, seeks and writes hold. At the new limit they still wait before Linux 6.16, because the kernel does not show whose
+write-backs it has queued. On every kernel, so does the rename of a directory with a writable descriptor below it, and any call that has dirty pages to write.
+`KnownIssueReadsAtTheBackgroundLimitDoNotDelayARename` is the expected failure for the rename; with half of its reads, the rename finishes.

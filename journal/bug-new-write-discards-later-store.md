@@ -14,5 +14,15 @@ If that holder is blocked, the write-back omits only the bytes that equal the ol
 
 **Cost.** One notification for each page cache read of such a file: 1,000 to 1,700 fills of one page per second became 700 to 1,200, at a load of 50.
 
-**Still open.** A writer that waits for the page of a read looks like one that has copied to its predecessor. A store that restores the old value before that write
-returns is then lost. That took 8% of such stores while a third process dropped the pages continuously, and 1 of 3,700 without it. `KnownIssueStoreRestoresAByteOfARunningWrite` shows it.
+## A store that restores the old value
+
+**Cause.** A writer that waits for the page of a read looks like one that has copied to its predecessor. A store that restores the old value before that write
+returns was then lost. That took 8% of such stores while a third process dropped the pages continuously, and 1 of 3,700 without it.
+
+**Fix.** A write holds references to its pages, so only an invalidation can replace them. The write-back omits nothing unless one has run since the previous holder of the inode lock.
+Local opens and lock calls [no longer cause one](bug-new-pinned-pages-dropped.md).
+
+**Test.** `MountSplitWriteTest.StoreRestoresAByteOfARunningWrite` fails at dadb3ca on Linux 6.1 and 7.3.
+
+**Still open.** After an invalidation the two orders send the same requests (`KnownIssueStoreRestoresAByteOfAWriteThatOverlapsAnInvalidation`). The mount also assumes one where the kernel
+can invalidate by itself. Without the omission, a store to any other byte of the page would revert a synced write, which is worse.

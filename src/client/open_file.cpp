@@ -39,6 +39,8 @@ Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length, bool is_di
     co_await inode_->get_write_buffer().flush_segments();
   }
   CO_RETURN_IF_ERROR(inode_->get_session().check_not_ended());
+  // The content would lack a write that has returned success.
+  CO_RETURN_IF_ERROR(losses_.get_write_error());
 
   std::string content;
   while (content.size() < length) {
@@ -145,8 +147,10 @@ Task<Status> OpenFile::allocate_range(AllocateRequest request) {
   request.inode = get_inode();
   request.token = authority_->token;
   co_await inode_->get_write_buffer().flush_segments();
+  ChangeHistory::PendingChange change(inode_->get_history());
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await inode_->get_session().call(std::move(request)));
+  change.record_reply(attributes);
   inode_->observe_attributes(attributes);
   co_return Status();
 }
@@ -197,6 +201,11 @@ std::vector<uint64_t> OpenFile::list_lock_boundaries() const {
 }
 
 uint64_t OpenFile::get_known_size() const { return inode_->get_merged_attributes().size; }
+
+Task<BaseVersion> OpenFile::obtain_base_version() {
+  return inode_->get_history().obtain_base_version(
+      inode_->get_committed_attributes().change_counter);
+}
 
 bool OpenFile::has_buffered_writes() const { return !inode_->get_write_buffer().is_empty(); }
 

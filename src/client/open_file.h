@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "client/change_history.h"
 #include "client/file_authority.h"
 #include "client/inode_locks.h"
 #include "client/lost_writes.h"
@@ -77,8 +78,8 @@ class OpenFile {
   Task<Result<Bytes>> read_at(uint64_t offset, size_t length, bool is_direct = false);
   // Calls commit_write if the file is synchronous, and otherwise buffer_write.
   Task<Status> write_at(uint64_t offset, Bytes data);
-  // After the failure of a buffered write, every write, flush, set_lock and close_file of each
-  // writable file of the inode fails; see LostWrites.
+  // After the failure of a buffered write, every read, write, flush, set_lock and close_file of
+  // each writable file of the inode fails; see LostWrites.
   Task<Status> buffer_write(uint64_t offset, Bytes data);
   // Returns when `data` is committed. Up to kMaximumTransferSize bytes, its failure affects no
   // other call.
@@ -121,7 +122,10 @@ class OpenFile {
   [[nodiscard]] const Attributes& get_opened_attributes() const { return opened_attributes_; }
   // The newest size that the session has seen, including its buffered writes.
   [[nodiscard]] uint64_t get_known_size() const;
+  // For the newest attributes that the session has seen.
+  Task<BaseVersion> obtain_base_version();
   [[nodiscard]] bool has_buffered_writes() const;
+  [[nodiscard]] bool has_seen_lost_write() const { return losses_.has_seen_loss(); }
   [[nodiscard]] bool was_created() const { return was_created_; }
   // True if nothing is lost by replacing this file with one of another session: it has no locks,
   // and if it is writable, the inode has no locks, no buffered writes and no failed writes. A write

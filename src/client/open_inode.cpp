@@ -26,12 +26,15 @@ void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authori
 Task<Result<uint64_t>> OpenInode::send_write(WriteRequest request) {
   request.inode = inode_;
   has_sent_write_ = true;
+  ChangeHistory::PendingChange change(history_);
   CO_ASSIGN_OR_RETURN(const WriteResponse response, co_await session_.call(std::move(request)));
+  change.record_reply(response.attributes);
   observe_attributes(response.attributes);
   co_return response.offset;
 }
 
 void OpenInode::observe_attributes(const Attributes& attributes) {
+  history_.observe_attributes(attributes_, attributes);
   if (attributes.change_counter > attributes_.change_counter) invalidate_content();
   if (attributes.change_counter >= attributes_.change_counter) attributes_ = attributes;
 }

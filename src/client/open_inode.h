@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/change_history.h"
 #include "client/inode_locks.h"
 #include "client/read_cache.h"
 #include "client/write_buffer.h"
@@ -51,6 +52,7 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   [[nodiscard]] InodeId get_id() const { return inode_; }
   [[nodiscard]] Session& get_session() const { return session_; }
   [[nodiscard]] WriteBuffer& get_write_buffer() { return write_buffer_; }
+  [[nodiscard]] ChangeHistory& get_history() { return history_; }
   [[nodiscard]] InodeLocks& get_locks() { return locks_; }
 
  private:
@@ -59,6 +61,7 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   Session& session_;
   InodeId inode_;
   Attributes attributes_;
+  ChangeHistory history_;
   ContentGeneration generation_;
   bool is_protected_ = false;
   bool has_write_back_task_ = false;

@@ -105,7 +105,11 @@ Task<Result<Permissions>> Session::get_directory_permissions(InodeId directory) 
 Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
   co_await flush_inode(request.inode);
   const bool removes_content = request.size == 0;
+  const std::shared_ptr<OpenInode> held = find_open_inode(request.inode);
+  std::optional<ChangeHistory::PendingChange> change;
+  if (held) change.emplace(held->get_history());
   Result<Attributes> attributes = co_await call(std::move(request));
+  if (attributes && change) change->record_reply(*attributes);
   if (attributes && removes_content) lost_writes_->forget_loss(attributes->inode);
   co_return merge_local_state(std::move(attributes));
 }

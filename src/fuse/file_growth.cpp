@@ -2,6 +2,7 @@
 
 #include "fuse/stale_pages.h"
 #include "fuse/system_call.h"
+#include "fuse/write_back.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -143,7 +144,13 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
       node.page_cache.get_baselines().record_extension(padding.begin);
     }
   }
-  // A setattr drops no page unless it changes the size.
+  // A setattr drops no page unless it changes the size. Only a page with padding needs that.
+  if (const uint64_t old_size = node.file_size.get_size();
+      size > old_size && old_size == round_down_to_page(old_size) &&
+      may_have_dirty_pages(state, id)) {
+    co_await wait_unless_blocked(node.page_cache, state.file_notifier.start_size_store(id, size),
+                                 {});
+  }
   if (size == 0 && (!holds_inode_lock || node.file_size.get_size() > 0))
     node.page_cache.forget_pages();
   node.file_size.record_truncation(size);

@@ -31,13 +31,14 @@ void send_invalidation(fuse_session* session, KernelNodeId node, ByteSpan span) 
 
 }  // namespace
 
-FileNotifier::FileNotifier(KernelConnection& kernel, Process& process)
+FileNotifier::FileNotifier(KernelConnection& kernel, NodeTable& nodes, Process& process)
     : kernel_(kernel),
+      nodes_(nodes),
       inode_lock_pool_(process, "inode-lock", kInodeLockThreadCount),
       invalidation_pool_(process, "invalidate", kInvalidationThreadCount) {}
 
 std::shared_ptr<Notification> FileNotifier::start_invalidation(KernelNodeId node, ByteSpan span) {
-  return start_notification(invalidation_pool_, [session = kernel_.get_session(), node, span] {
+  return start_page_notification(node, [session = kernel_.get_session(), node, span] {
     send_invalidation(session, node, span);
   });
 }
@@ -50,7 +51,7 @@ Task<> FileNotifier::invalidate_pages(KernelNodeId node, ByteSpan span) {
 // bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
 // overwrite a newer one in a dirty page.
 std::shared_ptr<Notification> FileNotifier::start_size_store(KernelNodeId node, uint64_t size) {
-  return start_notification(invalidation_pool_, [session = kernel_.get_session(), node, size] {
+  return start_page_notification(node, [session = kernel_.get_session(), node, size] {
     write_notification(session, FUSE_NOTIFY_STORE,
                        fuse_notify_store_out{.nodeid = node.value, .offset = size - 1, .size = 1},
                        {nullptr, 1});
@@ -79,6 +80,14 @@ std::shared_ptr<Notification> FileNotifier::start_inode_lock_wait(KernelNodeId n
     }
   };
   return start_notification(inode_lock_pool_, take_lock);
+}
+
+std::shared_ptr<Notification> FileNotifier::start_page_notification(KernelNodeId node,
+                                                                    Callback send_message) {
+  auto notification = start_notification(invalidation_pool_, std::move(send_message));
+  if (KernelNode* file = nodes_.find_node(node))
+    file->page_cache.record_invalidation(notification->get_completion());
+  return notification;
 }
 
 std::shared_ptr<Notification> FileNotifier::start_notification(WorkerPool& pool,

@@ -14,7 +14,7 @@ inline constexpr ByteSpan kWholeFile{0, kMaximumFileSize};
 // Sends the notifications about regular files that can block in the kernel.
 class FileNotifier {
  public:
-  FileNotifier(KernelConnection& kernel, Process& process);
+  FileNotifier(KernelConnection& kernel, NodeTable& nodes, Process& process);
 
   // Makes the kernel write back and drop the pages that have a byte of `span`.
   std::shared_ptr<Notification> start_invalidation(KernelNodeId node, ByteSpan span);
@@ -29,9 +29,11 @@ class FileNotifier {
   [[nodiscard]] static bool may_omit_inode_lock();
 
  private:
+  std::shared_ptr<Notification> start_page_notification(KernelNodeId node, Callback send_message);
   std::shared_ptr<Notification> start_notification(WorkerPool& pool, Callback send_message);
 
   KernelConnection& kernel_;
+  NodeTable& nodes_;
   // The holder of an inode lock can wait for an invalidation.
   OverflowPool inode_lock_pool_;
   OverflowPool invalidation_pool_;

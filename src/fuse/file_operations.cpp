@@ -9,6 +9,7 @@
 #include "fuse/redundant_lookup.h"
 #include "fuse/short_read.h"
 #include "fuse/size_refresh.h"
+#include "fuse/stale_pages.h"
 #include "fuse/write_back.h"
 #include "fuse/write_operations.h"
 #include "protocol/permissions.h"
@@ -41,11 +42,16 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   const int access_mode = file_info.flags & O_ACCMODE;
   const bool bypasses_cache = is_size_wrong || access_mode == O_WRONLY ||
                               (access_mode != O_RDONLY && (file_info.flags & O_APPEND) != 0);
-  handle.unconfirmed_refresh = page_cache.begin_open(file->get_opened_attributes().change_counter);
-  file_info.keep_cache = handle.unconfirmed_refresh ? 0 : 1;
+  // See refresh_pages. Older kernels drop the pages for O_TRUNC only without this flag.
+  file_info.keep_cache = (file_info.flags & O_TRUNC) == 0 ? 1 : 0;
   file_info.direct_io = bypasses_cache ? 1 : 0;
-  // Some kernels do not drop the pages for an open that bypasses them.
-  if (bypasses_cache) handle.unconfirmed_refresh.reset();
+  if (!has_read_write_handle(request.get_state(), node)) {
+    page_cache.forget_complete_invalidations();
+  } else if ((file_info.flags & (O_CREAT | O_TRUNC)) != 0) {
+    page_cache.mark_kernel_invalidation();
+  }
+  // Each mmap of such a handle drops the pages.
+  if (bypasses_cache && access_mode != O_WRONLY) page_cache.mark_kernel_invalidation();
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
@@ -68,6 +74,13 @@ void discard_handle(MountState& state, HandleId id) {
   state.writable_handles.erase({unregister_handle(state, id)->node, id});
 }
 
+// After a truncation the kernel discards the pages, and an invalidation would write them back.
+Task<> refresh_opened_pages(MountState& state, KernelNodeId node, client::OpenFile& file,
+                            client::OpenOptions options) {
+  if (!options.truncates || !may_have_dirty_pages(state, node))
+    co_await refresh_pages(state, node, file);
+}
+
 Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file_info) {
   client::Session& session = *request.get_session();
   client::OpenOptions options = convert_to_open_options(file_info.flags);
@@ -85,6 +98,7 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   CO_ASSIGN_OR_RETURN(auto file,
                       co_await session.open_file(credentials, request.get_inode(node), options));
   truncation.reset();
+  co_await refresh_opened_pages(request.get_state(), node, *file, options);
   if (options.truncates) {
     co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
   } else if (!co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
@@ -132,6 +146,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   const Attributes& attributes = (*file)->get_opened_attributes();
   fuse_entry_param entry = request.register_entry(name, attributes);
   const KernelNodeId node(entry.ino);
+  co_await refresh_opened_pages(request.get_state(), node, **file, options.open);
   if (options.open.truncates) {
     entry.attr.st_size = 0;
     co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
@@ -222,12 +237,12 @@ Task<Status> serve_release(Request& request, HandleId id) {
   const std::unique_ptr<FileHandle> handle = unregister_handle(state, id);
   const KernelNodeId node = handle->node;
   PageCacheState& page_cache = get_page_cache(request, node);
-  if (handle->unconfirmed_refresh) page_cache.confirm_refresh(*handle->unconfirmed_refresh);
   // The stores to its mappings precede this request, but can arrive through another handle.
   if (may_have_dirty_pages(state, node)) co_await state.background_requests.wait_for_writes(node);
   client::OpenFile& file = *handle->current->file;
   // The kernel discards this error. A lost write stays recorded for the inode.
   if (const Status status = co_await file.close_file(); !status) {
+    page_cache.forget_refresh();
     spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
   }
   state.writable_handles.erase({node, id});
@@ -238,6 +253,7 @@ Task<Status> serve_release(Request& request, HandleId id) {
 }
 
 Task<Status> serve_synchronize(Request& request, KernelNodeId node, HandleId id) {
+  if (id == HandleId()) co_return Status();
   const PageCacheState::LockHolder lock_holder(get_page_cache(request, node));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   co_return co_await open->file->flush_writes();

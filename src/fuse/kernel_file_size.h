@@ -52,6 +52,7 @@ class KernelFileSize {
   // Records the size of the newest attributes, which the kernel may be told from now on.
   void observe_size(uint64_t size) {
     lower_size(size);
+    has_ever_shrunk_ |= size < newest_size_;
     if (size < newest_size_) record_shrink();
     if (size > std::exchange(newest_size_, size)) version_ = version_.get_next();
   }
@@ -104,6 +105,8 @@ class KernelFileSize {
   [[nodiscard]] bool has_shrunk_since(SizeVersion version) const {
     return last_shrink_version_ > version;
   }
+  // The kernel drops every page whenever it applies a reply with a smaller size.
+  [[nodiscard]] bool has_ever_shrunk() const { return has_ever_shrunk_; }
   // Records that the kernel has the size of `version`, or a later one.
   void confirm_version(SizeVersion version) {
     confirmed_version_ = std::max(confirmed_version_, version);
@@ -131,11 +134,13 @@ class KernelFileSize {
     if (reply_ && !reply_->holds_inode_lock) mark_reply_applied();
   }
   [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
+  [[nodiscard]] size_t get_readable_handle_count() const { return readable_handles_.size(); }
 
  private:
   void lower_size(uint64_t size) {
     if (size >= size_) return;
     size_ = size;
+    has_ever_shrunk_ = true;
     record_shrink();
   }
   void mark_reply_applied() {
@@ -144,6 +149,7 @@ class KernelFileSize {
 
   uint64_t size_ = 0;
   uint64_t newest_size_ = 0;
+  bool has_ever_shrunk_ = false;
   SizeVersion version_;
   SizeVersion last_shrink_version_;
   SizeVersion confirmed_version_;

@@ -5,6 +5,7 @@
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
 #include "fuse/size_refresh.h"
+#include "fuse/stale_pages.h"
 #include "fuse/write_back.h"
 
 namespace reelfs::fuse {
@@ -56,6 +57,17 @@ Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile&
   co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
 }
 
+// Makes the kernel read the pages at the ends of `lock` again, if they lack their baseline.
+Task<> drop_boundary_pages(MountState& state, KernelNodeId node, const client::OpenFile& file,
+                           FileLock lock) {
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  if (!page_cache.may_have_pages() || file.list_lock_boundaries().empty()) co_return;
+  for (const uint64_t offset : {lock.first_byte, lock.last_byte + 1}) {
+    if (offset < kMaximumFileSize && page_cache.get_baselines().needs_read(offset))
+      co_await state.file_notifier.invalidate_pages(node, {offset, offset + 1});
+  }
+}
+
 Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
                             bool waits) {
   MountState& state = request.get_state();
@@ -64,20 +76,19 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
   std::optional<PageBaselines::PendingUnlock> unlock;
   if (lock.type == LockType::kUnlock) {
     unlock.emplace(page_cache.get_baselines(), ByteSpan{lock.first_byte, lock.last_byte + 1});
+    co_await drop_boundary_pages(state, node, *state.files.get_handle(id).current->file, lock);
   }
-  CO_RETURN_IF_ERROR(co_await drop_mapped_pages(state, node));
+  CO_RETURN_IF_ERROR(co_await synchronize_mapped_stores(state, node));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   const absl::Cleanup free_baselines = [&] {
     unlock.reset();
     page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
   };
   CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
-  const bool needs_baseline =
-      page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
+  page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
   // The new holder must read what the previous one wrote.
-  if ((lock.type != LockType::kUnlock || needs_baseline) && page_cache.may_have_pages()) {
-    co_await state.file_notifier.invalidate_pages(node);
-  }
+  if (lock.type != LockType::kUnlock) co_await refresh_pages(state, node, *open->file);
+  co_await drop_boundary_pages(state, node, *open->file, lock);
   co_return Status();
 }
 

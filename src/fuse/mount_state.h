@@ -37,7 +37,6 @@ struct FileHandle {
   Credentials credentials;
   client::OpenOptions options;
   std::shared_ptr<SessionFile> current;
-  std::optional<PageCacheState::Refresh> unconfirmed_refresh;
 };
 
 struct DirectoryHandle {
@@ -85,7 +84,7 @@ struct MountState {
         client(process.get_network(), options.client),
         sessions(client),
         kernel(*this, process),
-        file_notifier(kernel, process),
+        file_notifier(kernel, nodes, process),
         end_reader_pool(process, "end-readers", 1),
         name_service(process.create_worker_pool("groups", 1), nfs::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
@@ -96,11 +95,11 @@ struct MountState {
   client::Client client;
   SessionProvider sessions;
   KernelConnection kernel;
+  NodeTable nodes;
   FileNotifier file_notifier;
   // For EndReaders::select_finished_threads.
   OverflowPool end_reader_pool;
   BackgroundRequests background_requests{kernel};
-  NodeTable nodes;
   SnapshotEpochs snapshot_epochs{nodes};
   // Part of each handle of name_to_handle_at. Node ids start again in the next mount.
   const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());

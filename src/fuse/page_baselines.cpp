@@ -13,12 +13,15 @@ ByteSpan get_part_in_page(ByteSpan span, uint64_t offset_in_page) {
 
 }  // namespace
 
-bool PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
-  const size_t old_count = pages_.size();
+void PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
   for (const uint64_t offset : lock_boundaries) {
     if (offset != round_down_to_page(offset)) pages_.try_emplace(round_down_to_page(offset));
   }
-  return pages_.size() > old_count;
+}
+
+bool PageBaselines::needs_read(uint64_t lock_boundary) const {
+  const auto page = pages_.find(round_down_to_page(lock_boundary));
+  return page != pages_.end() && page->first != lock_boundary && page->second.empty();
 }
 
 void PageBaselines::retain_pages(const std::vector<uint64_t>& lock_boundaries) {

@@ -36,9 +36,10 @@ class PageBaselines {
   };
 
   // Each page in which a locked range begins or ends gets a baseline when the kernel next reads it.
-  // Returns true if one of them is new.
-  bool add_pages(const std::vector<uint64_t>& lock_boundaries);
+  void add_pages(const std::vector<uint64_t>& lock_boundaries);
   void retain_pages(const std::vector<uint64_t>& lock_boundaries);
+  // True if `lock_boundary` is inside such a page, and the kernel has not read that yet.
+  [[nodiscard]] bool needs_read(uint64_t lock_boundary) const;
 
   // Records that the kernel's pages have `data` at the start of `span`, and zeros in the rest of
   // it.

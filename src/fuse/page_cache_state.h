@@ -7,10 +7,13 @@
 #include <cstdint>
 #include <optional>
 #include <utility>
+#include <vector>
 
+#include "client/change_history.h"
 #include "fuse/byte_span.h"
 #include "fuse/page_baselines.h"
 #include "fuse/replaced_bytes.h"
+#include "runtime/future.h"
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -20,12 +23,6 @@ namespace reelfs::fuse {
 // Tracks which version of a file the kernel's page cache holds.
 class PageCacheState {
  public:
-  // An open that told the kernel to drop the cache.
-  struct Refresh {
-    uint64_t change_counter = 0;
-    uint64_t epoch = 0;
-  };
-
   // Exists while the kernel's pages wait for the reply to a read or a write-back.
   class Transfer : public boost::intrusive::list_base_hook<
                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -54,16 +51,19 @@ class PageCacheState {
   // then copied its data to the pages and not yet sent it.
   class LockHolder {
    public:
-    explicit LockHolder(PageCacheState& page_cache) : count_(page_cache.lock_holder_count_) {
-      ++count_;
+    explicit LockHolder(PageCacheState& page_cache) : page_cache_(page_cache) {
+      ++page_cache.lock_holder_count_;
       for (Transfer& transfer : page_cache.transfers_) transfer.has_seen_lock_holder_ = true;
     }
     LockHolder(const LockHolder&) = delete;
     LockHolder& operator=(const LockHolder&) = delete;
-    ~LockHolder() { --count_; }
+    ~LockHolder() {
+      --page_cache_.lock_holder_count_;
+      page_cache_.forget_complete_invalidations();
+    }
 
    private:
-    uint32_t& count_;
+    PageCacheState& page_cache_;
   };
 
   // Exists while an open truncates the file. The kernel suspends write-back only for a setattr.
@@ -95,21 +95,32 @@ class PageCacheState {
     return acquire_permit(read_permits_, kMaximumActiveReadBytes, length);
   }
 
-  // Returns nothing if the kernel may keep its pages for an open that saw `change_counter`.
-  std::optional<Refresh> begin_open(uint64_t change_counter) {
-    if (cached_counter_ == change_counter) return std::nullopt;
-    mark_modified();
-    return Refresh{change_counter, epoch_};
+  // After `completion`, the pages have `version` and the later changes of this mount.
+  void record_refresh(client::BaseVersion version, Future<bool> completion) {
+    refreshed_version_ = version;
+    refresh_ = std::move(completion);
   }
-  // The kernel drops the pages after the reply to the open, so another open may rely on that only
-  // once a later request for the same handle has arrived.
-  void confirm_refresh(Refresh refresh) {
-    if (refresh.epoch == epoch_) cached_counter_ = refresh.change_counter;
+  // Returns that completion, or nothing if the pages must be dropped to reach `version`.
+  [[nodiscard]] std::optional<Future<bool>> find_refresh(client::BaseVersion version) const {
+    return version == refreshed_version_ ? refresh_ : std::nullopt;
   }
-  // The pages may differ from every version on the server.
-  void mark_modified() {
-    cached_counter_.reset();
-    ++epoch_;
+  // After a failed change, the pages may differ from every version on the server.
+  void forget_refresh() { refresh_.reset(); }
+
+  void record_invalidation(Future<bool> completion) {
+    forget_complete_invalidations();
+    invalidations_.push_back(std::move(completion));
+  }
+  // Requires that no write has copied its data to the pages and not yet sent it.
+  void forget_complete_invalidations() {
+    std::erase_if(invalidations_, [](const Future<bool>& result) { return result.is_ready(); });
+  }
+  // From now on the kernel can invalidate the pages at times that the mount does not see.
+  void mark_kernel_invalidation() { has_kernel_invalidation_ = true; }
+  // False if the write that is being served has copied its data to the present pages. It holds
+  // references to them, so only an invalidation can have removed them.
+  [[nodiscard]] bool may_have_dropped_written_pages() const {
+    return has_kernel_invalidation_ || !invalidations_.empty();
   }
 
   void mark_populated(ByteSpan span) {
@@ -188,8 +199,10 @@ class PageCacheState {
         reads_of_other_threads_.compute_hull(std::exchange(reads_of_thread_, {}));
   }
 
-  std::optional<uint64_t> cached_counter_;
-  uint64_t epoch_ = 0;
+  client::BaseVersion refreshed_version_;
+  std::optional<Future<bool>> refresh_;
+  std::vector<Future<bool>> invalidations_;
+  bool has_kernel_invalidation_ = false;
   bool may_have_pages_ = false;
   bool is_truncating_ = false;
   uint32_t lock_holder_count_ = 0;

@@ -118,10 +118,7 @@ Credentials Request::read_credentials() const {
 }
 
 Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
-  FileHandle& handle = state_.files.get_handle(id);
-  if (const auto refresh = std::exchange(handle.unconfirmed_refresh, std::nullopt)) {
-    state_.nodes.get_node(handle.node).page_cache.confirm_refresh(*refresh);
-  }
+  const FileHandle& handle = state_.files.get_handle(id);
   if (handle.current->session->has_ended()) {
     CO_RETURN_IF_ERROR(co_await reopen_handle(state_, id));
     set_session(handle.current->session);

@@ -28,6 +28,21 @@ Task<> wait_for_preempted_readers(MountState& state, KernelNodeId id) {
 
 }  // namespace
 
+Task<> refresh_pages(MountState& state, KernelNodeId id, client::OpenFile& file) {
+  const client::BaseVersion version = co_await file.obtain_base_version();
+  PageCacheState& page_cache = state.nodes.get_node(id).page_cache;
+  std::optional<Future<bool>> completion = page_cache.find_refresh(version);
+  if (!completion || has_failed_writable_handle(state, id)) {
+    if (page_cache.may_have_pages()) {
+      completion = state.file_notifier.start_invalidation(id, kWholeFile)->get_completion();
+    } else {
+      completion.emplace().set_value(true);
+    }
+    page_cache.record_refresh(version, *completion);
+  }
+  co_await completion->get_value();
+}
+
 Task<> retire_pages(MountState& state, KernelNodeId id, ByteSpan span) {
   co_await state.file_notifier.invalidate_pages(id, span);
   co_await wait_for_preempted_readers(state, id);

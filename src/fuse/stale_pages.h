@@ -5,6 +5,10 @@
 
 namespace reelfs::fuse {
 
+// Drops the node's pages unless they have every change that the session of its open `file` has
+// seen. Direct I/O into a page that is dropped meanwhile is lost, so local changes drop none.
+Task<> refresh_pages(MountState& state, KernelNodeId id, client::OpenFile& file);
+
 // Drops the pages of `span`, and waits until no read can still copy from them.
 Task<> retire_pages(MountState& state, KernelNodeId id, ByteSpan span);
 

@@ -1,8 +1,11 @@
 #include "fuse/write_back.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "fuse/kernel_version.h"
 #include "fuse/mount_walk.h"
@@ -20,6 +23,30 @@ bool has_writable_handle_with(const MountState& state, KernelNodeId node, Predic
 
 bool is_readable_handle(const FileHandle& handle) {
   return (handle.options.access_mask & kAccessRead) != 0;
+}
+
+// The kernel can wait for an RCU grace period before it lists the leases.
+bool has_write_lease(dev_t device, InodeId inode) {
+  const std::string file_field =
+      fmt::format(" {:02x}:{:02x}:{} ", major(device), minor(device), inode.value);
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    if (absl::StrContains(line, file_field) && absl::StrContains(line, " LEASE ")) return true;
+  }
+  return false;
+}
+
+// Calls `write_pages` with a descriptor of the daemon. Returns false if that or the open fails.
+Task<bool> try_write_pages(MountState& state, KernelNodeId id, int (*write_pages)(int)) {
+  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
+  const KernelNode& node = state.nodes.get_node(id);
+  // Only a write lease can exist beside a writable descriptor, and it excludes any second one.
+  const bool may_have_lease = node.file_size.get_readable_handle_count() <= 1;
+  const auto open_and_write = [mount, id, inode = node.inode, may_have_lease, write_pages] {
+    if (may_have_lease && has_write_lease(mount.device, inode)) return EWOULDBLOCK;
+    return write_pages(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value());
+  };
+  co_return co_await state.kernel.call_own_mount(open_and_write) == 0;
 }
 
 Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
@@ -76,6 +103,12 @@ bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
          state.nodes.get_node(node).page_cache.may_have_pages();
 }
 
+bool has_failed_writable_handle(const MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, [](const FileHandle& handle) {
+    return handle.current->file->has_seen_lost_write() || has_failed_by_expiry(handle);
+  });
+}
+
 Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node) {
   if (!may_have_dirty_pages(state, node)) co_return Status();
   co_await state.file_notifier.invalidate_pages(node);
@@ -86,17 +119,15 @@ Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
   // Without FOPEN_NOFLUSH the close takes the inode lock, which the request can hold.
   static const bool kMayOmitFlush = !is_kernel_older_than("5.16");
   if (!may_have_dirty_pages(state, node)) co_return Status();
-  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
-  const auto write_pages = [mount, node] {
-    return sync_file_range(open_own_node(mount, node, O_RDONLY | O_NONBLOCK).get_value(), 0, 0,
-                           SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  const auto write_pages = [](int descriptor) {
+    return sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
   };
   const auto is_truncating = [&state, node] {
     const KernelNode* file = state.nodes.find_node(node);
     return file != nullptr && file->page_cache.is_truncating();
   };
   const bool was_truncating = is_truncating();
-  if (!kMayOmitFlush || co_await state.kernel.call_own_mount(write_pages) != 0) {
+  if (!kMayOmitFlush || !co_await try_write_pages(state, node, write_pages)) {
     co_return co_await drop_mapped_pages(state, node);
   }
   CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(state, node));
@@ -104,6 +135,12 @@ Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
   if (!was_truncating && !is_truncating()) co_return Status();
   co_await state.file_notifier.wait_for_inode_lock(node);
   co_return co_await collect_invalidated_pages(state, node);
+}
+
+Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node) {
+  if (!may_have_dirty_pages(state, node) || co_await try_write_pages(state, node, fdatasync))
+    co_return Status();
+  co_return co_await drop_mapped_pages(state, node);
 }
 
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node) {
@@ -143,11 +180,11 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
   const ByteSpan span{offset, offset + data.size()};
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   [[maybe_unused]] PageCacheState::Transfer transfer(page_cache, span);
-  page_cache.mark_modified();
   const Semaphore::Permit permit = co_await page_cache.acquire_write_back_permit();
   if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
     request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
                                                          status.error().code);
+    page_cache.forget_refresh();
     state.file_notifier.start_invalidation(node, span);
   }
   fuse_reply_write(request.take_handle(), data.size());

@@ -13,13 +13,18 @@ namespace reelfs::fuse {
 [[nodiscard]] bool has_read_write_handle(const MountState& state, KernelNodeId node);
 // The same, if the node may also have pages.
 [[nodiscard]] bool may_have_dirty_pages(MountState& state, KernelNodeId node);
+// True if the node's pages may have data that will never be committed.
+[[nodiscard]] bool has_failed_writable_handle(const MountState& state, KernelNodeId node);
 
 // Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
 // session has buffered those writes, or has recorded their loss.
 Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node);
-// The same, but it keeps the pages if the daemon can open the node. Direct I/O into a page that is
-// dropped meanwhile is lost.
+// The same, but it keeps the pages if the daemon can open the node without breaking a lease. Direct
+// I/O into a page that is dropped meanwhile is lost.
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
+// The same under the inode lock, which the caller of the request must not hold. It then waits for
+// no request of another file.
+Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node);
 // The same wait for the pages that have been invalidated or unmapped.
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node);
 // The same for the write-backs of `nodes` that the kernel has already started.

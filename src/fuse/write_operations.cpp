@@ -30,7 +30,6 @@ struct KernelWrite {
 Task<Result<std::shared_ptr<SessionFile>>> obtain_written_file(Request& request, KernelNode& node,
                                                                HandleId id) {
   node.file_size.record_inode_lock_holder();
-  node.page_cache.mark_modified();
   CO_ASSIGN_OR_RETURN(auto open, co_await request.obtain_file(id));
   open->file->set_writer(request.get_primary_credentials());
   co_return open;
@@ -72,7 +71,8 @@ Task<Status> perform_cached_write(Request& request, KernelNodeId id, client::Ope
   const ByteSpan span = write.get_span();
   const ByteSpan refilled_span = span.compute_intersection(
       node.page_cache.take_reads_of_other_threads(request.get_thread_id()));
-  if ((write.flags & O_APPEND) == 0 && !refilled_span.is_empty()) {
+  if ((write.flags & O_APPEND) == 0 && !refilled_span.is_empty() &&
+      (node.page_cache.may_have_dropped_written_pages() || node.file_size.has_ever_shrunk())) {
     const Result<Bytes> content =
         co_await file.read_at(refilled_span.begin, refilled_span.get_length());
     node.page_cache.get_replaced_bytes() =
@@ -112,6 +112,7 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   KernelNode& node = request.get_state().nodes.get_node(id);
   const PageCacheState::LockHolder lock_holder(node.page_cache);
   const absl::Cleanup cleanup = [&node] { end_change(node.page_cache); };
+  absl::Cleanup on_failure = [&node] { node.page_cache.forget_refresh(); };
   if (write.is_cached) {
     node.page_cache.set_pending_write(write.get_span());
     node.page_cache.mark_populated(write.get_span());
@@ -130,6 +131,7 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   if (open->file->get_known_size() < write.get_span().end) {
     record_size_reply(request, id, write.get_span().end, /*holds_inode_lock=*/true);
   }
+  std::move(on_failure).Cancel();
   fuse_reply_write(request.take_handle(), write.data.size());
   co_return Status();
 }
@@ -143,6 +145,7 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
   const ByteSpan span{allocation.offset, allocation.offset + allocation.length};
   const PageCacheState::LockHolder lock_holder(node.page_cache);
   const absl::Cleanup cleanup = [&node] { end_change(node.page_cache); };
+  absl::Cleanup on_failure = [&node] { node.page_cache.forget_refresh(); };
   if (allocation.zeroes_range) begin_direct_change(node.page_cache, span);
   CO_RETURN_IF_ERROR(co_await open->file->allocate_range(allocation));
   node.page_cache.set_pending_write({});
@@ -156,6 +159,7 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
     node.file_size.record_extension(span.end, open->file->get_known_size());
   }
   if (allocation.zeroes_range) node.page_cache.get_baselines().record_content(span, {});
+  std::move(on_failure).Cancel();
   co_return Status();
 }
 

@@ -60,15 +60,17 @@ class MountDelayedMessageTest : public MountSemanticsTest {
   // Makes `call` while a direct read of "new" has pinned a mapped page. Returns the page's
   // committed content.
   std::string read_into_mapping_during(const std::function<void()>& call) const {
-    EXPECT_TRUE(run_script("printf new >b/source; mkdir b/wip; truncate -s 3 b/wip/frame"));
+    EXPECT_TRUE(run_script("printf new >b/source; mkdir b/wip; truncate -s 4096 b/wip/frame"));
     const FileDescriptor source = open_file("a/source", O_RDONLY | O_DIRECT);
     const SharedMapping mapping(open_file("a/wip/frame"), 3);
-    // The reply that fills the page has the length of the delayed one.
     EXPECT_STREQ(mapping.get_data(), "");
-    run_during_delay(
-        3, [&] { EXPECT_EQ(read(source.get_value(), mapping.get_data(), 3), 3); }, call);
+    const auto completion = start_delayed_call(
+        3, [&] { EXPECT_EQ(read(source.get_value(), mapping.get_data(), 3), 3); });
+    call();
+    std::filesystem::remove(get_path("delayed"));
+    completion.wait();
     EXPECT_EQ(mapping.synchronize_pages(), 0);
-    return read_file_text(open_file("b/wip/frame"));
+    return read_file_text(open_file("b/wip/frame")).substr(0, 3);
   }
 
   FileDescriptor local_;
@@ -158,7 +160,7 @@ TEST_F(MountDelayedMessageTest, ShortReadDuringAnExtendingWriteReturnsItsContent
 
 TEST_F(MountDelayedMessageTest, StatAndRenamesKeepAPinnedPage) {
   const auto use_file = [&] {
-    EXPECT_EQ(std::filesystem::file_size(get_path("a/wip/frame")), 3);
+    EXPECT_EQ(std::filesystem::file_size(get_path("a/wip/frame")), kMappedPageSize);
     for (const std::string path : {"a/wip", "a/wip/frame"}) {
       std::filesystem::rename(get_path(path), get_path("a/renamed"));
       std::filesystem::rename(get_path("a/renamed"), get_path(path));
@@ -167,14 +169,36 @@ TEST_F(MountDelayedMessageTest, StatAndRenamesKeepAPinnedPage) {
   EXPECT_EQ(read_into_mapping_during(use_file), "new");
 }
 
-// The check is expected to fail, because a lock call drops the pages.
-TEST_F(MountDelayedMessageTest, KnownIssueLockCallKeepsAPinnedPage) {
-  bool is_overlapping = false;
+TEST_F(MountDelayedMessageTest, OpensAndLockCallsAfterLocalChangesKeepAPinnedPage) {
+  const auto use_file = [&] {
+    const FileDescriptor file = open_file("a/wip/frame");
+    for (const int16_t type : {F_RDLCK, F_WRLCK, F_UNLCK}) {
+      EXPECT_TRUE(write_file_text(file, "x", 100));
+      EXPECT_TRUE(open_file("a/wip/frame", O_RDONLY).is_open());
+      EXPECT_EQ(lock_range(file, F_OFD_SETLK, type), 0);
+      EXPECT_EQ(fchmod(file.get_value(), 0644), 0);
+    }
+  };
+  EXPECT_EQ(read_into_mapping_during(use_file), "new");
+}
+
+TEST_F(MountDelayedMessageTest, ExtensionsKeepAPinnedPage) {
+  const auto extend_file = [&] {
+    const FileDescriptor file = open_file("a/wip/frame");
+    EXPECT_EQ(ftruncate(file.get_value(), 2 * kMappedPageSize), 0);
+    EXPECT_EQ(fallocate(file.get_value(), 0, 0, 3 * kMappedPageSize), 0);
+    EXPECT_TRUE(open_file("a/wip/frame", O_RDONLY).is_open());
+  };
+  EXPECT_EQ(read_into_mapping_during(extend_file), "new");
+}
+
+// The check is expected to fail, because the lock call must drop the outdated page.
+TEST_F(MountDelayedMessageTest, KnownIssueLockCallAfterARemoteWriteKeepsAPinnedPage) {
   const std::string content = read_into_mapping_during([&] {
+    EXPECT_TRUE(write_file_text(open_file("b/wip/frame"), "x", 100));
     EXPECT_EQ(lock_range(open_file("a/wip/frame"), F_SETLK, F_RDLCK), 0);
-    is_overlapping = std::filesystem::exists(get_path("delayed"));
   });
-  if (is_overlapping) EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
 }
 
 }  // namespace

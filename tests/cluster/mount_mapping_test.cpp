@@ -54,6 +54,8 @@ class MountConcurrentStoreTest : public MountMappingTest {
     const SharedMapping mapping(local_, 1);
     // The open fetches the content, so a read through `reader` needs no node.
     const FileDescriptor reader = open_file("a/file", O_RDONLY);
+    const FileDescriptor appender =
+        refills_page ? open_file("a/file", O_RDWR | O_APPEND) : FileDescriptor();
     const auto fill_page = [&] {
       char byte = 0;
       EXPECT_EQ(pread(reader.get_value(), &byte, 1, 0), 1);
@@ -62,11 +64,7 @@ class MountConcurrentStoreTest : public MountMappingTest {
     EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
     auto is_changed = std::async(std::launch::async, change_file);
     is_changed.wait_for(std::chrono::milliseconds(200));
-    // A lock call drops the pages before it contacts the node.
-    auto lock_result = std::async(std::launch::async, [&] {
-      return refills_page ? lock_range(local_, F_OFD_SETLK, F_UNLCK) : 0;
-    });
-    lock_result.wait_for(std::chrono::milliseconds(200));
+    if (refills_page) drop_pages(appender);
     auto store = std::async(std::launch::async, [&] {
       fill_page();
       mapping.store_text(0, "S");
@@ -75,7 +73,6 @@ class MountConcurrentStoreTest : public MountMappingTest {
     store.wait_for(std::chrono::milliseconds(200));
     EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
     EXPECT_TRUE(is_changed.get());
-    EXPECT_EQ(lock_result.get(), 0);
     store.get();
     EXPECT_EQ(mapping.synchronize_pages(), 0);
     return read_file_text(remote_);
@@ -91,6 +88,24 @@ TEST_F(MountMappingTest, UnlockAndDowngradeCommitTheStores) {
     mapping.store_text(0, text);
     ASSERT_EQ(lock_range(local_, F_SETLK, type), 0);
     EXPECT_EQ(read_file_text(remote_), text);
+  }
+}
+
+using MountRefreshTest = MountMappingTest;
+
+TEST_F(MountRefreshTest, OpenAndLockSeeARemoteWriteBetweenLocalOnes) {
+  create_file("..");
+  const std::map<std::string, std::function<bool()>> refreshes = {
+      {"L", [&] { return lock_range(local_, F_SETLK, F_RDLCK) == 0; }},
+      {"O", [&] { return open_file("a/file").is_open(); }}};
+  for (const auto& [text, refresh_pages] : refreshes) {
+    const auto write_locally = [&] {
+      return write_file_text(local_, "a") && fsync(local_.get_value()) == 0;
+    };
+    ASSERT_EQ(read_file_text(local_).size(), 2);
+    ASSERT_TRUE(write_locally() && write_file_text(remote_, text, 1) && write_locally());
+    ASSERT_TRUE(refresh_pages());
+    EXPECT_EQ(read_file_text(local_), "a" + text);
   }
 }
 

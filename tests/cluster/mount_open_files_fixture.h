@@ -28,6 +28,12 @@ inline std::string read_range_text(const FileDescriptor& file, off_t offset, siz
   return text;
 }
 
+// Makes the kernel drop the file's pages without a request. `appender` must be open with O_RDWR and
+// O_APPEND.
+inline void drop_pages(const FileDescriptor& appender) {
+  EXPECT_EQ(munmap(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, appender.get_value(), 0), 1), 0);
+}
+
 class SharedMapping {
  public:
   SharedMapping(const FileDescriptor& file, size_t size)

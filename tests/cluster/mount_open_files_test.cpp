@@ -198,8 +198,12 @@ TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
   run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 4);
 }
 
-TEST_F(MountOlderKernelTest, LateWriteBacksAndTruncationsCauseNoWrongContent) {
-  run_guest_tests("MountLateWriteBack*", 3);
+TEST_F(MountOlderKernelTest, LockCallsKeepPagesAndWaitForNoOtherFile) {
+  run_guest_tests("*.OpensAndLockCallsAfterLocal*:*.ReadsAtTheBackgroundLimitDoNotDelayALock*", 2);
+}
+
+TEST_F(MountOlderKernelTest, LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent) {
+  run_guest_tests("MountLateWriteBack*:*.ReadAfterARemoteTrunc*:*.EarlierReaderSees*", 5);
 }
 
 }  // namespace

@@ -196,6 +196,18 @@ TEST_F(MountUnavailableFilesTest, KnownIssueReadsAtTheBackgroundLimitDoNotDelayA
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "rename of source is blocked");
 }
 
+TEST_F(MountUnavailableFilesTest, ReadsAtTheBackgroundLimitDoNotDelayALockCall) {
+  EXPECT_TRUE(run_with_low_background_limit(std::string(kReadAheadScript) + R"sh(
+    {
+      cat
+      start_read_aheads c/large[12]
+      flock --nonblock 0
+      touch locked
+    } <>c/source/small &
+    timeout 30 sh -c 'until [ -e locked ]; do sleep 0.1; done'
+  )sh"));
+}
+
 TEST_F(MountUnavailableFilesTest, BlockedReadAheadsDoNotDelayTheLockOrRenameOfAWritableFile) {
   EXPECT_TRUE(run_without_data_disks(std::string(kReadAheadScript) + R"sh(
     mkdir a/source

@@ -63,6 +63,37 @@ class MountSplitWriteTest : public MountOpenFilesTest {
     return read_file_text(open_file("b/log")).ends_with(std::string_view("RL\0", 3));
   }
 
+  // This open drops the pages.
+  [[nodiscard]] FileDescriptor open_after_remote_write() const {
+    EXPECT_TRUE(write_file_text(open_file("b/file"), "o", kMappedPageSize + 1));
+    return open_file("a/file", O_RDONLY);
+  }
+
+  // Reads a page while a write of its first byte has begun, after `prepare_read`, and restores that
+  // byte to "o" before the write returns. Returns the committed byte.
+  char restore_written_byte(const std::function<void()>& prepare_read) {
+    const FileDescriptor file = open_file("a/file", O_RDWR | O_CREAT | O_SYNC);
+    EXPECT_TRUE(
+        write_file_text(open_file("a/file", O_WRONLY), std::string(2 * kMappedPageSize, 'o')));
+    const SharedMapping mapping(file, 1);
+    std::future<void> store;
+    write_with_pause(file, "", [&] {
+      prepare_read();
+      EXPECT_EQ(*mapping.get_data(), 'o');
+      EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+      store = std::async(std::launch::async, [&] {
+        EXPECT_TRUE(wait_until([&] { return *mapping.get_data() == '\0'; }));
+        // An earlier store becomes part of the write's request.
+        std::this_thread::sleep_for(200ms);
+        mapping.store_text(0, "o");
+        EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
+      });
+    });
+    store.get();
+    EXPECT_EQ(mapping.synchronize_pages(), 0);
+    return read_file_text(open_file("b/file")).at(0);
+  }
+
  private:
   FileDescriptor faults_{static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC))};
 };
@@ -78,7 +109,7 @@ TEST_F(MountSplitWriteTest, WriterReadsItsWriteAfterAnotherThreadHasRefilledTheP
   FileDescriptor reader;
   write_with_pause(file, std::string(kMappedPageSize, 'n'), [&] {
     EXPECT_EQ(read_first_byte(file), 'n');
-    reader = open_file("a/file", O_RDONLY);
+    reader = open_after_remote_write();
     EXPECT_EQ(read_first_byte(reader), 'o');
   });
   EXPECT_EQ(read_first_byte(file), 'n');
@@ -90,35 +121,28 @@ TEST_F(MountSplitWriteTest, StoreToARefilledPageDoesNotRevertTheWrite) {
   const SharedMapping mapping(file, 1);
   FileDescriptor reader;
   write_with_pause(file, std::string(kMappedPageSize, 'n'), [&] {
-    reader = open_file("a/file", O_RDONLY);
+    reader = open_after_remote_write();
     mapping.store_text(0, "n");
   });
   ASSERT_EQ(fsync(file.get_value()), 0);
   EXPECT_EQ(read_file_text(open_file("b/file")).substr(0, 3), "nnn");
 }
 
-// The check is expected to fail, because the mount cannot tell that the write follows the read.
-TEST_F(MountSplitWriteTest, KnownIssueStoreRestoresAByteOfARunningWrite) {
-  const FileDescriptor file = open_file("a/file", O_RDWR | O_CREAT | O_SYNC);
-  ASSERT_TRUE(write_file_text(file, "o"));
-  const SharedMapping mapping(file, 1);
-  std::future<void> store;
-  write_with_pause(file, "", [&] {
-    EXPECT_STREQ(mapping.get_data(), "o");
-    EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
-    store = std::async(std::launch::async, [&] {
-      EXPECT_TRUE(wait_until([&] { return *mapping.get_data() == '\0'; }));
-      // An earlier store becomes part of the write's request.
-      std::this_thread::sleep_for(200ms);
-      mapping.store_text(0, "o");
-      EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
-    });
+TEST_F(MountSplitWriteTest, StoreRestoresAByteOfARunningWrite) {
+  EXPECT_EQ(restore_written_byte([] {}), 'o');
+}
+
+// The check is expected to fail, because the write could have copied its data to a dropped page.
+TEST_F(MountSplitWriteTest, KnownIssueStoreRestoresAByteOfAWriteThatOverlapsAnInvalidation) {
+  FileDescriptor earlier_reader;
+  FileDescriptor reader;
+  const char content = restore_written_byte([&] {
+    earlier_reader = open_file("a/file", O_RDONLY);
+    EXPECT_EQ(read_range_text(earlier_reader, 0, 1), "o");
+    reader = open_after_remote_write();
   });
-  store.get();
-  ASSERT_EQ(mapping.synchronize_pages(), 0);
-  const std::string content = read_file_text(open_file("b/file"));
-  if (content == "o") GTEST_SKIP() << "the race did not occur";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "o"), "content");
+  if (content == 'o') GTEST_SKIP() << "the race did not occur";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, 'o'), "content");
 }
 
 TEST_F(MountSplitWriteTest, AppendFlagFromFcntlIsAtomicForAWriteOnlyDescriptor) {

@@ -1,10 +1,11 @@
 // The order of write-backs and other calls.
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <array>
 #include <csignal>
+#include <functional>
 #include <future>
+#include <map>
 
 #include "cluster/mount_open_files_fixture.h"
 
@@ -65,16 +66,24 @@ TEST_F(MountLateWriteBackTest, PrecedesADirectoryRenameDuringATruncation) {
   EXPECT_EQ(kill(daemon_id, SIGCONT), 0);
 }
 
-// The check is expected to fail, because the daemon opens the file to write its pages back.
-TEST_F(MountOpenFilesTest, KnownIssueRenameKeepsAWriteLease) {
+TEST_F(MountOpenFilesTest, CallsThatCommitStoresKeepAWriteLease) {
   const FileDescriptor file = open_file("a/file");
   ASSERT_TRUE(write_file_text(file, "x"));
   // The default action of this signal is to ignore it.
   ASSERT_EQ(fcntl(file.get_value(), F_SETSIG, SIGURG), 0);
   ASSERT_EQ(fcntl(file.get_value(), F_SETLEASE, F_WRLCK), 0);
-  ASSERT_EQ(rename_path("a/file", "a/renamed"), 0);
-  const int lease_type = fcntl(file.get_value(), F_GETLEASE);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lease_type, F_WRLCK), "lease_type");
+  const SharedMapping mapping(file, 1);
+  const std::map<std::string, std::function<int()>> calls = {
+      {"1", [&] { return link(get_path("a/file").c_str(), get_path("a/link").c_str()); }},
+      {"2", [&] { return rename_path("a/file", "a/renamed"); }},
+      {"3", [&] { return get_error_number(lseek(file.get_value(), 0, SEEK_DATA)); }},
+      {"4", [&] { return lock_range(file, F_SETLK, F_WRLCK); }}};
+  for (const auto& [text, call] : calls) {
+    mapping.store_text(0, text);
+    ASSERT_EQ(call(), 0);
+    EXPECT_EQ(fcntl(file.get_value(), F_GETLEASE), F_WRLCK) << text;
+    EXPECT_EQ(read_file_text(open_file("b/link")), text);
+  }
 }
 
 }  // namespace

@@ -189,6 +189,14 @@ CO_TEST_F(OpenFileTest, FailedWriteFailsEveryLaterCallOfEachWritableFile) {
   EXPECT_TRUE(is_ok(co_await reader->close_file()));
 }
 
+CO_TEST_F(OpenFileTest, WriterDoesNotReadOldContentAfterItsBufferedWriteHasFailed) {
+  state.content = "old";
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  state.write_error = ErrorCode::kNoSpace;
+  CO_ASSERT_OK(co_await file->write_at(0, Bytes("new")));
+  EXPECT_TRUE(has_error(co_await file->read_at(0, 3), ErrorCode::kNoSpace));
+}
+
 CO_TEST_F(OpenFileTest, EachOfSeveralFailedDirectWritesReturnsTheError) {
   CO_ASSERT_OK_AND_ASSIGN(const auto file,
                           co_await open_file({.access_mask = kAccessWrite, .is_direct = true}));

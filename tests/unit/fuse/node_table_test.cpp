@@ -96,16 +96,22 @@ TEST_F(NodeTableTest, RenameMovesTheDirectoryThatItsOwnLookupFound) {
   EXPECT_EQ(look_up_directory(first_parent_, "name", 21), other_node);
 }
 
-TEST(PageCacheStateTest, KeepsPagesOnlyAfterConfirmedOpenOfSameVersion) {
+TEST(PageCacheStateTest, KeepsPagesOnlyAfterACompleteRefreshToTheSameVersion) {
   PageCacheState cache;
-  const auto superseded_refresh = cache.begin_open(5);
-  const auto refresh = cache.begin_open(5);
-  ASSERT_TRUE(superseded_refresh && refresh);
-  cache.confirm_refresh(refresh.value_or(PageCacheState::Refresh()));
-  EXPECT_FALSE(cache.begin_open(5));
-  EXPECT_TRUE(cache.begin_open(6));
-  cache.confirm_refresh(superseded_refresh.value_or(PageCacheState::Refresh()));
-  EXPECT_TRUE(cache.begin_open(5));
+  const auto keeps_pages = [&cache](uint64_t version) {
+    const auto refresh = cache.find_refresh(client::BaseVersion(version));
+    return refresh && refresh->is_ready();
+  };
+  const Future<bool> completion;
+  cache.record_refresh(client::BaseVersion(5), completion);
+  EXPECT_FALSE(keeps_pages(5));
+  completion.set_value(true);
+  EXPECT_TRUE(keeps_pages(5));
+  EXPECT_FALSE(keeps_pages(6));
+  cache.record_refresh(client::BaseVersion(6), completion);
+  EXPECT_FALSE(keeps_pages(5));
+  cache.forget_refresh();
+  EXPECT_FALSE(keeps_pages(6));
 }
 
 }  // namespace
