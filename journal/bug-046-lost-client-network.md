@@ -15,4 +15,6 @@ Probing only other nodes would miss a failure between the node and the clients.
 A Linux guest that ignored pings waited 6.9 s when its node lost it. That costs eight broadcasts per second and node while no ping is answered.
 
 **Remains:** routed clients that ignore pings (`KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe`), and a failure that leaves one sampled client reachable.
-A retest also found that nothing is probed while no node has a connection (`KnownIssueNodeYieldsItsAddressesWhileNoClientIsConnected`). No fix was tried.
+
+**Without connections,** as a retest found, nothing was probed. A node now keeps probing the last clients that it or its neighbors had. `NodeYieldsItsAddressesWhileNoClientIsConnected` failed before.
+A node that has seen no client since its start still has no host to probe.

@@ -1,4 +1,4 @@
-# An NFS `open` keeps the size from another process's earlier `open` (open with NFSv4.1)
+# An NFS `open` keeps the size from another process's earlier `open`
 
 **Found by** the independent retest of NFS that followed the declaration of the change attribute as unordered.
 
@@ -13,8 +13,12 @@ as ordered (`nfs_inode_attrs_cmp`). Otherwise it at most marks the size as inval
 
 **Cost.** The unordered type prevented [a loss after direct writes](bug-new-nfs-direct-write-is-overwritten.md), which 0.3.0 has too.
 
-**Remains with NFSv4.1,** as in 0.3.0. Linux does not request `change_attr_type` there (nfs4proc.c:3894), and both replies were correct when they were sent. NFS-Ganesha loses the same 4 bytes.
+**With NFSv4.1,** Linux does not request `change_attr_type` (nfs4proc.c:3894), and both replies were correct when they were sent. NFS-Ganesha loses the same 4 bytes.
 With `actimeo=0`, all 996 synced bytes were lost. With `lookupcache=none`, two scripts lost nothing, but `fstat` of an earlier descriptor returned the old size despite `actimeo=0`.
-No fix was tried. Omitting the size after OPEN would, by the kernel's code, leave the same loss after a `stat`.
+Omitting the size after OPEN would, by the kernel's code, leave the same loss after a `stat`.
 
-**Test.** `tests/known_bugs/suspects/nfs_open_keeps_old_size.py` expects the failure.
+**Fix for NFSv4.1.** `decode_fsinfo` accepts the attribute with any minor version (nfs4xdr.c:4969), so the server adds it to that reply. A kernel that lacks the attribute would fail the mount,
+so only a client whose implementation id names Linux 5.14 or later gets it. `NfsOpen.OnlyRecentLinuxGetsTheChangeTypeWithMinorVersionOne` failed without the fix, and the script passes with Linux 6.1.
+The cost is that of NFSv4.2.
+
+**Remains** for other kernels, and for clients that mounted before feature version 3. `tests/known_bugs/suspects/nfs_open_keeps_old_size.py` expects the failure without an implementation id.

@@ -15,4 +15,7 @@
 2. The server refused that RENAME if another client had replaced the open file, which saved the new file. Linux reports every such refusal as `ETXTBSY` (:2704, :2723) and repeats nothing,
    so 22 of 1,491 ordinary renames failed beside a second publisher that paused for 0.1 s, and 230 of 1,381 without the pause.
 
+**Undoing the first RENAME** after the second has failed would restore a file that `unlink` has removed. Linux sends no LOOKUP for the absent destination of a rename (dir.c:1968).
+With Linux 6.1 and the default options, `unlink` followed by `rename` sent one LOOKUP and two RENAME requests, as did `rename` alone.
+
 **Test.** `NfsMountTest.KnownIssuesOfTheLinuxClient` expects the failure. docs/nfs.md states it.

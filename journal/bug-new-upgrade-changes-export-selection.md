@@ -16,3 +16,4 @@ combined the restrictions of all paths. As in 0.3.0, the most specific network o
 `ExportView.MostSpecificStoredNetworkOfADirectoryDecidesAtEitherPath`, `ExportList.NativeCredentialGetsTheStoredRulesOfItsOwnPath` and `WiderNetworkRestrictsOtherPathsExceptWhereItsOwnPathHasARule` failed before the fix. The script passes.
 
 If an earlier release has stored both a read-only and a read-write rule for the same directory and network, NFS applies the read-only one. Ignoring it was the bug of renamed exports.
+The mounts of both paths have the same handles, so no request shows which rule is meant (`ExportView.KnownIssueStoredWritablePathStaysWritableBesideAReadOnlyPath`). The changelog has the upgrade step.

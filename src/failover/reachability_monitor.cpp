@@ -29,15 +29,17 @@ bool has_common_host(const Hosts& left, const Hosts& right) {
 
 Hosts ReachabilityMonitor::select_probed_hosts(const HolderReport& own_report,
                                                Reports neighbor_reports, bool needs_sample) {
+  Hosts connected_hosts;
+  add_client_hosts(own_report, connected_hosts);
+  // A node without clients may have none because nobody reaches it.
+  if (connected_hosts.empty()) {
+    for (const HolderReport* report : neighbor_reports) add_client_hosts(*report, connected_hosts);
+  }
+  if (!connected_hosts.empty()) last_connected_hosts_ = std::move(connected_hosts);
   if (confirmed_round_count_ == 0 && !needs_sample) {
     sampled_hosts_.clear();
   } else if (confirmed_round_count_ == 0 && silent_round_count_ % kSilentSampleRoundCount == 0) {
-    sampled_hosts_.clear();
-    add_client_hosts(own_report, sampled_hosts_);
-    // A node without clients may have none because nobody reaches it.
-    if (sampled_hosts_.empty()) {
-      for (const HolderReport* report : neighbor_reports) add_client_hosts(*report, sampled_hosts_);
-    }
+    sampled_hosts_ = last_connected_hosts_;
   }
   Hosts hosts = sampled_hosts_;
   for (const HolderReport* report : neighbor_reports)

@@ -31,6 +31,8 @@ class ReachabilityMonitor {
 
   ClientReachability HolderReport::* field_;
   Hosts sampled_hosts_;
+  // The last sample that was not empty. A client that cannot connect is in no report.
+  Hosts last_connected_hosts_;
   // Consecutive rounds in which no sampled host answered, and those in which a neighbor also
   // reached one.
   uint64_t silent_round_count_ = 0;

@@ -212,6 +212,7 @@ class Compound {
   uint32_t first_mutation_index_ = 0;
   uint32_t last_mutation_index_ = 0;
   RequestDigest digest_ = compute_digest(call_);
+  TimePoint start_time_ = get_loop().get_time();
   TimePoint arrival_time_ = services_.mutation_timeouts.estimate_arrival_time();
   Status access_refusal_;
   Status refusal_;

@@ -129,8 +129,12 @@ Task<Status> Compound::execute_next_operation() {
     output_.write_values(AttributeList());
     status = {};
   }
-  if (needs_announcement() && !metadata::has_transient_error(status))
-    services_.node.raised_timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay));
+  if (needs_announcement() && !metadata::has_transient_error(status)) {
+    RaisedTimeouts& timeouts = services_.node.raised_timeouts;
+    timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay));
+    if (opcode == Opcode::kRename)
+      timeouts.record_rename_latency(get_loop().get_time() - start_time_);
+  }
   if (claim_ && has_later_mutation() && is_resolution(opcode)) {
     status = co_await pin_resolution(std::move(status));
   }

@@ -59,12 +59,14 @@ bool Compound::needs_announcement() const {
 }
 
 Task<Status> Compound::announce_mutation(RequestId id, metadata::MutationTarget target) {
-  const Duration timeout = services_.node.raised_timeouts.get_timeout(digest_);
+  const Duration timeout = services_.node.raised_timeouts.get_timeout(
+      digest_, get_opcode(call_.operations[index_]) == Opcode::kRename);
   // The announcement and its fence would add to an overload.
   if (get_loop().get_time() >= arrival_time_ + timeout) co_return make_error(NfsStatus::kDelay);
-  CO_ASSIGN_OR_RETURN(const home::ConnectionEpoch epoch,
-                      co_await call_home(home::AnnounceMutationRequest{
-                          id, std::move(target), claim_->connection_epoch, timeout}));
+  CO_ASSIGN_OR_RETURN(
+      const home::ConnectionEpoch epoch,
+      co_await call_home(home::AnnounceMutationRequest{
+          id, std::move(target), claim_->connection_epoch, timeout, claim_->compound}));
   reach_crash_point("nfs.mutation_announced");
   claim_->attachment->raise_epoch(claim_->slot_index, static_cast<uint32_t>(claim_->slot->sequence),
                                   epoch);

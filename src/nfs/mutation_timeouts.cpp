@@ -28,10 +28,22 @@ TimePoint MutationTimeouts::estimate_arrival_time() const {
   return std::min(get_loop().get_time(), previous_sample_time_ + 2 * kTimeSamplingInterval);
 }
 
-Duration RaisedTimeouts::get_timeout(RequestDigest digest) const {
+Duration RaisedTimeouts::get_timeout(RequestDigest digest, bool is_rename) const {
   const std::scoped_lock lock(mutex_);
   const auto position = raised_timeouts_.find(digest);
-  return position == raised_timeouts_.end() ? kInitialMutationTimeout : position->second;
+  const Duration timeout =
+      position == raised_timeouts_.end() ? kInitialMutationTimeout : position->second;
+  const bool is_extended = is_rename && get_loop().get_time() < rename_extension_end_time_;
+  return is_extended ? timeout + rename_extension_ : timeout;
+}
+
+void RaisedTimeouts::record_rename_latency(Duration latency) {
+  const Duration extension = std::min(2 * latency, kMaximumMutationTimeout);
+  const TimePoint end_time = get_loop().get_time() + extension;
+  const std::scoped_lock lock(mutex_);
+  if (end_time < rename_extension_end_time_) return;
+  rename_extension_ = extension;
+  rename_extension_end_time_ = end_time;
 }
 
 void RaisedTimeouts::record_reply(RequestDigest digest, bool was_delayed) {

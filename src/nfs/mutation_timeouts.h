@@ -42,12 +42,17 @@ class MutationTimeouts {
 class RaisedTimeouts {
  public:
   // Doubles with each repetition of a request, so that a slow one finishes.
-  [[nodiscard]] Duration get_timeout(RequestDigest digest) const;
+  [[nodiscard]] Duration get_timeout(RequestDigest digest, bool is_rename = false) const;
   void record_reply(RequestDigest digest, bool was_delayed);
+  // Extends the timeout of the following renames, whose repetitions would prolong an overload.
+  // Linux repeats a killed rename anyway, unlike a killed removal.
+  void record_rename_latency(Duration latency);
 
  private:
   mutable std::mutex mutex_;
   absl::flat_hash_map<RequestDigest, Duration> raised_timeouts_;
+  Duration rename_extension_{};
+  TimePoint rename_extension_end_time_;
 };
 
 }  // namespace reelfs::nfs

@@ -1,5 +1,6 @@
 #include "nfs/session_cache.h"
 
+#include "base/hash.h"
 #include "nfs/retry.h"
 #include "runtime/test_hooks.h"
 
@@ -29,6 +30,11 @@ Status check_channel_limits(const NfsChannelAttributes& channel, uint32_t slot,
     return make_error(NfsStatus::kTooManyOperations);
   }
   return {};
+}
+
+home::CompoundHash hash_compound(const SequenceOperation& operation, RequestDigest digest) {
+  return home::CompoundHash(compute_keyed_hash(
+      {}, encode_xdr(operation.session, operation.slot, operation.sequence, digest)));
 }
 
 }  // namespace
@@ -64,7 +70,8 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
                                                  ConnectionId connection) {
   SlotClaim claim{.session = find_fresh_session(operation.session),
                   .slot_index = operation.slot,
-                  .attachment = get_attachment(connection, operation.session)};
+                  .attachment = get_attachment(connection, operation.session),
+                  .compound = hash_compound(operation, properties.digest)};
   std::optional<home::ConnectionEpoch> epoch = claim.attachment->find_request_epoch(operation);
   if (!claim.session) {
     CO_ASSIGN_OR_RETURN(claim.session, co_await load_session(operation.session));
@@ -74,7 +81,8 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
       check_channel_limits(session.get_record().fore_channel, operation.slot, properties));
   session.needs_renewal_ = true;
   if (!epoch && router_.get_map().feature_version >= kFeatureVersion3) {
-    CO_ASSIGN_OR_RETURN(epoch, co_await attach_connection(*claim.attachment, operation));
+    CO_ASSIGN_OR_RETURN(epoch,
+                        co_await attach_connection(*claim.attachment, operation, claim.compound));
   }
   claim.connection_epoch = epoch.value_or(home::ConnectionEpoch());
   // The client has abandoned its requests above highest_slot, and this one must not overtake them.
@@ -120,12 +128,13 @@ std::shared_ptr<Attachment> SessionCache::get_attachment(ConnectionId connection
 
 // A new connection may replace one whose node still has requests that the client has abandoned.
 Task<Result<home::ConnectionEpoch>> SessionCache::attach_connection(Attachment& attachment,
-                                                                    SequenceOperation operation) {
+                                                                    SequenceOperation operation,
+                                                                    home::CompoundHash compound) {
   const Semaphore::Permit permit = co_await attachment.mutex.acquire();
   if (!attachment.epoch) {
     const SessionId client = operation.session.client;
-    const Result<home::ConnectionEpoch> epoch =
-        co_await call_shard(router_, get_home_shard(client), home::AttachConnectionRequest{client});
+    const Result<home::ConnectionEpoch> epoch = co_await call_shard(
+        router_, get_home_shard(client), home::AttachConnectionRequest{client, compound});
     if (has_error(epoch, ErrorCode::kSessionExpired)) co_return make_error(NfsStatus::kBadSession);
     CO_ASSIGN_OR_RETURN(attachment.epoch, epoch);
     attachment.slot_epochs = slot_epochs_.get_slot_epochs(operation.session);

@@ -40,6 +40,7 @@ class CachedSession {
  public:
   [[nodiscard]] const home::SessionRecord& get_record() const { return loaded_.session; }
   [[nodiscard]] bool has_completed_reclaim() const { return loaded_.has_completed_reclaim; }
+  [[nodiscard]] bool accepts_change_type() const { return loaded_.accepts_change_type; }
   void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
 
  private:
@@ -87,6 +88,7 @@ struct SlotClaim {
   std::shared_ptr<Attachment> attachment;
   // The result of Attachment::find_request_epoch when the request arrived.
   home::ConnectionEpoch connection_epoch;
+  home::CompoundHash compound;
   Semaphore::Permit permit;
 };
 
@@ -112,7 +114,8 @@ class SessionCache {
   Task<Result<std::shared_ptr<CachedSession>>> fetch_session(NfsSessionId id);
   std::shared_ptr<Attachment> get_attachment(ConnectionId connection, const NfsSessionId& id);
   Task<Result<home::ConnectionEpoch>> attach_connection(Attachment& attachment,
-                                                        SequenceOperation operation);
+                                                        SequenceOperation operation,
+                                                        home::CompoundHash compound);
   Task<Status> admit_sequence(CachedSession& session, const SequenceOperation& operation,
                               uint64_t sequence);
   Task<> run_renewals();

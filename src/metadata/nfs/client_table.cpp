@@ -9,6 +9,9 @@ namespace reelfs::metadata::nfs {
 namespace {
 
 constexpr size_t kClientsPerPurgeStep = 256;
+// Linux renews its lease every 20 s, and may then be disconnected for 60 s. systemd ends a mount
+// that has waited for 90 s.
+constexpr Duration kPreviousBootTimeout = 85s;
 
 Key make_client_key(SessionId client) { return {Table::kNfsClient, client.value}; }
 
@@ -99,10 +102,13 @@ Result<std::optional<SessionId>> ClientTable::find_previous_boot(storage::View& 
   };
   const auto may_use_opens = [&](SessionId other_id, const ClientRow& other) {
     return is_silent(other_id, other) && opens_.has_opens(other_id) &&
-           registry_.find_idle_time(other_id).value_or(kNfsLeaseDuration) + kRenewalAllowance <
-               kNfsLeaseDuration;
+           registry_.find_idle_time(other_id).value_or(kPreviousBootTimeout) + kRenewalAllowance <
+               kPreviousBootTimeout;
   };
-  if (find_by_owner(view, row.owner, may_use_opens)) return make_error(NfsStatus::kDelay);
+  if (find_by_owner(view, row.owner, may_use_opens)) {
+    clients_.at(id).has_waited_for_previous_boot = true;
+    return make_error(NfsStatus::kDelay);
+  }
   return find_by_owner(view, row.owner, is_silent);
 }
 
@@ -171,6 +177,7 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
       clients_[id] = {{request.owner, request.verifier, request.principal}, FrontEndId()};
   client.row.lacks_callbacks = request.lacks_callbacks;
   client.row.host = request.host;
+  client.row.accepts_change_type = request.accepts_change_type;
   clients_by_owner_.emplace(request.owner, id);
   store_client(view, id);
   return describe_client(id, client.row);
@@ -194,7 +201,8 @@ Result<SessionRecord> ClientTable::create_session(storage::View& view,
     return make_error(NfsStatus::kSequenceMisordered);
   }
   if (!is_confirmed) {
-    if (!has_current_lease(registry_, request.client)) return make_error(NfsStatus::kStaleClientId);
+    if (!client->has_waited_for_previous_boot && !has_current_lease(registry_, request.client))
+      return make_error(NfsStatus::kStaleClientId);
     if (request.principal != row.principal) return make_error(NfsStatus::kClientIdInUse);
     ASSIGN_OR_RETURN(const std::optional<SessionId> previous_boot,
                      find_previous_boot(view, request.client));
@@ -237,7 +245,7 @@ Task<Result<LoadSessionResponse>> ClientTable::handle_request(LoadSessionRequest
         if (client.sole_front_end != request.front_end) client.sole_front_end.reset();
         registry_.record_contact(view, request.session.client);
         return LoadSessionResponse{*session, client.row.has_completed_reclaim,
-                                   !client.sole_front_end};
+                                   !client.sole_front_end, client.row.accepts_change_type};
       });
 }
 

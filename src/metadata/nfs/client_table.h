@@ -29,9 +29,10 @@ struct ClientRow {
   bool has_completed_reclaim = false;
   // From feature version 2.
   bool lacks_callbacks = false;
-  // Both are from feature version 3.
+  // The following fields are from feature version 3.
   std::string host;
   ConnectionEpoch connection_epoch;
+  bool accepts_change_type = false;
 };
 
 // The records and sessions of the NFS clients whose home is this shard (RFC 8881, sections 18.35
@@ -65,6 +66,8 @@ class ClientTable {
     // The only front end that has loaded a session, or FrontEndId() before the first. Unset if
     // there are several, or if an earlier leader may have served one.
     std::optional<FrontEndId> sole_front_end;
+    // Set once CREATE_SESSION was delayed, which can last longer than the lease.
+    bool has_waited_for_previous_boot = false;
   };
 
   // Returns nullptr for a client that is unknown or has ended. The step's result then depends on

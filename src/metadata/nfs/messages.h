@@ -21,6 +21,8 @@ using ClientOwner = std::array<uint64_t, 2>;
 using FrontEndId = StrongId<struct FrontEndIdTag, uint64_t>;
 // Counts the connections on which a client has been served.
 using ConnectionEpoch = StrongId<struct ConnectionEpochTag, uint64_t>;
+// Is the same for each copy of a compound, and differs between compounds.
+using CompoundHash = StrongId<struct CompoundHashTag, uint64_t>;
 
 // The concurrent sessions of a client. Each uses its own bank of the client's request slots.
 inline constexpr uint32_t kSlotBankCount = 4;
@@ -78,6 +80,8 @@ struct ExchangeIdRequest {
   bool lacks_callbacks = false;
   // From feature version 3. The client's IP address.
   std::string host;
+  // From feature version 3. The client decodes change_attr_type with minor version 1 too.
+  bool accepts_change_type = false;
 };
 
 // Confirms the client, and ends the previous boot of its owner. Fails with NFS4ERR_DELAY while that
@@ -100,6 +104,8 @@ struct LoadSessionResponse {
   bool has_completed_reclaim = false;
   // False only if no other front end has loaded the session.
   bool is_shared = true;
+  // See ExchangeIdRequest.
+  bool accepts_change_type = false;
 };
 
 // Also renews the client's lease.
@@ -179,6 +185,8 @@ struct AttachConnectionRequest {
   using Response = ConnectionEpoch;
 
   SessionId client;
+  // The connection's first compound. The client has not abandoned it, so it is not fenced.
+  CompoundHash compound;
 };
 
 // Returns the client's epoch. If that is `epoch`, the mutation `id` is logged and may be sent; see
@@ -191,6 +199,7 @@ struct AnnounceMutationRequest {
   MutationTarget target;
   ConnectionEpoch epoch;
   Duration timeout{};
+  CompoundHash compound;
 };
 
 struct ShareMode {

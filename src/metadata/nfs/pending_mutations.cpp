@@ -73,7 +73,7 @@ Task<Result<ConnectionEpoch>> PendingMutations::handle_request(AttachConnectionR
   std::vector<MutationKey> keys;
   for (auto position = entries_.lower_bound({request.client, 0});
        position != entries_.end() && position->first.first == request.client; ++position) {
-    keys.push_back(position->first);
+    if (position->second.compound != request.compound) keys.push_back(position->first);
   }
   if (!keys.empty()) CO_RETURN_IF_ERROR(co_await fence_mutations(std::move(keys)));
   co_return epoch;
@@ -86,7 +86,7 @@ Task<Result<ConnectionEpoch>> PendingMutations::handle_request(AnnounceMutationR
     const Result<ConnectionEpoch> epoch = clients_.get_connection_epoch(view, key.first);
     if (epoch && *epoch == request.epoch) {
       view.put_row(make_mutation_key(key.first, key.second), fence);
-      entries_[key] = {fence, get_loop().get_time() + request.timeout};
+      entries_[key] = {fence, get_loop().get_time() + request.timeout, request.compound};
       first_entry_waiter_.notify_all();
     }
     return epoch;

@@ -32,6 +32,8 @@ class PendingMutations {
   struct Entry {
     RefuseRequest fence;
     TimePoint deadline;
+    // Not stored.
+    std::optional<CompoundHash> compound;
   };
 
   // Succeeds when none of these mutations can take effect any more.

@@ -11,9 +11,18 @@ Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, Xdr
   if (requested.has_any_of(kWriteOnlyAttributes)) co_return make_error(NfsStatus::kInvalidArgument);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await read_usage_for(compound, requested));
-  encode_attributes(encoder, requested,
-                    {compound.get_map(), handle, attributes, usage, compound.get_minor_version(),
-                     has_intermediate_change});
+  uint32_t minor_version = compound.get_minor_version();
+  // Linux needs the type of the change attribute to order concurrent replies. With minor version 1
+  // it does not request that, but decodes it in the reply that has the transfer limits.
+  if (requested.has_attribute(Attribute::kWriteSizeLimit) &&
+      compound.get_session().accepts_change_type()) {
+    requested =
+        requested & get_supported_attributes(std::exchange(minor_version, kExtendedMinorVersion));
+    requested.add_attribute(Attribute::kChangeType);
+  }
+  encode_attributes(
+      encoder, requested,
+      {compound.get_map(), handle, attributes, usage, minor_version, has_intermediate_change});
   co_return Status();
 }
 

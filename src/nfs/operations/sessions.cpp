@@ -1,4 +1,6 @@
 // Clients and sessions. All nodes present one server identity, and every session is persistent.
+#include <charconv>
+
 #include "nfs/operations/operations.h"
 #include "runtime/record_network.h"
 
@@ -12,6 +14,20 @@ constexpr uint32_t kMaximumCachedReplySize = 8192;
 // macOS implements neither CB_NOTIFY_LOCK nor BIND_CONN_TO_SESSION. It treats the flag
 // SEQ4_STATUS_CB_PATH_DOWN_SESSION as a loss of state, and revokes each file that holds a lock.
 constexpr std::string_view kMacOsImplementationDomain = "apple.com";
+
+// Linux sends "Linux RELEASE VERSION MACHINE". An earlier release fails to decode an attribute that
+// it does not know.
+bool accepts_change_type(const std::optional<ImplementationId>& implementation) {
+  constexpr std::string_view kPrefix = "Linux ";
+  constexpr std::pair kMinimumRelease{5, 14};
+  if (!implementation || !implementation->name.starts_with(kPrefix)) return false;
+  const std::string_view text = implementation->name.substr(kPrefix.size());
+  std::pair release{0, 0};
+  const char* const separator = std::from_chars(text.begin(), text.end(), release.first).ptr;
+  if (separator == text.end()) return false;
+  std::from_chars(separator + 1, text.end(), release.second);
+  return release >= kMinimumRelease;
+}
 
 home::ClientOwner hash_client_owner(const ClusterMap& map, std::string_view owner) {
   const uint64_t first_half = compute_keyed_hash(map.name_hash_key, owner);
@@ -96,6 +112,7 @@ Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& op
   if (compound.get_map().feature_version >= kFeatureVersion3) {
     const std::string& address = compound.get_peer_address();
     request.host = address.substr(0, address.rfind(':'));
+    request.accepts_change_type = accepts_change_type(operation.implementation);
   }
   const ShardId shard(request.owner.front() % compound.get_map().session_shard_count);
   CO_ASSIGN_OR_RETURN(const home::ExchangeIdResponse response,

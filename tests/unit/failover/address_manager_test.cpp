@@ -252,10 +252,21 @@ TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoP
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_network(0).has_address(kAddress)), "has_address");
 }
 
-// The check is expected to fail, because only the hosts of current connections are probed.
-TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesWhileNoClientIsConnected) {
+TEST_F(AddressManagerTest, NodeYieldsItsAddressesWhileNoClientIsConnected) {
   call_manager(0, [](auto& manager) { manager.set_connections({}); });
   simulator_.run_for(5s);
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(1min);
+  EXPECT_FALSE(get_network(0).has_address(kAddress));
+  get_network(0).reaches_clients = true;
+  simulator_.run_for(kSettleTime);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+}
+
+// The check is expected to fail, because no node knows a host to probe.
+TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesBeforeAnyClientHasConnected) {
+  for (const Machine& machine : machines_) machine.host->kill_process();
+  for (const size_t node : {0, 1, 2}) start_node(node);
   get_network(0).reaches_clients = false;
   simulator_.run_for(1min);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_network(0).has_address(kAddress)), "has_address");

@@ -95,6 +95,20 @@ TEST_F(NfsAbandonedRequest, SlowRequestOfAWaitingClientFinishes) {
   EXPECT_GT(get_coverage("nfs.mutation_delayed"), 0);
 }
 
+// The delays cover every stage of the first copy.
+TEST_F(NfsAbandonedRequest, ResendOnANewConnectionIsNotRefused) {
+  const std::string zero_size = encode_xdr(uint64_t{0});
+  for (Duration delay{}; delay < 4ms; delay += 100us) {
+    const auto call =
+        nfs_.make_call(PutHandleOperation{frame_.handle},
+                       SetAttributesOperation{.attributes = {{Attribute::kSize}, zero_size}});
+    nfs_.send_record(call.record);
+    simulator_.run_for(delay);
+    nfs_.connect_to(NodeId(0));
+    EXPECT_EQ(nfs_.send_call(call).status, NfsStatus::kOk) << delay / 1us << " us";
+  }
+}
+
 // The check is expected to fail, because each request starts with the shortest timeout.
 TEST_F(NfsAbandonedRequest, KnownIssueSlowClusterDoesNotRepeatEveryRemoval) {
   constexpr int kFileCount = 8;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "admin/exports.h"
 #include "admin/snapshots.h"
 #include "gateway/client_access.h"
@@ -63,6 +65,21 @@ TEST(ExportView, StoredDuplicatesGiveTheRestrictionsOfBoth) {
     const ExportRules rules = *ExportView(map, "10.0.0.1:700").find_rules(root);
     EXPECT_TRUE(rules.is_read_only && rules.squashes_root) << second_path;
   }
+}
+
+// The check is expected to fail, because both paths have the same handles.
+TEST(ExportView, KnownIssueStoredWritablePathStaysWritableBesideAReadOnlyPath) {
+  const InodeId root(7);
+  ClusterMap map{.exports = {make_export("/shots", "10.0.0.0/8", root),
+                             make_export("/archive", "10.0.0.0/8", root)}};
+  map.exports.front().is_read_only = false;
+  const ExportView view(map, "10.0.0.1:700");
+  const auto is_read_only = [&](const std::string& name) {
+    const FileHandle& handle = view.find_pseudo_directory(view.get_root().inode)->entries.at(name);
+    return view.find_rules(handle.export_root)->is_read_only;
+  };
+  EXPECT_TRUE(is_read_only("archive"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_only("shots")), "is_read_only");
 }
 
 TEST(ExportView, RenamedDirectoryStaysExportedIfAStoredExportReusesItsPath) {

@@ -176,6 +176,20 @@ TEST_F(NfsLockState, MachineWithTheSameNameAndAddressIsAnotherClientWhileTheFirs
   EXPECT_EQ(renew_first_lease(), NfsStatus::kOk);
 }
 
+// Linux renews its lease every 20 s, and may then be disconnected for 60 s.
+TEST_F(NfsLockState, DisconnectedMachineKeepsItsLockBesideACloneAtItsAddress) {
+  const auto renewal = nfs_.make_call();
+  const Duration reconnection_time = simulator_.get_time() + 80s;
+  std::optional<NfsStatus> renewal_status;
+  nfs_.on_delay = [&] {
+    if (!renewal_status && simulator_.get_time() >= reconnection_time)
+      renewal_status = nfs_.send_call(renewal).status;
+  };
+  nfs_.start_session(2);
+  EXPECT_EQ(renewal_status, NfsStatus::kOk);
+  expect_first_machine_keeps_lock(nfs_);
+}
+
 // The check is expected to fail: the server cannot distinguish this from a reboot.
 TEST_F(NfsLockState, KnownIssueSilentMachineKeepsItsLockBesideACloneAtItsAddress) {
   nfs_.start_session(2);

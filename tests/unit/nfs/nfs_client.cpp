@@ -6,6 +6,8 @@ namespace reelfs::nfs {
 namespace {
 
 constexpr int kMaximumSendCount = 20;
+// systemd ends a mount after 90 s.
+constexpr Duration kMaximumRebootDelay = 86s;
 constexpr NfsChannelAttributes kTestChannel{0, kMaximumRecordSize, kMaximumRecordSize, 4096, 16, 8};
 
 }  // namespace
@@ -29,14 +31,14 @@ void NfsClient::connect_to(NodeId node) {
 }
 
 void NfsClient::start_session(uint64_t boot_verifier) {
-  const auto reply =
-      send_call(make_raw_call(ExchangeIdOperation{.verifier = boot_verifier, .owner = owner}));
+  const auto reply = send_call(make_raw_call(ExchangeIdOperation{
+      .verifier = boot_verifier, .owner = owner, .implementation = implementation}));
   ASSERT_EQ(reply.status, NfsStatus::kOk);
   // Only the opens of an earlier boot at this address may delay the session.
   const bool is_reboot =
       std::exchange(client, reply.get_result().client) != decltype(client)() && boot_verifier != 1;
   creation_sequence_ = reply.get_result().sequence;
-  create_session(is_reboot ? kNfsLeaseDuration : Duration());
+  create_session(is_reboot ? kMaximumRebootDelay : Duration());
   ASSERT_EQ(run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
 }
 

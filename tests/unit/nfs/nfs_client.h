@@ -132,6 +132,7 @@ class NfsClient {
 
   // The machine's name in EXCHANGE_ID.
   std::string owner;
+  std::optional<ImplementationId> implementation;
   // Called each time that CREATE_SESSION has to be repeated after NFS4ERR_DELAY.
   std::function<void()> on_delay = [] {};
   uint32_t user = 0;

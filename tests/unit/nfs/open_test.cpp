@@ -93,5 +93,30 @@ TEST_F(NfsOpen, ChangeAttributeIsDeclaredMonotonic) {
   EXPECT_EQ(reply.get_result().values, encode_xdr(kMonotonicChangeType));
 }
 
+TEST_F(NfsOpen, OnlyRecentLinuxGetsTheChangeTypeWithMinorVersionOne) {
+  const std::map<std::string_view, bool> expectations{{"Linux 6.1.0-18-amd64 #1 SMP x86_64", true},
+                                                      {"Linux 5.14.0-427.el9.x86_64", true},
+                                                      {"Linux 10.0", true},
+                                                      {"Linux 5.10.0", false},
+                                                      {"Linux 4.18.0", false},
+                                                      {"Linux", false},
+                                                      {"Linux 6", false},
+                                                      {"FreeBSD 14.1", false}};
+  for (const auto& [name, expects_change_type] : expectations) {
+    nfs_.owner = name;
+    nfs_.implementation = {"kernel.org", name};
+    nfs_.connect_to(NodeId(0));
+    nfs_.start_session();
+    nfs_.connect_to(NodeId(1));
+    const auto has_change_type = [&](Attribute requested) {
+      return nfs_.run_compound(PutRootHandleOperation(), GetAttributesOperation{{requested}})
+          .get_result()
+          .attributes.has_attribute(Attribute::kChangeType);
+    };
+    EXPECT_EQ(has_change_type(Attribute::kWriteSizeLimit), expects_change_type) << name;
+    EXPECT_FALSE(has_change_type(Attribute::kSize)) << name;
+  }
+}
+
 }  // namespace
 }  // namespace reelfs::nfs
