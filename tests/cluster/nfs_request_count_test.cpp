@@ -39,13 +39,16 @@ constexpr std::string_view kGuestScript = R"sh(
     mount --mkdir -t nfs4 -o "vers=4.2,nosharecache,addr=10.0.2.2,port=$port,$1" 10.0.2.2:/ "$2"
   }
   print_counts() {
-    local name count columns
+    local name count round_trip_ms error_count _
     declare -A totals
-    while read -r name count columns; do
+    while read -r name count _ _ _ _ _ round_trip_ms _ error_count; do
       name=${name%:}
-      # Lease renewals, and the renames that get NFS4ERR_DELAY, depend on the speed of the machine.
-      [[ $name != SEQUENCE ]] || continue
-      [[ $name != RENAME ]] || count=$((count - ${columns##* }))
+      # Linux renews its lease at most every 10 s.
+      [[ $name != SEQUENCE ]] || ((count > SECONDS / 10)) || continue
+      # A rename gets NFS4ERR_DELAY after 250 ms. One may also directly follow a pause of the server.
+      if [[ $name == RENAME ]] && ((error_count <= 1 + round_trip_ms / 250)); then
+        count=$((count - error_count))
+      fi
       totals[${name%_NOATTR}]=$((${totals[${name%_NOATTR}]:-0} + count))
     done < <(sed -nE '/mounted on \/mnt with fstype nfs/,$ { /^\s*[A-Z_]+: [0-9]/p }' \
       /proc/self/mountstats)
