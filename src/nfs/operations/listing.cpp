@@ -40,26 +40,28 @@ NodeId get_first_node(const ListingKey& key) {
   return NodeId(std::get<CookieVerifier>(key).value >> kVerifierRandomBits);
 }
 
-// Returns the next active node after `first`, from another failure domain if there is one.
-std::optional<NodeId> find_backup_node(const ClusterMap& map, NodeId first) {
-  const NodeInfo* const first_node = map.find_node(first);
+// Returns the next active node after the first of `selected`, from another failure domain than all
+// of them if there is one.
+std::optional<NodeId> find_backup_node(const ClusterMap& map, const std::vector<NodeId>& selected) {
   std::optional<NodeId> backup;
-  for (size_t distance = 1; first_node != nullptr && distance < map.nodes.size(); ++distance) {
-    const NodeInfo& node = map.nodes[(first.value + distance) % map.nodes.size()];
-    if (node.state != NodeState::kActive) continue;
-    if (node.failure_domain != first_node->failure_domain) return node.id;
+  for (size_t distance = 1; distance < map.nodes.size(); ++distance) {
+    const NodeInfo& node = map.nodes[(selected.front().value + distance) % map.nodes.size()];
+    if (node.state != NodeState::kActive || std::ranges::count(selected, node.id) > 0) continue;
+    const auto has_same_domain = [&](NodeId other) {
+      return map.find_node(other)->failure_domain == node.failure_domain;
+    };
+    if (std::ranges::none_of(selected, has_same_domain)) return node.id;
     if (!backup) backup = node.id;
   }
   return backup;
 }
 
-// Uses the table of `node`, or this node's own if `node` has failed.
-Task<> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key,
-                             DirectoryCookie start_cookie, ReadDirectoryResponse& page) {
+// Uses the table of `node`. If that is unreachable, uses this node's own and returns false.
+Task<bool> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key,
+                                 DirectoryCookie start_cookie, ReadDirectoryResponse& page) {
   ShardRouter& router = services.router;
   const auto [client, directory, verifier] = key;
-  if (node != router.get_own_node() && router.get_map().find_node(node) != nullptr &&
-      router.get_map().feature_version >= kFeatureVersion3 &&
+  if (node != router.get_own_node() && router.get_map().feature_version >= kFeatureVersion3 &&
       router.is_lane_reachable(node, LaneIndex())) {
     auto remaining =
         co_await router.call_node(node, LaneIndex(),
@@ -68,17 +70,29 @@ Task<> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key
                                   kFrontEndCallTimeout);
     if (remaining) {
       page.entries = std::move(*remaining);
-      co_return;
+      co_return true;
     }
   }
   services.node.listings.remove_repeated_links(key, start_cookie, page.entries);
+  co_return node == router.get_own_node();
 }
 
-// A second node has the links of each listing with several pages, so that either node may fail.
-Task<> filter_at_backup_node(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
-                             ReadDirectoryResponse& page) {
-  if (const auto node = find_backup_node(services.router.get_map(), get_first_node(key)))
-    co_await remove_repeated_links(services, *node, key, start_cookie, page);
+// Two of the listing's three nodes filter each page. Any two pages thus share a table, also if a
+// different node or link has failed for each.
+Task<> filter_at_quorum(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
+                        ReadDirectoryResponse& page) {
+  constexpr size_t kFilterNodeCount = 3;
+  constexpr size_t kFilterQuorumSize = 2;
+  std::optional<NodeId> node = get_first_node(key);
+  if (services.router.get_map().find_node(*node) == nullptr) node = services.router.get_own_node();
+  std::vector<NodeId> selected;
+  for (size_t success_count = 0; node && selected.size() < kFilterNodeCount;) {
+    if (co_await remove_repeated_links(services, *node, key, start_cookie, page) &&
+        ++success_count == kFilterQuorumSize)
+      break;
+    selected.push_back(*node);
+    node = find_backup_node(services.router.get_map(), selected);
+  }
 }
 
 Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
@@ -100,12 +114,11 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
             : compound.call_gateway(request);
     CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await listing);
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;
-    if (key) {
-      const DirectoryCookie start_cookie(operation.cookie);
-      co_await remove_repeated_links(compound.get_services(), get_first_node(*key), *key,
-                                     start_cookie, page);
-      if (operation.cookie != 0)
-        co_await filter_at_backup_node(compound.get_services(), *key, start_cookie, page);
+    const DirectoryCookie start_cookie(operation.cookie);
+    if (key && operation.cookie == 0) {
+      compound.get_services().node.listings.remove_repeated_links(*key, start_cookie, page.entries);
+    } else if (key) {
+      co_await filter_at_quorum(compound.get_services(), *key, start_cookie, page);
     }
     if (page.is_last_page || !page.entries.empty()) co_return page;
   }
@@ -167,7 +180,7 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   }
   // Only the encoding shows whether the first page is also the last.
   if (!page.is_last_page && key && operation.cookie == 0)
-    co_await filter_at_backup_node(compound.get_services(), *key, DirectoryCookie(), page);
+    co_await filter_at_quorum(compound.get_services(), *key, DirectoryCookie(), page);
   if (page.is_last_page && key)
     compound.get_services().node.listings.finish_listing(*key, DirectoryCookie(operation.cookie));
   co_return Status();

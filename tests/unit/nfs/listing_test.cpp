@@ -65,6 +65,15 @@ TEST_F(NfsListing, RenamedEntryIsListedOnceAfterTheFirstNodeFails) {
   EXPECT_EQ(count_entries_during_renames(), kFileCount);
 }
 
+TEST_F(NfsListing, RenamedEntryIsListedOnceWhileTheLinkBetweenTwoNodesIsCut) {
+  simulator_.get_network().partition_hosts({&cluster_.get_host(NodeId(0))},
+                                           {&cluster_.get_host(NodeId(1))});
+  simulator_.run_for(5s);
+  EXPECT_EQ(count_entries_during_renames(/*resends_pages=*/false, cluster_.get_node_count()),
+            kFileCount);
+  simulator_.get_network().heal_partitions();
+}
+
 // The check is expected to fail: Linux sends the pages of both listings with the second verifier.
 TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceBesideASecondListing) {
   starts_second_listing_ = true;
