@@ -108,6 +108,20 @@ bool is_preempted_in_user_mode(pid_t thread_id) {
   return KernelStack(std::move(frames)).is_preempted_in_user_mode();
 }
 
+// Returns the result of `check` if it is complete, and starts one if there is none. A check blocks
+// while an execve closes a file, which needs its inode lock, so nothing may wait for it.
+bool poll_user_mode_check(pid_t thread_id, std::future<bool>& check) {
+  if (check.valid()) return check.wait_for(0s) == std::future_status::ready && check.get();
+  std::packaged_task task([thread_id] { return is_preempted_in_user_mode(thread_id); });
+  check = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error&) {
+    check = {};
+  }
+  return false;
+}
+
 }  // namespace
 
 bool is_thread_visible(pid_t thread_id) {
@@ -215,19 +229,17 @@ Task<std::vector<KilledThread>> select_killed_threads(WorkerPool& pool,
 
 Task<> wait_for_thread_progress(WorkerPool& pool, std::vector<pid_t> thread_ids) {
   absl::flat_hash_map<pid_t, Duration> start_cpu_times;
+  absl::flat_hash_map<pid_t, std::future<bool>> checks;
   while (!thread_ids.empty()) {
     const auto read_cpu_times = [thread_ids] {
       absl::flat_hash_map<pid_t, std::optional<Duration>> times;
-      for (const pid_t thread_id : thread_ids) {
-        std::optional<Duration>& time = times[thread_id] = read_runnable_cpu_time(thread_id);
-        if (time && is_preempted_in_user_mode(thread_id)) time.reset();
-      }
+      for (const pid_t thread_id : thread_ids) times[thread_id] = read_runnable_cpu_time(thread_id);
       return times;
     };
     const auto cpu_times = co_await run_blocking(pool, read_cpu_times);
     std::erase_if(thread_ids, [&](pid_t thread_id) {
       const std::optional<Duration> cpu_time = cpu_times.at(thread_id);
-      if (!cpu_time) return true;
+      if (!cpu_time || poll_user_mode_check(thread_id, checks[thread_id])) return true;
       const Duration start_time = start_cpu_times.try_emplace(thread_id, *cpu_time).first->second;
       return *cpu_time - start_time >= kProgressCpuTime;
     });

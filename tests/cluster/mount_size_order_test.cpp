@@ -113,6 +113,22 @@ TEST_F(MountSizeOrderTest, AppendDoesNotWaitForAStarvedThreadWhoseReadHasReturne
   EXPECT_FALSE(has_reader_run);
 }
 
+// An execve blocks the reads of its stack while it closes the file, which needs the inode lock.
+// Here a FIFO in the daemon's /proc blocks them.
+TEST_F(MountSizeOrderTest, AppendDoesNotWaitForTheStackOfARunningReader) {
+  std::ofstream(get_path("workload")) << R"sh(
+    reelfs mount --config cluster/client.toml c
+    printf x >c/log
+    perl -e 'sysread(STDIN, $_, 1); sysseek(STDIN, 0, 2); mkdir "started"; 1 while 1' <c/log &
+    trap "kill $!; : <>stack; wait; umount -cl $PWD/c" EXIT
+    until [[ -e started ]]; do sleep 0.05; done
+    mount --bind stack /proc/$!/task/$!/stack
+    { printf y >>c/log; touch appended; } &
+    timeout 30 sh -c 'until [ -e appended ]; do sleep 0.05; done'
+  )sh";
+  EXPECT_TRUE(run_script("mkdir c; mkfifo stack; unshare --mount bash -e workload"));
+}
+
 class MountUnavailableFilesTest : public ClusterFixture {
  protected:
   void SetUp() override {
