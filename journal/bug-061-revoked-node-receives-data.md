@@ -14,3 +14,4 @@
 `ClientRevocationTest.ClientsSendNothingToARevokedNode` counted 186 frames without the check.
 
 **Remains.** Until its next fetch, a client accepts the node (`KnownIssueFirstRequestOfAClientRefusesARevokedNode`). A client that only ever asks an impostor with the revoked key learns nothing, and older mounts never ask. Clients can read the revoked names.
+A new client has only the authority's certificate, and the revoked key gives the same handshake as before, so no check of that connection can refuse it. Replacing the authority does.

@@ -15,6 +15,6 @@ A simulated listing then took 13 s while a rack was isolated, so a node whose la
 **With one cut link** between those two nodes, as the simulation found, each filtered only its own pages. A third node now replaces an unreachable one, so any two pages share a table.
 `NfsListing.RenamedEntryIsListedOnceWhileTheLinkBetweenTwoNodesIsCut` failed without that.
 
-**Still open.** The failure of two of those nodes during one listing, and a second listing by the same client (`NfsListing.KnownIssueRenamedEntryIsListedOnceBesideASecondListing`).
+**Still open.** The failure of two of those nodes during one listing (`KnownIssueRenamedEntryIsListedOnceAfterTwoNodesFail`), a page through a node that is cut off from two, and a second listing by the same client (`NfsListing.KnownIssueRenamedEntryIsListedOnceBesideASecondListing`).
 Linux has one verifier and one page cache per directory, so the first listing continues in the pages of the second, which must have the new name.
 **NFS-Ganesha 4.3** with Linux 6.1 showed 36 entries twice in that case, and reelfs 34.

@@ -12,8 +12,10 @@ An open file could also fail to be linked, or fail with the removal of an export
 A directory has the restrictions of both its handle's export and the present one. With the present one alone, OPEN could truncate a file and return a handle that refuses every WRITE.
 
 **Tests.** `NfsExportChange.FileHandleDependsOnlyOnTheDirectoryHandle` and `DirectoryHandleAllowsNoMoreThanTheHandlesOfItsFiles` failed before the fix.
-`FileCanBeLinkedInsideANewExportWithOtherRules` was run in its final form only with it.
+`FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport` fails without the exception for `link`. So does `FileCanBeLinkedInsideANewExportWithOtherRules` for a file without a link directory.
 
 The server now [finds a file's export without its handle](bug-058-nested-exports.md).
 
 **Remains.** A lookup from above the changed export gives another directory handle, and so a second file handle (`KnownIssueOpenFileKeepsItsHandleInALookupFromAboveANewExport`).
+Keeping the outer export in the handles of an inner one was tried, and gives one handle. But a read-only inner export then protects no file without a link directory, and so none from before the upgrade.
+The upgrade itself would also change the handles inside each existing inner export.

@@ -235,6 +235,23 @@ TEST_F(NfsUpgradeTest, OpenFileKeepsItsHandleInsideAnExportWithOtherRules) {
   EXPECT_EQ(get_handle(NfsClient::make_open("frame", kNfsShareRead)), frame);
 }
 
+TEST_F(NfsUpgradeTest, EarlierFileFollowsItsPresentExportFromItsNextRename) {
+  const InodeId ingest = native_.create_directory(kRootInode, "ingest");
+  native_.create_file(ingest, "frame");
+  rename_natively({ingest, "frame"}, {kRootInode, "frame"});
+  finish_upgrade();
+  Export inner = make_loopback_export();
+  inner.path = "/ingest";
+  inner.is_read_only = true;
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), inner))));
+  const std::string frame = nfs_.open_file("frame").handle;
+  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{frame}, WriteOperation()).status, NfsStatus::kOk);
+  rename_natively({kRootInode, "frame"}, {ingest, "frame"});
+  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{frame}, WriteOperation()).status,
+            NfsStatus::kReadOnly);
+}
+
 TEST_F(NfsExportChange, SnapshotCanBeExported) {
   native_.create_file(shot_, "frame");
   ASSERT_TRUE(

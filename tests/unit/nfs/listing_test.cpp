@@ -18,8 +18,8 @@ class NfsListing : public NfsTest {
     size_t entry_count = 0;
     size_t page_count = 0;
     for (bool is_last_page = false; !is_last_page;) {
-      if (restarts_first_node_ && page_count == 2) {
-        cluster_.get_host(NodeId(0)).kill_process();
+      for (size_t index = 0; page_count == 2 && index < restarted_node_count_; ++index) {
+        cluster_.get_host(NodeId(index)).kill_process();
         restart_dead_nodes();
       }
       if (starts_second_listing_ && page_count == 2) {
@@ -43,7 +43,7 @@ class NfsListing : public NfsTest {
     return entry_count;
   }
 
-  bool restarts_first_node_ = false;
+  size_t restarted_node_count_ = 0;
   bool starts_second_listing_ = false;
 };
 
@@ -61,8 +61,15 @@ TEST_F(NfsListing, RenamedEntryIsListedOnceIfPagesAlternateBetweenNodes) {
 }
 
 TEST_F(NfsListing, RenamedEntryIsListedOnceAfterTheFirstNodeFails) {
-  restarts_first_node_ = true;
+  restarted_node_count_ = 1;
   EXPECT_EQ(count_entries_during_renames(), kFileCount);
+}
+
+// The check is expected to fail, because both nodes have the listing's links only in memory.
+TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceAfterTwoNodesFail) {
+  restarted_node_count_ = 2;
+  const size_t entry_count = count_entries_during_renames();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, kFileCount), "entry_count");
 }
 
 TEST_F(NfsListing, RenamedEntryIsListedOnceWhileTheLinkBetweenTwoNodesIsCut) {

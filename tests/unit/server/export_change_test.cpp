@@ -95,6 +95,17 @@ TEST_F(ExportChangeTest, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(send_request(RemoveRequest{{}, {}, cut}), std::nullopt);
 }
 
+// The check is expected to fail, because only the directories of a request are checked.
+TEST_F(ExportChangeTest, KnownIssueFileIsStaleWhileItIsOutsideTheExport) {
+  ASSERT_TRUE(is_ok(run_client(publish_file("/show/shot/cut", 10))));
+  RestrictedClient worker = start_worker();
+  const InodeId file =
+      worker.run_task(client::resolve_path(*worker.session, {}, "/shot/cut")).value().inode;
+  rename_entry({show_, "shot"}, {private_, "shot"});
+  const auto reply = worker.run_task(worker.session->call(ReadRequest{.inode = file, .length = 1}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reply.has_value()), "has_value");
+}
+
 TEST_F(ExportChangeTest, ClientWithoutAnExportCanOnlyReleaseItsLocks) {
   RestrictedClient worker = start_worker();
   ASSERT_TRUE(is_ok(worker.run_task(client::resolve_path(*worker.session, {}, "/shot/frame"))));
