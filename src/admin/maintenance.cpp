@@ -4,6 +4,8 @@
 
 #include "admin/display_text.h"
 #include "admin/map_change.h"
+#include "chunk/handover_audit.h"
+#include "chunk/peers.h"
 #include "controller/disk_states.h"
 #include "controller/requests.h"
 #include "raft/quorum.h"
@@ -26,6 +28,13 @@ bool is_disk_working(const ClusterStatus& status, StorageTarget target) {
   const controller::DataDiskStatus* disk = status.find_data_disk(target);
   return !is_disk_faulty(node.get_disk_condition()) && !node.is_out_of_space &&
          (disk == nullptr || !is_disk_faulty(disk->report.condition));
+}
+
+bool has_listed_all_chunks(const ClusterStatus& status, StorageTarget target) {
+  if (!status.is_serving(target)) return false;
+  const controller::DataDiskStatus* disk = status.find_data_disk(target);
+  return !(disk == nullptr ? status.nodes[target.node.value]->disk_usage : disk->usage)
+              .has_unread_range;
 }
 
 bool needs_node_for_majority(const ClusterStatus& status, const ShardHealth& shard, NodeId node) {
@@ -53,6 +62,42 @@ size_t count_endangered_groups(const ClusterStatus& status,
            remaining_count <=
                (group.is_encoded() ? group.data_fragment_count : group.members.size() / 2);
   });
+}
+
+// A member is complete if it has the chunks that the other disks list. That proves nothing about a
+// chunk that only an absent, faulty or partly unreadable disk stores.
+Task<Status> audit_remaining_members(ClusterConnection& connection, const ClusterStatus& status,
+                                     std::function<bool(StorageTarget)> is_stopped) {
+  const auto is_compared = [&](StorageTarget target) {
+    return has_listed_all_chunks(status, target) && is_disk_working(status, target);
+  };
+  const auto is_stopped_and_uncompared = [&](StorageTarget target) {
+    return is_stopped(target) && !is_compared(target);
+  };
+  std::set<ChunkGroupId> unproven_groups;
+  std::set<Handover> members;
+  for (const ChunkGroupInfo& group : status.map->chunk_groups) {
+    if (std::ranges::none_of(chunk::list_holder_targets(*status.map, group.id),
+                             is_stopped_and_uncompared) ||
+        !may_have_unlisted_chunks(*status.map, group, is_compared)) {
+      continue;
+    }
+    unproven_groups.insert(group.id);
+    for (size_t index = 0; index < group.members.size(); ++index) {
+      const StorageTarget member = group.get_member_target(index);
+      if (!is_stopped(member) && is_disk_working(status, member))
+        members.insert({group.id, index, member});
+    }
+  }
+  if (unproven_groups.empty()) co_return Status();
+  for (const Handover& member :
+       co_await chunk::audit_handovers(connection.get_router(), status.map, std::move(members)))
+    unproven_groups.erase(member.group);
+  if (unproven_groups.empty()) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "an absent, faulty or partly unreadable disk may have the last copies in {} "
+                       "chunk groups; see 'reelfs fsck'",
+                       unproven_groups.size());
 }
 
 // Any failure that can pass becomes kNotEmpty.
@@ -192,11 +237,7 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
 
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
   RETURN_IF_ERROR(controller::check_data_disk_exists(*status.map, disk));
-  const auto lists_all_chunks = [&](StorageTarget target) {
-    const controller::DataDiskStatus* data_disk = status.find_data_disk(target);
-    return status.is_serving(target) &&
-           (data_disk == nullptr || !data_disk->usage.has_unread_range);
-  };
+  const auto lists_all_chunks = std::bind_front(has_listed_all_chunks, std::cref(status));
   for (const ChunkGroupInfo& group : status.map->chunk_groups) {
     if (!lists_all_chunks(disk) && std::ranges::count(group.list_leaving_targets(), disk) > 0 &&
         may_have_unlisted_chunks(*status.map, group, lists_all_chunks)) {
@@ -213,6 +254,20 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
                     "without disk {} of node {}, {} chunk groups would lack a majority of current "
                     "copies, or a spare fragment, on working disks; see 'reelfs status'",
                     disk.disk, disk.node, group_count);
+}
+
+Task<Status> audit_safe_to_stop(ClusterConnection& connection, NodeId node) {
+  const ClusterStatus status = co_await collect_status(connection);
+  CO_RETURN_IF_ERROR(check_safe_to_stop(status, node));
+  co_return co_await audit_remaining_members(
+      connection, status, [node](StorageTarget target) { return target.node == node; });
+}
+
+Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget disk) {
+  const ClusterStatus status = co_await collect_status(connection);
+  CO_RETURN_IF_ERROR(check_safe_to_stop(status, disk));
+  co_return co_await audit_remaining_members(
+      connection, status, [disk](StorageTarget target) { return target == disk; });
 }
 
 Task<ClusterStatus> wait_for_lost_node_expiry(ClusterConnection& connection) {

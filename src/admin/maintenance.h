@@ -30,6 +30,10 @@ Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocat
 Status check_safe_to_stop(const ClusterStatus& status, NodeId node);
 // The same for one data disk. Also fails for an unavailable disk that may have the last copies.
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
+// Both run check_safe_to_stop. If a stopped disk may not have listed all of its chunks, they also
+// audit the other members of its groups against the metadata.
+Task<Status> audit_safe_to_stop(ClusterConnection& connection, NodeId node);
+Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget disk);
 
 // The lost nodes must have been stopped for this long before recover_shard, so that they elect no
 // leader by themselves if they return. The margin allows for clock rates that differ.

@@ -162,7 +162,7 @@ ChunkMaintenance::ChunkMaintenance(ShardRouter& router, const ClusterMapHolder& 
   components_->register_message<GarbageHintMessage>();
   components_->register_message<RepairHintMessage>();
   components_->register_request<ScheduleRepairRequest>(PeerRole::kNode);
-  components_->register_request<FindMissingChunksRequest>(PeerRole::kNode);
+  components_->register_request<FindMissingChunksRequest>(PeerRole::kAdministrator);
   components_->register_request<FindUndeletedChunksRequest>(PeerRole::kNode);
   components_->register_request<FindIncompleteGroupsRequest>(PeerRole::kAdministrator);
   components_->tasks.spawn_task(components_->follow_stores_forever());

@@ -116,6 +116,8 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.data_disks = data_disks_.get_statuses();
     status.file_system_id = context_.file_system_id;
   }
+  if (router_.get_map().feature_version >= kFeatureVersion3)
+    status.disk_usage.has_unread_range = context_.chunk_store->has_unread_range();
   status.disk_report = disk_report;
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);

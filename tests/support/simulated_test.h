@@ -13,7 +13,8 @@ namespace reelfs {
 // A fixture whose members, and those of derived fixtures, are constructed on the test loop.
 class SimulatedTest : public testing::Test {
  protected:
-  explicit SimulatedTest(uint64_t seed = 1) : simulator_(seed) {}
+  // --gtest_random_seed selects another schedule. Its default is 0.
+  explicit SimulatedTest(uint64_t seed = 1) : simulator_(seed + GTEST_FLAG_GET(random_seed)) {}
 
   Simulator simulator_;
 };

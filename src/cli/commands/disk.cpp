@@ -54,8 +54,8 @@ Status change_disk_state(const DiskArguments& arguments, NodeState state) {
 
 Status report_disk_safety(const DiskArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
-  RETURN_IF_ERROR(admin::check_safe_to_stop(
-      client->run_task(admin::collect_status(client->get_connection())), arguments.target));
+  RETURN_IF_ERROR(
+      client->run_task(admin::audit_safe_to_stop(client->get_connection(), arguments.target)));
   fmt::print("Disk {} of node {} is safe to stop.\n", arguments.target.disk, arguments.target.node);
   return {};
 }

@@ -120,8 +120,7 @@ Status merge_nodes(AdminClient& client, NodeId node) {
 }
 
 Status report_safety(AdminClient& client, NodeId node) {
-  RETURN_IF_ERROR(admin::check_safe_to_stop(
-      client.run_task(admin::collect_status(client.get_connection())), node));
+  RETURN_IF_ERROR(client.run_task(admin::audit_safe_to_stop(client.get_connection(), node)));
   fmt::print("Node {} is safe to stop.\n", node);
   return {};
 }

@@ -24,8 +24,8 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&allocate_range);
   service.register_handler(&seek_offset);
   service.register_handler(&read_symlink);
-  service.register_handler(&find_unreferenced_chunks);
-  service.register_handler(&list_chunk_references);
+  service.register_handler(&find_unreferenced_chunks, PeerRole::kAdministrator);
+  service.register_handler(&list_chunk_references, PeerRole::kAdministrator);
   service.register_handler(&set_lock);
   service.register_handler(&test_lock);
   service.register_handler(&get_extended_attribute);
