@@ -320,14 +320,19 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   limit_file_sizes_to_disk(options, directory);
   const auto listener = std::make_shared<FullDiskListener>();
   options.listeners.push_back(listener);
+  const auto is_open = std::make_shared<std::atomic<bool>>(false);
   const std::shared_ptr environment =
-      monitor != nullptr ? create_monitored_environment(*monitor) : nullptr;
+      monitor != nullptr ? create_monitored_environment(*monitor, is_open) : nullptr;
   if (environment) options.env = environment.get();
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_error(convert_rocksdb_status(status));
+  *is_open = true;
   // The deleter owns the environment, which must outlive the database.
-  std::shared_ptr<rocksdb::DB> shared_database(
-      database, [environment](rocksdb::DB* pointer) { delete pointer; });
+  std::shared_ptr<rocksdb::DB> shared_database(database,
+                                               [environment, is_open](rocksdb::DB* pointer) {
+                                                 *is_open = false;
+                                                 delete pointer;
+                                               });
   return std::make_unique<RocksDbStore>(std::move(shared_database), table.block_cache, listener);
 }
 

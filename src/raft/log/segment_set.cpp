@@ -174,7 +174,10 @@ Result<Segment> SegmentSet::create_segment() {
     segment.path = fmt::format("{}/{}{}", kLogDirectory, kSegmentNamePrefix, next_file_id_++);
   }
   ASSIGN_OR_RETURN(segment.file, disk_.open_file(segment.path, OpenMode::kCreateIfMissing));
-  RETURN_IF_ERROR(disk_.sync_directory(kLogDirectory));
+  if (const Status status = disk_.sync_directory(kLogDirectory); !status) {
+    RETURN_IF_ERROR(disk_.remove_file(segment.path));
+    return make_error(status.error());
+  }
   return segment;
 }
 

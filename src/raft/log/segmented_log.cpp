@@ -21,6 +21,11 @@ constexpr size_t kLogReaderThreadCount = 2;
 constexpr Duration kLogMaintenanceInterval = 250ms;
 constexpr Duration kLogWriteRetryDelay = 20ms;
 
+// True for a lack of space, descriptors or memory. A failed sync is always kIoError.
+bool is_resource_shortage(const Status& status) {
+  return has_error(status, ErrorCode::kNoSpace) || has_error(status, ErrorCode::kUnavailable);
+}
+
 }  // namespace
 
 SegmentedLog::SegmentedLog(Process& process, const LogOptions& options, LogIdentity identity)
@@ -137,7 +142,7 @@ bool SegmentedLog::write_submissions() {
   while (!batch_completions_.empty() || collect_batch()) {
     const std::optional<SegmentNumber> old_segment = record_writer_->get_tail().segment;
     if (const Status status = append_and_mark(batch_writes_); !status) {
-      if (!has_error(status, ErrorCode::kNoSpace)) exit_after_failure(status.error());
+      if (!is_resource_shortage(status)) exit_after_failure(status.error());
       if (!retry_start_tick_) retry_start_tick_ = monitor.begin_operation();
       return false;
     }
@@ -172,7 +177,7 @@ bool SegmentedLog::collect_batch() {
   return is_writer_scheduled_;
 }
 
-// A full disk only postpones the work to the next call.
+// A resource shortage only postpones the work to the next call.
 Status SegmentedLog::maintain_segments() {
   Status status = segments_.release_segments(directory_.get_oldest_needed_segment());
   if (status) status = reserve_.update_reserve();
@@ -180,7 +185,7 @@ Status SegmentedLog::maintain_segments() {
     status = segments_.prepare_free_segment();
     if (status) status = segments_.release_segments(directory_.get_oldest_needed_segment());
   }
-  return has_error(status, ErrorCode::kNoSpace) ? Status() : status;
+  return is_resource_shortage(status) ? Status() : status;
 }
 
 void SegmentedLog::run_maintenance() {

@@ -84,6 +84,7 @@ class SimulatedDisk::OpenFile final : public File {
 };
 
 Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path, OpenMode mode) {
+  if (has_descriptor_shortage_) return make_error(ErrorCode::kUnavailable, "too many open files");
   if (mode == OpenMode::kCreateIfMissing && !entries_.contains(path)) {
     RETURN_IF_ERROR(check_directory(get_simulated_parent_path(path)));
     change_entries({.added_path = path, .content = std::make_shared<FileContent>()});

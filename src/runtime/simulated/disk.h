@@ -72,6 +72,8 @@ class SimulatedDisk final : public Disk {
   void call_before_next_sync(Callback callback) { before_next_sync_ = std::move(callback); }
   // While offline, every call fails and has no effect.
   void set_offline(bool is_offline) { is_offline_ = is_offline; }
+  // While set, open_file fails with kUnavailable.
+  void set_descriptor_shortage(bool has_shortage) { has_descriptor_shortage_ = has_shortage; }
   // Inverts one durable byte. Returns false if the file has no byte at `offset`.
   bool corrupt_byte(const std::string& path, uint64_t offset);
   [[nodiscard]] std::vector<std::string> list_file_paths() const;
@@ -124,6 +126,7 @@ class SimulatedDisk final : public Disk {
   std::string unreadable_path_prefix_;
   BadSector bad_sector_;
   bool is_offline_ = false;
+  bool has_descriptor_shortage_ = false;
   Duration latency_ = 300us;
   std::unique_ptr<HardDiskModel> hard_disk_model_;
   bool is_stalled_ = false;

@@ -269,6 +269,21 @@ TEST_F(SegmentedLogTest, FullDiskKeepsAcceptingCompactedWrites) {
   EXPECT_TRUE(simulator_.run_until([&] { return !log_->is_low_on_space(); }, 1s));
 }
 
+TEST_F(SegmentedLogTest, WriteWaitsForTheDescriptorOfANewSegment) {
+  append_entries(1);
+  disk_.set_descriptor_shortage(true);
+  do {
+    ASSERT_LT(last_index_, 1000);
+    submit_write({.shard = kBusyShard, .entries = {make_log_test_entry(++last_index_)}});
+  } while (wait_for_writes());
+  ASSERT_EQ(host_.get_latest_process().get_exit_message(), "");
+  disk_.set_descriptor_shortage(false);
+  ASSERT_TRUE(wait_for_writes());
+  host_.cut_power();
+  ASSERT_TRUE(is_ok(start_log()));
+  EXPECT_EQ(read_entries(kBusyShard, 1, last_index_).value().size(), last_index_);
+}
+
 TEST_F(SegmentedLogTest, StartupOnFullDiskReleasesReservedSpace) {
   append_entries(10);
   host_.cut_power();
