@@ -104,7 +104,8 @@ class ChunkStore {
   // Moves a chunk to the end of an open segment, unless it is deleted meanwhile. A damaged copy
   // stays where it is, fails with kCorruptData and is reported by take_damaged_chunks.
   Task<Status> relocate_chunk(ChunkReference chunk);
-  // Frees the deleted and relocated chunks of a sealed segment that are larger than one block.
+  // Frees the deleted and relocated chunks of a sealed segment that are larger than one block, or
+  // precede the first batch with a live chunk.
   Task<Status> punch_unused_ranges(SegmentId segment);
 
  private:

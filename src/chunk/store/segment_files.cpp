@@ -106,6 +106,14 @@ Status SegmentFiles::check_open() const {
   return {};
 }
 
+Status SegmentFiles::remove_header_file(SegmentId segment) {
+  RETURN_IF_ERROR(check_open());
+  const Status status = disk_.remove_file(format_header_file_path(segment));
+  if (has_error(status, ErrorCode::kNotFound)) return {};
+  RETURN_IF_ERROR(status);
+  return disk_.sync_directory(kSegmentDirectory);
+}
+
 Status SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
   RETURN_IF_ERROR(check_open());
   for (const SegmentId segment : segments) {

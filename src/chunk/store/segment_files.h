@@ -39,7 +39,8 @@ class SegmentFiles {
   // unless it is whole.
   Status write_header_file(SegmentId segment, std::string_view headers);
   Result<Bytes> read_header_file(SegmentId segment);
-  // Durable on return. Ignores files that are missing.
+  // Both are durable on return, and ignore files that are missing.
+  Status remove_header_file(SegmentId segment);
   Status remove_segments(const std::vector<SegmentId>& segments);
   // Afterwards no segment can be created, opened or removed.
   void close_directory();

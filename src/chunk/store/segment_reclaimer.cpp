@@ -172,19 +172,35 @@ Result<std::vector<ChunkReference>> SegmentReclaimer::list_segment_chunks(Segmen
 
 Result<std::vector<ChunkReference>> SegmentReclaimer::list_chunks_from_headers(SegmentId segment) {
   std::vector<ChunkReference> chunks;
-  RETURN_IF_ERROR(visit_header_entries(segment, [&](const LocatedChunk& entry, bool is_live) {
-    if (is_live) chunks.push_back(entry.chunk);
-  }));
+  RETURN_IF_ERROR(visit_header_entries(
+      segment, [&](const LocatedChunk& entry, bool is_live, uint64_t /*batch_offset*/) {
+        if (is_live) chunks.push_back(entry.chunk);
+      }));
   return chunks;
 }
 
 Status SegmentReclaimer::punch_unused_ranges(SegmentId segment) {
-  // Recovery recognizes a punched copy only if it has several blocks.
+  // The index lacks the chunks of an unread range, which may have become readable.
+  ASSIGN_OR_RETURN(const std::vector<UnreadRange> unread_ranges, index_.list_unread_ranges());
+  if (std::ranges::count(unread_ranges, segment, &UnreadRange::segment) > 0) return {};
   std::vector<ChunkLocation> holes;
-  RETURN_IF_ERROR(visit_header_entries(segment, [&](const LocatedChunk& entry, bool is_live) {
+  uint64_t unvisited_count = index_.get_segment(segment).chunk_count;
+  std::optional<uint64_t> live_offset;
+  const auto visit_chunk = [&](const LocatedChunk& entry, bool is_live, uint64_t batch_offset) {
+    // Recovery recognizes a punched copy only if it has several blocks.
     if (!is_live && entry.location.size > kBlockSize) holes.push_back(entry.location);
-  }));
+    if (!is_live) return;
+    --unvisited_count;
+    if (!live_offset) live_offset = batch_offset;
+  };
+  RETURN_IF_ERROR(visit_header_entries(segment, visit_chunk));
   RETURN_IF_ERROR(index_.flush_to_disk());
+  // The first batches are punched with their headers, so recovery does not find their chunks.
+  if (unvisited_count == 0 && live_offset && *live_offset > 0) {
+    RETURN_IF_ERROR(files_.remove_header_file(segment));
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
+    RETURN_IF_ERROR(file->punch_hole(0, *live_offset));
+  }
   std::ranges::move(holes, std::back_inserter(pending_holes_));
   while (punch_next_hole()) {
   }
@@ -192,15 +208,16 @@ Status SegmentReclaimer::punch_unused_ranges(SegmentId segment) {
   return {};
 }
 
-Status SegmentReclaimer::visit_header_entries(
-    SegmentId segment, const std::function<void(const LocatedChunk&, bool)>& visit_chunk) {
+Status SegmentReclaimer::visit_header_entries(SegmentId segment, const EntryVisitor& visit_chunk) {
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files_.open_segment(segment));
-  for (uint64_t offset = 0;;) {
+  bool has_read_error = false;
+  ASSIGN_OR_RETURN(const auto first_offset, find_next_batch(*file, segment, 0, has_read_error));
+  for (uint64_t offset = first_offset.value_or(0);;) {
     ASSIGN_OR_RETURN(const std::optional<StoredBatch> batch, read_batch(*file, segment, offset));
     if (!batch) return {};
     for (const LocatedChunk& entry : batch->chunks) {
       ASSIGN_OR_RETURN(const auto current, index_.find_location(entry.chunk));
-      visit_chunk(entry, current == entry.location);
+      visit_chunk(entry, current == entry.location, offset);
     }
     offset = batch->end_offset;
   }

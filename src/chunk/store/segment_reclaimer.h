@@ -48,9 +48,10 @@ class SegmentReclaimer {
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool is_sparse(const SegmentSummary& summary) const;
   Result<std::vector<ChunkReference>> list_chunks_from_headers(SegmentId segment);
-  // The second argument of `visit_chunk` tells whether the index has the chunk at that location.
-  Status visit_header_entries(SegmentId segment,
-                              const std::function<void(const LocatedChunk&, bool)>& visit_chunk);
+  // `is_live` tells whether the index has the chunk at that location.
+  using EntryVisitor =
+      std::function<void(const LocatedChunk&, bool is_live, uint64_t batch_offset)>;
+  Status visit_header_entries(SegmentId segment, const EntryVisitor& visit_chunk);
 
   SegmentFiles& files_;
   ChunkIndex& index_;

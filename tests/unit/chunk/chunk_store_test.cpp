@@ -362,6 +362,41 @@ TEST_F(ChunkStoreTest, ChunksThatRecoveryCouldNotReadReturnWithTheirSector) {
   }
 }
 
+TEST_F(ChunkStoreTest, PunchingKeepsAnUnreadRangeThatHasBecomeReadable) {
+  write_chunks(1, 9000);
+  const uint64_t header_offset = store_->get_usage().segment_bytes;
+  const std::vector<ChunkReference> chunks = write_chunks(1, kBlockSize + 9000);
+  disk_.set_bad_sector({list_segment_paths(disk_).front(), header_offset});
+  ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+  disk_.set_bad_sector({});
+  ASSERT_TRUE(is_ok(run_task(store_->punch_unused_ranges(store_->get_segment_range().begin))));
+  ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
+  expect_intact(chunks);
+}
+
+TEST_F(ChunkStoreTest, PunchingKeepsTheChunksOfADamagedFirstHeader) {
+  const std::vector<ChunkReference> chunks = write_chunks(12, 9000);
+  ASSERT_TRUE(disk_.corrupt_byte(list_segment_paths(disk_).front(), 1));
+  ASSERT_TRUE(is_ok(run_task(store_->punch_unused_ranges(store_->get_segment_range().begin))));
+  expect_intact(chunks);
+}
+
+TEST_F(ChunkStoreTest, RebuiltIndexOmitsThePunchedStartOfASegment) {
+  options_.stores_header_files = true;
+  restart_after_power_loss();
+  ASSERT_TRUE(is_ok(run_task(store_->delete_chunks(write_chunks(8, 9000)))));
+  const std::vector<ChunkReference> kept_chunks = write_chunks(4, 9000);
+  ASSERT_TRUE(is_ok(run_task(store_->punch_unused_ranges(store_->get_segment_range().begin))));
+  host_.kill_process();
+  for (const std::string& path : disk_.list_file_paths()) {
+    if (path.starts_with("chunks/")) continue;
+    ASSERT_TRUE(is_ok(disk_.remove_file(path)));
+  }
+  start_store();
+  EXPECT_EQ(store_->get_usage().chunk_count, kept_chunks.size());
+  expect_intact(kept_chunks);
+}
+
 TEST_F(ChunkStoreTest, RecoveryDiscardsNothingWhileAllReadsFail) {
   const std::vector<ChunkReference> chunks = write_chunks(3, 9000);
   host_.cut_power();

@@ -1,6 +1,5 @@
 // Compaction on a real file system whose reserve is smaller than a segment.
 #include <absl/cleanup/cleanup.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/mount.h>
 
@@ -16,8 +15,7 @@
 namespace reelfs::chunk {
 namespace {
 
-TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
-  constexpr uint32_t kChunkSize = 200'000;
+void expect_deleted_space_returns(uint32_t chunk_size, bool finishes_evacuation) {
   constexpr uint64_t kUsableBytes = uint64_t{21} << 20;
   const TemporaryDirectory directory;
   const TemporaryDirectory index_directory;
@@ -41,23 +39,25 @@ TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
   std::vector<ChunkReference> deleted_chunks;
   for (uint64_t nonce = 0;; ++nonce) {
     // The size of the disk limits that of a segment, except in earlier releases.
-    if (nonce + 1 == kUsableBytes / kChunkSize) {
+    if (nonce + 1 == kUsableBytes / chunk_size) {
       ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", MS_REMOUNT, "size=24M"), 0);
     }
-    const ChunkReference chunk{.id = {.nonce = nonce}, .size = kChunkSize};
+    const ChunkReference chunk{.id = {.nonce = nonce}, .size = chunk_size};
     if (!run_task_on_loop(loop,
-                          first_store->write_chunk(chunk, generate_content(nonce, kChunkSize))))
+                          first_store->write_chunk(chunk, generate_content(nonce, chunk_size))))
       break;
     (nonce % 3 == 0 ? deleted_chunks : kept_chunks).push_back(chunk);
   }
   ASSERT_TRUE(run_task_on_loop(loop, first_store->delete_chunks(deleted_chunks)));
-  // The long poll_period leaves the segment half evacuated.
   run_on_loop(loop, [&] {
-    tasks.spawn_task(
-        compact_forever(*first_store, {.poll_period = 60min, .compaction_period = 50ms}));
+    tasks.spawn_task(compact_forever(
+        *first_store,
+        {.poll_period = finishes_evacuation ? 50ms : 60min, .compaction_period = 50ms}));
   });
   ASSERT_TRUE(wait_until([&] {
-    return first_store->get_available_bytes() > deleted_chunks.size() * kChunkSize / 10 * 9;
+    const ChunkUsage usage = first_store->get_usage();
+    return usage.available_bytes > deleted_chunks.size() * chunk_size / 10 * 9 &&
+           (!finishes_evacuation || usage.segment_bytes < usage.live_bytes / 10 * 11);
   }));
 
   store = ChunkStore::open_store(*process, *new_index).value();
@@ -66,18 +66,26 @@ TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
     EXPECT_EQ(run_task_on_loop(loop, store->verify_chunk(chunk)), CopyState::kIntact);
 }
 
+TEST(SmallDiskTest, DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks) {
+  expect_deleted_space_returns(200'000, /*finishes_evacuation=*/false);
+}
+
+TEST(SmallDiskTest, DeletedSpaceOfSingleBlockChunksReturnsFromALargeSegment) {
+  expect_deleted_space_returns(kBlockSize, /*finishes_evacuation=*/true);
+}
+
 class SmallSimulatedDiskTest : public ChunkClusterTest {
  protected:
-  // Fills a disk with chunks of one block, and deletes a third. The first `large_disk_chunk_count`
-  // are written before the disk shrinks. Returns whether a third of the deleted space returns.
-  bool does_space_return(uint64_t large_disk_chunk_count) {
+  // Fills a disk with chunks of one block, and deletes a third. Returns whether a third of the
+  // deleted space returns.
+  bool does_space_return() {
     options_.store = {};
     options_.maintenance.abandoned_write_delay = 60min;
     start_cluster(3);
+    get_disk(0).set_capacity(uint64_t{32} << 20);
     ChunkStore& store = *nodes_[0]->store;
     std::vector<ChunkReference> deleted_chunks;
     for (uint64_t nonce = 0;; ++nonce) {
-      if (nonce == large_disk_chunk_count) get_disk(0).set_capacity(uint64_t{32} << 20);
       const ChunkReference chunk{.id = {kRootInode, shard_->get_epoch(), nonce},
                                  .size = kBlockSize};
       if (!run_on_node(0, store.write_chunk(chunk, generate_content(nonce, kBlockSize)))) break;
@@ -96,12 +104,7 @@ class SmallSimulatedDiskTest : public ChunkClusterTest {
 };
 
 TEST_F(SmallSimulatedDiskTest, DeletedSpaceOfSingleBlockChunksReturns) {
-  EXPECT_TRUE(does_space_return(0));
-}
-
-TEST_F(SmallSimulatedDiskTest, KnownIssueDeletedSpaceOfSingleBlockChunksReturnsFromALargeSegment) {
-  const bool has_returned = does_space_return(440);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
+  EXPECT_TRUE(does_space_return());
 }
 
 }  // namespace
