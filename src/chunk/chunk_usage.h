@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+
+#include "chunk/options.h"
 
 namespace reelfs::chunk {
 
@@ -16,6 +19,11 @@ struct ChunkUsage {
   uint64_t chunk_count = 0;
   // See ChunkStore::has_unread_range. From feature version 3, so ChunkStore leaves it unset.
   bool has_unread_range = false;
+
+  // The garbage that compaction is certain to free on a disk that is low on space.
+  [[nodiscard]] uint64_t count_reclaimable_bytes() const {
+    return segment_bytes - std::min(segment_bytes, live_bytes * 100 / kLowSpaceLivePercent);
+  }
 };
 
 }  // namespace reelfs::chunk

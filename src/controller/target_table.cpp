@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "chunk/chunk_reference.h"
-#include "chunk/options.h"
 #include "topology/repair_priority.h"
 
 namespace reelfs::controller {
@@ -13,11 +12,8 @@ namespace {
 constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
 
 void copy_garbage_bytes(const chunk::ChunkUsage& usage, TargetStatus& target) {
-  const auto count_excess = [&](uint64_t kept_bytes) {
-    return usage.segment_bytes - std::min(usage.segment_bytes, kept_bytes);
-  };
-  target.garbage_bytes = count_excess(usage.live_bytes);
-  target.reclaimable_bytes = count_excess(usage.live_bytes * 100 / chunk::kLowSpaceLivePercent);
+  target.garbage_bytes = usage.segment_bytes - std::min(usage.segment_bytes, usage.live_bytes);
+  target.reclaimable_bytes = usage.count_reclaimable_bytes();
 }
 
 // `targets` are the disks of `node`.

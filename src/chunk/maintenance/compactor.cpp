@@ -11,6 +11,20 @@ namespace {
 // The first pass comes after this fraction of the period, and the pause then doubles. A node that
 // restarts often would otherwise neither make a deletion durable nor remove a segment.
 constexpr int kFirstPassDivisor = 5;
+constexpr uint64_t kUrgentCompactionDivisor = 8;
+
+// Ends early if the disk is low on space, and a large deletion has made more of it reclaimable.
+Task<> wait_for_next_pass(ChunkStore& store, Duration pause, Duration poll_period) {
+  const ChunkUsage initial_usage = store.get_usage();
+  const bool is_urgent =
+      initial_usage.available_bytes < initial_usage.total_bytes / kUrgentCompactionDivisor;
+  do {
+    const Duration step = is_urgent ? std::min(pause, poll_period) : pause;
+    co_await sleep_for(step);
+    pause -= step;
+  } while (pause > Duration() &&
+           store.get_usage().count_reclaimable_bytes() <= initial_usage.count_reclaimable_bytes());
+}
 
 Task<Status> evacuate_segment(ChunkStore& store, Throttle& throttle, SegmentId segment) {
   CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks,
@@ -58,7 +72,9 @@ Task<> compact_forever(ChunkStore& store, MaintenanceOptions options) {
   Result<bool> has_emptied_segment = false;
   Duration pause = options.compaction_period / kFirstPassDivisor;
   while (true) {
-    co_await sleep_for(has_emptied_segment.value_or(false) ? options.poll_period : pause);
+    co_await wait_for_next_pass(store,
+                                has_emptied_segment.value_or(false) ? options.poll_period : pause,
+                                options.poll_period);
     pause = std::min(2 * pause, options.compaction_period);
     has_emptied_segment = co_await run_compaction_pass(
         store, throttle, get_loop().get_time() + options.compaction_period);

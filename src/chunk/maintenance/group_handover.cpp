@@ -1,5 +1,7 @@
 #include "chunk/maintenance/group_handover.h"
 
+#include <algorithm>
+
 #include "chunk/erasure/stripe.h"
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
@@ -61,14 +63,24 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
   }
   // This may be the only reachable copy, so one failed member does not deprive the others.
   bool is_on_all_members = true;
-  for (const StorageTarget member : list_member_targets(context_.peers.get_map(), chunk.group)) {
-    const Status status = co_await ensure_copy(member, chunk, group);
+  bool is_on_any_member = false;
+  const auto is_receiving = [&](StorageTarget member) {
+    return is_receiving_member(context_.peers.get_map(), chunk.group, member);
+  };
+  std::vector<StorageTarget> members = list_member_targets(context_.peers.get_map(), chunk.group);
+  std::ranges::partition(members, std::not_fn(is_receiving));
+  for (const StorageTarget member : members) {
+    // A successor fetches the chunk from the other members, and would store it twice.
+    const bool may_write = !is_on_any_member || !is_receiving(member);
+    const Status status = co_await ensure_copy(member, chunk, group, may_write);
     if (has_error(status, ErrorCode::kConflict)) co_return status;
     is_on_all_members &= status.has_value();
+    is_on_any_member |= status.has_value();
   }
   if (!is_on_all_members && is_bug_planted("chunk.handover_accepts_other_index")) {
     is_on_all_members =
-        (co_await ensure_copy(group.get_member_target(1), get_sibling_fragment(chunk, 1), group))
+        (co_await ensure_copy(group.get_member_target(1), get_sibling_fragment(chunk, 1), group,
+                              /*may_write=*/true))
             .has_value();
   }
   if (!is_on_all_members) co_return Status();
@@ -78,7 +90,7 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
 }
 
 Task<Status> GroupHandover::ensure_copy(StorageTarget member, ChunkReference chunk,
-                                        const ChunkGroupInfo& group) {
+                                        const ChunkGroupInfo& group, bool may_write) {
   const PeerPath path = context_.peers.get_repair_path(member);
   const Duration timeout = context_.options.call_timeout;
   CO_ASSIGN_OR_RETURN(
@@ -86,6 +98,7 @@ Task<Status> GroupHandover::ensure_copy(StorageTarget member, ChunkReference chu
       co_await path.call(ConfirmCopyRequest{chunk, group.members, member.disk, group.member_disks},
                          timeout));
   if (has_copy) co_return Status();
+  if (!may_write) co_return make_error(ErrorCode::kNotFound);
   CO_ASSIGN_OR_RETURN(Bytes data, co_await context_.store.read_chunk(chunk, 0, chunk.size));
   CO_RETURN_IF_ERROR(co_await path.call(
       WriteChunkRequest{chunk, group.members, std::move(data), member.disk, group.member_disks},

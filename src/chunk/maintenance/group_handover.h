@@ -20,7 +20,8 @@ class GroupHandover {
   Task<bool> hand_over_groups();
   Task<Status> hand_over_page(ChunkList chunks);
   Task<Status> hand_over_chunk(ChunkReference chunk);
-  Task<Status> ensure_copy(StorageTarget member, ChunkReference chunk, const ChunkGroupInfo& group);
+  Task<Status> ensure_copy(StorageTarget member, ChunkReference chunk, const ChunkGroupInfo& group,
+                           bool may_write);
 
   const MaintenanceContext& context_;
   Throttle throttle_;
