@@ -181,11 +181,19 @@ Task<> AntiEntropy::repair_next_groups() {
   failed_groups_.merge(failed_groups);
 }
 
+bool AntiEntropy::has_lost_priority() const {
+  if (!active_.copying_group || !own_groups_.contains(*active_.copying_group)) return false;
+  const RepairPriority priority = get_priority(*active_.copying_group);
+  return priority > active_.priority &&
+         std::ranges::any_of(unfinished_groups_,
+                             [&](ChunkGroupId group) { return get_priority(group) < priority; });
+}
+
 bool AntiEntropy::check_preemption() {
   if (get_loop().get_time() >= active_.preemption_check_time) {
     active_.preemption_check_time = get_loop().get_time() + context_.options.poll_period;
     update_queue();
-    active_.is_preempted |= find_queue_priority() < active_.priority;
+    active_.is_preempted |= find_queue_priority() < active_.priority || has_lost_priority();
   }
   return active_.is_preempted;
 }

@@ -41,6 +41,9 @@ class AntiEntropy {
   [[nodiscard]] RepairPriority find_queue_priority() const;
   // Takes the most urgent groups from the queue, and restores the chunks that they lack.
   Task<> repair_next_groups();
+  // True if the repair of another member has made the group that is being copied less urgent than
+  // the rest of its batch.
+  [[nodiscard]] bool has_lost_priority() const;
   // True once the groups of repair_next_groups must give way to others.
   bool check_preemption();
   Task<Status> restore_chunks(ChunkList chunks);

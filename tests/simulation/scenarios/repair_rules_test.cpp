@@ -55,12 +55,20 @@ class RepairRulesTest : public RepairFixture, public testing::WithParamInterface
       }
     }
     simulator_.run_for(4s);
+    refresh_map();
     size_t inversion_count = 0;
     std::map<NodeId, RepairPriority> waiting_priorities;
     for (const auto& [priority, member] : members) {
       const NodeId node = member.group.members[member.index];
       const size_t fragment_count = count_member_fragments(member.group, member.index);
-      if (fragment_count < kStripeCount) waiting_priorities.try_emplace(node, priority);
+      // A group becomes less urgent when the repair of another of its members ends.
+      if (fragment_count < kStripeCount) {
+        const RepairPriority lasting_priority =
+            std::max(priority, compute_repair_priority(map_, get_group(member.group)));
+        RepairPriority& minimum =
+            waiting_priorities.try_emplace(node, lasting_priority).first->second;
+        minimum = std::min(minimum, lasting_priority);
+      }
       const auto waiting = waiting_priorities.find(node);
       if (fragment_count > member.fragment_count && waiting != waiting_priorities.end() &&
           waiting->second < priority) {
