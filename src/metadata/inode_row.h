@@ -69,6 +69,8 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // Regular files only: the directory that has every link, or InodeId() if that is not known. From
   // feature version 3.
   InodeId link_directory;
+  // True if the inline row exists and is longer than inline_size. From feature version 3.
+  bool has_truncated_inline_row = false;
 };
 
 // Exceeds every change counter that a forced recovery until `term` has discarded.

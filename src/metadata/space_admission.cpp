@@ -37,6 +37,12 @@ Status check_space_for_history(const LeaderContext& leader, storage::View& view,
   return status || leader.get_history().would_copy_row(view, key) ? status : Status();
 }
 
+bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode) {
+  const Result<InodeRow> row = load_inode(view, inode);
+  return row && row->allocated_bytes > uint64_t{2} * row->inline_size &&
+         leader.get_history().is_modified_after_snapshots(view, inode, *row);
+}
+
 bool has_space_shortage(const LeaderContext& leader) {
   return has_error(check_available_space(leader), ErrorCode::kNoSpace);
 }

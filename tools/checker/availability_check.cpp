@@ -7,10 +7,9 @@ namespace {
 
 bool may_need_space(const Call& call) {
   if (const auto* publish = std::get_if<PublishCall>(&call)) return publish->digest.has_value();
-  // A truncation or a hole copies the content of a small file that a snapshot has.
+  // A hole copies the content of a small file that a snapshot has.
   return std::holds_alternative<CreateCall>(call) || std::holds_alternative<LinkCall>(call) ||
-         std::holds_alternative<WriteCall>(call) || std::holds_alternative<TruncateCall>(call) ||
-         std::holds_alternative<PunchHoleCall>(call);
+         std::holds_alternative<WriteCall>(call) || std::holds_alternative<PunchHoleCall>(call);
 }
 
 // Returns the longest part of `operation` without an outage or an absence of its client.

@@ -49,13 +49,20 @@ Status ContentEditor::check_not_being_erased(BlockRange blocks) {
 void ContentEditor::store_inline_data(const Bytes& data) {
   if (data.empty()) {
     view_.erase_row(make_inline_key(inode_));
-  } else if (row_.inline_size == 0) {
+  } else if (!has_inline_row(row_)) {
     view_.insert_value(make_inline_key(inode_), data);
   } else {
     view_.put_value(make_inline_key(inode_), data);
   }
   row_.allocated_bytes += data.size() - row_.inline_size;
   row_.inline_size = static_cast<uint32_t>(data.size());
+  row_.has_truncated_inline_row = false;
+}
+
+void ContentEditor::hide_inline_data(uint32_t size) {
+  row_.allocated_bytes -= row_.inline_size - size;
+  row_.inline_size = size;
+  row_.has_truncated_inline_row = true;
 }
 
 void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
@@ -252,7 +259,7 @@ Status ContentEditor::set_size(uint64_t size) {
 }
 
 void ContentEditor::discard_content() {
-  if (row_.inline_size > 0) store_inline_data({});
+  if (has_inline_row(row_)) store_inline_data({});
   if (row_.has_pending_erasure || !erase_range({0, row_.size})) store_pending_erasure(kAllBlocks);
 }
 

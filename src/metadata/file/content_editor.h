@@ -46,6 +46,9 @@ class ContentEditor {
   // Makes `range` read as zeros, without changing the size.
   Status erase_range(ByteRange range);
   Status set_size(uint64_t size);
+  // Makes the inline data from `size` on a hole, without a change of its row that a snapshot would
+  // have to copy. Requires size < inline_size and feature version 3.
+  void hide_inline_data(uint32_t size);
   // Erases all content of an inode that is being reclaimed, or schedules the erasure.
   void discard_content();
 

@@ -28,6 +28,7 @@ ContentReader::ContentReader(storage::View& view, InodeId inode, const InodeRow&
 Bytes ContentReader::load_inline_data() const {
   if (row_.inline_size == 0) return {};
   Bytes data = view_.get_value(make_inline_key(inode_)).value_or(Bytes());
+  if (row_.has_truncated_inline_row) data = data.get_slice(0, row_.inline_size);
   REELFS_CHECK(data.size() == row_.inline_size, "inode {} has {} inline bytes, expected {}", inode_,
                data.size(), row_.inline_size);
   return data;

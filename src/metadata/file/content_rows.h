@@ -38,6 +38,9 @@ inline ByteRange get_tail_range(const FileTail& tail) {
 }
 [[nodiscard]] FileTail clip_tail(const FileTail& tail, ByteRange range);
 
+inline bool has_inline_row(const InodeRow& row) {
+  return row.inline_size > 0 || row.has_truncated_inline_row;
+}
 inline Key make_inline_key(InodeId inode) { return {Table::kInlineData, inode.value}; }
 inline Key make_block_key(InodeId inode, uint64_t index) {
   return {Table::kBlock, inode.value, index};

@@ -32,7 +32,7 @@ Duration get_poll_interval(const LeaderContext& leader) {
 // If a snapshot has the inode, its reclamation copies the large rows, and frees no space.
 bool has_space_to_reclaim(const LeaderContext& leader, storage::View& view, InodeId inode,
                           const InodeRow& row) {
-  return (row.inline_size == 0 ||
+  return (!file::has_inline_row(row) ||
           check_space_for_history(leader, view, file::make_inline_key(inode))) &&
          (!row.has_extended_attributes ||
           check_space_for_history(leader, view, make_extended_attributes_key(inode)));
@@ -253,9 +253,12 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
             newly_deferred_inodes[inode] = row->change_counter;
           continue;
         }
-        if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row)) {
+        const bool can_reclaim_partly =
+            leader_.get_router().get_map().feature_version >= kFeatureVersion3;
+        if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row) &&
+            (can_reclaim_partly || !may_free_chunks(leader_, view, inode))) {
           record_coverage("session.reclamation_awaits_space");
-          if (leader_.get_router().get_map().feature_version >= kFeatureVersion3) {
+          if (can_reclaim_partly) {
             file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files,
                                  outcome);
           }

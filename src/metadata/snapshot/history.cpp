@@ -201,6 +201,17 @@ bool History::has_retained_value(storage::View& view, std::string_view key) cons
   return !list_retained_values(view, key).empty();
 }
 
+bool History::is_modified_after_snapshots(storage::View& view, InodeId inode,
+                                          const InodeRow& row) const {
+  const Key key = make_inode_key(inode);
+  if (row.link_count > 0 && would_copy_row(view, key)) return false;
+  return std::ranges::none_of(list_retained_values(view, key), [&](const Bytes& value) {
+    const auto retained = storage::decode_row<InodeRow>(value);
+    return retained.link_count > 0 && retained.size == row.size &&
+           retained.modification_time == row.modification_time;
+  });
+}
+
 bool History::is_unlinked_everywhere(storage::View& view, InodeId inode) const {
   const auto has_link = [](const Bytes& value) {
     return storage::decode_row<InodeRow>(value).link_count > 0;

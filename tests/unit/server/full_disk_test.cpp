@@ -154,7 +154,7 @@ class FullClusterSnapshotTest : public FullDiskTest {
       byte_count += group.byte_count;
     return byte_count;
   }
-  void fill_cluster_and_remove_file() {
+  void fill_cluster_with_file() {
     for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
     {
       const auto file =
@@ -169,6 +169,21 @@ class FullClusterSnapshotTest : public FullDiskTest {
     leave_little_space({0, 1, 2});
     simulator_.run_for(5s);
     ASSERT_GT(count_chunk_bytes(), 0);
+  }
+  void expect_truncation_frees_chunks() {
+    ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file());
+    std::string& content = published_files_.at("/frame");
+    published_files_["/.snapshot/before/frame"] = content;
+    for (const uint64_t size : {300, 2000, 0, 500}) {
+      ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = size}))));
+      content.resize(size);
+      EXPECT_TRUE(is_ok(run_client(read_published_files())));
+    }
+    simulator_.run_for(1min);
+    EXPECT_EQ(count_chunk_bytes(), 0);
+  }
+  void fill_cluster_and_remove_file() {
+    ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file());
     ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
     simulator_.run_for(1min);
   }
@@ -210,17 +225,55 @@ class FullClusterUpgradeTest : public FullClusterSnapshotTest {
   FullClusterUpgradeTest() : FullClusterSnapshotTest(kFeatureVersion2) {}
 };
 
-TEST_F(FullClusterUpgradeTest, KnownIssueRemovalFreesTheChunksThatNoSnapshotHas) {
+TEST_F(FullClusterUpgradeTest, RemovalFreesTheChunksThatNoSnapshotHas) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster_and_remove_file());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_chunk_bytes(), 0), "count_chunk_bytes");
+  EXPECT_EQ(count_chunk_bytes(), 0);
+  published_files_ = {{"/.snapshot/before/frame", published_files_.at("/frame")}};
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
 }
 
-TEST_F(FullClusterSnapshotTest, TruncationThatWouldCopyContentIsRefused) {
+TEST_F(FullClusterUpgradeTest, RemovalCopiesNoContentIfASnapshotHasTheChunks) {
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file());
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(copied_contents_), 0);
+}
+
+TEST_F(FullClusterUpgradeTest, TruncationFreesTheChunksThatNoSnapshotHas) {
+  expect_truncation_frees_chunks();
+}
+
+TEST_F(FullClusterUpgradeTest, KnownIssueTruncationThatWouldOnlyCopyContentIsRefused) {
   const SetAttributesRequest truncation{.inode = inode_, .size = 0};
   EXPECT_TRUE(has_error(run_client(session_->set_attributes(truncation)), ErrorCode::kNoSpace));
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
   simulator_.run_for(3s);
   EXPECT_TRUE(is_ok(run_client(session_->set_attributes(truncation))));
+}
+
+TEST_F(FullClusterSnapshotTest, TruncationFreesChunksAndCopiesNoContent) {
+  ASSERT_NO_FATAL_FAILURE(expect_truncation_frees_chunks());
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(copied_contents_), 0);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(contents_), 0);
+}
+
+TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
+  std::string& content = published_files_.at("/frame");
+  published_files_["/.snapshot/before/frame"] = content;
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 300}))));
+  content.resize(300);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
+  published_files_["/.snapshot/after/frame"] = content;
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  const WriteRequest write{.inode = inode_, .offset = 600, .data = Bytes(std::string("x"))};
+  ASSERT_TRUE(is_ok(run_client(session_->call(write))));
+  content += std::string(300, '\0') + "x";
+  expect_intact_files();
 }
 
 TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
