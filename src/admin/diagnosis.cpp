@@ -23,7 +23,7 @@ constexpr std::string_view kDrainPauseNote =
 constexpr std::string_view kAbsentDataRemedy =
     "start the nodes that do not answer, and mount the disks that are unavailable; if they are "
     "lost for ever, remove them with --accept-data-loss, and delete the files that 'reelfs fsck' "
-    "reports";
+    "reports with an unreadable_chunk";
 
 class Diagnosis {
  public:
@@ -400,7 +400,7 @@ class Diagnosis {
       get_problem(Health::kHealthy,
                   fmt::format("{} has an unreadable range, which may hold file data", name),
                   "if its drain does not finish, run 'reelfs fsck' and restore or delete the files "
-                  "that it reports");
+                  "that it reports with an unreadable_chunk");
     }
     if (state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", name),

@@ -86,6 +86,7 @@ std::string_view get_damage_name(DamageKind kind) {
                                  "unresolved_intent",
                                  "divergent_replica",
                                  "unreadable_chunk",
+                                 "degraded_chunk",
                                  "incomplete_snapshot",
                                  "unchecked"};
   static_assert(kNames.size() == static_cast<size_t>(DamageKind::kUnchecked) + 1);

@@ -27,7 +27,9 @@ enum class DamageKind : uint8_t {
   kUnpurgedSession,
   kUnresolvedIntent,
   kDivergentReplica,
+  // Too few copies or fragments exist for a read, even on the disks that did not answer.
   kUnreadableChunk,
+  kDegradedChunk,
   kIncompleteSnapshot,
   // Not damage by itself: a shard or a node did not answer, so the check is incomplete.
   kUnchecked,

@@ -245,12 +245,18 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
   }
   co_await verify_copies(endpoint, map, timeout, maximum_scrub_age, checks_by_target);
 
+  const auto may_have_part = [&](const CopyReport& report) {
+    return report.state == CopyState::kIntact ||
+           (report.state == CopyState::kUnreachable &&
+            get_target_state(map, report.target) != NodeState::kRemoved);
+  };
   // The first element of a pair is the report of the successor.
   std::list<std::pair<CopyReport*, CopyReport>> predecessor_reports;
   CopyChecks predecessor_checks;
   for (const auto& [target, checks] : checks_by_target) {
     for (const auto& [chunk, report] : checks) {
-      if (report->state != CopyState::kMissing) continue;
+      report->may_exist = may_have_part(*report);
+      if (report->may_exist) continue;
       const ChunkGroupInfo& group = *find_chunk_group(map, chunk.group);
       for (const Handover& handover : group.list_handovers()) {
         if (handover.successor != target) continue;
@@ -263,7 +269,9 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
   }
   co_await verify_copies(endpoint, map, timeout, maximum_scrub_age, std::move(predecessor_checks));
   for (const auto& [report, predecessor_report] : predecessor_reports) {
-    if (predecessor_report.state == CopyState::kIntact) *report = predecessor_report;
+    if (report->state == CopyState::kMissing && predecessor_report.state == CopyState::kIntact)
+      *report = predecessor_report;
+    report->may_exist |= may_have_part(predecessor_report);
   }
   co_return reports;
 }

@@ -42,6 +42,9 @@ Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,
 struct CopyReport {
   StorageTarget target;
   CopyState state = CopyState::kUnreachable;
+  // True if the part is intact on the member or a predecessor, or if one of those did not answer
+  // and has not been removed.
+  bool may_exist = false;
 };
 
 // Reads every copy or fragment of `chunks` at its node and verifies its checksums. Returns, for

@@ -40,7 +40,7 @@ std::optional<Finding> check_copies(const ChunkUse& use,
         ", is a stripe that needs {} fragments and has {} intact", use.chunk.data_fragment_count,
         std::ranges::count(copies, chunk::CopyState::kIntact, &chunk::CopyReport::state));
   }
-  for (const auto& [target, state] : copies) {
+  for (const auto& [target, state, may_exist] : copies) {
     if (is_stripe && state == chunk::CopyState::kIntact) continue;
     const NodeId node = target.node;
     is_damaged |= state == chunk::CopyState::kMissing || state == chunk::CopyState::kCorrupt;
@@ -48,8 +48,10 @@ std::optional<Finding> check_copies(const ChunkUse& use,
     details += fmt::format("; {} on node {}", kStateNames.at(static_cast<size_t>(state)), node);
   }
   if (is_damaged) {
+    const bool is_lost = std::ranges::count(copies, true, &chunk::CopyReport::may_exist) <
+                         (is_stripe ? use.chunk.data_fragment_count : 1);
     return Finding{
-        DamageKind::kUnreadableChunk,
+        is_lost ? DamageKind::kUnreadableChunk : DamageKind::kDegradedChunk,
         fmt::format("chunk {:016x} of inode {}, near offset {}, in group {}{}", use.chunk.id.nonce,
                     use.chunk.id.inode,
                     metadata::Key::parse_integer(use.block_key, 1) * metadata::file::kBlockSize,
@@ -140,7 +142,7 @@ class ChunkCheck {
   // A chunk that is referenced after it was found missing was referenced at that time too.
   Task<Status> drop_unreferenced_suspects() {
     for (ChunkUse& suspect : std::exchange(suspects_, {})) {
-      if (suspect.finding.kind == DamageKind::kUnreadableChunk) {
+      if (suspect.finding.kind != DamageKind::kUnchecked) {
         CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await is_still_referenced(suspect));
         if (!is_referenced) continue;
       }

@@ -31,6 +31,9 @@ class HandoverTest : public HandoverFixture {
     EXPECT_NE(status.health, admin::Health::kHealthy);
     EXPECT_FALSE(admin::check_safe_to_stop(status, get_first_disk(0)));
   }
+  size_t count_findings(admin::DamageKind kind) {
+    return std::ranges::count(cluster_->run_fsck().findings, kind, &admin::Finding::kind);
+  }
   void expect_removal_after_return() {
     get_disk(0).set_offline(false);
     expect_recovery();
@@ -225,6 +228,55 @@ TEST_F(HandoverTest, FsckAcceptsTheCopiesOfADrainingDisk) {
   const admin::FsckReport report = cluster_->run_fsck();
   EXPECT_TRUE(report.is_clean()) << admin::format_fsck_text(report);
   EXPECT_GT(count_held_groups(get_first_disk(0)), 0);
+}
+
+TEST_F(HandoverTest, FsckDoesNotReportAnUnfinishedRebuildAsUnreadable) {
+  ClusterOptions options = make_disk_options(3, 1, 5min);
+  options.node.chunks.maintenance.repair_bytes_per_second = 10;
+  start_with_files(options);
+  replace_disk(0);
+  simulator_.run_for(10s);
+  EXPECT_GT(count_findings(admin::DamageKind::kDegradedChunk), 0);
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 0);
+}
+
+TEST_F(HandoverTest, FsckReportsUnreadableChunksOnlyOnceTheirDisksAreRemoved) {
+  start_with_stripes(make_disk_options(7, 1, 60min));
+  for (const uint32_t node : {0, 1, 2}) replace_disk(node);
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 0);
+  for (const uint32_t node : {0, 1, 2}) {
+    ASSERT_TRUE(is_ok(simulator_.run_task(
+        admin::set_disk_state(cluster_->get_admin_connection(), get_first_disk(node),
+                              NodeState::kRemoved, /*accepts_data_loss=*/true))));
+  }
+  size_t unreadable_count = 0;
+  for (const auto& file : std::exchange(published_files_, {})) {
+    published_files_ = {file};
+    if (!run_client(read_published_files())) ++unreadable_count;
+  }
+  EXPECT_GT(unreadable_count, 0);
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), unreadable_count);
+}
+
+TEST_F(HandoverTest, FormerMemberDoesNotSendTheChunksThatASuccessorFetches) {
+  ClusterOptions options = make_disk_options(3, 2, 5min);
+  options.node.chunks.maintenance.compaction_period = 60min;
+  start_with_files(options, 100);
+  // The drained disk keeps the groups that it shares with an absent one.
+  for (const size_t index : {0, 1}) cluster_->get_data_disk(NodeId(1), index).set_offline(true);
+  ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
+  simulator_.run_for(30s);
+  ASSERT_EQ(count_held_groups(get_first_disk(0)), 0);
+  for (const size_t index : {0, 1}) {
+    cluster_->get_data_disk(NodeId(1), index).set_offline(false);
+    cluster_->replace_data_disk(NodeId(1), index);
+  }
+  simulator_.run_for(1min);
+  expect_recovery();
+  const chunk::ChunkUsage usage = collect_status().nodes[1].value().sum_disk_usage();
+  EXPECT_LT(usage.segment_bytes, usage.live_bytes + 2 * kChunkedFileSize);
+  EXPECT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kRemoved)));
 }
 
 TEST_F(HandoverTest, DeadNodeIsRebuiltAcrossBrokenLinks) {
