@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -81,6 +82,10 @@ class Disk {
   // Returns the sorted names in the directory.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<DiskUsage> get_usage() = 0;
+  // The device and inode numbers of the directory that has the root's path now, or zeros if they
+  // are unknown. Needs no I/O while the root is locked.
+  using RootId = std::pair<uint64_t, uint64_t>;
+  virtual RootId get_root_id() { return {}; }
   // Binds this object to the directory that is its root now, whatever is mounted there later. Fails
   // with kConflict if another object or process has locked it. No other call may be in progress.
   virtual Status lock_root() { return {}; }

@@ -48,11 +48,15 @@ std::string make_index_prefix(DiskId disk) {
   return prefix;
 }
 
-DataDisk::DataDisk(NodeContext& context, std::string path, std::function<void()> on_store_changed)
+DataDisk::DataDisk(NodeContext& context, std::string path, std::function<void()> on_store_changed,
+                   std::function<void()> on_abandoned)
     : context_(context),
       path_(std::move(path)),
       on_store_changed_(std::move(on_store_changed)),
+      on_abandoned_(std::move(on_abandoned)),
       pool_(context.process.create_disk_pool(*context.process.create_disk(path_), "data-disk", 1)),
+      path_pool_(
+          context.process.create_disk_pool(*context.process.create_disk(path_), "data-path", 1)),
       peer_latencies_(kHardDiskLatencies) {
   tasks_.spawn_task(run_forever());
 }
@@ -126,13 +130,37 @@ Task<> DataDisk::run_forever() {
   }
 }
 
+template <typename Work>
+Task<std::invoke_result_t<Work&>> DataDisk::run_on_disk(Work work) {
+  TaskScope tasks;
+  tasks.spawn_task(abandon_after_unmount());
+  co_return co_await run_blocking(pool_, std::move(work));
+}
+
+// A call on a hung disk may never return, and occupies the only thread of pool_.
+Task<> DataDisk::abandon_after_unmount() {
+  while (!is_abandoned_) {
+    co_await sleep_for(kDataDiskPollInterval);
+    const Disk::RootId root_id = co_await run_blocking(
+        path_pool_, [disk = context_.process.create_disk(path_)] { return disk->get_root_id(); });
+    if (root_id == root_id_ || !is_configured_) continue;
+    spdlog::warn("the data disk {} has left its path while a call on it is blocked", path_);
+    is_abandoned_ = true;
+    is_configured_ = false;
+    set_store(nullptr);
+    on_abandoned_();
+  }
+}
+
 Task<Status> DataDisk::attach_and_serve() {
   if (context_.map.get_value()->feature_version < kFeatureVersion2)
     co_return make_error(ErrorCode::kUnavailable,
                          "data disks are used once every node is upgraded");
-  CO_ASSIGN_OR_RETURN(storage::KeyValueStore* const index_store,
-                      co_await run_blocking(pool_, [this] { return context_.open_index_store(); }));
   const std::shared_ptr<Disk> disk = context_.process.create_disk(path_);
+  const auto [opened_store, root_id] = co_await run_blocking(
+      pool_, [this, disk] { return std::pair{context_.open_index_store(), disk->get_root_id()}; });
+  root_id_ = root_id;
+  CO_ASSIGN_OR_RETURN(storage::KeyValueStore* const index_store, opened_store);
   CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await lock_and_identify_disk(disk));
   const DiskId id = identity.label.disk;
   if (context_.open_data_disks.contains(id))
@@ -153,7 +181,7 @@ Task<Status> DataDisk::attach_and_serve() {
     last_failure_ = error_;
   }
   record_coverage("server.data_disk_closed");
-  co_await run_blocking(pool_, [&attachment] {
+  co_await run_on_disk([&attachment] {
     attachment.index.refuse_writes();
     if (attachment.store) attachment.store->close_files();
     attachment.disk->unlock_root();
@@ -169,10 +197,10 @@ Task<Status> DataDisk::open_and_serve(Attachment& attachment, DiskIdentity ident
   TaskScope monitoring_tasks;
   monitoring_tasks.spawn_task(run_disk_monitor(disk.get_monitor(), "the data disk " + path_));
   is_loading_ = true;
-  file_system_id_ = co_await run_blocking(
-      pool_, [&disk] { return disk.get_usage().value_or(DiskUsage()).file_system_id; });
-  const Status status = co_await run_blocking(
-      pool_, [this, &attachment, identity] { return open_store(attachment, identity); });
+  file_system_id_ = co_await run_on_disk(
+      [&disk] { return disk.get_usage().value_or(DiskUsage()).file_system_id; });
+  const Status status = co_await run_on_disk(
+      [this, &attachment, identity] { return open_store(attachment, identity); });
   is_loading_ = false;
   CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(check_usable(id_));
@@ -196,8 +224,7 @@ Task<Status> DataDisk::wait_for_failure(Attachment& attachment) {
     is_label_check_overdue_ = false;
     if (completion) completion->set_value(true);
     if (status) {
-      co_await run_blocking(pool_, [&attachment,
-                                    is_dead = has_state_in_map(id_, NodeState::kDead)] {
+      co_await run_on_disk([&attachment, is_dead = has_state_in_map(id_, NodeState::kDead)] {
         attachment.failure_marker.update_marker(is_dead, attachment.store->get_read_error_count());
         return true;
       });
@@ -258,7 +285,7 @@ Task<Result<DiskIdentity>> DataDisk::lock_and_identify_disk(std::shared_ptr<Disk
     if (map->find_node(owner) == nullptr || !map->find_node(owner)->is_merged_into(own_node))
       co_return make_error(ErrorCode::kConflict, "it is the data directory of node {}", owner);
   }
-  CO_RETURN_IF_ERROR(co_await run_blocking(pool_, [disk] { return disk->lock_root(); }));
+  CO_RETURN_IF_ERROR(co_await run_on_disk([disk] { return disk->lock_root(); }));
   CO_ASSIGN_OR_RETURN(const DiskIdentity locked_identity, co_await identify_disk(disk));
   if (locked_identity.label.disk != identity->label.disk)
     co_return make_error(ErrorCode::kConflict, "another disk has been mounted");
@@ -266,7 +293,7 @@ Task<Result<DiskIdentity>> DataDisk::lock_and_identify_disk(std::shared_ptr<Disk
 }
 
 Task<Result<DiskIdentity>> DataDisk::identify_disk(std::shared_ptr<Disk> disk, bool is_uncached) {
-  return run_blocking(pool_, [disk = std::move(disk), &options = context_.options, is_uncached] {
+  return run_on_disk([disk = std::move(disk), &options = context_.options, is_uncached] {
     if (is_uncached) drop_cached_disk_label(*disk);
     return read_disk_identity(*disk, options.cluster_id, options.node);
   });

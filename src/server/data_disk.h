@@ -18,8 +18,10 @@ std::string make_index_prefix(DiskId disk);
 // disappears, fails or is removed from the map. Used on one event loop, which it never blocks.
 class DataDisk {
  public:
-  // `on_store_changed` is called after each change of get_store.
-  DataDisk(NodeContext& context, std::string path, std::function<void()> on_store_changed);
+  // `on_store_changed` is called after each change of get_store, and `on_abandoned` when
+  // is_abandoned becomes true.
+  DataDisk(NodeContext& context, std::string path, std::function<void()> on_store_changed,
+           std::function<void()> on_abandoned);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   // The disk that is open at the path, or was last. Zero if there was none.
@@ -31,6 +33,9 @@ class DataDisk {
            file_system_id_ == other.file_system_id_;
   }
   [[nodiscard]] bool is_configured() const { return is_configured_; }
+  // True if the disk has left the path while a call on it was blocked. This object then stays
+  // unconfigured, and another one takes the path.
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
   // False until the first attempt to open the disk has ended.
   [[nodiscard]] bool was_examined() const { return store_ != nullptr || !error_.empty(); }
   // Leaves the index unset.
@@ -60,6 +65,9 @@ class DataDisk {
   };
 
   Task<> run_forever();
+  template <typename Work>
+  Task<std::invoke_result_t<Work&>> run_on_disk(Work work);
+  Task<> abandon_after_unmount();
   // These three return the reason for which the disk does not serve, or no longer does.
   Task<Status> attach_and_serve();
   Task<Status> open_and_serve(Attachment& attachment, DiskIdentity identity);
@@ -77,8 +85,12 @@ class DataDisk {
   NodeContext& context_;
   const std::string path_;
   const std::function<void()> on_store_changed_;
+  const std::function<void()> on_abandoned_;
   WorkerPool& pool_;
+  WorkerPool& path_pool_;
   bool is_configured_ = true;
+  bool is_abandoned_ = false;
+  Disk::RootId root_id_;
   DiskId id_;
   std::optional<NodeId> former_node_;
   uint64_t file_system_id_ = 0;

@@ -29,11 +29,19 @@ Task<> DataDiskSet::wait_for_label_checks() {
 }
 
 void DataDiskSet::set_paths(const std::vector<std::string>& paths) {
-  for (DataDisk& disk : disks_) disk.set_configured(std::ranges::count(paths, disk.get_path()) > 0);
+  for (DataDisk& disk : disks_)
+    disk.set_configured(!disk.is_abandoned() && std::ranges::count(paths, disk.get_path()) > 0);
   for (const std::string& path : paths) {
-    if (std::ranges::count(disks_, path, &DataDisk::get_path) == 0)
-      disks_.emplace_back(context_, path, [this] { publish_stores(); });
+    const auto has_path = [&](const DataDisk& disk) {
+      return disk.is_configured() && disk.get_path() == path;
+    };
+    if (std::ranges::none_of(disks_, has_path)) add_disk(path);
   }
+}
+
+void DataDiskSet::add_disk(const std::string& path) {
+  disks_.emplace_back(
+      context_, path, [this] { publish_stores(); }, [this, path] { add_disk(path); });
 }
 
 void DataDiskSet::apply_map() {

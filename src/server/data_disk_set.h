@@ -23,6 +23,7 @@ class DataDiskSet {
 
  private:
   [[nodiscard]] std::vector<DataDiskInfo> get_registered_disks() const;
+  void add_disk(const std::string& path);
   void publish_stores();
   Task<> erase_index(DiskId disk);
 

@@ -67,14 +67,45 @@ TEST_F(DataDiskCommandTest, HungIdleDiskDegradesTheStatus) {
     check_disk() { reelfs disk safe-to-stop "${config[@]}" --node 2 --disk $1; }
     check_other_disks() { check_disk 1 && check_disk 2; }
     wait_until_safe() { until reelfs status "${config[@]}" && check_other_disks; do sleep 0.1; done; }
+    # Both disks of node 1 must share groups with data disks of node 2.
+    until reelfs status "${config[@]}" --json | jq -e '[.chunk_groups[] | select(all(.member_disks[]; . > 0)) |
+      .member_disks[.members | index(1)]] | unique == [1, 2]'; do sleep 0.1; done
     wait_until_safe
     ln -s cluster/node-1/disk-1/label hung-file
     if reelfs status "${config[@]}"; then exit 1; fi
+    if check_other_disks; then exit 1; fi
     until reelfs disk list "${config[@]}" | grep -E 'stalled.*node-1/disk-1'; do sleep 0.1; done
-    # The controller may have yet to add the chunk groups of the data disks.
-    while check_other_disks; do sleep 0.1; done
+    if check_other_disks; then exit 1; fi
     rm hung-file
     wait_until_safe
+  )sh"));
+}
+
+TEST_F(DataDiskCommandTest, ReplacementOfAHungDiskIsOpened) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "the sanitizers intercept pread too";
+#endif
+  ASSERT_TRUE(run_script("REELFS_HUNG_FILE=$PWD/hung-file LD_PRELOAD='" HUNG_READ_LIBRARY
+                         "' reelfs cluster start --directory cluster --nodes 3 --disks 2 "
+                         "--metadata-lanes 1 --data-lanes 1 --shards-per-node 1"));
+  ASSERT_TRUE(run_script(R"sh(
+    config=(--config cluster/client.toml)
+    node=$PWD/cluster/node-1
+    wait_for_row() { until reelfs disk list "${config[@]}" | grep -E "^ +1 +$1"; do sleep 0.1; done; }
+    wait_for_row "[12] +active +healthy.*/disk-2"
+    index=$(wait_for_row "[12] +active +healthy.*/disk-1" | awk '{print $2}')
+    ln $node/disk-1/label hung-file
+    wait_for_row "$index +active +stalled"
+    mv $node/disk-1 hung-disk
+    reelfs disk format --config $node/server.toml --allow-shared-file-system
+    wait_for_row "3 +active +healthy"
+    wait_for_row "$index +dead"
+    reelfs disk remove "${config[@]}" --node 1 --disk $index
+    rm hung-file
+    pid=$(jq .nodes[1].pid cluster/cluster.json)
+    kill -HUP $pid
+    while ls -l /proc/$pid/fd | grep hung-disk; do sleep 0.1; done
+    until reelfs status "${config[@]}"; do sleep 0.1; done
   )sh"));
 }
 

@@ -353,6 +353,12 @@ Result<DiskUsage> PosixDisk::get_usage() {
                    .file_system_id = make_file_system_id(usage.f_fsid)};
 }
 
+Disk::RootId PosixDisk::get_root_id() {
+  struct stat attributes{};
+  if (stat(root_.c_str(), &attributes) != 0) return {};
+  return {attributes.st_dev, attributes.st_ino};
+}
+
 Status PosixDisk::lock_root() {
   FileDescriptor descriptor(open(root_.c_str(), kDirectoryOpenFlags));
   if (!descriptor.is_open()) return make_disk_error("open directory", root_.native());

@@ -20,6 +20,7 @@ class PosixDisk final : public Disk {
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskUsage> get_usage() override;
+  RootId get_root_id() override;
   Status lock_root() override;
   void unlock_root() override;
   DiskMonitor& get_monitor() override { return *monitor_; }
