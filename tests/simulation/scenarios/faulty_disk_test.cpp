@@ -30,6 +30,12 @@ class FaultyDiskTest : public ClusterTest, public testing::WithParamInterface<ui
     for (uint32_t node = 0; node < GetParam(); ++node)
       cluster_->get_host(NodeId(node)).set_disk_latency(latency);
   }
+  uint64_t count_collected_chunks() {
+    rpc::Channel& channel = cluster_->get_admin_connection().get_channel(kFaultyNode);
+    return simulator_.run_task(channel.call(server::GetNodeActivityRequest(), 1s))
+        .value()
+        .maintenance.collected_chunk_count;
+  }
   uint64_t sum_terms() {
     uint64_t sum = 0;
     const admin::ClusterStatus status = collect_status();
@@ -121,8 +127,11 @@ TEST_P(FaultyDiskTest, NodeWithAStalledDiskUsesNewMaps) {
 
 TEST_P(FaultyDiskTest, UnreadableChunksAreNotRepairedRepeatedly) {
   get_faulty_host().get_data_disk().set_read_error(ErrorCode::kIoError, "chunks/");
+  const uint64_t initial_collected_count = count_collected_chunks();
   EXPECT_FALSE(cluster_->run_fsck().is_clean());
-  const uint64_t chunk_count = collect_status().nodes[kFaultyNode.value]->disk_usage.chunk_count;
+  // The load has meanwhile deleted chunks that were repaired.
+  uint64_t chunk_count = collect_status().nodes[kFaultyNode.value]->disk_usage.chunk_count;
+  chunk_count += count_collected_chunks() - initial_collected_count;
   simulator_.run_for(3s);
   const uint64_t repair_count = get_coverage("chunk.copy_restored");
   EXPECT_LE(repair_count, chunk_count);
