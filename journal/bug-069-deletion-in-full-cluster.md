@@ -6,7 +6,7 @@
 
 **Cause.** Reclaiming a file copies its rows into the snapshot's history, including up to 64 KiB of content. Only a later compaction frees the original. Nothing checked the space.
 
-**Fix.** While the cluster or the leader's disk is full, an orphan whose content or extended attributes would be copied stays an orphan. A truncation, hole or attribute removal that would copy them
+**Fix.** While the cluster or the leader's disk is full, an orphan whose content or extended attributes would be copied stays an orphan. A hole or attribute removal that would copy them
 gets `ENOSPC`.
 
 That alone would never have freed the space under a schedule, because each newer snapshot would copy the orphan too. So an inode that has a link in no snapshot is now erased without history. That also ends

@@ -6,4 +6,5 @@
 - **Fix:** A node closes a new NFS connection when 5/8 of its descriptors are in use, and any other at 3/4. From 1/2 on it caches no further segment files. `EMFILE`, `ENFILE` and `ENOMEM` are transient for chunk reads and the label poll.
 - **Tests:** Both cases of `DescriptorLimitTest`, which failed without the fix.
 - **Second fix:** Native clients at the limit kept other nodes from connecting. A client's connection is now closed after its handshake from 5/8 on. `TlsNetworkTest.ClientsLeaveDescriptorsToTheConnectionsOfNodes` failed without that.
-- **Limits:** The log and RocksDB still end the process if they themselves get `EMFILE` or `ENFILE`, which incoming connections can no longer cause.
+- **Third fix:** The log and RocksDB ended the process if they themselves got `EMFILE` or `ENFILE`. The log now retries as on a full disk, and RocksDB's opens wait, except during startup. The disk counts as stalled meanwhile.
+  `SegmentedLogTest.WriteWaitsForTheDescriptorOfANewSegment` and `MonitoredEnvironmentTest.FlushWaitsForADescriptor` failed without that.

@@ -6,4 +6,7 @@
 - **Fix:** When an evacuation runs out of space, the compactor flushes the index and punches holes for the deleted and relocated chunks of the sparse segments. A rebuilt index omits them.
 - **Tests:** `SmallDiskTest.DeletedSpaceReturnsAndARebuiltIndexHasOnlyIntactChunks`, which failed without the fix.
 - **Second fix:** Chunks of up to 64 KiB are not punched. A segment is now sealed at a quarter of the reserve, so its live chunks fit. That affects disks under 8 GiB. `SmallSimulatedDiskTest.DeletedSpaceOfSingleBlockChunksReturns` failed without it.
-- **Cost and limits:** Larger segments from earlier releases that have only such chunks can still keep a small disk full.
+- **Third fix:** Larger segments from earlier releases with only such chunks still kept a disk full. The batches before the first live chunk are now punched with their headers, so an evacuation frees space as it advances.
+  `SmallDiskTest.DeletedSpaceOfSingleBlockChunksReturnsFromALargeSegment` failed without it. Evacuating from the end did not help a disk whose reserve an earlier pass had used.
+  Punching also skips a segment with an unread range, whose chunks the index lacks (`ChunkStoreTest.PunchingKeepsAnUnreadRangeThatHasBecomeReadable`).
+- **Limit:** If a node returns to an earlier release with an empty data directory during such an evacuation, that segment's chunks are repaired from other disks.

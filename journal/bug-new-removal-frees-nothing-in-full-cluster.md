@@ -9,8 +9,6 @@ The inode is stale from then on; a retest noticed that a delayed NFS open could 
 
 **Test.** `FullClusterSnapshotTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without the fix. The report's script passes.
 
-**Limit.** A truncation into that inline data still gets `ENOSPC` in a full cluster.
-
-**Open.** Until an upgrade is complete, the removal still frees nothing, which a retest showed and release 0.3.0 does not have
-(`FullClusterUpgradeTest.KnownIssueRemovalFreesTheChunksThatNoSnapshotHas`). Older nodes cannot read the stale mark. Erasing the blocks without it
-would allow the truncated read, and reclaiming the whole inode would again copy rows on full disks. Neither was built.
+**During an upgrade** the removal still freed nothing, which a retest showed and release 0.3.0 does not have. Older nodes cannot read the stale mark.
+Before feature version 3, an inode is therefore reclaimed whole, with the copy, if it is mostly in chunks and was modified after the last snapshot that has it.
+Files that a snapshot has unchanged still wait, so a mass deletion copies little. `FullClusterUpgradeTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without that.
