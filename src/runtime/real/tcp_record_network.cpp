@@ -53,8 +53,7 @@ void TcpRecordNetwork::accept_connections(AcceptHandler handler) {
 
 Status TcpRecordNetwork::listen_on(const std::string& address) {
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listening_socket(address));
-  const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
-  setsockopt(listener.get_value(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(reset_on_close));
+  enable_reset_on_close(listener);
   if (has_floating_addresses_) set_probing(listener, true);
   listeners_.spawn_task(accept_sockets(std::move(listener)));
   return {};

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -182,6 +183,16 @@ Status get_connect_status(const FileDescriptor& socket) {
   getsockopt(socket.get_value(), SOL_SOCKET, SO_ERROR, &error_number, &length);
   if (error_number != 0) return make_system_error("open", "a connection", error_number);
   return {};
+}
+
+void enable_reset_on_close(const FileDescriptor& socket) {
+  const linger value{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get_value(), SOL_SOCKET, SO_LINGER, &value, sizeof(value));
+}
+
+bool has_peer_closed(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get_value(), .events = POLLRDHUP};
+  return poll(&request, 1, /*timeout=*/0) == 1;
 }
 
 Status check_ports_are_free(size_t first_port, size_t port_count) {

@@ -120,6 +120,8 @@ Task<> TlsNetwork::complete_resolution(HandshakeLoop& target, std::string addres
 
 Task<> TlsNetwork::complete_outgoing_connection(HandshakeLoop& target, ConnectRequest request) {
   Result<AuthenticatedSocket> socket = co_await open_socket(target, request);
+  // Otherwise the kernel retransmits the requests of a dead process for minutes.
+  if (socket) enable_reset_on_close(socket->descriptor);
   request.loop->post_from_any_thread(
       [weak_transport = request.transport, socket = std::move(socket)]() mutable {
         const std::shared_ptr<TlsTransport> transport = weak_transport.lock();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/real/real_event_loop.h"
+#include "runtime/real/tcp_socket.h"
 
 namespace reelfs {
 namespace {
@@ -114,6 +115,9 @@ Status TlsTransport::receive_input() {
   const ssize_t size = recv(descriptor_.get_value(), buffer.data(), buffer.size(), 0);
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
   if (size < 0) return is_socket_busy() ? Status() : make_system_error("read", "the socket");
+  // A client that is alive sends its requests again. Those of a dead one must not start late.
+  if (peer_identity_.role != PeerRole::kNode && has_peer_closed(descriptor_))
+    return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
   received_byte_count_ += size;
   input_ = {buffer.data(), static_cast<size_t>(size)};
   Status status = decrypt_input();

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <deque>
+#include <fstream>
 
 #include "runtime/real/frame_assembler.h"
 #include "runtime/real/openssl_support.h"
@@ -438,6 +439,35 @@ TEST(TcpSocketTest, AddressNeedsAHostAndAValidPort) {
   for (const char* address : {"", "node3", ":7000", "node3:", "node3:0", "node3:65536", "a:7x"}) {
     EXPECT_TRUE(has_error(parse_address(address), ErrorCode::kInvalidArgument)) << address;
   }
+}
+
+// Counts the listener of the loopback `address`, and both ends of its connections.
+size_t count_port_sockets(const std::string& address) {
+  const std::string field = fmt::format(" 0100007F:{:04X} ", parse_address(address)->port);
+  constexpr std::string_view kTimeWaitField = " 06 ";
+  std::ifstream table("/proc/net/tcp");
+  size_t socket_count = 0;
+  for (std::string line; std::getline(table, line);) {
+    if (line.find(field) != std::string::npos && line.find(kTimeWaitField) == std::string::npos)
+      ++socket_count;
+  }
+  return socket_count;
+}
+
+TEST_F(TlsNetworkTest, NodeDiscardsTheUnreadFramesOfAClientThatHasClosedItsConnection) {
+  RecordedConnection& client_end = client_.connect_to(address_);
+  const RecordedConnection& server_end = server_.wait_for_end(0);
+  // The server's loop reads nothing during this function.
+  server_.run_function([&] {
+    client_.run_function([&] { client_end.connection->send_frame("request"); });
+    EXPECT_TRUE(client_.wait_for_condition(
+        [&] { return client_end.connection->get_unsent_byte_count() == 0; }));
+    client_.run_function([&] { client_end.connection.reset(); });
+    // An orderly close would leave both sockets, and the client's would retransmit.
+    EXPECT_TRUE(wait_until([&] { return count_port_sockets(address_) == 1; }));
+  });
+  server_.wait_for_close(server_end);
+  server_.run_function([&] { EXPECT_THAT(server_end.frames, testing::IsEmpty()); });
 }
 
 }  // namespace
