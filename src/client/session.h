@@ -176,13 +176,25 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
     }
   }
   CO_RETURN_IF_ERROR(check_not_ended());
+  std::optional<Request> root_mutation;
   if constexpr (Mutation<Request>) {
     guard.emplace(cancelled_mutations_, request.id, MutationTargets::collect_from(request));
+    client_.get_proofs().attach_proofs(request);
+    if (find_root_proof(request) != Proof()) root_mutation = request;
   }
   auto reply = co_await client_.call(route_, std::move(request));
   if (slot) slot->mark_answered();
   if (guard) guard->mark_answered();
   if (has_error(reply, ErrorCode::kSessionExpired)) mark_ended();
+  if constexpr (Mutation<Request>) {
+    // If the export has another root now, the former one has recorded that no copy has run.
+    if (root_mutation && has_error(reply, ErrorCode::kStaleInode)) {
+      slot.reset();
+      const auto root = co_await client_.call(route_, GetAttributesRequest{kRootInode});
+      if (root && root->proof != find_root_proof(*root_mutation))
+        co_return co_await call(std::move(*root_mutation));
+    }
+  }
   co_return reply;
 }
 

@@ -75,16 +75,20 @@ InodeId ClientAccess::convert_inode(InodeId inode) const {
   return inode == kRootInode ? root_ : inode;
 }
 
+Proof ClientAccess::compute_inode_proof(InodeId inode) const {
+  return compute_proof(inode_key_, inode.value);
+}
+
 // The parent gets no proof. It is outside the export if the inode was created or moved there.
 void ClientAccess::convert_attributes(Attributes& attributes) const {
-  attributes.proof = compute_proof(inode_key_, attributes.inode.value);
+  attributes.proof = compute_inode_proof(attributes.inode);
   attributes.parent = attributes.inode == root_ ? kRootInode : convert_inode(attributes.parent);
   attributes.inode = convert_inode(attributes.inode);
 }
 
 Status ClientAccess::admit_inode(InodeId& inode, Proof proof) const {
   inode = convert_inode(inode);
-  if (inode == root_ || proof == compute_proof(inode_key_, inode.value)) return {};
+  if (inode == root_ || proof == compute_inode_proof(inode)) return {};
   return make_error(ErrorCode::kStaleInode, "inode {} was not reached through the export",
                     convert_inode(inode));
 }

@@ -31,6 +31,12 @@ class ClientAccess {
     return is_read_only_ && needs_write_access(request) ? make_error(ErrorCode::kReadOnly)
                                                         : Status();
   }
+  // False if `request` names kRootInode with the proof of another export root.
+  template <typename Request>
+  [[nodiscard]] bool matches_root_proof(const Request& request) const {
+    const Proof proof = find_root_proof(request);
+    return proof == Proof() || proof == compute_inode_proof(root_);
+  }
   // Adds proofs to `response`, and converts it to the client's view.
   template <typename Response>
   void convert_response(Response& response) const;
@@ -46,6 +52,7 @@ class ClientAccess {
 
   // Exchanges the export's root with kRootInode, so it converts in both directions.
   [[nodiscard]] InodeId convert_inode(InodeId inode) const;
+  [[nodiscard]] Proof compute_inode_proof(InodeId inode) const;
   void convert_attributes(Attributes& attributes) const;
   Status admit_inode(InodeId& inode, Proof proof) const;
   [[nodiscard]] Status check_session(std::optional<SessionId> session, Proof proof) const;

@@ -158,8 +158,9 @@ std::optional<InodeId> find_former_root(const ClusterMap& map, const PeerIdentit
                                         const Result<ClientAccess>& access,
                                         const Request& request) {
   const auto has_valid_proofs = [&](InodeId root) {
+    const ClientAccess candidate = ClientAccess::create_for_root(map, identity, root);
     Request copy = request;
-    return ClientAccess::create_for_root(map, identity, root).admit_request(copy).has_value();
+    return candidate.matches_root_proof(request) && candidate.admit_request(copy).has_value();
   };
   if (std::ranges::count(map.former_exports, identity.export_path, &FormerExport::path) == 0 ||
       (access && has_valid_proofs(access->get_export_root()))) {

@@ -2,7 +2,8 @@
 //
 // A client gets a proof with each session that it creates and, if its export is a subdirectory,
 // with the attributes of each inode. It may name only those sessions and inodes. It calls the root
-// of its export kRootInode, which needs no proof.
+// of its export kRootInode, which needs no proof. A mutation that has one anyway runs only in the
+// directory for which it was issued.
 #pragma once
 
 #include <optional>
@@ -42,6 +43,16 @@ void visit_request_inodes([[maybe_unused]] Request& request, [[maybe_unused]] Vi
   if constexpr (requires { request.source; })
     visit(request.source.directory, request.proofs.inodes[1]);
   if constexpr (requires { request.inode; }) visit(request.inode, request.proofs.inodes[1]);
+}
+
+// Returns the proof with which `request` names kRootInode, or Proof().
+template <typename Request>
+Proof find_root_proof(const Request& request) {
+  Proof root_proof;
+  visit_request_inodes(request, [&](InodeId inode, Proof proof) {
+    if (inode == kRootInode) root_proof = proof;
+  });
+  return root_proof;
 }
 
 template <typename Response>

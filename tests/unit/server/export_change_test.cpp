@@ -208,6 +208,8 @@ TEST_F(ExportChangeTest, ResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
   CreateRequest root_request = request;
   root_request.id.slot = SlotIndex(101);
   root_request.entry.directory = kRootInode;
+  ASSERT_TRUE(is_ok(worker.run_task(worker.session->get_attributes(kRootInode))));
+  worker.host.client.get_proofs().attach_proofs(root_request);
   const InodeId created = worker.send_raw(request).value().attributes.inode;
   const InodeId created_in_root = worker.send_raw(root_request).value().attributes.inode;
   const auto resend_request = [&](const CreateRequest& copy) {
@@ -223,8 +225,22 @@ TEST_F(ExportChangeTest, ResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
   new_request.id.sequence = SequenceNumber(2);
   new_request.entry.name = "refused";
   EXPECT_EQ(get_error_code(worker.send_raw(new_request)), ErrorCode::kStaleInode);
-  // The check is expected to fail, because a request does not say which root it means.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resend_request(root_request), created_in_root), "root_request");
+  EXPECT_EQ(resend_request(root_request), created_in_root);
+  EXPECT_EQ(get_error_code(run_client(session_->lookup_entry({}, {private_, "new"}))),
+            ErrorCode::kNotFound);
+}
+
+TEST_F(ExportChangeTest, NewChangeOfTheRootRunsInTheDirectoryThatIsExportedNow) {
+  RestrictedClient worker = start_worker();
+  ASSERT_TRUE(is_ok(worker.run_task(worker.session->get_attributes(kRootInode))));
+  ASSERT_TRUE(is_ok(remove_show_export()));
+  rename_entry({kRootInode, "show"}, {kRootInode, "delivered"});
+  rename_entry({kRootInode, "private"}, {kRootInode, "show"});
+  ASSERT_TRUE(is_ok(set_export("/show", /*is_read_only=*/false)));
+  EXPECT_TRUE(is_ok(worker.run_task(worker.session->create_directory({}, {kRootInode, "new"}))));
+  EXPECT_TRUE(is_ok(run_client(session_->lookup_entry({}, {private_, "new"}))));
+  EXPECT_EQ(get_error_code(run_client(session_->lookup_entry({}, {show_, "new"}))),
+            ErrorCode::kNotFound);
 }
 
 class MapConfirmationTest : public ExportChangeTest {
