@@ -48,6 +48,7 @@ std::string get_operation_name(MethodId method) {
       {ReplaceExpectedDirectoryRequest::kMethod, "replace_directory"},
       {ReadDirectoryRequest::kMethod, "readdir"},
       {GetDirectoryLayoutRequest::kMethod, "get_layout"},
+      {OpenDirectoryRequest::kMethod, "opendir"},
       {GetParentRequest::kMethod, "get_parent"},
       {GetAttributesRequest::kMethod, "getattr"},
       {SetAttributesRequest::kMethod, "setattr"},

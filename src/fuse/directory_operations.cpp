@@ -2,6 +2,7 @@
 // the server's cookies.
 #include "fuse/conversions.h"
 #include "fuse/dispatch.h"
+#include "protocol/export_operations.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -68,9 +69,11 @@ void record_buffered_listing(MountState& state, HandleId id) {
 }
 
 // The right to list is checked at the open, but the servers check it for each page. So after a
-// chmod the listing continues as root, or, if that is squashed, as the directory's owner.
+// chmod the listing continues as root, or, if that is squashed, with `listing_proof`. Without one,
+// as from a node of release 0.3.0, it has the rights of the directory's owner.
 Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandle& handle,
                                                                   InodeId inode,
+                                                                  Proof listing_proof,
                                                                   DirectoryCookie cookie) {
   auto entries = co_await handle.reader.read_entries_after(cookie);
   if (!has_error(entries, ErrorCode::kAccessDenied)) co_return entries;
@@ -78,6 +81,7 @@ Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandl
                       co_await handle.session->get_directory_permissions(inode));
   handle.reader.set_credentials(
       {handle.session->squashes_root() ? permissions.user : kRootUser, permissions.group});
+  handle.reader.set_listing_proof(listing_proof);
   co_return co_await handle.reader.read_entries_after(cookie);
 }
 
@@ -112,6 +116,22 @@ Task<Result<bool>> is_directory_removed(Request& request, KernelNodeId id) {
   co_return co_await is_directory_unlinked(request, id);
 }
 
+Task<Status> check_listing_access(Request& request, KernelNodeId node, Credentials credentials) {
+  client::Session& session = *request.get_session();
+  const InodeId inode = request.get_inode(node);
+  Proof& listing_proof = request.get_state().nodes.get_directory(node).listing_proof;
+  // Another directory can become the root.
+  if (session.squashes_root() && (listing_proof == Proof() || node == kRootNode)) {
+    const auto response = co_await session.call(OpenDirectoryRequest{credentials, inode});
+    if (has_error(response, ErrorCode::kAccessDenied)) co_return make_error(response.error());
+    if (response) {
+      listing_proof = response->listing_proof;
+      co_return Status();
+    }
+  }
+  co_return co_await session.check_access(std::move(credentials), inode, kAccessRead);
+}
+
 // No entries are fetched yet: programs open a directory, change it, and then list that descriptor.
 Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file_info file) {
   MountState& state = request.get_state();
@@ -119,7 +139,7 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
   const InodeId inode = request.get_inode(node);
   Credentials credentials = request.read_credentials();
   if (credentials.user != kRootUser || session->squashes_root()) {
-    const Status access = co_await session->check_access(credentials, inode, kAccessRead);
+    const Status access = co_await check_listing_access(request, node, credentials);
     const bool is_removed = has_error(access, ErrorCode::kStaleInode) &&
                             (co_await is_directory_removed(request, node)).value_or(false);
     if (!is_removed) CO_RETURN_IF_ERROR(access);
@@ -143,7 +163,9 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   handle.session = request.get_session();
   handle.reader.set_session(*handle.session);
   const DirectoryCookie cookie(offset > kOffsetAfterParent ? offset : 0);
-  const auto entries = co_await read_open_directory(handle, request.get_inode(node), cookie);
+  const KernelDirectory& directory = request.get_state().nodes.get_directory(node);
+  const auto entries = co_await read_open_directory(handle, request.get_inode(node),
+                                                    directory.listing_proof, cookie);
   // The C library takes ENOENT for the end of a listing. That is right only for a removed
   // directory, and not for one of a deleted snapshot or of a replaced export.
   if (has_error(entries, ErrorCode::kStaleInode)) {
@@ -154,7 +176,6 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
 
   // The kernel's buffer is at least a page, so these two entries fit.
   ListingReply reply(request, std::min(capacity, kMaximumListingReplySize));
-  const KernelDirectory& directory = request.get_state().nodes.get_directory(node);
   if (offset < kOffsetAfterSelf) {
     reply.add_entry(make_dot_entry(".", directory.attributes.inode, kOffsetAfterSelf));
   }

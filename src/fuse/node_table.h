@@ -87,6 +87,8 @@ struct KernelDirectory {
   // A walk that enters a mount point sends no request for it.
   bool may_be_mount_point = false;
   uint32_t handle_count = 0;
+  // See ReadDirectoryRequest. Only a mount whose root is squashed obtains it.
+  Proof listing_proof;
 };
 
 struct HeldInode;

@@ -57,6 +57,7 @@ ClientAccess ClientAccess::create_for_root(const ClusterMap& map, const PeerIden
   access.root_ = root;
   access.inode_key_ = derive_key(map, "inode", std::to_string(access.root_.value));
   access.session_key_ = derive_key(map, "session", identity.name);
+  access.listing_key_ = derive_key(map, "listing", identity.name);
   access.private_id_key_ = derive_key(map, "id", identity.name);
   return access;
 }
@@ -91,6 +92,19 @@ Status ClientAccess::admit_inode(InodeId& inode, Proof proof) const {
   if (inode == root_ || proof == compute_inode_proof(inode)) return {};
   return make_error(ErrorCode::kStaleInode, "inode {} was not reached through the export",
                     convert_inode(inode));
+}
+
+Proof ClientAccess::compute_listing_proof(InodeId directory) const {
+  return compute_proof(listing_key_, directory.value);
+}
+
+void ClientAccess::apply_listing_proof(ReadDirectoryRequest& request) const {
+  const Proof proof = std::exchange(request.listing_proof, {});
+  const InodeId directory = convert_inode(request.directory);
+  // The credentials select the entries of a `.snapshot` directory.
+  if (proof != compute_listing_proof(directory) || is_snapshot_directory(directory)) return;
+  request.credentials = {kRootUser};
+  request.with_attributes = false;
 }
 
 Status ClientAccess::check_session(std::optional<SessionId> session, Proof proof) const {

@@ -43,6 +43,9 @@ class ClientAccess {
   void convert_response(CreateSessionResponse& response) const;
   void convert_response(RecallBatch& recalls) const;
 
+  // `directory` is in the cluster's view.
+  [[nodiscard]] Proof compute_listing_proof(InodeId directory) const;
+
   [[nodiscard]] InodeId get_export_root() const { return root_; }
   [[nodiscard]] bool squashes_root() const { return squashes_root_; }
   [[nodiscard]] bool is_confined() const { return root_ != kRootInode; }
@@ -55,6 +58,7 @@ class ClientAccess {
   [[nodiscard]] Proof compute_inode_proof(InodeId inode) const;
   void convert_attributes(Attributes& attributes) const;
   Status admit_inode(InodeId& inode, Proof proof) const;
+  void apply_listing_proof(ReadDirectoryRequest& request) const;
   [[nodiscard]] Status check_session(std::optional<SessionId> session, Proof proof) const;
   static Status admit_request_id(RequestId& id, MethodId method);
   // Maps an id that the client chose to one that no other credential can choose.
@@ -70,6 +74,7 @@ class ClientAccess {
   bool squashes_root_ = true;
   HashKey inode_key_{};
   HashKey session_key_{};
+  HashKey listing_key_{};
   HashKey private_id_key_{};
 };
 
@@ -92,6 +97,7 @@ Status ClientAccess::admit_request(Request& request) const {
   if constexpr (requires { request.credentials; }) {
     if (squashes_root_) squash_root(request.credentials);
   }
+  if constexpr (std::is_same_v<Request, ReadDirectoryRequest>) apply_listing_proof(request);
   if constexpr (requires { request.holder; }) {
     // An export that gets another root also gets other holders, whose caches start empty.
     request.holder.id = LeaseHolderId(make_private_id(request.holder.id.value ^ root_.value));

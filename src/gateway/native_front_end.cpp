@@ -127,6 +127,20 @@ auto start_request(Gateway& gateway, GetParentRequest request, const ClientAcces
                               access != nullptr ? access->get_export_root() : kRootInode);
 }
 
+Task<Result<OpenDirectoryResponse>> open_directory(Gateway& gateway, OpenDirectoryRequest request,
+                                                   Proof listing_proof) {
+  CO_RETURN_IF_ERROR(co_await gateway.execute_request(
+      CheckAccessRequest{std::move(request.credentials), request.directory, kAccessRead}));
+  co_return OpenDirectoryResponse{listing_proof};
+}
+
+auto start_request(Gateway& gateway, OpenDirectoryRequest request, const ClientAccess* access,
+                   rpc::CallContext /*call*/) {
+  const Proof proof =
+      access != nullptr ? access->compute_listing_proof(request.directory) : Proof();
+  return open_directory(gateway, std::move(request), proof);
+}
+
 Task<Result<RootSquashing>> get_root_squashing(const ShardRouter& router, Gateway& gateway,
                                                rpc::CallContext call) {
   if (call.identity->role != PeerRole::kClient) co_return RootSquashing();
@@ -382,7 +396,7 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       UploadRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
       CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, RenewLeaseRequest,
       AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, LeasedRequest<GetAttributesRequest>,
-      LeasedRequest<ReadDirectoryRequest>, GetParentRequest>(router, gateway);
+      LeasedRequest<ReadDirectoryRequest>, GetParentRequest, OpenDirectoryRequest>(router, gateway);
 }
 
 }  // namespace reelfs::gateway

@@ -1,5 +1,5 @@
-// Requests of a client whose credential is limited to an export. A node of release 0.3.0 or earlier
-// refuses these methods.
+// Requests of a client whose credential is limited to an export, or whose root is squashed. A node
+// of release 0.3.0 or earlier refuses these methods.
 #pragma once
 
 #include "protocol/types.h"
@@ -14,6 +14,21 @@ struct GetParentRequest {
   using Response = Attributes;
 
   InodeId inode;
+  RequestProofs proofs;
+};
+
+struct OpenDirectoryResponse {
+  // For ReadDirectoryRequest::listing_proof. Proof() unless the sender has the role kClient.
+  Proof listing_proof;
+};
+
+// Checks the right to list `directory`.
+struct OpenDirectoryRequest {
+  static constexpr MethodId kMethod{307};
+  using Response = OpenDirectoryResponse;
+
+  Credentials credentials;
+  InodeId directory;
   RequestProofs proofs;
 };
 

@@ -131,6 +131,9 @@ struct ReadDirectoryRequest {
   uint32_t entry_limit = kMaximumEntryCount;
   bool with_attributes = false;
   RequestProofs proofs;
+  // From an OpenDirectoryRequest. If it is valid, the directory's permissions are not checked, and
+  // no attributes are returned.
+  Proof listing_proof;
 
   [[nodiscard]] size_t estimate_response_size() const {
     return std::min(entry_limit, kMaximumEntryCount) *

@@ -245,13 +245,21 @@ TEST_F(MountExportTest, SquashedRootCannotEnterAPrivateDirectoryWithChroot) {
                              1, "Permission denied"));
 }
 
-// The check is expected to fail, because the mount cannot act as root.
 TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
   ASSERT_TRUE(mount_export(""));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script(R"sh(
+  EXPECT_TRUE(run_script(R"sh(
     perl -e 'opendir(D, "show") && chmod(0700, "a/show") or die; defined(readdir(D)) or die $!'
-  )sh")),
-                          "Permission denied");
+  )sh"));
+}
+
+TEST_F(MountExportTest, OpenDirectoryStaysReadableWithoutAnyPermission) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    install -d -o 4001 -m 755 a/show/shot; touch a/show/shot/frame
+    perl -e 'opendir(D, "show/shot") && chmod(0, "a/show/shot") or die $!;
+      for (1, 2) { grep($_ eq "frame", readdir(D)) or die "readdir: $!"; rewinddir(D) }
+      opendir(E, "show/shot") || stat("show/shot/frame") and die "the mode was ignored"'
+  )sh"));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace {
 TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
   const std::set<uint16_t> client_methods = {
       300, 301, 302, 303, 304, 305, 308, 309,  // Directory entries
+      307,                                     // Listing proofs
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
       318, 319,                                // Conditional deletions
       320, 321, 322, 323, 324, 325, 326, 327,  // Content

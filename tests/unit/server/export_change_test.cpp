@@ -5,6 +5,7 @@
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
 #include "controller/snapshot_requests.h"
+#include "protocol/export_operations.h"
 #include "restricted_client.h"
 
 namespace reelfs::server {
@@ -241,6 +242,29 @@ TEST_F(ExportChangeTest, NewChangeOfTheRootRunsInTheDirectoryThatIsExportedNow) 
   EXPECT_TRUE(is_ok(run_client(session_->lookup_entry({}, {private_, "new"}))));
   EXPECT_EQ(get_error_code(run_client(session_->lookup_entry({}, {show_, "new"}))),
             ErrorCode::kNotFound);
+}
+
+TEST_F(ExportChangeTest, ListingProofGrantsOnlyTheNamesOfOneDirectoryToOneCredential) {
+  export_show(/*is_read_only=*/true, /*squashes_root=*/true);
+  RestrictedClient worker = start_worker();
+  RestrictedClient other_worker = start_worker("other");
+  const InodeId shot =
+      worker.run_task(client::resolve_path(*worker.session, {}, "/shot")).value().inode;
+  const OpenDirectoryRequest open_request{{}, kRootInode};
+  ReadDirectoryRequest request{.directory = kRootInode, .with_attributes = true};
+  const Proof proof = worker.send_raw(open_request).value().listing_proof;
+  for (const InodeId directory : {show_, shot})
+    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = directory, .mode = 0700}))));
+  EXPECT_EQ(get_error_code(worker.send_raw(open_request)), ErrorCode::kAccessDenied);
+  EXPECT_EQ(get_error_code(worker.send_raw(request)), ErrorCode::kAccessDenied);
+  request.listing_proof = proof;
+  const std::vector<DirectoryEntry> entries = worker.send_raw(request).value().entries;
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_FALSE(entries.front().attributes.has_value());
+  EXPECT_EQ(get_error_code(other_worker.send_raw(request)), ErrorCode::kAccessDenied);
+  request.directory = shot;
+  EXPECT_EQ(get_error_code(worker.run_task(worker.session->call(request))),
+            ErrorCode::kAccessDenied);
 }
 
 class MapConfirmationTest : public ExportChangeTest {
