@@ -16,11 +16,14 @@ constexpr size_t kMaximumAdditionalRereadCount = 256;
 
 // Entries that were read at different instants.
 struct EntryBatch {
+  [[nodiscard]] bool contains_link(const DirectoryEntry& entry) const {
+    return indexes.contains({entry.inode, assign_replacement_flag(entry.link, false)}) ||
+           earlier_links.contains_link(entry.inode, entry.link);
+  }
   // Returns false if the link of `entry` has been listed and its name may be omitted.
   bool add_link(const DirectoryEntry& entry, size_t index) {
     const std::pair link(entry.inode, assign_replacement_flag(entry.link, false));
-    if (!has_replacement_flag(entry.link) &&
-        (indexes.contains(link) || earlier_links.contains_link(entry.inode, entry.link))) {
+    if (!has_replacement_flag(entry.link) && contains_link(entry)) {
       record_coverage("client.renamed_entry_listed_again");
       return false;
     }
@@ -38,26 +41,51 @@ struct EntryBatch {
   std::vector<size_t> outdated_indexes;
 };
 
+// Returns nothing if the name of `entry` has been removed.
+Task<Result<std::optional<DirectoryEntry>>> reread_entry(Session& session,
+                                                         ReadDirectoryRequest request,
+                                                         const DirectoryEntry& entry) {
+  request.entry_limit = 1;
+  request.cookie = DirectoryCookie(entry.cookie.value - 1);
+  CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page,
+                      co_await session.read_directory(std::move(request)));
+  if (page.entries.empty() || page.entries.front().name != entry.name ||
+      page.entries.front().cookie != entry.cookie) {
+    co_return std::nullopt;
+  }
+  co_return std::move(page.entries.front());
+}
+
 Task<Status> reread_outdated_entries(Session& session, ReadDirectoryRequest request,
                                      EntryBatch& batch) {
-  request.entry_limit = 1;
   for (size_t remaining_count = 2 * batch.outdated_indexes.size() + kMaximumAdditionalRereadCount;
        remaining_count > 0 && !batch.outdated_indexes.empty(); --remaining_count) {
     const size_t index = batch.outdated_indexes.back();
     batch.outdated_indexes.pop_back();
     DirectoryEntry& entry = batch.entries[index];
-    request.cookie = DirectoryCookie(entry.cookie.value - 1);
-    CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await session.read_directory(request));
-    if (!page.entries.empty() && page.entries.front().name == entry.name &&
-        page.entries.front().cookie == entry.cookie &&
-        batch.add_link(page.entries.front(), index)) {
-      entry = std::move(page.entries.front());
+    CO_ASSIGN_OR_RETURN(auto current, co_await reread_entry(session, request, entry));
+    if (current && batch.add_link(*current, index)) {
+      entry = std::move(*current);
     } else {
       entry.name.clear();
     }
   }
   std::erase_if(batch.entries, [](const DirectoryEntry& entry) { return entry.name.empty(); });
   co_return Status();
+}
+
+// A link of an earlier batch has got its second name during the listing. So that name has had its
+// previous target during the listing too.
+Task<> restore_replaced_targets(Session& session, ReadDirectoryRequest request, EntryBatch& batch) {
+  request.returns_replaced_targets = true;
+  for (size_t index = 0; index < batch.entries.size(); ++index) {
+    DirectoryEntry& entry = batch.entries[index];
+    if (!batch.earlier_links.contains_link(entry.inode, entry.link)) continue;
+    auto replaced = (co_await reread_entry(session, request, entry)).value_or(std::nullopt);
+    if (!replaced || batch.contains_link(*replaced)) continue;
+    entry = std::move(*replaced);
+    batch.add_link(entry, index);
+  }
 }
 
 }  // namespace
@@ -147,6 +175,7 @@ Task<Status> DirectoryReader::fetch_entries() {
     }
   }
   CO_RETURN_IF_ERROR(co_await reread_outdated_entries(*session_, request, batch));
+  co_await restore_replaced_targets(*session_, request, batch);
   has_page_ = true;
   is_last_page_ = is_last_page;
   end_cookie_ = request.cookie;

@@ -17,7 +17,7 @@ namespace reelfs::client {
 // was filled quickly.
 //
 // A link that replaces another name is returned at most once among the entries that are read ahead
-// together.
+// together. In a later batch that name has its previous target, unless that has been returned too.
 class DirectoryReader {
  public:
   static constexpr size_t kMaximumReadAheadCount = 65536;

@@ -212,7 +212,8 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
 }
 
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
-  if (request.listing_proof != Proof()) co_return co_await client_.call(route_, std::move(request));
+  if (request.listing_proof != Proof() || request.returns_replaced_targets)
+    co_return co_await client_.call(route_, std::move(request));
   const bool was_refused = is_refused({request.directory, ReadKind::kEntries});
   if (!co_await lease_.acquire_lease() || (was_refused && request.with_attributes))
     co_return co_await client_.call(route_, std::move(request));

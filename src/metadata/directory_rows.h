@@ -26,6 +26,8 @@ struct BucketEntry {
   std::string name;
   EntryTarget target;
   uint8_t collision_index = 0;
+  // The previous target of the name. From feature version 3. Its inode may no longer exist.
+  std::optional<EntryTarget> replaced_target;
 };
 
 // The entries whose names have one hash, ordered by collision_index. Almost always one.

@@ -134,6 +134,9 @@ struct ReadDirectoryRequest {
   // From an OpenDirectoryRequest. If it is valid, the directory's permissions are not checked, and
   // no attributes are returned.
   Proof listing_proof;
+  // Each name that a rename has replaced is returned with its previous target, and no entry has
+  // attributes. A node of release 0.3.0 refuses this.
+  bool returns_replaced_targets = false;
 
   [[nodiscard]] size_t estimate_response_size() const {
     return std::min(entry_limit, kMaximumEntryCount) *

@@ -26,9 +26,10 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
                         access_mask);
   };
   RETURN_IF_ERROR(check_directory_access(kAccessRead));
-  PartitionPage page{
-      .next_cookie = make_cookie_before(partition.end),
-      .may_read_attributes = listing.with_attributes && check_directory_access(kAccessExecute)};
+  PartitionPage page{.next_cookie = make_cookie_before(partition.end),
+                     .may_read_attributes = listing.with_attributes &&
+                                            !listing.returns_replaced_targets &&
+                                            check_directory_access(kAccessExecute)};
   // The first bucket may have no entry after the cookie, and one more row shows that a page is
   // full.
   const size_t row_limit = listing.entry_limit + 2;
@@ -44,7 +45,9 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
         page.next_cookie = page.entries.back().cookie;
         return page;
       }
-      const auto& [inode, type, link] = entry.target;
+      const auto& [inode, type, link] = listing.returns_replaced_targets
+                                            ? entry.replaced_target.value_or(entry.target)
+                                            : entry.target;
       page.entries.push_back({std::move(entry.name), inode, type, link, cookie});
       if (page.may_read_attributes) {
         page.entries.back().attributes = load_local_attributes(leader, view, inode);

@@ -222,6 +222,10 @@ class EffectWriter {
     BucketRow bucket = load_bucket(view_, directory, hash);
     const std::optional<EntryTarget> old_target = find_target(bucket, name);
     update_bucket(bucket, name, target);
+    if (old_target && target) {
+      std::ranges::find(bucket, name, &BucketEntry::name)->replaced_target =
+          context_.feature_version >= kFeatureVersion3 ? old_target : std::nullopt;
+    }
     if (bucket.empty()) {
       view_.erase_row(make_bucket_key(directory, hash));
     } else {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/directory_reader.h"
 #include "runtime/wait_for_all.h"
@@ -151,17 +150,6 @@ CO_TEST_F(SessionTest, ListingReadsLessAheadAfterAReleaseUntilItRestarts) {
   EXPECT_LT(reread_count, kEntryCount);
   CO_ASSERT_OK(co_await reader.read_entries_after(DirectoryCookie()));
   EXPECT_EQ(reader.get_buffered_count(), kEntryCount);
-}
-
-// The check is expected to fail, because the temporary name has already been returned.
-CO_TEST_F(SessionTest, ReplacingLinkAppearsInOnlyOneBatch) {
-  state.entries = {make_entry("temporary", 10, 3), make_entry("b", 11, 4),
-                   make_entry("final", 12, 5)};
-  DirectoryReader reader(*session_, {}, kRootInode);
-  CO_ASSERT_OK(co_await reader.read_next_entries());
-  state.entries = {make_entry("b", 11, 4), make_entry("final", 10, 5, 1)};
-  CO_ASSERT_OK_AND_ASSIGN(const auto page, co_await reader.read_next_entries());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(page.front().inode, InodeId(10)), "inode");
 }
 
 TEST(LinkSetTest, StoresTenMillionDenseInodesInFewBlocks) {
