@@ -44,9 +44,10 @@ class KernelStack {
     return absl::StrContains(frames_, " fuse_lookup+") && !is_path_walk();
   }
 
-  // True in a system call through int 0x80, which has the numbers of a 32-bit program.
+  // True in a system call through int 0x80 or the 32-bit vDSO, which has the numbers of i386.
   [[nodiscard]] bool is_32_bit_call() const {
-    return absl::StrContains(frames_, "_int80_") || absl::StrContains(frames_, "_INT80_");
+    return absl::StrContains(frames_, "_int80_") || absl::StrContains(frames_, "_INT80_") ||
+           absl::StrContains(frames_, "do_fast_syscall_32+");
   }
 
   // True if the outermost frame is that of an interrupt, so the thread is in no system call.

@@ -27,7 +27,11 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   if (!is_squashed && !session.may_have_export() && !is_snapshot_inode(inode)) co_return Status();
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
-  const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+  SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+  if (call.is_known() && !call.is_decoded() &&
+      KernelStack(read_kernel_stack(thread_id)).is_32_bit_call()) {
+    call = call.convert_32_bit_call();
+  }
   const KernelNode& node = state.nodes.get_node(id);
   const bool is_special = node.last_attributes && !S_ISREG(node.last_attributes->st_mode);
   uint8_t access_mask = call.get_access_mask() | (is_special ? call.get_open_access_mask() : 0);

@@ -15,26 +15,58 @@ bool is_one_of(int64_t number, std::initializer_list<int64_t> numbers) {
   return std::ranges::find(numbers, number) != numbers.end();
 }
 
+struct Registers {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments = {};
+  // 0 if the description is incomplete.
+  uint64_t stack_pointer = 0;
+};
+
+Registers parse_registers(const char* description) {
+  char* position = nullptr;
+  Registers registers{std::strtoll(description, &position, 10)};
+  for (uint64_t& argument : registers.arguments) {
+    if (*position != ' ') return registers;
+    argument = std::strtoull(position, &position, 16);
+  }
+  registers.stack_pointer = std::strtoull(position, nullptr, 16);
+  return registers;
+}
+
 }  // namespace
 
 bool may_be_32_bit_call(const std::string& description) {
-  // On i386: open, mount, rename, symlink, oldlstat, readlink, uselib, swapon, truncate, fchdir,
-  // stat64, statfs64, renameat and renameat2.
+  // On i386: open, creat, mount, access, rename, symlink, oldlstat, readlink, uselib, swapon,
+  // truncate, fchdir, stat64, statfs64, openat, renameat, faccessat and renameat2.
   return is_one_of(std::strtoll(description.c_str(), nullptr, 10),
-                   {5, 21, 38, 83, 84, 85, 86, 87, 92, 133, 195, 268, 302, 353});
+                   {5, 8, 21, 33, 38, 83, 84, 85, 86, 87, 92, 133, 195, 268, 295, 302, 307, 353});
 }
 
 SystemCall::SystemCall(std::string description) : description_(std::move(description)) {
-  char* position = description_.data();
-  const int64_t number = std::strtoll(position, &position, 10);
-  std::array<uint64_t, 6> arguments = {};
-  for (uint64_t& argument : arguments) {
-    if (*position != ' ') return;
-    argument = std::strtoull(position, &position, 16);
-  }
+  const Registers registers = parse_registers(description_.c_str());
   // A worker of io_uring has no user stack, and shows the call in which its creator was.
-  const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
-  if (stack_pointer <= UINT32_MAX) return;
+  if (registers.stack_pointer > UINT32_MAX) decode_arguments(registers.number, registers.arguments);
+}
+
+SystemCall SystemCall::convert_32_bit_call() const {
+  static constexpr auto kNativeNumbers =
+      std::to_array<std::pair<int64_t, int64_t>>({{5, SYS_open},
+                                                  {8, SYS_creat},
+                                                  {33, SYS_access},
+                                                  {295, SYS_openat},
+                                                  {307, SYS_faccessat},
+                                                  {439, SYS_faccessat2}});
+  constexpr std::string_view kPrefix = "int80 ";
+  const Registers registers = parse_registers(
+      description_.c_str() + (description_.starts_with(kPrefix) ? kPrefix.size() : 0));
+  SystemCall call;
+  for (const auto& [number, native_number] : kNativeNumbers) {
+    if (number == registers.number) call.decode_arguments(native_number, registers.arguments);
+  }
+  return call;
+}
+
+void SystemCall::decode_arguments(int64_t number, const Arguments& arguments) {
   number_ = number;
   if (number_ == SYS_open) open_flags_ = arguments[1];
   if (number_ == SYS_openat) open_flags_ = arguments[2];
@@ -80,6 +112,7 @@ bool SystemCall::is_access() const {
 bool SystemCall::is_chdir() const { return is_one_of(number_, {SYS_chdir, SYS_fchdir}); }
 
 uint8_t SystemCall::get_open_access_mask() const {
+  if (number_ == SYS_creat) return W_OK;
   if (!is_one_of(number_, {SYS_open, SYS_openat}) || (open_flags_ & O_PATH) != 0) return 0;
   const uint64_t mode = open_flags_ & O_ACCMODE;
   return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);

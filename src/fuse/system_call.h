@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -12,6 +13,9 @@ class SystemCall {
   SystemCall() = default;
   // `description` is the result of read_system_call.
   explicit SystemCall(std::string description);
+  // Requires a 32-bit call. Returns the equivalent of an access or an open, and else an unknown
+  // call.
+  [[nodiscard]] SystemCall convert_32_bit_call() const;
 
   [[nodiscard]] bool is_known() const { return !description_.empty(); }
   // False also for a worker of io_uring, and for a 32-bit program, whose calls have other numbers.
@@ -54,6 +58,9 @@ class SystemCall {
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
  private:
+  using Arguments = std::array<uint64_t, 6>;
+
+  void decode_arguments(int64_t number, const Arguments& arguments);
   [[nodiscard]] bool is_access() const;
   [[nodiscard]] bool is_chdir() const;
 

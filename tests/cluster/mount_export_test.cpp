@@ -1,6 +1,8 @@
 // Mounts of an export, whose root is squashed and whose rules and location can change.
 #include <gtest/gtest-spi.h>
+#include <linux/openat2.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 
 #include <future>
 
@@ -243,6 +245,45 @@ TEST_F(MountExportTest, SquashedRootCannotEnterAPrivateDirectoryWithChroot) {
     install -d -o 4001 -m 700 a/show/private; perl -e 'chroot("show/private") or warn($!), exit 1'
   )sh",
                              1, "Permission denied"));
+}
+
+TEST_F(MountExportTest, SquashedRootOfA32BitProgramIsRefused) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  // The program makes one call, and exits with its errno. AT_SYSINFO is the first auxiliary value.
+  const std::string functions = R"sh(
+    expect_errno() {
+      as --32 -o call.o <<<".globl _start; _start: mov 20(%esp), %ebp; $2; $instruction
+        neg %eax; mov %eax, %ebx; mov \$1, %eax; int \$0x80; path: .asciz \"show/fifo\""
+      ld -m elf_i386 -o call call.o
+      status=0; env -i ./call || status=$?
+      ((status == $1)) || { echo "$2; $instruction: status=$status"; exit 1; }
+    }
+    instruction='int $0x80'
+  )sh";
+  // The shell's status for ENOEXEC is 126.
+  if (run_script(functions + "expect_errno 126 'mov $33, %eax; mov $path, %ebx'"))
+    GTEST_SKIP() << "the kernel runs no 32-bit programs";
+  EXPECT_TRUE(run_script(functions + R"sh(
+    mkfifo -m 604 a/show/fifo
+    for instruction in 'int $0x80' 'call *%ebp'; do
+      # access with R_OK and W_OK, and open with O_RDWR
+      expect_errno 0 'mov $33, %eax; mov $path, %ebx; mov $4, %ecx'
+      for number in 33 5; do expect_errno 13 'mov $'$number', %eax; mov $path, %ebx; mov $2, %ecx'; done
+      # openat, faccessat and faccessat2
+      for number in 295 307 439; do
+        expect_errno 13 'mov $'$number', %eax; mov $-100, %ebx; mov $path, %ecx; mov $2, %edx'
+      done
+    done
+  )sh"));
+}
+
+TEST_F(MountExportTest, KnownIssueSquashedRootCannotOpenAPrivateFifoWithOpenat2) {
+  ASSERT_TRUE(mount_export(""));
+  ASSERT_TRUE(run_script("mkfifo -m 600 a/show/fifo"));
+  const open_how options{.flags = O_RDWR | O_CLOEXEC};
+  const FileDescriptor fifo(static_cast<int>(
+      syscall(SYS_openat2, AT_FDCWD, get_path("show/fifo").c_str(), &options, sizeof(options))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fifo.is_open()), "is_open");
 }
 
 TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
