@@ -1,6 +1,7 @@
 // Callers that are killed, that exit, or that are outside the daemon's PID namespace.
 #include <grp.h>
 #include <gtest/gtest-spi.h>
+#include <linux/fuse.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
@@ -252,6 +253,26 @@ TEST_F(MountSemanticsTest, CallerThatProcHidesHasTheGroupsOfTheNameService) {
         umount inner
       done'
   )sh"));
+}
+
+TEST_F(MountSemanticsTest, KnownIssueInvisibleRenameWithALongDelayLosesToAnEqualOne) {
+  const Outcome outcome = run_script(
+      fmt::format("reply_length={}", sizeof(fuse_out_header) + sizeof(fuse_entry_out)) + R"sh(
+    mkdir inner; touch b/task
+    export REELFS_DELAY_DIRECTORY=$PWD
+    unshare --pid --fork env LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
+      reelfs mount --foreground --config cluster/client.toml inner &>inner.log &
+    trap 'rm -f delayed; umount -l inner; wait' EXIT
+    until mountpoint -q inner; do kill -0 $!; sleep 0.05; done
+    touch delay-$reply_length
+    perl -e 'rename("inner/task", "inner/claimed") and die "both succeeded"; $!{ENOENT} or die $!' &
+    until test -e delayed; do kill -0 $!; sleep 0.05; done
+    mv b/task b/claimed
+    sleep 1.1
+    rm delayed
+    wait $!
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "both succeeded at -e");
 }
 
 // The parameter is an option of unshare.
