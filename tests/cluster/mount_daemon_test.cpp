@@ -1,4 +1,5 @@
 // The mount's daemon as a process: its death, and its use by a user other than root.
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 
@@ -71,6 +72,34 @@ TEST_P(KilledDaemonTest, CallsFailAlthoughAnInvalidationWasWaiting) {
 
 // SIGSYS dumps core, as a crash does, and has no handler.
 INSTANTIATE_TEST_SUITE_P(Signals, KilledDaemonTest, testing::Values(SIGKILL, SIGSYS));
+
+// The end of a PID namespace kills all of its processes, as the kill of a cgroup does. The reply to
+// a read, of 16 + 7 bytes, is withheld, and the invalidation of a lock call waits for that page.
+TEST_F(GuestMountTest, KnownIssueCallsFailAfterTheDaemonIsKilledWithItsWatchdog) {
+  const Outcome outcome = run_in_guest(R"sh(
+    mkdir killed; printf content >b/file
+    REELFS_DELAY_DIRECTORY=$PWD setsid unshare --pid --kill-child sh -c \
+      'LD_PRELOAD=$0 reelfs mount --config "$1" --busy-poll 0 --foreground killed; :' \
+      )sh" DELAYED_MESSAGE_LIBRARY R"sh( "$OLDPWD"/cluster/client.toml &>killed.log &
+    session=$!
+    trap 'umount -flc killed' EXIT
+    until mountpoint -q killed; do kill -0 $session; sleep 0.05; done
+    exec 3<killed/file 4<killed/file
+    touch delay-23
+    head -c 1 <&3 &
+    reader=$!
+    until test -e delayed; do kill -0 $reader; sleep 0.05; done
+    printf changed 1<>b/file
+    flock 4 3<&- &
+    exec 3<&- 4<&-
+    SECONDS=0
+    until ((SECONDS > 10)) || ps -L -s $session -o state=,comm= | grep -x 'D invalidate'; do sleep 0.05; done
+    kill -KILL $session
+    timeout 2 tail --pid=$reader -s 0.05 -f /dev/null || { echo "reader_status=$?"; exit 1; }
+  )sh");
+  if (outcome) GTEST_SKIP() << "no invalidation has kept the device open";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "reader_status=124");
+}
 
 TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
   std::ofstream(get_path("as-user")) << R"sh(
