@@ -119,9 +119,13 @@ KernelConnection::~KernelConnection() {
   watcher_.reset();
   if (session_ == nullptr) return;
   // libfuse unmounts by path, unless the connection has ended. Then it only frees memory.
-  pollfd device{.fd = fuse_session_fd(session_)};
-  if (owns_mount_point_ || poll(&device, 1, 0) == 1) fuse_session_unmount(session_);
+  if (owns_mount_point_ || has_ended()) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
+}
+
+bool KernelConnection::has_ended() const {
+  pollfd device{.fd = fuse_session_fd(session_)};
+  return poll(&device, 1, 0) == 1;
 }
 
 Status KernelConnection::mount_device(const std::string& mount_point,

@@ -43,6 +43,8 @@ class KernelConnection {
   // `on_unmount` is called when the kernel ends the connection.
   Status mount_device(const std::string& mount_point, const std::vector<std::string>& flags,
                       fuse_lowlevel_ops operations, Callback on_unmount);
+  // True after an unmount or an abort. Requires that mount_device has succeeded. Thread-safe.
+  [[nodiscard]] bool has_ended() const;
   // Keeps the destructor from unmounting whatever is at the mount point now.
   void disown_mount_point() { owns_mount_point_ = false; }
 

@@ -139,8 +139,10 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
     stop_signals.wait_for_signal();
   }
   const Status stop_status = run_task_on_loop(loop, stop_serving(*state));
-  // After umount -l or a move, the path can lead to another mount.
-  if (device && find_device_number(AT_FDCWD, options.mount_point) != *device)
+  // After umount -l or a move, the path can lead to another mount. After an unmount, its lookup
+  // would make autofs mount it again.
+  if (device && !state->kernel.has_ended() &&
+      find_device_number(AT_FDCWD, options.mount_point) != *device)
     run_on_loop(loop, [&] { state->kernel.disown_mount_point(); });
   run_on_loop(loop, [&] { state.reset(); });
   process->stop_threads();

@@ -214,5 +214,19 @@ TEST_F(GuestMountTest, MountsOnAnAutofsTrigger) {
   )sh"));
 }
 
+// The daemon would wait for the answer to the request that it has triggered.
+TEST_F(GuestMountTest, ExitingDaemonTriggersNoAutomount) {
+  EXPECT_TRUE(run_in_guest(R"sh(
+    modprobe autofs4
+    mkdir auto; mkfifo requests
+    timeout -s KILL 60 bash -euxc '
+      exec 3<>requests
+      mount -t autofs -o fd=3,minproto=5,maxproto=5,direct autofs auto
+      flock daemon.lock reelfs mount --config "$0"/cluster/client.toml --busy-poll 0 auto &>/dev/null
+      umount auto
+      flock daemon.lock true' "$OLDPWD"
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test
