@@ -19,7 +19,10 @@ constexpr Duration kMaximumWalkRetryDelay = 32ms;
 // A thread also sleeps uninterruptibly for an instant on locks that no request holds.
 constexpr int kBlockedWalkPollCount = 4;
 
-std::string make_temporary_name(KernelNodeId id) { return fmt::format(".reelfs-moving-{}", id); }
+// getcwd can show this name. It is too long for the servers, so no program can create it.
+std::string make_temporary_name(KernelNodeId id) {
+  return fmt::format(".reelfs-moving-{:0{}}", id.value, kMaximumNameLength);
+}
 
 WalkEntry make_walk_entry(const NodeTable& nodes, const KernelName& name) {
   WalkEntry entry{.parent = name.parent, .name = name.name};

@@ -160,8 +160,15 @@ bool SystemCall::may_have_create_flag() const {
   return may_create_file() || number_ == SYS_openat2;
 }
 
+// filename_lookup repeats their walk after ESTALE.
+bool SystemCall::is_plain_lookup() const {
+  return is_stat() || is_one_of(number_, {SYS_inotify_add_watch, SYS_fanotify_mark,
+                                          SYS_name_to_handle_at, SYS_chroot, SYS_utime, SYS_utimes,
+                                          SYS_futimesat, SYS_removexattr, SYS_lremovexattr});
+}
+
 bool SystemCall::is_repeatable() const {
-  return is_stat() || (needs_only_permissions() && !creates_name());
+  return is_plain_lookup() || (needs_only_permissions() && !creates_name());
 }
 
 bool SystemCall::releases_directories() const {
@@ -170,7 +177,8 @@ bool SystemCall::releases_directories() const {
 
 // openat2 can forbid symbolic links.
 bool SystemCall::follows_symlink(bool is_intermediate) const {
-  if (is_intermediate) return number_ != SYS_openat2 && (is_stat() || needs_only_permissions());
+  if (is_intermediate)
+    return number_ != SYS_openat2 && (is_plain_lookup() || needs_only_permissions());
   return is_one_of(number_, {SYS_open, SYS_openat, SYS_creat, SYS_chdir}) &&
          (open_flags_ & (O_NOFOLLOW | O_EXCL)) == 0;
 }

@@ -63,6 +63,7 @@ class SystemCall {
   void decode_arguments(int64_t number, const Arguments& arguments);
   [[nodiscard]] bool is_access() const;
   [[nodiscard]] bool is_chdir() const;
+  [[nodiscard]] bool is_plain_lookup() const;
 
   std::string description_;
   int64_t number_ = -1;

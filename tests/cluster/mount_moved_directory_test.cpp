@@ -1,4 +1,9 @@
 // The kernel's view of a directory that is in use while another mount moves it.
+#include <gtest/gtest-spi.h>
+#include <linux/fuse.h>
+#include <sys/inotify.h>
+#include <sys/syscall.h>
+
 #include "cluster/guest_mount_fixture.h"
 #include "cluster/mount_semantics_fixture.h"
 
@@ -95,6 +100,53 @@ TEST_F(MovedDirectoryTest, CallerOutsideTheDaemonsPidNamespaceFollowsTheMove) {
     until mountpoint -q a; do kill -0 $!; sleep 0.05; done
     is_uninspectable=1
   )sh") + kMovedShotScript));
+}
+
+class TemporaryNameTest : public MountSemanticsTest {
+ protected:
+  // The Perl code `call` looks up the new path of a directory that the script has open. While each
+  // reply to a lookup is withheld, the script reads its path. It fails if that has a temporary
+  // name.
+  [[nodiscard]] Outcome check_paths_during(const std::string& call) const {
+    return run_script(fmt::format("call='{}' reply_length={}", call,
+                                  sizeof(fuse_out_header) + sizeof(fuse_entry_out)) +
+                      R"sh(
+      top=$PWD
+      mkdir -p c b/{wip/shot,final}
+      # Without a cache, the directory does not follow by itself.
+      sed '1i metadata_cache_mib = 0' cluster/client.toml >cluster/uncached.toml
+      REELFS_DELAY_DIRECTORY=$top LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
+        reelfs mount --config cluster/uncached.toml c
+      trap 'rm -f delay*; exec 3<&-; umount -l c' EXIT
+      exec 3<c/wip/shot
+      mv b/wip/shot b/final
+      touch delay-$reply_length
+      perl -e '$path = "c/final/shot";'"$call"' or die $!' &
+      while kill -0 $! 2>/dev/null; do
+        test -e delayed || { sleep 0.01; continue; }
+        readlink /proc/self/fd/3 >>paths
+        touch delay-$reply_length; rm delayed
+      done
+      wait $!
+      rm -f delay*
+      path=$(grep -m 1 reelfs-moving paths) || exit 0
+      mkdir -p "$path"/frames
+      exit 1
+    )sh");
+  }
+};
+
+TEST_F(TemporaryNameTest, WatchOfTheNewPathShowsNoTemporaryName) {
+  EXPECT_TRUE(check_paths_during(fmt::format("syscall({}, syscall({}), $path, {}) > 0",
+                                             SYS_inotify_add_watch, SYS_inotify_init, IN_CREATE)));
+}
+
+// The mount treats open_tree like the call of a process that it cannot inspect.
+TEST_F(TemporaryNameTest, KnownIssueUnknownCallShowsNoTemporaryName) {
+  const Outcome outcome =
+      check_paths_during(fmt::format("syscall({}, {}, $path, 0) >= 0", SYS_open_tree, AT_FDCWD));
+  if (outcome) GTEST_SKIP() << "the mount has replied with an alias";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "File name too long");
 }
 
 TEST_F(MovedDirectoryTest, HandlesFollowBesideLocalRenames) {
