@@ -1,6 +1,5 @@
 // The mount's daemon as a process: its death, and its use by a user other than root.
 #include <gtest/gtest-spi.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
 
 #include <csignal>
@@ -44,24 +43,24 @@ TEST_P(KilledDaemonTest, CallsFailAlthoughAnInvalidationWasWaiting) {
   ASSERT_TRUE(run_script(R"sh(
     mkdir killed
     ulimit -c 0
-    setsid reelfs mount --config cluster/client.toml --foreground killed >killed.log 2>&1 &
+    REELFS_DELAY_DIRECTORY=$PWD LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
+      setsid reelfs mount --config cluster/client.toml --foreground killed >killed.log 2>&1 &
     echo $! >killed.pid
     until mountpoint -q killed && grep -qsx "PPid:.$!" /proc/[0-9]*/status; do
       kill -0 $!
       sleep 0.05
     done
-    printf content >killed/file
+    printf content >b/file
   )sh"));
-  // Each lock invalidates the dirty page, which waits for the daemon's reply to the write-back.
+  // The reply to the read, of 16 + 7 bytes, is withheld. The lock's invalidation waits for that
+  // page.
   auto caller = std::async(std::launch::async, [&] {
-    const FileDescriptor file = open_file("killed/file", O_RDWR | O_SYNC);
-    const FileDescriptor zeros(open("/dev/zero", O_RDONLY | O_CLOEXEC));
-    void* mapping = mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get_value(), 0);
-    // A direct store would raise SIGBUS after the abort.
-    while (read(zeros.get_value(), mapping, 1) == 1) {
-      if (lock_range(file, F_SETLK, F_WRLCK) != 0) break;
-    }
-    munmap(mapping, 1);
+    const FileDescriptor file = open_file("killed/file", O_RDONLY);
+    EXPECT_TRUE(open_file("delay-23").is_open());
+    const std::jthread reader([&] { EXPECT_NE(read_file_text(file), "content"); });
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    EXPECT_TRUE(write_file_text(open_file("b/file", O_WRONLY | O_SYNC), "changed"));
+    EXPECT_NE(lock_range(file, F_SETLK, F_RDLCK), 0);
   });
   pid_t daemon_id = 0;
   ASSERT_TRUE(std::ifstream(get_path("killed.pid")) >> daemon_id);
