@@ -19,7 +19,11 @@ kernel stack, so that covers calls that are not decoded, and no lookup follows t
 read-only export's `EROFS` hid the refusal of a private FIFO. `SquashedRootGetsAccessDeniedForADirectoryInUse`,
 `SquashedRootCannotEnterAPrivateDirectoryWithChroot` and `SquashedRootCannotOpenAPrivateFifoOfAReadOnlyExport` failed before.
 
-**Still open.** `chdir` if the daemon cannot read the caller's stack, and `access` and the open of a FIFO in a call that it cannot decode. The
+**Third fix.** If the kernel stack shows a 32-bit call, `access` and the opens are decoded with the numbers of i386. `creat` of a FIFO is checked too.
+`SquashedRootOfA32BitProgramIsRefused` failed before.
+
+**Still open.** `chdir`, `access` and the open of a FIFO if the daemon cannot inspect the caller, and that open with `openat2` or io_uring, whose flags are not in
+registers. `KnownIssueSquashedRootCannotOpenAPrivateFifoWithOpenat2` is an expected failure. The
 servers still refuse the directory's entries. With `default_permissions`, `fuse_permission` sends a getattr without the mask (Linux 6.1,
 fs/fuse/dir.c:1356-1372). The log of libfuse 3.14's `passthrough_ll` showed the same three requests for `stat`, `chdir` and `access`, so a refusal would break
 `ls -l`. Without that option, no open of a special file and no inotify watch is checked for any user (:1388-1400).

@@ -10,7 +10,9 @@
 
 **Test.** `MountDaemonTest.WatchdogIsOutsideTheDaemonsProcessGroup` failed before the fix.
 
-**Still open.** A kill of both, as of their cgroup; `umount -f` ends the calls. By reading, a cloned device for notifications would not suffice:
-`fuse_dev_release` ends only the requests that were read from that device, and the page can wait for an unread one.
+**Still open.** A kill of both, as of their cgroup or PID namespace; `umount -f` ends the calls. `GuestMountTest.KnownIssueCallsFailAfterTheDaemonIsKilledWithItsWatchdog`
+is an expected failure on Linux 6.1. On Linux 7.3 the same steps blocked no caller.
 
-No test shows that case. Killing a daemon that is the first process of its PID namespace blocked no caller in 24 rounds, also before the fix.
+**Attempt.** Each notification ran in a thread whose only descriptor was a clone of the device. That test's caller still blocked. `fuse_dev_release` ends only the
+requests that were read from that device, and aborts the connection only for the last one (Linux 6.1, fs/fuse/dev.c:2200). The other callers of `fuse_abort_conn`
+need a surviving process. Moving the watchdog to another cgroup was not tried: it would leave the limits that the administrator has set, and not help in a container.

@@ -12,9 +12,13 @@
 
 **Cost.** The first entry of a large directory needs up to 64 pages.
 
-**Still open.** Two names in different batches, also after [the buffer was freed](bug-096-directory-descriptors.md), and names that are exchanged
-hundreds of times during one batch. Excluding those needs a versioned listing on the servers.
+**Second fix,** for two names in different batches. From feature version 3 an entry keeps the target that a rename has replaced. If a link of an earlier batch appears
+again, the client reads that previous target, which the name had during the listing, and returns it. `ListingBatchTest.ReplacingLinkAppearsInOnlyOneBatch` and
+`ExchangedLinksAppearOnce` fail without that. It costs an inode number, a type and a link id per replaced entry, and one request per repeated link.
+
+**Still open.** The previous target can have been listed too, after a second replacement or exchanges among three names. Names can also be exchanged hundreds of times during
+one batch. `KnownIssueSecondReplacingLinkOfANameAppearsInOnlyOneBatch` is an expected failure. Reading the whole directory ahead would bring back
+[unbounded memory](bug-096-directory-descriptors.md).
 
 Such a listing has only names that existed together; the wrong value is the repeated `d_ino`. I listed 500 of 6,000 entries, renamed the temporary
-names among them over their frames, and listed the rest. ext4 repeated 221 inodes, and libfuse 3.14's `passthrough_ll` 174. A fix is possible, by reading
-the whole directory ahead, but it would bring back [unbounded memory](bug-096-directory-descriptors.md). I did not make it.
+names among them over their frames, and listed the rest. ext4 repeated 221 inodes, and libfuse 3.14's `passthrough_ll` 174.

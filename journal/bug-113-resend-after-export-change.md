@@ -13,4 +13,6 @@
 **After a rename, or with another directory at that path,** the client's proofs no longer matched. The cluster map now has the last 64 former exports, whose proofs suffice for a refusal or a replay.
 `ExportChangeTest.ResendKeepsItsReplyAfterAnotherDirectoryIsExported` was an expected failure before that. Each mutation of a path with a former export has its proofs checked twice.
 
-**Remains.** A request names its export's root as inode 1 without a proof, so a resend for that directory itself runs again in the newly exported one. That test expects this failure.
+**A change of the export's root** ran again in the newly exported directory, because inode 1 needs no proof. A client that has read the root's attributes, as every mount has,
+sends that proof anyway, and the front end now uses it to find the former root. After a refusal there, the client reads the new proof and sends a new request.
+The same test expected that failure before. `NewChangeOfTheRootRunsInTheDirectoryThatIsExportedNow` covers the new request.

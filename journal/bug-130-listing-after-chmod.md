@@ -11,8 +11,11 @@ assert those ids in any case.
 
 **Test.** `MountListingTest.OpenDirectoryStaysReadableAfterAChmod` failed before the fix.
 
-**Still open.** With squashing, a directory that belongs to root or that its owner may not read. That needs a token in the protocol.
-`MountExportTest.OpenDirectoryOfRootStaysReadableAfterAChmod` is an expected failure.
+**Second fix.** With squashing, that failed for a directory of root, and for one that its owner may not read. The open now obtains a *listing proof*, with which
+that credential can read the directory's names without a check. `MountExportTest.OpenDirectoryOfRootStaysReadableAfterAChmod` and
+`OpenDirectoryStaysReadableWithoutAnyPermission` failed before. `ExportChangeTest.ListingProofGrantsOnlyTheNamesOfOneDirectoryToOneCredential` checks its scope.
 
-I considered two fixes and made neither. A token would add a server request to each client's first open of every directory, and would let that client
-list new names after the `chmod`. Reading the entries during the open would list a whole directory for every `openat` or `fsync` descriptor.
+**Cost.** With squashing, one request for a mount's first open of a directory, and for each open of its root. Like a descriptor, a proof does not expire.
+
+**Limits.** A descriptor has no proof if a node of an earlier release answered its open, or if squashing began later. A `.snapshot` directory ignores proofs,
+because the credentials select its entries. Those listings continue as the owner.

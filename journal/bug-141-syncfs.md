@@ -26,3 +26,30 @@ On Linux 6.1 and 7.3, `syncfs` on libfuse's `passthrough_ll` example returns 0 w
 A dirty inode would make `sync` wait for the setattr of `fuse_write_inode`. But without the kernel's write-back cache every inode has `S_NOATIME` and `S_NOCMTIME`
 (Linux 6.1, `fs/fuse/inode.c:439-441`), so FUSE's only `mark_inode_dirty_sync` (`dir.c:883-885`) never runs. With that cache the kernel ignores remote sizes
 (`fuse_get_cache_mask`). A dirty page is not awaited (`file.c:2133`). A buffered write is sent within 500 ms, so `sync` leaves at most that and the commit exposed, or an outage.
+
+## Committing each write
+
+This fix was built and undone, because it breaks two other promises. A FUSE write has at most 1 MiB and a stripe at least 2 MiB, so all data of mounts
+then starts as three copies. Seven nodes with 4+2 on one busy machine, one run each:
+
+| Files of 48 MiB in calls of 1 MiB, while `df` showed 2,360 MiB | Buffered | Each committed |
+|---|---|---|
+| Writing 80% of that | No error | `ENOSPC` after 1,104 MiB; `df` still showed 0 after 75 s |
+| Decrease of `df` per byte, 75 s after a snapshot of the new files | 1.0 | 3.0 |
+
+The next table used the mount flag `sync`, which takes the same path. A chunk is one stored copy or fragment.
+
+| Per frame | Commits | Chunks at `close` | Chunks after a minute | MB/s of eight writers |
+|---|---|---|---|---|
+| 8 MiB, buffered | 4 | 18 | 14 | 75 |
+| 8 MiB, each 64 KiB committed | 130 | 381 | 12 | 71 |
+| 8 MiB, each 4 KiB committed | 2,057 | 4,454 | 12 | 3 |
+| 240 KiB, buffered | 2 | 3 | 3 | 79 |
+| 240 KiB, each 4 KiB committed | 61 | 132 | 132 | 7 |
+
+The buffered frames were written in calls of 4 KiB. With enough space and no snapshot, the encoder reached 1.5 times the size of the large frames within a minute.
+The metric `shard_bytes` was too noisy to give the metadata per frame. `scripts/check-render-job 20` passed. Two existing mount tests failed:
+`DirectoryRenameDoesNotWaitForUnrelatedWrites` expects a buffered write, and `KnownIssueReadsAtTheBackgroundLimitDoNotDelayARename` missed its bug.
+
+`FUSE_HAS_SYNCFS` belongs to protocol 7.47, and Linux 7.3 offers 7.46, so that fix could not be tested. Recent kernels also mark FUSE with
+`SB_I_NO_DATA_INTEGRITY`, after which `sync` waits for none of its pages or inodes.
