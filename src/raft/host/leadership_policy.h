@@ -16,6 +16,8 @@ class LeadershipPolicy {
   void set_partly_connected(bool is_partly_connected) {
     is_partly_connected_ = is_partly_connected;
   }
+  // Set while a replica that does not serve yet is far from having applied its log.
+  void set_apply_backlog(bool has_apply_backlog) { has_apply_backlog_ = has_apply_backlog; }
   // Called before Core::advance_tick. See DiskMonitor for the arguments.
   void advance_tick(DiskCondition condition, bool has_recent_delay);
   // See Group::abandon_leadership.
@@ -29,6 +31,7 @@ class LeadershipPolicy {
 
   Core& core_;
   bool is_partly_connected_ = false;
+  bool has_apply_backlog_ = false;
   bool avoids_leadership_ = false;
   TickCount leaderless_ticks_ = 0;
   LogIndex durable_index_;

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kCongestionByteLimit = size_t{16} << 20;
 // A replica whose state machine refuses entries for this long gives up its leadership.
 constexpr TickCount kBlockedApplyTicks = 40;
-// A new leader serves only after it has applied its log, so a longer backlog prevents a transfer.
+// A new leader serves only after it has applied its log, so with a longer backlog it yields.
 constexpr TickCount kApplyBacklogTicks = 20;
 constexpr Duration kLogReadRetryDelay = 100ms;
 constexpr Duration kBlockedApplyRetryDelay = 2ms;
@@ -81,9 +81,10 @@ void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) 
   leadership_policy_.set_partly_connected(
       context_.is_partly_connected ||
       context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
+  leadership_policy_.set_apply_backlog(has_apply_backlog_ && !is_leader());
   leadership_policy_.advance_tick(
       blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled,
-      has_recent_delay || has_apply_backlog_);
+      has_recent_delay);
   core_.advance_tick();
   if (Leader* leader = core_.get_leader()) {
     watch_followers(*leader);

@@ -292,6 +292,26 @@ TEST_F(HostTest, FollowerWithUnappliedEntriesDoesNotGetTheLeadership) {
   EXPECT_TRUE(cluster_.run_until([&] { return is_leader(1); }));
 }
 
+TEST_F(HostTest, ElectedReplicaWithUnappliedEntriesTransfersTheLeadership) {
+  cluster_.find_replica(1, kShard)->set_apply_interval(100ms);
+  for (int index = 0; index < 300; ++index)
+    ASSERT_TRUE(cluster_.commit_payload(kShard, fmt::format("entry{}", index)));
+  // Only node 1 has the last entry, so only it can win.
+  block_link(0, 2);
+  ASSERT_TRUE(cluster_.commit_payload(kShard, "last"));
+  cluster_.get_machine(0).kill_process();
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "after failover", 3s));
+}
+
+TEST_F(HostTest, GroupServesAfterABacklogOfAllReplicas) {
+  for (const size_t node : {1, 2}) cluster_.find_replica(node, kShard)->set_apply_interval(100ms);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(cluster_.commit_payload(kShard, fmt::format("entry{}", index)));
+  run_for(3s);
+  cluster_.get_machine(0).kill_process();
+  EXPECT_TRUE(cluster_.commit_payload(kShard, "after failover", 9s));
+}
+
 TEST_F(HostTest, IdleReplicaResumesBlockedApplyBeforeTheNextTick) {
   ListStateMachine& follower = *cluster_.find_replica(1, kShard);
   // The rounds unblock the follower at different offsets from its ticks.
