@@ -45,8 +45,6 @@ class Group {
   [[nodiscard]] virtual bool has_healthy_successor() const = 0;
   // Ends the current leadership within a few ticks, even without a successor.
   virtual void abandon_leadership() = 0;
-  // Until it is reopened, this replica then leads only if no other voter can.
-  virtual void avoid_leadership() = 0;
   // Makes this replica the only voter and verifies it; the group then grows back to the target
   // nodes as they answer. Acknowledged entries that this replica lacks are lost, so it is only for
   // an administrator who knows that the awaited voters will never return with their disks. Call it

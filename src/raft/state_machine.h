@@ -48,6 +48,8 @@ class StateMachine {
   virtual void apply_entry(LogIndex index, const Bytes& payload) = 0;
   // Backpressure: Raft pauses apply_entry while this is false, and polls it.
   [[nodiscard]] virtual bool can_apply() const = 0;
+  // A replica whose state is known to differ from the others leads only if no other voter can.
+  [[nodiscard]] virtual bool is_divergent() const { return false; }
 
   // The last entry whose effect survives a power loss. Raft compacts the log only up to it.
   [[nodiscard]] virtual LogIndex get_durable_index() const = 0;

@@ -23,6 +23,8 @@ ReplicaScrubber::ReplicaScrubber(ShardRouter& router, storage::ReplicaSet& repli
 
 std::vector<DivergentReplica> ReplicaScrubber::list_divergent_replicas() const {
   std::vector<DivergentReplica> divergent_replicas;
+  for (const ShardId shard : replicas_.list_divergent_shards())
+    divergent_replicas.push_back({shard, router_.get_own_node()});
   for (const auto& [shard, voters] : divergent_voters_) {
     const raft::Group* group = replicas_.get_host().find_group(shard);
     for (const raft::Member& voter : voters) {
@@ -37,8 +39,9 @@ std::vector<DivergentReplica> ReplicaScrubber::list_divergent_replicas() const {
 Task<> ReplicaScrubber::scrub_forever(Duration period) {
   co_await sleep_for(std::min(period, kMaximumFirstComparisonDelay));
   while (true) {
+    const std::vector<DivergentReplica> divergent_replicas = list_divergent_replicas();
     for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
-      if (status.role == raft::Role::kLeader || divergent_voters_.contains(status.shard)) {
+      if (status.role == raft::Role::kLeader || std::ranges::count(divergent_replicas, status.shard, &DivergentReplica::shard) > 0) {
         co_await compare_replicas(status.shard);
       }
     }
@@ -56,15 +59,17 @@ Task<> ReplicaScrubber::compare_replicas(ShardId shard) {
   for (const ReplicaDigest& replica : *replicas) {
     const auto equal_count = std::ranges::count_if(
         *replicas, [&](const ReplicaDigest& other) { return *other.digest == *replica.digest; });
-    if (2 * equal_count > std::ssize(*replicas)) continue;
+    if (2 * equal_count > std::ssize(*replicas)) {
+      if (replica.voter.node == router_.get_own_node()) replicas_.set_divergent(shard, false);
+      continue;
+    }
     spdlog::error("the replica of shard {} on node {} differs from the others", shard,
                   replica.voter.node);
-    divergent_voters_[shard].push_back(replica.voter);
-    if (router_.get_map().feature_version < kFeatureVersion3) continue;
-    // The next comparison repeats a failed request.
-    static_cast<void>(
+    if (router_.get_map().feature_version >= kFeatureVersion3 &&
         co_await router_.call_node(replica.voter.node, router_.get_map().get_lane(shard),
-                                   AvoidLeadershipRequest{shard}, kDefaultShardTimeout));
+                                   AvoidLeadershipRequest{shard}, kDefaultShardTimeout))
+      continue;
+    divergent_voters_[shard].push_back(replica.voter);
   }
 }
 

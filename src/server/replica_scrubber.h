@@ -24,6 +24,7 @@ class ReplicaScrubber {
 
   ShardRouter& router_;
   storage::ReplicaSet& replicas_;
+  // The voters that could not be told, and so do not report themselves.
   std::map<ShardId, std::vector<raft::Member>> divergent_voters_;
   TaskScope tasks_;
 };

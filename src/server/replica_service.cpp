@@ -125,8 +125,7 @@ Task<Result<storage::RowDigest>> ReplicaService::handle_request(GetDigestRequest
 }
 
 Task<Result<rpc::Empty>> ReplicaService::handle_request(AvoidLeadershipRequest request) {
-  if (raft::Group* group = replicas_.get_host().find_group(request.shard))
-    group->avoid_leadership();
+  replicas_.set_divergent(request.shard, true);
   co_return rpc::Empty{};
 }
 

@@ -39,6 +39,7 @@ class Replica final : public raft::StateMachine {
 
   void apply_entry(LogIndex index, const Bytes& payload) override;
   [[nodiscard]] bool can_apply() const override { return !lane_.is_write_back_cache_full(); }
+  [[nodiscard]] bool is_divergent() const override { return store_.get_state().is_divergent; }
   [[nodiscard]] LogIndex get_durable_index() const override { return store_.get_durable_index(); }
   void request_flush() override { owner_.on_flush_requested(); }
   void on_leadership_gained(Term term) override;

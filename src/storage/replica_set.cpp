@@ -65,6 +65,18 @@ Task<Result<RowDigest>> ReplicaSet::get_digest(ShardId shard, LogIndex index, Du
                        shard, index);
 }
 
+void ReplicaSet::set_divergent(ShardId shard, bool is_divergent) {
+  if (Replica* const replica = find_replica(shard)) replica->get_store().set_divergent(is_divergent);
+}
+
+std::vector<ShardId> ReplicaSet::list_divergent_shards() const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, replica] : replicas_) {
+    if (replica->is_divergent()) shards.push_back(shard);
+  }
+  return shards;
+}
+
 Task<uint64_t> ReplicaSet::estimate_byte_count(ShardId shard) {
   Replica* const replica = find_replica(shard);
   if (replica == nullptr) co_return 0;

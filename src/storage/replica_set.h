@@ -43,6 +43,9 @@ class ReplicaSet final : private raft::StateMachineFactory, private ReplicaOwner
   // it is not computed yet, and with kNotFound if there is no replica, or if a snapshot, a restart
   // or later digests have superseded the entry.
   Task<Result<RowDigest>> get_digest(ShardId shard, LogIndex index, Duration timeout);
+  // See ShardState::is_divergent. Has no effect without a local replica.
+  void set_divergent(ShardId shard, bool is_divergent);
+  [[nodiscard]] std::vector<ShardId> list_divergent_shards() const;
   // Returns the approximate stored size of the local replica, or 0 if there is none. Values of
   // 4 KiB and more may be left out.
   Task<uint64_t> estimate_byte_count(ShardId shard);

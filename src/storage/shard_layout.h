@@ -20,6 +20,8 @@ struct ShardState {
   // Which of the shard's two key ranges holds its rows. A snapshot is received into the other one.
   uint8_t slot = 0;
   std::optional<raft::SnapshotMetadata> installed_snapshot;
+  // The last comparison found that the rows differ from the majority's. From feature version 3.
+  bool is_divergent = false;
 };
 
 using ShardStates = std::map<ShardId, ShardState>;

@@ -103,6 +103,11 @@ void ShardStore::start_flush() {
   }
 }
 
+void ShardStore::set_divergent(bool is_divergent) {
+  if (std::exchange(state_.is_divergent, is_divergent) != is_divergent)
+    flush_task_.spawn_task(flush_rows());
+}
+
 Future<ShardImage> ShardStore::capture_image() {
   return seal_active_table(/*captures_image=*/true);
 }

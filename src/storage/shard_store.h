@@ -32,6 +32,8 @@ class ShardStore {
   void apply_entry(LogIndex index, std::string_view writes);
   // Starts to make the applied entries durable, unless a flush is running.
   void start_flush();
+  // Sets ShardState::is_divergent, and starts to make it durable.
+  void set_divergent(bool is_divergent);
   // Captures the rows as they are at the call.
   Future<ShardImage> capture_image();
   // See raft::StateMachine::begin_snapshot.

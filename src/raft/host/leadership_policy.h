@@ -22,8 +22,8 @@ class LeadershipPolicy {
   void advance_tick(DiskCondition condition, bool has_recent_delay);
   // See Group::abandon_leadership.
   void abandon_leadership() { abandoned_term_ = core_.get_term(); }
-  // See Group::avoid_leadership.
-  void avoid_leadership() { avoids_leadership_ = true; }
+  // See StateMachine::is_divergent.
+  void set_avoids_leadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
 
  private:
   // True if a quorum without the leader has stored entries that the leader's disk has not.

@@ -82,6 +82,7 @@ void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) 
       context_.is_partly_connected ||
       context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
   leadership_policy_.set_apply_backlog(has_apply_backlog_ && !is_leader());
+  leadership_policy_.set_avoids_leadership(state_machine_->is_divergent());
   leadership_policy_.advance_tick(
       blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled,
       has_recent_delay);

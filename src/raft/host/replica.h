@@ -45,7 +45,6 @@ class Replica final : public Group {
   Status transfer_leadership(std::optional<NodeId> node) override;
   [[nodiscard]] bool has_healthy_successor() const override;
   void abandon_leadership() override { leadership_policy_.abandon_leadership(); }
-  void avoid_leadership() override { leadership_policy_.avoid_leadership(); }
   Status force_recovery() override;
 
   void schedule_flush();

@@ -1,4 +1,6 @@
 // How shards react to rows that the test stores directly.
+#include <gtest/gtest-spi.h>
+
 #include "metadata/session/reclamation_cycle_log.h"
 #include "unit/admin/fsck_fixture.h"
 
@@ -8,6 +10,19 @@ namespace {
 class ReplicaRowsTest : public FsckTest {
  protected:
   NodeId get_root_leader() { return collect_status().shards.front().leader.value(); }
+  // Returns the node, which leads the root's shard.
+  NodeId store_divergent_inode() {
+    const NodeId leader = get_root_leader();
+    store_row(leader, kRootShard, metadata::make_inode_key(kDivergentInode),
+              encode_value(metadata::InodeRow()));
+    return leader;
+  }
+  bool is_divergent_inode_served() {
+    return run_client(session_->call(GetAttributesRequest{kDivergentInode})).has_value();
+  }
+
+  static constexpr InodeId kDivergentInode{777'777};
+  static constexpr Duration kComparisonDelay = 10min + 20s;
 };
 
 TEST_F(ReplicaRowsTest, LeaderWithDivergentRowsResigns) {
@@ -21,6 +36,29 @@ TEST_F(ReplicaRowsTest, LeaderWithDivergentRowsResigns) {
   EXPECT_TRUE(
       has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode));
   EXPECT_EQ(collect_status().divergent_replicas.size(), 1);
+}
+
+TEST_F(ReplicaRowsTest, DivergenceOutlastsRestartsUntilTheRowsAreEqual) {
+  const NodeId node = store_divergent_inode();
+  simulator_.run_for(kComparisonDelay);
+  cluster_->get_host(node).cut_power();
+  cluster_->start_node(node);
+  simulator_.run_for(30s);
+  EXPECT_FALSE(is_divergent_inode_served());
+  EXPECT_EQ(collect_status().divergent_replicas.size(), 1);
+
+  store_row_on_all_replicas(kRootShard, metadata::make_inode_key(kDivergentInode),
+                            encode_value(metadata::InodeRow()));
+  simulator_.run_for(kComparisonDelay);
+  EXPECT_EQ(get_root_leader(), node);
+  EXPECT_TRUE(collect_status().divergent_replicas.empty());
+}
+
+// The check is expected to fail, because a read consults no other replica's rows.
+TEST_F(ReplicaRowsTest, KnownIssueDivergentRowIsNotServedBeforeAComparison) {
+  store_divergent_inode();
+  const bool is_served = is_divergent_inode_served();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
 
 // A leader that fails while it shortens the orphan pages leaves some inodes on two of them.
