@@ -1,5 +1,7 @@
 #include "controller/leader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "controller/capacity.h"
@@ -16,6 +18,8 @@ constexpr std::string_view kMapKey = "map";
 constexpr std::string_view kBalancedRatesKey = "peak_rates";
 constexpr std::string_view kSlowNodesKey = "slow_node_holds";
 constexpr size_t kRecentMapCount = 8;
+// Each forced recovery of the controller shard starts a new epoch of this many map versions.
+constexpr uint64_t kMapVersionsPerEpoch = 1'000'000'000;
 // The sender of a held report probes the connection seven times per second. A larger cluster
 // therefore polls for the map, which also spreads the nodes' updates over a report interval.
 constexpr size_t kMaximumHeldReportCount = 128;
@@ -119,7 +123,7 @@ Task<Status> Leader::change_map_and_rows(std::function<Status(ClusterMap&)> chan
   const Semaphore::Permit permit = co_await change_mutex_.acquire();
   // A change without an effect commits nothing, so a caller that retries would not notice
   // otherwise.
-  if (!leadership_->is_active())
+  if (!leadership_->is_active() || is_superseded_)
     co_return tl::unexpected(storage::make_not_leader_error(kControllerShard, std::nullopt));
   ClusterMap map = unchanged_copy_ ? std::move(*unchanged_copy_) : ClusterMap(get_map());
   unchanged_copy_.reset();
@@ -165,12 +169,14 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(watch_latencies());
   tasks_.spawn_task(raise_feature_version());
   tasks_.spawn_task(revoke_outdated_nodes());
+  tasks_.spawn_task(watch_for_recovered_map());
   tasks_.spawn_task(snapshots_.run_schedules());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_awaited_node_reports()) continue;
     summarize_usage();
     co_await adopt_newer_map();
+    if (is_superseded_) co_return;
     const Status status = co_await change_map([&](ClusterMap& map) {
       Observation observation = observe_cluster();
       observation.is_group_planning_due = group_schedule_.is_planning_due(map, observation);
@@ -234,23 +240,64 @@ Task<> Leader::watch_latencies() {
   }
 }
 
-// A forced recovery of the controller shard can lose versions that nodes already use.
-Task<> Leader::adopt_newer_map() {
-  const auto get_version = [](const NodeRecord& node) {
-    return node.status ? node.status->map_version : MapVersion();
-  };
-  const auto newest = std::ranges::max_element(nodes_, {}, get_version);
-  if (get_version(*newest) <= get_map().version) co_return;
+MapVersion Leader::get_first_epoch_version() const {
+  return MapVersion(raft::get_recovery_epoch(leadership_->get_term()) * kMapVersionsPerEpoch);
+}
+
+Task<std::optional<ClusterMap>> Leader::fetch_newer_map(NodeId node) {
   rpc::Channel& channel = router_.get_endpoint().get_channel(
-      get_map().nodes[newest - nodes_.begin()].address, LaneIndex(), rpc::TrafficClass::kMetadata);
-  auto newer_map =
-      co_await channel.call(GetClusterMapRequest{get_map().version}, kControllerCallTimeout);
-  if (!newer_map.has_value() || !newer_map->has_value()) co_return;
-  record_coverage("controller.adopt_newer_map");
+      get_map().nodes[node.value].address, LaneIndex(), rpc::TrafficClass::kMetadata);
+  auto map = co_await channel.call(GetClusterMapRequest{get_map().version}, kControllerCallTimeout);
+  if (!map || !*map || (*map)->cluster_id != get_map().cluster_id) co_return std::nullopt;
+  co_return std::move(*map);
+}
+
+// A forced recovery of the controller shard can lose versions that nodes already use. Once they are
+// adopted, the version rises above all that the lost nodes have or can still commit.
+Task<> Leader::adopt_newer_map() {
+  const auto get_version = [this](const NodeInfo& node) {
+    const NodeRecord& record = nodes_[node.id.value];
+    return has_recent_report(record) ? record.status->map_version : MapVersion();
+  };
+  std::optional<ClusterMap> newer_map;
+  if (const auto newest = std::ranges::max_element(get_map().nodes, {}, get_version);
+      get_version(*newest) > get_map().version) {
+    newer_map = co_await fetch_newer_map(newest->id);
+    if (!newer_map || yield_to_recovered_map(*newer_map)) co_return;
+    record_coverage("controller.adopt_newer_map");
+  } else if (has_map_of_epoch()) {
+    co_return;
+  }
   static_cast<void>(co_await change_map([&](ClusterMap& map) {
-    if ((*newer_map)->version > map.version) map = std::move(**newer_map);
+    if (newer_map && newer_map->version > map.version) map = std::move(*newer_map);
+    map.version = std::max(map.version, get_first_epoch_version());
     return Status();
   }));
+}
+
+// The nodes that report here learn from `map` where their shards continue.
+bool Leader::yield_to_recovered_map(const ClusterMap& map) {
+  if (!is_superseded_ && has_map_of_epoch() &&
+      map.version.value / kMapVersionsPerEpoch > get_map().version.value / kMapVersionsPerEpoch) {
+    spdlog::warn("forced recovery: map version {} of another controller supersedes version {}",
+                 map.version, get_map().version);
+    is_superseded_ = true;
+  }
+  if (is_superseded_ && map.version > get_map().version) publish_map(map);
+  return is_superseded_;
+}
+
+// A node that does not report here may report to the controller of a forced recovery.
+Task<> Leader::watch_for_recovered_map() {
+  while (true) {
+    co_await sleep_for(get_report_lifetime(options_));
+    for (NodeId node; node.value < get_map().nodes.size(); node = node.get_next()) {
+      if (has_recent_report(nodes_[node.value]) ||
+          get_map().nodes[node.value].state == NodeState::kRemoved)
+        continue;
+      if (const auto map = co_await fetch_newer_map(node)) yield_to_recovered_map(*map);
+    }
+  }
 }
 
 Task<std::optional<FeatureVersion>> Leader::fetch_supported_version(NodeId node) {

@@ -89,7 +89,14 @@ class Leader {
   Task<Status> load_rows();
   Task<> store_balanced_rates();
   Task<> watch_latencies();
+  [[nodiscard]] MapVersion get_first_epoch_version() const;
+  // False from a forced recovery of the controller shard until adopt_newer_map has succeeded.
+  [[nodiscard]] bool has_map_of_epoch() const { return get_map().version >= get_first_epoch_version(); }
+  Task<std::optional<ClusterMap>> fetch_newer_map(NodeId node);
   Task<> adopt_newer_map();
+  // Sets is_superseded_ if `map` is of a later epoch, and returns it.
+  bool yield_to_recovered_map(const ClusterMap& map);
+  Task<> watch_for_recovered_map();
   // Returns nothing if `node` does not answer.
   Task<std::optional<FeatureVersion>> fetch_supported_version(NodeId node);
   // Revokes the removed nodes that run again, with a release below the map's feature version.
@@ -109,6 +116,8 @@ class Leader {
   ShardRouter& router_;
   ControllerOptions options_;
   TimePoint start_time_;
+  // A forced recovery has declared this controller lost. It then changes no map.
+  bool is_superseded_ = false;
   DiskTable disks_;
   // Committed versions, the newest last.
   std::deque<std::shared_ptr<const ClusterMap>> recent_maps_;

@@ -193,11 +193,19 @@ Task<> ReplicaSupervisor::remove_abandoned_replica(raft::GroupStatus status) {
       std::ranges::count(shard->leaving_replicas, options_.node) > 0) {
     co_return;
   }
-  const auto leader = co_await router_.call_leader(status.shard, GetLeaderStatusRequest{});
-  if (!leader || leader->configuration_index > leader->commit_index ||
-      leader->configuration.has_member(status.self)) {
-    co_return;
+  const auto proves_removal = [&](const Result<raft::GroupStatus>& leader) {
+    return leader && leader->configuration_index <= leader->commit_index &&
+           !leader->configuration.has_member(status.self);
+  };
+  // The route may lead to nodes that a forced recovery has declared lost, and that kept running.
+  const std::vector<NodeId> other_leaders =
+      router_.get_map().recovery_nonce != 0 ? shard->replicas : std::vector<NodeId>();
+  auto leader = co_await router_.call_leader(status.shard, GetLeaderStatusRequest{});
+  for (const NodeId node : other_leaders) {
+    if (proves_removal(leader)) break;
+    leader = co_await router_.call_node(node, lane_, ShardRequest<GetLeaderStatusRequest>{status.shard}, kDefaultShardTimeout);
   }
+  if (!proves_removal(leader)) co_return;
   record_coverage("server.remove_abandoned_replica");
   replicas_.get_host().remove_group(status.shard, {leader->term, leader->commit_index});
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
+#include "admin/snapshots.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
@@ -59,6 +60,21 @@ class LostNodeTest : public ClusterTest {
   bool is_approved_file_missing() {
     return has_error(look_up_through_node_one("approved"), ErrorCode::kNotFound);
   }
+  // The administrator and the client stay with the other nodes.
+  void partition_nodes(const std::vector<NodeId>& nodes) {
+    SimulatedNetwork::Hosts partitioned_hosts;
+    SimulatedNetwork::Hosts other_hosts{&simulator_.get_test_process().get_host(),
+                                        &client_->process.get_host()};
+    for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next()) {
+      (std::ranges::count(nodes, node) > 0 ? partitioned_hosts : other_hosts)
+          .push_back(&cluster_->get_host(node));
+    }
+    simulator_.get_network().partition_hosts(partitioned_hosts, other_hosts);
+  }
+  void create_snapshot(const std::string& name) {
+    ASSERT_TRUE(
+        is_ok(simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), name))));
+  }
 
   std::vector<NodeId> others_;
 };
@@ -111,6 +127,48 @@ TEST_F(LostNodeTest, RecoveryEndsTheWaitAfterALongDowntimeOfAllNodes) {
   simulator_.run_for(2s);
   recover_without({NodeId(0)});
   EXPECT_TRUE(is_ok(look_up_through_node_one("approved")));
+}
+
+TEST_F(LostNodeTest, MapOfAReturningNodeDoesNotReplaceTheRecoveredMap) {
+  start_nodes(3);
+  cluster_->get_host(kSurvivor).kill_process();
+  for (int index = 0; index < 20; ++index) create_snapshot(std::to_string(index));
+  kill_other_nodes();
+  cluster_->start_node(kSurvivor);
+  simulator_.run_for(kLostNodeExpiryTime);
+  recover_without(others_);
+  create_snapshot("approved");
+  start_other_nodes();
+  simulator_.run_for(20s);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_TRUE(is_ok(run_client(client::resolve_path(*session_, {}, "/.snapshot/approved"))));
+}
+
+TEST_F(LostNodeTest, RunningLostNodesFindTheRecoveredShardWithoutItsSurvivor) {
+  simulation::ClusterOptions options = make_options(9);
+  options.node.controller.dead_node_timeout = 30s;
+  start_cluster(options);
+  std::vector<NodeId> lost_nodes = collect_status().map->find_shard(kRootShard)->replicas;
+  const NodeId survivor = lost_nodes.back();
+  lost_nodes.pop_back();
+  partition_nodes(lost_nodes);
+  simulator_.run_for(kLostNodeExpiryTime);
+  recover_without(lost_nodes);
+  ASSERT_TRUE(is_ok(create_file("approved")));
+  ASSERT_TRUE(wait_for_status([&](const ClusterStatus& status) {
+    return std::ranges::all_of(status.shards, [&](const ShardHealth& shard) {
+      return shard.leader && shard.voters.size() == 5 &&
+             std::ranges::find_first_of(shard.voters, lost_nodes) == shard.voters.end();
+    });
+  }));
+  simulator_.run_for(5s);
+  simulator_.get_network().heal_partitions();
+  simulator_.get_network().isolate_host(cluster_->get_host(survivor));
+  simulator_.run_for(30s);
+  for (const NodeId node : lost_nodes) {
+    EXPECT_TRUE(is_ok(run_client(session_->call_node(
+        cluster_->get_address(node), LookupRequest{.entry = {kRootInode, "approved"}}, 10s))));
+  }
 }
 
 TEST_F(LostNodeTest, KnownIssueFourLostVotersOfFiveServeNothing) {
