@@ -18,6 +18,9 @@ struct InodeRange {
 
 using InodeRanges = absl::flat_hash_map<ShardId, InodeRange>;
 
+// Advances the counter past the numbers that the entries lost in a forced recovery may have issued.
+void skip_discarded_inode_numbers(storage::View& view);
+
 // Issues inode numbers from ranges that their shards have logged, so that none is issued twice.
 class InodeAllocator {
  public:
@@ -33,12 +36,23 @@ class InodeAllocator {
   InodeId skip_reserved_numbers(storage::View& view);
 
  private:
-  Result<InodeId> advance_counter(storage::View& view) const;
+  // The counter had this value at that index of the log.
+  struct CounterSample {
+    uint64_t counter = 0;
+    LogIndex index;
+  };
+
+  Result<InodeId> advance_counter(storage::View& view);
+  // Fails if a forced recovery from some replica would issue a number below `end` again.
+  Status check_replica_lag(storage::View& view, uint64_t counter, uint64_t end);
 
   LeaderContext& leader_;
   InodeRanges& remote_ranges_;
   // Its reservation precedes every use in this term's log, and so needs no confirmation.
   InodeRange local_range_;
+  CounterSample sample_;
+  // The counter of the last sample that every replica has stored.
+  uint64_t replicated_counter_ = 0;
 };
 
 }  // namespace reelfs::metadata

@@ -1,15 +1,13 @@
 #include "metadata/recovery_epoch.h"
 
 #include "metadata/file/write_epochs.h"
+#include "metadata/inode_allocator.h"
 #include "metadata/leader_context.h"
 #include "raft/types.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
 namespace {
-
-// The most identifiers of one kind that the discarded entries of one shard may have issued.
-constexpr uint64_t kMaximumDiscardedIdentifierCount = uint64_t{1} << 32;
 
 void add_to_counter(storage::View& view, Table table, uint64_t increment) {
   view.put_row(Key(table), view.get_row<uint64_t>(Key(table)).value_or(0) + increment);
@@ -25,7 +23,7 @@ Task<Status> skip_discarded_identifiers(LeaderContext& leader) {
     // The discarded entries can include such a skip. The random part makes this one differ.
     const uint64_t skipped_count = kMaximumDiscardedIdentifierCount +
                                    get_loop().generate_random() % kMaximumDiscardedIdentifierCount;
-    add_to_counter(view, Table::kInodeCounter, skipped_count);
+    skip_discarded_inode_numbers(view);
     // The skipped ids have no session, so every shard learns that they have expired.
     if (leader.get_shard_id().value < leader.get_router().get_map().session_shard_count)
       add_to_counter(view, Table::kSessionCounter, skipped_count);

@@ -27,6 +27,8 @@ bool Leadership::has_healthy_successor() const {
   return is_active() && group_->has_healthy_successor();
 }
 
+raft::GroupStatus Leadership::get_group_status() const { return group_->get_status(); }
+
 Task<Status> Leadership::confirm_step(StepReceipt receipt) {
   const std::shared_ptr<Leadership> self = shared_from_this();
   if (!is_active()) co_return make_inactive_error();

@@ -15,6 +15,7 @@
 
 namespace reelfs::raft {
 class Group;
+struct GroupStatus;
 }  // namespace reelfs::raft
 
 namespace reelfs::storage {
@@ -49,6 +50,8 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   // True while the disk is so full that operations which add data must be refused.
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool has_healthy_successor() const;
+  // Requires is_active(), which holds in the body of a step.
+  [[nodiscard]] raft::GroupStatus get_group_status() const;
 
   // Applies to all later reads and writes. nullptr ends the interception.
   void set_interceptor(const RowInterceptor* interceptor) { view_.set_interceptor(interceptor); }

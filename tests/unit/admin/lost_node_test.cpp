@@ -208,11 +208,10 @@ TEST_F(RepeatedRecoveryTest, ReclamationCycleOutlastsTheSixteenthRecovery) {
       has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode));
 }
 
-TEST_F(RepeatedRecoveryTest, KnownIssueInodeNumbersOutlastFiftyRecoveries) {
+TEST_F(RepeatedRecoveryTest, InodeNumbersOutlastFiftyRecoveries) {
   start_nodes(3);
   for (int count = 0; count < 50; ++count) ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
-  const bool is_exhausted = has_error(create_file("frame"), ErrorCode::kNoSpace);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_exhausted), "is_exhausted");
+  EXPECT_TRUE(is_ok(create_file("frame")));
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // How shards react to rows that the test stores directly.
 #include <gtest/gtest-spi.h>
 
+#include "admin/maintenance.h"
+#include "metadata/messages.h"
 #include "metadata/session/reclamation_cycle_log.h"
 #include "unit/admin/fsck_fixture.h"
 
@@ -59,6 +61,40 @@ TEST_F(ReplicaRowsTest, KnownIssueDivergentRowIsNotServedBeforeAComparison) {
   store_divergent_inode();
   const bool is_served = is_divergent_inode_served();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+}
+
+TEST_F(ReplicaRowsTest, RecoveryIssuesNoNumberAgainWhenFewRemain) {
+  const auto reserve_inodes = [&] {
+    return simulator_.run_task(node_process_.get_main_loop(),
+        connection_->get_router().call_leader(kRootShard, metadata::ReserveInodesRequest()));
+  };
+  const NodeId survivor = get_root_leader();
+  // Writes back the cached counter, which would replace the stored one.
+  simulator_.run_for(1min);
+  constexpr uint64_t kRemainingRangeCount = 1024;
+  store_row_on_all_replicas(kRootShard, metadata::Key(metadata::Table::kInodeCounter),
+      encode_value((uint64_t{1} << kInodeCounterBits) - (kRemainingRangeCount * metadata::ReserveInodesRequest::kCount)));
+  ASSERT_TRUE(is_ok(cluster_->get_store(survivor).flush_to_disk()));
+  cluster_->get_host(survivor).kill_process();
+  cluster_->start_node(survivor);
+  simulator_.run_for(10s);
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(is_ok(reserve_inodes()));
+
+  cluster_->get_host(survivor).kill_process();
+  std::vector<InodeId> discarded_ranges;
+  while (const Result<InodeId> first = reserve_inodes()) discarded_ranges.push_back(*first);
+  ASSERT_GT(discarded_ranges.size(), 20);
+  std::vector<NodeId> lost_nodes{NodeId(0), NodeId(1), NodeId(2)};
+  std::erase(lost_nodes, survivor);
+  for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
+  cluster_->start_node(survivor);
+  simulator_.run_for(5s);
+  const auto plans = plan_recovery(collect_status(), lost_nodes).value();
+  for (const RecoveryPlan& plan : plans)
+    ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+  const Result<InodeId> first = reserve_inodes();
+  ASSERT_TRUE(is_ok(first));
+  EXPECT_GE(first->value, discarded_ranges.back().value + metadata::ReserveInodesRequest::kCount);
 }
 
 // A leader that fails while it shortens the orphan pages leaves some inodes on two of them.
