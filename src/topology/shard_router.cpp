@@ -16,6 +16,8 @@ constexpr Duration kGridRetryDelay = 100ms;
 // After this many refusals a search tries the next grid relay, which may need a new connection.
 constexpr size_t kRefusalsPerGridRelay = 3;
 constexpr size_t kSearchedGridRelayCount = 3;
+// For this many rounds, a search that reaches a replica takes only replicas as relays.
+constexpr size_t kReplicaRelayRoundCount = 1;
 constexpr Duration kMapPollInterval = 20ms;
 // After this time without a failure, placement tries a shard again.
 constexpr Duration kUnreachableHintLifetime = 2s;
@@ -77,6 +79,7 @@ void ShardRouter::set_available_bytes(uint64_t byte_count, uint64_t total_bytes)
 
 void ShardRouter::set_path(Route& route, Path path) {
   route.path = path;
+  route.failed_round_count = 0;
   ++route.generation;
   route.waiting_calls.notify_all();
   route.search.notify_all();
@@ -192,7 +195,9 @@ ShardRouter::Path ShardRouter::find_path(NodeId node, LaneIndex lane, size_t fir
   return {channel};
 }
 
-rpc::Channel* ShardRouter::find_relay(ShardId shard, size_t first_node_index) {
+rpc::Channel* ShardRouter::find_relay(const Route& route, NodeId destination) {
+  const ShardId shard = route.shard;
+  const size_t first_node_index = destination.value + route.relay_offset;
   if (own_node_ == kNoNode) return nullptr;
   const ClusterMap& map = get_map();
   const auto find_working_channel = [&](NodeId node) {
@@ -200,7 +205,9 @@ rpc::Channel* ShardRouter::find_relay(ShardId shard, size_t first_node_index) {
     return channel != nullptr && channel->is_healthy() ? channel : nullptr;
   };
   const std::vector<NodeId>& replicas = map.find_shard(shard)->replicas;
-  if (std::ranges::any_of(replicas, find_working_channel))
+  // A failover ends sooner, and so opens no connections across the cluster.
+  const bool tries_any_node = route.failed_round_count >= kReplicaRelayRoundCount && get_loop().generate_random() % 2 == 0;
+  if (!tries_any_node && std::ranges::any_of(replicas, find_working_channel))
     return find_working_channel(replicas[get_loop().generate_random() % replicas.size()]);
   for (size_t step = 0; step < map.nodes.size(); ++step) {
     const NodeInfo& node = map.nodes[(first_node_index + step) % map.nodes.size()];
@@ -238,7 +245,10 @@ Task<> ShardRouter::search_leader(Route& route) {
     TaskScope polls;
     for (const NodeId node : candidates) polls.spawn_task(poll_replica(route, node));
     if (!route.path.is_known()) co_await route.search.wait_for(2 * kLeadershipWaitTime);
-    if (!route.path.is_known()) ++route.relay_offset;
+    if (!route.path.is_known()) {
+++route.relay_offset;
+++route.failed_round_count;
+}
   } while (!route.path.is_known() && !route.waiting_calls.is_empty());
   route.is_searching = false;
   if (!route.path.is_known()) route.last_failure_time = get_loop().get_time();
@@ -252,7 +262,7 @@ Task<> ShardRouter::poll_replica(Route& route, NodeId node) {
     Path path = find_path(node, get_map().get_lane(route.shard),
                           refusal_count / kRefusalsPerGridRelay % kSearchedGridRelayCount);
     if (!path.is_known()) co_return;
-    if (!path.check_health()) path.relay = find_relay(route.shard, node.value + route.relay_offset);
+    if (!path.check_health()) path.relay = find_relay(route, node);
     if (path.check_health()) {
       const Result<rpc::Empty> answer = co_await path.send_request(
           AwaitLeadershipRequest{route.shard, kLeadershipWaitTime}, 2 * kLeadershipWaitTime);

@@ -51,8 +51,8 @@ inline constexpr NodeId kNoNode{std::numeric_limits<uint32_t>::max()};
 // When a call fails, one search per shard leaves an AwaitLeadershipRequest at every replica, and
 // all calls to that shard wait for it. The winner of the election answers at once, so failover
 // needs no polling, and its cost does not depend on the number of waiting calls. A replica that
-// this node cannot reach is asked through another one, or through any node if it reaches no
-// replica. That node then relays the calls. In a large cluster, calls are relayed in any case
+// this node cannot reach is asked through another one, or through any node if that
+// fails. That node then relays the calls. In a large cluster, calls are relayed in any case
 // (relay_grid.h).
 class ShardRouter {
  public:
@@ -146,6 +146,8 @@ class ShardRouter {
     bool is_searching = false;
     // Advances with each round of a search that finds no leader.
     size_t relay_offset = 0;
+    // The same, but since a leader was last found.
+    size_t failed_round_count = 0;
     TimePoint last_failure_time;
     WaitList waiting_calls;
     WaitList search;
@@ -183,9 +185,9 @@ class ShardRouter {
   rpc::Channel* find_channel(NodeId node, LaneIndex lane);
   // Takes the first grid relay that works, from `first_relay_index` on.
   Path find_path(NodeId node, LaneIndex lane, size_t first_relay_index = 0);
-  // Returns a working channel to a random replica of `shard` on another node, or nullptr. If none
-  // of them works, takes the first node that does, from `first_node_index` on.
-  rpc::Channel* find_relay(ShardId shard, size_t first_node_index);
+  // Returns a working channel to a random replica on another node, or nullptr. If none
+  // of them works, or a round has failed, it also takes other nodes, a different one in each round.
+  rpc::Channel* find_relay(const Route& route, NodeId destination);
   static void discard_unhealthy_path(Route& route);
   Task<> search_leader(Route& route);
   Task<> poll_replica(Route& route, NodeId node);

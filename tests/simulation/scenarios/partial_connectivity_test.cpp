@@ -85,8 +85,7 @@ TEST_F(PartialConnectivityTest, LeadershipIsNotReturnedRepeatedlyToANodeThatCann
   EXPECT_TRUE(simulator_.run_until([&] { return count_returns() > return_count; }, 1min));
 }
 
-// The check is expected to fail: a node that reaches a replica of a shard tries no other relay.
-TEST_F(PartialConnectivityTest, KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGroups) {
+TEST_F(PartialConnectivityTest, NodeWithoutAReplicaRelaysBetweenTwoGroups) {
   start_cluster(make_options(7));
   const std::vector<NodeId> replicas =
       collect_status().map->find_shard(get_home_shard(kRootInode))->replicas;
@@ -102,9 +101,6 @@ TEST_F(PartialConnectivityTest, KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGro
   network.partition_hosts(majority, {client, other_hosts[0], &cluster_->get_host(replicas.back())});
   network.partition_hosts({client}, {other_hosts[1], &cluster_->get_host(replicas.back())});
   const Future<Status> result = start_on_loop(client_->process.get_main_loop(), change_root_mode());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_task(wait_for_result(result))),
-                          "wait_for_result");
-  network.heal_partitions();
   EXPECT_TRUE(simulator_.run_task(wait_for_result(result)));
 }
 
