@@ -242,6 +242,7 @@ Task<> Coordinator::finish_commit(AttemptId attempt, CommitRecord record,
     co_return;
   }
   reach_crash_point("metadata.after_commit");
+  if (should_force_path("metadata.delay_resolution")) co_await sleep_for(kResolveRetryDelay);
   std::vector<Task<>> calls;
   calls.reserve(record.intents.size());
   for (const IntentId& intent : record.intents) {

@@ -77,8 +77,20 @@ TEST_P(GarbageTest, DeletionQueueOfASnapshotSurvivesAPowerCut) {
   ASSERT_TRUE(simulator_.run_until(
       [&] { return simulator_.get_hooks().get_coverage_count("chunk.garbage_deleted") > 0; },
       1min));
-  for (const NodeId node : kNodes) cluster_.get_host(node).cut_power();
-  for (const NodeId node : kNodes) cluster_.start_node(node);
+  const auto reboot_nodes = [&] {
+    for (const NodeId node : kNodes) cluster_.get_host(node).cut_power();
+    for (const NodeId node : kNodes) cluster_.start_node(node);
+  };
+  const auto was_queue_audited = [&] {
+    return simulator_.get_hooks().get_coverage_count(GetParam() ? "file.drop_unconfirmed_deletion" : "file.garbage_hint_repeated") > 0;
+  };
+  reboot_nodes();
+  // The first audit is itself a hint, which a power cut must lose too.
+  if (!was_queue_audited()) {
+    ASSERT_TRUE(simulator_.run_until(was_queue_audited, 1min));
+    simulator_.run_for(20ms);
+    reboot_nodes();
+  }
   expect_garbage_only_with_bug();
 }
 

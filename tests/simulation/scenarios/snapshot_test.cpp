@@ -132,8 +132,12 @@ class SnapshotTest : public FileSystemTest {
   // Returns the number of snapshots that do not have the shot once, or have a marker without its
   // frame.
   size_t count_inconsistent_snapshots() {
-    const std::array parents{client_.create_directory(kRootInode, "a"),
+    std::array parents{client_.create_directory(kRootInode, "a"),
                              client_.create_directory(kRootInode, "b")};
+    while (get_home_shard(parents[0]) == get_home_shard(parents[1])) {
+      EXPECT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {kRootInode, "b"}, RemoveKind::kDirectory))));
+      parents[1] = client_.create_directory(kRootInode, "b");
+    }
     const InodeId shot = client_.create_directory(parents[0], "shot");
     const InodeId markers = client_.create_directory(kRootInode, "markers");
     for (const InodeId directory : {shot, markers}) client_.create_file(directory, "0");
@@ -213,7 +217,14 @@ TEST_F(SnapshotTest, IsConsistentAcrossShards) {
   EXPECT_GT(get_coverage("snapshot.intent_awaited"), 0);
 }
 
+TEST_F(SnapshotTest, IsConsistentWhileCommittedIntentsAreUnresolved) {
+  simulator_.get_hooks().set_path_probability("metadata.delay_resolution", 1);
+  EXPECT_EQ(count_inconsistent_snapshots(), 0);
+  EXPECT_GT(get_coverage("snapshot.intent_awaited"), 0);
+}
+
 TEST_F(SnapshotTest, IsInconsistentIfIntentsAreIgnored) {
+  simulator_.get_hooks().set_path_probability("metadata.delay_resolution", 1);
   simulator_.get_hooks().plant_bug("snapshot.ignore_intents");
   EXPECT_GT(count_inconsistent_snapshots(), 0);
 }
