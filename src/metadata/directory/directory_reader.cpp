@@ -113,7 +113,7 @@ Task<Result<PartitionCounters>> read_counters(LeaderContext& leader, ReadCounter
 
 DirectoryReader::DirectoryReader(LeaderContext& leader)
     : leader_(leader),
-      fan_outs_([this](InodeId directory) { return merge_partitions(directory); }) {}
+      fan_outs_([this](InodeId directory) { return read_split_directory(directory); }) {}
 
 Task<Result<Attributes>> DirectoryReader::read_complete_attributes(InodeId inode) {
   storage::StepReceipt receipt;
@@ -124,6 +124,15 @@ Task<Result<Attributes>> DirectoryReader::read_complete_attributes(InodeId inode
   }
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
   co_return state.map([inode](const HomeState& value) { return combine_attributes(inode, value); });
+}
+
+Task<Result<Attributes>> DirectoryReader::read_split_directory(InodeId directory) {
+  Result<Attributes> attributes = co_await merge_partitions(directory);
+  if (!has_error(attributes, ErrorCode::kConflict)) co_return attributes;
+  // Continual changes of the attributes would otherwise interrupt every attempt.
+  LockHolder lock(leader_.get_locks(), leader_.make_age());
+  CO_RETURN_IF_ERROR(co_await lock.acquire_locks({make_inode_claim(directory)}, WaitPolicy::kWaitForAny, kLockTimeout));
+  co_return co_await merge_partitions(directory);
 }
 
 Task<Result<Attributes>> DirectoryReader::merge_partitions(InodeId directory) {

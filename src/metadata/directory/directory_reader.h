@@ -26,6 +26,7 @@ class DirectoryReader {
   Task<Result<Attributes>> read_complete_attributes(InodeId inode);
 
  private:
+  Task<Result<Attributes>> read_split_directory(InodeId directory);
   Task<Result<Attributes>> merge_partitions(InodeId directory);
 
   LeaderContext& leader_;

@@ -57,6 +57,29 @@ TEST_F(ContentionTest, SplitDirectoryHasTheOldOrTheNewTimeDuringUtimens) {
   }
 }
 
+Task<Status> repeat_utimens(client::Session& session, InodeId directory, Duration duration) {
+  const TimePoint end_time = get_loop().get_time() + duration;
+  for (int count = 0; get_loop().get_time() < end_time; ++count) {
+    CO_RETURN_IF_ERROR(co_await session.set_attributes(
+        {.inode = directory, .modification_time = {{FileTime(WallTime(count * 1s))}}}));
+  }
+  co_return Status();
+}
+
+TEST_F(ContentionTest, RepeatedUtimensDoesNotStarveAStatOfASplitDirectory) {
+  const InodeId directory = client_.create_directory(kRootInode, "shot");
+  split_directory(directory);
+  TestClient writer(cluster_);
+  std::vector<Future<Status>> loads;
+  while (loads.size() < 3) loads.push_back(writer.start_task(repeat_utimens(writer.get_session(), directory, 2s)));
+  while (!loads.front().is_ready()) {
+    const Duration start_time = simulator_.get_time();
+    client_.get_attributes(directory);
+    EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 50);
+  }
+  for (const auto& load : loads) EXPECT_TRUE(is_ok(wait_for_value(load)));
+}
+
 TEST_F(ContentionTest, DirectoryMovesAcrossAtMost4096Levels) {
   InodeId parent = kRootInode;
   for (int level = 0; level < 4096; ++level) parent = client_.create_directory(parent, "level");
