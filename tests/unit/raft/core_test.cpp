@@ -221,6 +221,23 @@ TEST(CoreTest, LeaderReplacesAMemberWithANewDisk) {
   EXPECT_TRUE(cluster.is_verified(2));
 }
 
+TEST(CoreTest, LostVotersThatLearnOnlyTheTermOfARecoveryElectNoLeader) {
+  CoreCluster cluster(3);
+  cluster.connect_only({0, 1});
+  cluster.run_ticks(30);
+  ASSERT_TRUE(cluster.get_core(2).force_recovery());
+  cluster.propose_entry(2, "after the recovery");
+  cluster.set_filter([](const CoreCluster::Packet& packet) {
+    return packet.sender != 2 || std::holds_alternative<ReadResponse>(packet.message.body);
+  });
+  const Term term = cluster.get_core(2).get_term();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_core(0).get_term() == term; }));
+  cluster.connect_only({0, 1});
+  cluster.run_ticks(2 * kAbsentVoterTicks);
+  EXPECT_EQ(cluster.get_violation(), "");
+  EXPECT_THAT(cluster.get_core(0).get_status().awaited_voters, ElementsAre(cluster.get_member(2)));
+}
+
 TEST(CoreTest, OldRemovalNoticeDoesNotRemoveAMemberThatWasAddedAgain) {
   CoreCluster cluster(3);
   const LogPosition old_position = cluster.get_core(0).get_log().get_last_position();
