@@ -48,6 +48,8 @@ enum class Table : uint8_t {
   kExpiryClock = 69,         // none: ExpiryClockRow
   kReclamationCycle = 70,    // none: ReclamationCycleRow
   kOrphanPage = 71,          // page index: std::vector<InodeId>
+  kUnfencedHomeShard = 72,   // home shard: uint64_t, see EndSessionsRequest::recovery_nonce
+  kSessionRecovery = 73,     // none: uint64_t, the same for the last completed request
   // Tables 96 to 127 belong to NFS clients.
   kNfsClient = 96,           // session: ClientRow
   kNfsFileStates = 97,       // inode, session: FileStates

@@ -46,6 +46,8 @@ inline Key make_record_key(const RequestId& id) {
 
 [[nodiscard]] RequestHistory load_request_history(LeaderContext& leader, storage::View& view,
                                                   const RequestId& id);
+// Fails with kUnavailable while `session` may be from before a forced recovery of this shard.
+Status check_recovery_fence(LeaderContext& leader, SessionId session);
 [[nodiscard]] AdoptionNumber load_adoption_counter(storage::View& view);
 // Returns the record that `id` will have, without its reply.
 [[nodiscard]] RequestRecord prepare_record(storage::View& view, const RequestId& id,
@@ -75,6 +77,7 @@ StepResult evaluate_once(LeaderContext& leader, storage::View& view, const Reque
     return StepResult(tl::in_place,
                       decode_reply<typename StepResult::value_type::value_type>(*recorded));
   }
+  RETURN_IF_ERROR(check_recovery_fence(leader, id.session));
   RequestRecord record = prepare_record(view, id, load_adoption_counter(view));
   StepResult result = body(view);
   if (result.has_value()) store_record(view, id, std::move(record), encode_reply(*result));

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "admin/display_text.h"
 #include "admin/maintenance.h"
 #include "cli/admin_client.h"
@@ -7,6 +9,9 @@
 
 namespace reelfs::cli {
 namespace {
+
+// Exceeds the keep-alive interval. A mount that has not noticed its expiry fails its next change.
+constexpr Duration kSessionReplacementTime = 5s;
 
 struct RecoverArguments {
   std::string config_path;
@@ -41,6 +46,10 @@ Status recover_cluster(const RecoverArguments& arguments) {
         "nothing was changed. Acknowledged changes that only node {} had would be lost; "
         "to proceed, add --accept-data-loss",
         fmt::join(lost_nodes, " and node "));
+  }
+  if (status.map->feature_version >= kFeatureVersion3) {
+    std::this_thread::sleep_for(kSessionReplacementTime);
+    fmt::print("The recovery of a metadata shard expires all sessions, and releases their locks.\n");
   }
   fmt::print("Never start node {} with its old data directory. Run 'reelfs fsck' next.\n",
              fmt::join(lost_nodes, " or node "));

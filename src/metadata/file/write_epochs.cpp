@@ -20,10 +20,13 @@ bool has_chunk_use(storage::View& view, const chunk::ChunkId& chunk) {
 }
 
 ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
+  // Such a chunk is of a forced recovery that has declared this leader lost.
+  const WriteEpochs epochs = load_write_epochs(view);
+  if (chunk.epoch > epochs.current && !has_chunk_use(view, chunk)) return ChunkVerdict::kUndecided;
   // Inode numbers are never reused, so no commit to a reclaimed inode can succeed.
   if (!view.get_value(make_inode_key(chunk.inode))) return ChunkVerdict::kUnreferenced;
   if (has_chunk_use(view, chunk)) return ChunkVerdict::kReferenced;
-  return chunk.epoch < load_write_epochs(view).minimum ? ChunkVerdict::kUnreferenced
+  return chunk.epoch < epochs.minimum ? ChunkVerdict::kUnreferenced
                                                        : ChunkVerdict::kUndecided;
 }
 

@@ -53,6 +53,11 @@ Task<Result<IntervalSet>> list_expired_sessions(ShardLeader& leader,
   co_return get_registry(leader).list_expired_sessions();
 }
 
+Task<Result<IntervalSet>> end_sessions(ShardLeader& leader, EndSessionsRequest request) {
+  CO_RETURN_IF_ERROR(co_await get_registry(leader).end_all_sessions(request.recovery_nonce));
+  co_return get_registry(leader).list_expired_sessions();
+}
+
 }  // namespace
 
 void register_handlers(MetadataService& service) {
@@ -65,6 +70,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&retain_inode);
   service.register_handler(&fence_sessions);
   service.register_handler(&list_expired_sessions);
+  service.register_handler(&end_sessions);
 }
 
 }  // namespace reelfs::metadata::session

@@ -12,6 +12,7 @@ Task<Status> LeaderState::recover_state() {
   }
   for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home)
     leader_.spawn_task(fence_.fetch_expired_sessions(ShardId(home)));
+  CO_RETURN_IF_ERROR(co_await fence_.resume_recovery());
   leader_.spawn_task(fence_.run_purges());
   leader_.spawn_task(reclaimer_.run_cycles());
   co_return Status();

@@ -27,6 +27,16 @@ struct ListExpiredSessionsRequest {
   using Response = IntervalSet;
 };
 
+// From a shard to every home shard after its forced recovery, which can discard the locks of any
+// session. Ends all sessions, and returns the expired ones. From feature version 3.
+struct EndSessionsRequest {
+  static constexpr MethodId kMethod{457};
+  using Response = IntervalSet;
+
+  // ClusterMap::recovery_nonce, so that the shards of one recovery end the sessions only once.
+  uint64_t recovery_nonce = 0;
+};
+
 // A home shard with NFS clients answers for a round only after this long. Nodes up to release 0.3.0
 // send no RetainInodeRequest for an open that they log sooner after its lookup.
 inline constexpr Duration kLoggedHoldDelay = 5s;

@@ -2,6 +2,7 @@
 
 #include "metadata/file/lock_rows.h"
 #include "metadata/leader_context.h"
+#include "raft/types.h"
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 
@@ -44,6 +45,30 @@ Task<> SessionFence::fetch_expired_sessions(ShardId home_shard) {
     }
     co_await sleep_for(backoff.take_delay());
   }
+}
+
+Task<Status> SessionFence::resume_recovery() {
+  if (raft::get_recovery_epoch(leader_.get_leadership().get_term()) == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kUnfencedHomeShard));
+  for (const storage::Row& row : rows) {
+    const ShardId home_shard(Key::parse_integer(row.key, 0));
+    leader_.get_expired_sessions().get_unfenced_home_shards().insert(home_shard);
+    leader_.spawn_task(fence_home_shard(home_shard, {storage::decode_row<uint64_t>(row.value)}));
+  }
+  co_return Status();
+}
+
+Task<Status> SessionFence::fence_home_shard(ShardId home_shard, EndSessionsRequest request) {
+  Backoff backoff(kFirstFetchRetryDelay, leader_.get_options().sessions.tick_interval);
+  Result<IntervalSet> sessions;
+  while (!(sessions = co_await leader_.get_router().call_leader(home_shard, request)))
+    co_await sleep_for(backoff.take_delay());
+  CO_RETURN_IF_ERROR(co_await fence_sessions({home_shard, std::move(*sessions)}));
+  leader_.get_expired_sessions().get_unfenced_home_shards().erase(home_shard);
+  co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) {
+    view.erase_row(Key(Table::kUnfencedHomeShard, home_shard.value));
+    return Status();
+  });
 }
 
 Task<Result<bool>> SessionFence::repeat_purge(SessionId session) {

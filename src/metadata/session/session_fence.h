@@ -27,8 +27,12 @@ class SessionFence {
   // Recovers the sessions that a leader of release 0.3.0 has fenced without logging it. Retries
   // until it succeeds. After an upgrade, the new leader of each home shard sends them all.
   Task<> fetch_expired_sessions(ShardId home_shard);
+  // Starts to end and fence all sessions from before a forced recovery of this shard, unless an
+  // earlier leader has finished that. Until then they change no file and no lock here.
+  Task<Status> resume_recovery();
 
  private:
+  Task<Status> fence_home_shard(ShardId home_shard, EndSessionsRequest request);
   // `sessions` includes those that were scheduled before.
   void schedule_purge(storage::View& view, const IntervalSet& sessions);
   Task<Status> purge_sessions(IntervalSet sessions);

@@ -218,6 +218,31 @@ Task<Result<rpc::Empty>> SessionRegistry::close_session(SessionId session) {
   co_return rpc::Empty();
 }
 
+Task<Status> SessionRegistry::end_all_sessions(uint64_t recovery_nonce) {
+  const Semaphore::Permit permit = co_await recovery_mutex_.acquire();
+  const Key key(Table::kSessionRecovery);
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Result<bool> {
+    return view.get_row<uint64_t>(key) == recovery_nonce;
+  }));
+  if (is_complete) co_return Status();
+  std::vector<SessionId> ids;
+  for (const auto& [id, session] : sessions_) ids.push_back(id);
+  CO_RETURN_IF_ERROR(co_await end_sessions_in_pages(ids, /*requires_timeout=*/false));
+  co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) {
+    view.put_row(key, recovery_nonce);
+    return Status();
+  });
+}
+
+Task<Status> SessionRegistry::end_sessions_in_pages(std::span<const SessionId> sessions, bool requires_timeout) {
+  while (!sessions.empty()) {
+    const auto page = sessions.first(std::min(kSessionPageSize, sessions.size()));
+    CO_RETURN_IF_ERROR(co_await end_sessions(page, requires_timeout));
+    sessions = sessions.subspan(page.size());
+  }
+  co_return Status();
+}
+
 Task<Status> SessionRegistry::end_sessions(std::span<const SessionId> sessions,
                                            bool requires_timeout) {
   std::vector<SessionId> ended;
@@ -287,12 +312,8 @@ Task<Status> SessionRegistry::run_expiry() {
     for (const auto& [id, session] : sessions_) {
       if (has_timed_out(session)) timed_out.push_back(id);
     }
-    for (size_t begin = 0; begin < timed_out.size(); begin += kSessionPageSize) {
-      record_coverage("session.expired");
-      const size_t count = std::min(kSessionPageSize, timed_out.size() - begin);
-      CO_RETURN_IF_ERROR(co_await end_sessions(std::span(timed_out).subspan(begin, count),
-                                               /*requires_timeout=*/true));
-    }
+    if (!timed_out.empty()) record_coverage("session.expired");
+    CO_RETURN_IF_ERROR(co_await end_sessions_in_pages(timed_out, /*requires_timeout=*/true));
     CO_RETURN_IF_ERROR(co_await store_idle_times());
   }
 }

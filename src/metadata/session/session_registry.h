@@ -9,6 +9,7 @@
 
 #include "metadata/session/idle_session_log.h"
 #include "metadata/session/messages.h"
+#include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
 #include "storage/view.h"
@@ -43,6 +44,8 @@ class SessionRegistry {
   Task<Result<CreateSessionResponse>> create_session(CreateSessionRequest request);
   Task<Result<ReportRound>> renew_session(KeepAliveRequest request);
   Task<Result<rpc::Empty>> close_session(SessionId session);
+  // See EndSessionsRequest.
+  Task<Status> end_all_sessions(uint64_t recovery_nonce);
   Task<Result<ReportRound>> begin_round();
   // `list_logged_holds` appends the inodes that sessions hold through logged opens.
   Task<Result<CollectReportsRequest::Response>> collect_reports(
@@ -105,6 +108,7 @@ class SessionRegistry {
   void advance_settled_round();
   [[nodiscard]] std::optional<CollectedReports> find_reports(
       const CollectReportsRequest& request) const;
+  Task<Status> end_sessions_in_pages(std::span<const SessionId> sessions, bool requires_timeout);
   Task<Status> end_sessions(std::span<const SessionId> sessions, bool requires_timeout);
 
   LeaderContext& leader_;
@@ -129,6 +133,7 @@ class SessionRegistry {
   std::deque<std::pair<TimePoint, ReportRound>> recent_rounds_;
   ReportRound settled_round_;
   WaitList first_session_waiter_;
+  Semaphore recovery_mutex_{1};
 };
 
 }  // namespace reelfs::metadata::session

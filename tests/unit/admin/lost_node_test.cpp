@@ -3,6 +3,7 @@
 
 #include "admin/maintenance.h"
 #include "admin/snapshots.h"
+#include "chunk/garbage_query.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
@@ -12,8 +13,14 @@ class LostNodeTest : public ClusterTest {
  protected:
   static constexpr NodeId kSurvivor{0};
 
-  void start_nodes(size_t node_count) {
-    start_cluster(make_options(node_count));
+  void start_nodes(size_t node_count, FeatureVersion version = kNewestFeatureVersion) {
+    simulation::ClusterOptions options = make_options(node_count);
+    options.specification.feature_version = version;
+    start_cluster(options);
+    // A node that never answers keeps the version from rising.
+    if (version < kNewestFeatureVersion) {
+      ASSERT_TRUE(is_ok(simulator_.run_task(add_node(cluster_->get_admin_connection(), "absent:7000", "absent"))));
+    }
     for (NodeId node(1); node.value < node_count; node = node.get_next()) others_.push_back(node);
   }
   void kill_other_nodes() {
@@ -23,6 +30,7 @@ class LostNodeTest : public ClusterTest {
   void start_other_nodes() {
     for (const NodeId node : others_) cluster_->start_node(node);
   }
+  // Also replaces the session, which the recovery ends.
   void recover_without(const std::vector<NodeId>& lost_nodes) {
     const auto plans = plan_recovery(collect_status(), lost_nodes);
     ASSERT_TRUE(is_ok(plans));
@@ -30,6 +38,9 @@ class LostNodeTest : public ClusterTest {
       ASSERT_TRUE(
           is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
     }
+    if (cluster_->get_admin_connection().get_map().feature_version < kFeatureVersion3) return;
+    simulator_.run_for(2s);
+    session_ = &client_->process.adopt_object(run_client(client::Session::create_session(client_->client)).value());
   }
   // Leaves every node stopped. Only the survivor has the file "approved".
   void recover_and_stop_survivor() {
@@ -171,6 +182,49 @@ TEST_F(LostNodeTest, RunningLostNodesFindTheRecoveredShardWithoutItsSurvivor) {
   }
 }
 
+TEST_F(LostNodeTest, DiscardedLockFencesItsHolderAndDiscardedUnlockIsRepeated) {
+  start_nodes(3);
+  const auto open_file = [&](const std::string& name) -> client::OpenFile& {
+    return client_->process.adopt_object(run_client(client::open_path(*session_, {}, "/" + name, {.access_mask = kAccessWrite})).value());
+  };
+  const auto try_set_lock = [&](client::OpenFile& file, LockType type) {
+    return !run_client(file.set_lock({.type = type})).value().has_value();
+  };
+  for (const char* name : {"held", "released"}) ASSERT_TRUE(is_ok(create_file(name)));
+  client::OpenFile& held_file = open_file("held");
+  client::OpenFile& released_file = open_file("released");
+  ASSERT_TRUE(try_set_lock(released_file, LockType::kExclusive));
+  simulator_.run_for(1s);
+  cluster_->get_host(kSurvivor).kill_process();
+  ASSERT_TRUE(try_set_lock(released_file, LockType::kUnlock));
+  ASSERT_TRUE(try_set_lock(held_file, LockType::kExclusive));
+  kill_other_nodes();
+  cluster_->start_node(kSurvivor);
+  const auto former_holder_write = start_on_loop(client_->process.get_main_loop(),
+      session_->call(WriteRequest{.inode = held_file.get_inode(), .offset = 0, .data = Bytes(std::string("late"))}));
+  simulator_.run_for(kLostNodeExpiryTime);
+  recover_without(others_);
+  for (const char* name : {"held", "released"}) EXPECT_TRUE(try_set_lock(open_file(name), LockType::kExclusive)) << name;
+  EXPECT_TRUE(has_error(simulator_.run_task(former_holder_write.get_value()), ErrorCode::kSessionExpired));
+}
+
+TEST_F(LostNodeTest, RunningLostLeaderDeclaresNoChunkOfTheRecoveredShardUnreferenced) {
+  start_nodes(3);
+  partition_nodes(others_);
+  simulator_.run_for(kLostNodeExpiryTime);
+  recover_without(others_);
+  // A recovery advances the write epoch by at least this much.
+  const chunk::FindUnreferencedChunksRequest query{.chunks = {{.inode = create_file("frame").value().inode, .epoch = WriteEpoch(uint64_t{1} << 32)}}};
+  SimulatedProcess& collector = simulator_.create_host("collector").start_process(PeerRole::kNode);
+  auto& endpoint = collector.create_object<rpc::Endpoint>(collector.get_network(), rpc::Endpoint::Options());
+  std::vector<chunk::ChunkVerdict> verdicts;
+  for (const NodeId node : others_) {
+    rpc::Channel& channel = endpoint.get_channel(cluster_->get_address(node), LaneIndex(), rpc::TrafficClass::kMetadata);
+    verdicts = simulator_.run_task(collector.get_main_loop(), channel.call(ShardRequest{kRootShard, query}, 1s)).value_or(verdicts);
+  }
+  EXPECT_EQ(verdicts, std::vector{chunk::ChunkVerdict::kUndecided});
+}
+
 TEST_F(LostNodeTest, KnownIssueFourLostVotersOfFiveServeNothing) {
   start_nodes(5);
   recover_and_stop_survivor();
@@ -193,9 +247,9 @@ TEST_F(LostNodeTest, KnownIssueLostNodesThatKeepRunningServeNothing) {
 
 using RepeatedRecoveryTest = LostNodeTest;
 
-// The report rounds wrap at the 16th recovery.
+// The report rounds wrap at the 16th recovery. Only feature version 2 keeps the awaited session.
 TEST_F(RepeatedRecoveryTest, ReclamationCycleOutlastsTheSixteenthRecovery) {
-  start_nodes(3);
+  start_nodes(3, kFeatureVersion2);
   for (int count = 0; count < 15; ++count) ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
   const InodeId inode = create_file("frame").value().inode;
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
@@ -204,6 +258,7 @@ TEST_F(RepeatedRecoveryTest, ReclamationCycleOutlastsTheSixteenthRecovery) {
   ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
   simulator_.get_network().heal_partitions();
   simulator_.run_for(30s);
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion2);
   EXPECT_TRUE(
       has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode));
 }

@@ -33,6 +33,7 @@ class RecoveredIdentifierTest : public ClusterTest {
           is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
     }
     ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+    session_ = &create_session();
   }
 
   client::Session& create_session() {
