@@ -500,7 +500,7 @@ std::span<const Fault> get_faults() {
       {"fail_two_data_disks", fail_two_data_disks, FaultImpact::kDiskLoss},
       {"lose_two_data_disks", lose_two_data_disks, FaultImpact::kDiskLoss},
       {"partition_partially", partition_partially, FaultImpact::kNone, kAllowsService},
-      {"partition_with_bridge", partition_with_bridge, FaultImpact::kNone, kAllowsService},
+      {"partition_with_bridge", partition_with_bridge},
       {"isolate_rack", isolate_rack, FaultImpact::kNone, kAllowsService},
       {"cut_rack_power", cut_rack_power, FaultImpact::kReboot, kAllowsService},
       {"start_node_drain", start_node_drain, FaultImpact::kNone, kAllowsService},

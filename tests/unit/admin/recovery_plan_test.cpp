@@ -49,7 +49,9 @@ TEST_F(RecoveryPlanTest, KnownIssueCallToAShardWithoutASurvivorReturns) {
       initial_shards_, [this](const ShardHealth& shard) { return has_survivor(shard); });
   ASSERT_NE(lost, initial_shards_.end());
   const GetAttributesRequest request{make_shard_scoped_id<InodeId>(lost->shard, 2)};
-  const auto reply = start_on_loop(client_->process.get_main_loop(), session_->call(request));
+  // The recovery has ended the session.
+  auto& route = client_->process.create_object<client::Route>();
+  const auto reply = start_on_loop(client_->process.get_main_loop(), client_->client.call(route, request));
   simulator_.run_for(45s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_ready()), "is_ready");
 }
