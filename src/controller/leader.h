@@ -91,7 +91,9 @@ class Leader {
   Task<> watch_latencies();
   [[nodiscard]] MapVersion get_first_epoch_version() const;
   // False from a forced recovery of the controller shard until adopt_newer_map has succeeded.
-  [[nodiscard]] bool has_map_of_epoch() const { return get_map().version >= get_first_epoch_version(); }
+  [[nodiscard]] bool has_map_of_epoch() const {
+    return get_map().version >= get_first_epoch_version();
+  }
   Task<std::optional<ClusterMap>> fetch_newer_map(NodeId node);
   Task<> adopt_newer_map();
   // Sets is_superseded_ if `map` is of a later epoch, and returns it.

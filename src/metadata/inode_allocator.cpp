@@ -16,7 +16,8 @@ constexpr uint64_t kInodeCounterEnd = uint64_t{1} << kInodeCounterBits;
 // From this counter on, a recovery skips a fraction of the remaining numbers instead of a fixed
 // count, and leaders therefore limit by how many numbers a replica lags.
 constexpr uint64_t kFirstLimitedCounter = kInodeCounterEnd / 2;
-constexpr uint64_t kMaximumLagDivisor = (kInodeCounterEnd - kFirstLimitedCounter) / kMaximumDiscardedIdentifierCount;
+constexpr uint64_t kMaximumLagDivisor =
+    (kInodeCounterEnd - kFirstLimitedCounter) / kMaximumDiscardedIdentifierCount;
 
 uint64_t load_inode_counter(storage::View& view) {
   return view.get_row<uint64_t>(Key(Table::kInodeCounter)).value_or(kFirstInodeCounter);
@@ -24,7 +25,8 @@ uint64_t load_inode_counter(storage::View& view) {
 
 // No counter exceeds the result while a replica has only `counter`. Never decreases with `counter`.
 uint64_t compute_counter_limit(uint64_t counter) {
-  const uint64_t remaining_count = kInodeCounterEnd - std::clamp(counter, kFirstLimitedCounter, kInodeCounterEnd);
+  const uint64_t remaining_count =
+      kInodeCounterEnd - std::clamp(counter, kFirstLimitedCounter, kInodeCounterEnd);
   return counter + (remaining_count / kMaximumLagDivisor);
 }
 
@@ -37,7 +39,8 @@ void skip_discarded_inode_numbers(storage::View& view) {
   const uint64_t next = limit + (get_loop().generate_random() % (limit - counter + 1));
   view.put_row(Key(Table::kInodeCounter), next);
   // The survivor is the only voter.
-  if (next > kFirstLimitedCounter) view.put_row(Key(Table::kInodeLimit), compute_counter_limit(next));
+  if (next > kFirstLimitedCounter)
+    view.put_row(Key(Table::kInodeLimit), compute_counter_limit(next));
 }
 
 Task<Result<InodeId>> InodeAllocator::allocate_inode(ShardId shard) {
@@ -75,7 +78,8 @@ Result<InodeId> InodeAllocator::advance_counter(storage::View& view) {
     return make_error(ErrorCode::kNoSpace, "shard {} has no inode numbers left",
                       leader_.get_shard_id());
   }
-  if (end > compute_counter_limit(kFirstLimitedCounter)) RETURN_IF_ERROR(check_replica_lag(view, first, end));
+  if (end > compute_counter_limit(kFirstLimitedCounter))
+    RETURN_IF_ERROR(check_replica_lag(view, first, end));
   view.put_row(Key(Table::kInodeCounter), end);
   return make_shard_scoped_id<InodeId>(leader_.get_shard_id(), first);
 }
@@ -91,7 +95,10 @@ Status InodeAllocator::check_replica_lag(storage::View& view, uint64_t counter, 
   }
   limit = std::max(limit, compute_counter_limit(replicated_counter_));
   if (end > limit) {
-    return make_error(ErrorCode::kUnavailable, "shard {} issues no inode counter above {} until all of its replicas have caught up", leader_.get_shard_id(), limit);
+    return make_error(
+        ErrorCode::kUnavailable,
+        "shard {} issues no inode counter above {} until all of its replicas have caught up",
+        leader_.get_shard_id(), limit);
   }
   view.put_row(Key(Table::kInodeLimit), limit);
   return {};

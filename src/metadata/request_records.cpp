@@ -47,7 +47,9 @@ RequestHistory load_request_history(LeaderContext& leader, storage::View& view,
 Status check_recovery_fence(LeaderContext& leader, SessionId session) {
   const ShardId home_shard = get_home_shard(session);
   if (!leader.get_expired_sessions().get_unfenced_home_shards().contains(home_shard)) return {};
-  return make_error(ErrorCode::kUnavailable, "shard {} waits for shard {} to end its sessions after a forced recovery", leader.get_shard_id(), home_shard);
+  return make_error(ErrorCode::kUnavailable,
+                    "shard {} waits for shard {} to end its sessions after a forced recovery",
+                    leader.get_shard_id(), home_shard);
 }
 
 AdoptionNumber load_adoption_counter(storage::View& view) {

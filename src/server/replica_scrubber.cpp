@@ -41,7 +41,8 @@ Task<> ReplicaScrubber::scrub_forever(Duration period) {
   while (true) {
     const std::vector<DivergentReplica> divergent_replicas = list_divergent_replicas();
     for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
-      if (status.role == raft::Role::kLeader || std::ranges::count(divergent_replicas, status.shard, &DivergentReplica::shard) > 0) {
+      if (status.role == raft::Role::kLeader ||
+          std::ranges::count(divergent_replicas, status.shard, &DivergentReplica::shard) > 0) {
         co_await compare_replicas(status.shard);
       }
     }

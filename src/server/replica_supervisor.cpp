@@ -203,7 +203,8 @@ Task<> ReplicaSupervisor::remove_abandoned_replica(raft::GroupStatus status) {
   auto leader = co_await router_.call_leader(status.shard, GetLeaderStatusRequest{});
   for (const NodeId node : other_leaders) {
     if (proves_removal(leader)) break;
-    leader = co_await router_.call_node(node, lane_, ShardRequest<GetLeaderStatusRequest>{status.shard}, kDefaultShardTimeout);
+    leader = co_await router_.call_node(
+        node, lane_, ShardRequest<GetLeaderStatusRequest>{status.shard}, kDefaultShardTimeout);
   }
   if (!proves_removal(leader)) co_return;
   record_coverage("server.remove_abandoned_replica");

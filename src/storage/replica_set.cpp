@@ -66,7 +66,8 @@ Task<Result<RowDigest>> ReplicaSet::get_digest(ShardId shard, LogIndex index, Du
 }
 
 void ReplicaSet::set_divergent(ShardId shard, bool is_divergent) {
-  if (Replica* const replica = find_replica(shard)) replica->get_store().set_divergent(is_divergent);
+  if (Replica* const replica = find_replica(shard))
+    replica->get_store().set_divergent(is_divergent);
 }
 
 std::vector<ShardId> ReplicaSet::list_divergent_shards() const {

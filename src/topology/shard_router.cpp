@@ -206,7 +206,8 @@ rpc::Channel* ShardRouter::find_relay(const Route& route, NodeId destination) {
   };
   const std::vector<NodeId>& replicas = map.find_shard(shard)->replicas;
   // A failover ends sooner, and so opens no connections across the cluster.
-  const bool tries_any_node = route.failed_round_count >= kReplicaRelayRoundCount && get_loop().generate_random() % 2 == 0;
+  const bool tries_any_node =
+      route.failed_round_count >= kReplicaRelayRoundCount && get_loop().generate_random() % 2 == 0;
   if (!tries_any_node && std::ranges::any_of(replicas, find_working_channel))
     return find_working_channel(replicas[get_loop().generate_random() % replicas.size()]);
   for (size_t step = 0; step < map.nodes.size(); ++step) {
@@ -246,9 +247,9 @@ Task<> ShardRouter::search_leader(Route& route) {
     for (const NodeId node : candidates) polls.spawn_task(poll_replica(route, node));
     if (!route.path.is_known()) co_await route.search.wait_for(2 * kLeadershipWaitTime);
     if (!route.path.is_known()) {
-++route.relay_offset;
-++route.failed_round_count;
-}
+      ++route.relay_offset;
+      ++route.failed_round_count;
+    }
   } while (!route.path.is_known() && !route.waiting_calls.is_empty());
   route.is_searching = false;
   if (!route.path.is_known()) route.last_failure_time = get_loop().get_time();

@@ -131,7 +131,8 @@ Task<Result<Attributes>> DirectoryReader::read_split_directory(InodeId directory
   if (!has_error(attributes, ErrorCode::kConflict)) co_return attributes;
   // Continual changes of the attributes would otherwise interrupt every attempt.
   LockHolder lock(leader_.get_locks(), leader_.make_age());
-  CO_RETURN_IF_ERROR(co_await lock.acquire_locks({make_inode_claim(directory)}, WaitPolicy::kWaitForAny, kLockTimeout));
+  CO_RETURN_IF_ERROR(co_await lock.acquire_locks({make_inode_claim(directory)},
+                                                 WaitPolicy::kWaitForAny, kLockTimeout));
   co_return co_await merge_partitions(directory);
 }
 

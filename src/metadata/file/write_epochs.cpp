@@ -26,8 +26,7 @@ ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
   // Inode numbers are never reused, so no commit to a reclaimed inode can succeed.
   if (!view.get_value(make_inode_key(chunk.inode))) return ChunkVerdict::kUnreferenced;
   if (has_chunk_use(view, chunk)) return ChunkVerdict::kReferenced;
-  return chunk.epoch < epochs.minimum ? ChunkVerdict::kUnreferenced
-                                                       : ChunkVerdict::kUndecided;
+  return chunk.epoch < epochs.minimum ? ChunkVerdict::kUnreferenced : ChunkVerdict::kUndecided;
 }
 
 bool is_chunk_in_snapshot(storage::View& view, const snapshot::History& history,

@@ -221,9 +221,11 @@ Task<Result<rpc::Empty>> SessionRegistry::close_session(SessionId session) {
 Task<Status> SessionRegistry::end_all_sessions(uint64_t recovery_nonce) {
   const Semaphore::Permit permit = co_await recovery_mutex_.acquire();
   const Key key(Table::kSessionRecovery);
-  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Result<bool> {
-    return view.get_row<uint64_t>(key) == recovery_nonce;
-  }));
+  CO_ASSIGN_OR_RETURN(
+      const bool is_complete,
+      co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Result<bool> {
+        return view.get_row<uint64_t>(key) == recovery_nonce;
+      }));
   if (is_complete) co_return Status();
   std::vector<SessionId> ids;
   for (const auto& [id, session] : sessions_) ids.push_back(id);
@@ -234,7 +236,8 @@ Task<Status> SessionRegistry::end_all_sessions(uint64_t recovery_nonce) {
   });
 }
 
-Task<Status> SessionRegistry::end_sessions_in_pages(std::span<const SessionId> sessions, bool requires_timeout) {
+Task<Status> SessionRegistry::end_sessions_in_pages(std::span<const SessionId> sessions,
+                                                    bool requires_timeout) {
   while (!sessions.empty()) {
     const auto page = sessions.first(std::min(kSessionPageSize, sessions.size()));
     CO_RETURN_IF_ERROR(co_await end_sessions(page, requires_timeout));

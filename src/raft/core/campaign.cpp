@@ -129,7 +129,8 @@ void Core::conclude_election() {
   if (role_ == Role::kPreCandidate) {
     // The term shows a forced recovery that the log lacks, so its voters have been replaced. They
     // would otherwise outrank the survivor. The pre-votes continue, to report the awaited voters.
-    if (get_recovery_epoch(hard_state_.term) > get_recovery_epoch(log_.get_last_position().term)) return;
+    if (get_recovery_epoch(hard_state_.term) > get_recovery_epoch(log_.get_last_position().term))
+      return;
     start_election(Role::kCandidate);
   } else if (completed_write_count_ >= vote_write_count_) {
     // A sole voter that led before its term was durable could lead that term twice.

@@ -29,8 +29,8 @@ void LeadershipPolicy::advance_tick(DiskCondition condition, bool has_recent_del
       has_recent_delay && core_.get_leader_member() && core_.get_leader() == nullptr;
   // Without a leader it campaigns at once, because it may have the only complete log.
   const bool yields_for_backlog = has_apply_backlog_ && core_.get_leader_member();
-  core_.set_can_lead((condition == DiskCondition::kHealthy && !is_delayed_follower && !yields_for_backlog &&
-                      !is_partly_connected_ && !avoids_leadership_) ||
+  core_.set_can_lead((condition == DiskCondition::kHealthy && !is_delayed_follower &&
+                      !yields_for_backlog && !is_partly_connected_ && !avoids_leadership_) ||
                      (!is_stalled && leaderless_ticks_ >= kHealthyCampaignTicks));
   if (core_.get_leader() == nullptr) return;
   if (abandoned_ticks_ >= kAbandonedLeadershipTicks || trailing_ticks_ >= kTrailingLeaderTicks) {

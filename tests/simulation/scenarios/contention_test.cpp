@@ -71,7 +71,8 @@ TEST_F(ContentionTest, RepeatedUtimensDoesNotStarveAStatOfASplitDirectory) {
   split_directory(directory);
   TestClient writer(cluster_);
   std::vector<Future<Status>> loads;
-  while (loads.size() < 3) loads.push_back(writer.start_task(repeat_utimens(writer.get_session(), directory, 2s)));
+  while (loads.size() < 3)
+    loads.push_back(writer.start_task(repeat_utimens(writer.get_session(), directory, 2s)));
   while (!loads.front().is_ready()) {
     const Duration start_time = simulator_.get_time();
     client_.get_attributes(directory);

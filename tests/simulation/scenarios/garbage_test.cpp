@@ -82,7 +82,8 @@ TEST_P(GarbageTest, DeletionQueueOfASnapshotSurvivesAPowerCut) {
     for (const NodeId node : kNodes) cluster_.start_node(node);
   };
   const auto was_queue_audited = [&] {
-    return simulator_.get_hooks().get_coverage_count(GetParam() ? "file.drop_unconfirmed_deletion" : "file.garbage_hint_repeated") > 0;
+    return simulator_.get_hooks().get_coverage_count(GetParam() ? "file.drop_unconfirmed_deletion"
+                                                                : "file.garbage_hint_repeated") > 0;
   };
   reboot_nodes();
   // The first audit is itself a hint, which a power cut must lose too.

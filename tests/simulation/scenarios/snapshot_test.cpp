@@ -133,9 +133,10 @@ class SnapshotTest : public FileSystemTest {
   // frame.
   size_t count_inconsistent_snapshots() {
     std::array parents{client_.create_directory(kRootInode, "a"),
-                             client_.create_directory(kRootInode, "b")};
+                       client_.create_directory(kRootInode, "b")};
     while (get_home_shard(parents[0]) == get_home_shard(parents[1])) {
-      EXPECT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {kRootInode, "b"}, RemoveKind::kDirectory))));
+      EXPECT_TRUE(is_ok(
+          client_.run_task(session_.remove_entry({}, {kRootInode, "b"}, RemoveKind::kDirectory))));
       parents[1] = client_.create_directory(kRootInode, "b");
     }
     const InodeId shot = client_.create_directory(parents[0], "shot");

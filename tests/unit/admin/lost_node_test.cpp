@@ -19,7 +19,8 @@ class LostNodeTest : public ClusterTest {
     start_cluster(options);
     // A node that never answers keeps the version from rising.
     if (version < kNewestFeatureVersion) {
-      ASSERT_TRUE(is_ok(simulator_.run_task(add_node(cluster_->get_admin_connection(), "absent:7000", "absent"))));
+      ASSERT_TRUE(is_ok(simulator_.run_task(
+          add_node(cluster_->get_admin_connection(), "absent:7000", "absent"))));
     }
     for (NodeId node(1); node.value < node_count; node = node.get_next()) others_.push_back(node);
   }
@@ -40,7 +41,8 @@ class LostNodeTest : public ClusterTest {
     }
     if (cluster_->get_admin_connection().get_map().feature_version < kFeatureVersion3) return;
     simulator_.run_for(2s);
-    session_ = &client_->process.adopt_object(run_client(client::Session::create_session(client_->client)).value());
+    session_ = &client_->process.adopt_object(
+        run_client(client::Session::create_session(client_->client)).value());
   }
   // Leaves every node stopped. Only the survivor has the file "approved".
   void recover_and_stop_survivor() {
@@ -185,7 +187,9 @@ TEST_F(LostNodeTest, RunningLostNodesFindTheRecoveredShardWithoutItsSurvivor) {
 TEST_F(LostNodeTest, DiscardedLockFencesItsHolderAndDiscardedUnlockIsRepeated) {
   start_nodes(3);
   const auto open_file = [&](const std::string& name) -> client::OpenFile& {
-    return client_->process.adopt_object(run_client(client::open_path(*session_, {}, "/" + name, {.access_mask = kAccessWrite})).value());
+    return client_->process.adopt_object(
+        run_client(client::open_path(*session_, {}, "/" + name, {.access_mask = kAccessWrite}))
+            .value());
   };
   const auto try_set_lock = [&](client::OpenFile& file, LockType type) {
     return !run_client(file.set_lock({.type = type})).value().has_value();
@@ -200,12 +204,16 @@ TEST_F(LostNodeTest, DiscardedLockFencesItsHolderAndDiscardedUnlockIsRepeated) {
   ASSERT_TRUE(try_set_lock(held_file, LockType::kExclusive));
   kill_other_nodes();
   cluster_->start_node(kSurvivor);
-  const auto former_holder_write = start_on_loop(client_->process.get_main_loop(),
-      session_->call(WriteRequest{.inode = held_file.get_inode(), .offset = 0, .data = Bytes(std::string("late"))}));
+  const auto former_holder_write = start_on_loop(
+      client_->process.get_main_loop(),
+      session_->call(WriteRequest{
+          .inode = held_file.get_inode(), .offset = 0, .data = Bytes(std::string("late"))}));
   simulator_.run_for(kLostNodeExpiryTime);
   recover_without(others_);
-  for (const char* name : {"held", "released"}) EXPECT_TRUE(try_set_lock(open_file(name), LockType::kExclusive)) << name;
-  EXPECT_TRUE(has_error(simulator_.run_task(former_holder_write.get_value()), ErrorCode::kSessionExpired));
+  for (const char* name : {"held", "released"})
+    EXPECT_TRUE(try_set_lock(open_file(name), LockType::kExclusive)) << name;
+  EXPECT_TRUE(
+      has_error(simulator_.run_task(former_holder_write.get_value()), ErrorCode::kSessionExpired));
 }
 
 TEST_F(LostNodeTest, RunningLostLeaderDeclaresNoChunkOfTheRecoveredShardUnreferenced) {
@@ -214,13 +222,20 @@ TEST_F(LostNodeTest, RunningLostLeaderDeclaresNoChunkOfTheRecoveredShardUnrefere
   simulator_.run_for(kLostNodeExpiryTime);
   recover_without(others_);
   // A recovery advances the write epoch by at least this much.
-  const chunk::FindUnreferencedChunksRequest query{.chunks = {{.inode = create_file("frame").value().inode, .epoch = WriteEpoch(uint64_t{1} << 32)}}};
+  const chunk::FindUnreferencedChunksRequest query{
+      .chunks = {
+          {.inode = create_file("frame").value().inode, .epoch = WriteEpoch(uint64_t{1} << 32)}}};
   SimulatedProcess& collector = simulator_.create_host("collector").start_process(PeerRole::kNode);
-  auto& endpoint = collector.create_object<rpc::Endpoint>(collector.get_network(), rpc::Endpoint::Options());
+  auto& endpoint =
+      collector.create_object<rpc::Endpoint>(collector.get_network(), rpc::Endpoint::Options());
   std::vector<chunk::ChunkVerdict> verdicts;
   for (const NodeId node : others_) {
-    rpc::Channel& channel = endpoint.get_channel(cluster_->get_address(node), LaneIndex(), rpc::TrafficClass::kMetadata);
-    verdicts = simulator_.run_task(collector.get_main_loop(), channel.call(ShardRequest{kRootShard, query}, 1s)).value_or(verdicts);
+    rpc::Channel& channel = endpoint.get_channel(cluster_->get_address(node), LaneIndex(),
+                                                 rpc::TrafficClass::kMetadata);
+    verdicts =
+        simulator_
+            .run_task(collector.get_main_loop(), channel.call(ShardRequest{kRootShard, query}, 1s))
+            .value_or(verdicts);
   }
   EXPECT_EQ(verdicts, std::vector{chunk::ChunkVerdict::kUndecided});
 }

@@ -51,7 +51,8 @@ TEST_F(RecoveryPlanTest, KnownIssueCallToAShardWithoutASurvivorReturns) {
   const GetAttributesRequest request{make_shard_scoped_id<InodeId>(lost->shard, 2)};
   // The recovery has ended the session.
   auto& route = client_->process.create_object<client::Route>();
-  const auto reply = start_on_loop(client_->process.get_main_loop(), client_->client.call(route, request));
+  const auto reply =
+      start_on_loop(client_->process.get_main_loop(), client_->client.call(route, request));
   simulator_.run_for(45s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_ready()), "is_ready");
 }

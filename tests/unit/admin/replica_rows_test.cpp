@@ -65,15 +65,18 @@ TEST_F(ReplicaRowsTest, KnownIssueDivergentRowIsNotServedBeforeAComparison) {
 
 TEST_F(ReplicaRowsTest, RecoveryIssuesNoNumberAgainWhenFewRemain) {
   const auto reserve_inodes = [&] {
-    return simulator_.run_task(node_process_.get_main_loop(),
+    return simulator_.run_task(
+        node_process_.get_main_loop(),
         connection_->get_router().call_leader(kRootShard, metadata::ReserveInodesRequest()));
   };
   const NodeId survivor = get_root_leader();
   // Writes back the cached counter, which would replace the stored one.
   simulator_.run_for(1min);
   constexpr uint64_t kRemainingRangeCount = 1024;
-  store_row_on_all_replicas(kRootShard, metadata::Key(metadata::Table::kInodeCounter),
-      encode_value((uint64_t{1} << kInodeCounterBits) - (kRemainingRangeCount * metadata::ReserveInodesRequest::kCount)));
+  store_row_on_all_replicas(
+      kRootShard, metadata::Key(metadata::Table::kInodeCounter),
+      encode_value((uint64_t{1} << kInodeCounterBits) -
+                   (kRemainingRangeCount * metadata::ReserveInodesRequest::kCount)));
   ASSERT_TRUE(is_ok(cluster_->get_store(survivor).flush_to_disk()));
   cluster_->get_host(survivor).kill_process();
   cluster_->start_node(survivor);
