@@ -4,7 +4,6 @@
 
 #include "metadata/leader_context.h"
 #include "metadata/messages.h"
-#include "metadata/recovery_epoch.h"
 #include "raft/status.h"
 
 namespace reelfs::metadata {
@@ -18,6 +17,9 @@ constexpr uint64_t kInodeCounterEnd = uint64_t{1} << kInodeCounterBits;
 constexpr uint64_t kFirstLimitedCounter = kInodeCounterEnd / 2;
 constexpr uint64_t kMaximumLagDivisor =
     (kInodeCounterEnd - kFirstLimitedCounter) / kMaximumDiscardedIdentifierCount;
+
+// The samples of the counter trail it by some ranges, even if every replica is current.
+constexpr uint64_t kMinimumLagLimit = 4 * ReserveInodesRequest::kCount;
 
 uint64_t load_inode_counter(storage::View& view) {
   return view.get_row<uint64_t>(Key(Table::kInodeCounter)).value_or(kFirstInodeCounter);
@@ -74,7 +76,7 @@ InodeId InodeAllocator::skip_reserved_numbers(storage::View& view) {
 Result<InodeId> InodeAllocator::advance_counter(storage::View& view) {
   const uint64_t first = load_inode_counter(view);
   const uint64_t end = first + ReserveInodesRequest::kCount;
-  if (end >> kInodeCounterBits != 0 || leader_.get_shard_id().value >> kInodeShardBits != 0) {
+  if (compute_counter_limit(first) - first < kMinimumLagLimit || leader_.get_shard_id().value >> kInodeShardBits != 0) {
     return make_error(ErrorCode::kNoSpace, "shard {} has no inode numbers left",
                       leader_.get_shard_id());
   }

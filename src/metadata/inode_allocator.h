@@ -18,6 +18,9 @@ struct InodeRange {
 
 using InodeRanges = absl::flat_hash_map<ShardId, InodeRange>;
 
+// The most identifiers of one kind that the discarded entries of one shard may have issued.
+inline constexpr uint64_t kMaximumDiscardedIdentifierCount = uint64_t{1} << 32;
+
 // Advances the counter past the numbers that the entries lost in a forced recovery may have issued.
 void skip_discarded_inode_numbers(storage::View& view);
 

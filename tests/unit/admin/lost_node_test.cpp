@@ -84,6 +84,14 @@ class LostNodeTest : public ClusterTest {
     }
     simulator_.get_network().partition_hosts(partitioned_hosts, other_hosts);
   }
+  bool wait_for_five_voters_without(const std::vector<NodeId>& lost_nodes) {
+  return wait_for_status([&](const ClusterStatus& status) {
+    return std::ranges::all_of(status.shards, [&](const ShardHealth& shard) {
+      return shard.leader && shard.voters.size() == 5 &&
+             std::ranges::find_first_of(shard.voters, lost_nodes) == shard.voters.end();
+    });
+});
+}
   void create_snapshot(const std::string& name) {
     ASSERT_TRUE(
         is_ok(simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), name))));
@@ -168,12 +176,7 @@ TEST_F(LostNodeTest, RunningLostNodesFindTheRecoveredShardWithoutItsSurvivor) {
   simulator_.run_for(kLostNodeExpiryTime);
   recover_without(lost_nodes);
   ASSERT_TRUE(is_ok(create_file("approved")));
-  ASSERT_TRUE(wait_for_status([&](const ClusterStatus& status) {
-    return std::ranges::all_of(status.shards, [&](const ShardHealth& shard) {
-      return shard.leader && shard.voters.size() == 5 &&
-             std::ranges::find_first_of(shard.voters, lost_nodes) == shard.voters.end();
-    });
-  }));
+  ASSERT_TRUE(wait_for_five_voters_without(lost_nodes));
   simulator_.run_for(5s);
   simulator_.get_network().heal_partitions();
   simulator_.get_network().isolate_host(cluster_->get_host(survivor));
@@ -238,6 +241,18 @@ TEST_F(LostNodeTest, RunningLostLeaderDeclaresNoChunkOfTheRecoveredShardUnrefere
             .value_or(verdicts);
   }
   EXPECT_EQ(verdicts, std::vector{chunk::ChunkVerdict::kUndecided});
+}
+
+TEST_F(LostNodeTest, RecoveredShardsRegainFiveVoters) {
+  simulation::ClusterOptions options = make_options(8);
+  options.specification.shards_per_node = 4;
+  options.node.controller.dead_node_timeout = 8s;
+  start_cluster(options);
+  const std::vector lost_nodes{NodeId(0), NodeId(1), NodeId(2)};
+  for (const NodeId node : lost_nodes) cluster_->get_host(node).cut_power();
+  simulator_.run_for(5s);
+  recover_without(lost_nodes);
+  EXPECT_TRUE(wait_for_five_voters_without(lost_nodes));
 }
 
 TEST_F(LostNodeTest, KnownIssueFourLostVotersOfFiveServeNothing) {
