@@ -8,9 +8,10 @@
 namespace reelfs::chunk {
 namespace {
 
-// The first pass comes after this fraction of the period, and the pause then doubles. A node that
-// restarts often would otherwise neither make a deletion durable nor remove a segment.
+// The first pass comes after this fraction of the period, and the pause then grows with the uptime.
+// A node that restarts often would otherwise neither make a deletion durable nor remove a segment.
 constexpr int kFirstPassDivisor = 5;
+constexpr int kUptimePerPause = 3;
 constexpr uint64_t kUrgentCompactionDivisor = 8;
 
 // Ends early if the disk is low on space, and a large deletion has made more of it reclaimable.
@@ -70,12 +71,14 @@ Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, Ti
 Task<> compact_forever(ChunkStore& store, MaintenanceOptions options) {
   Throttle throttle(options.compaction_bytes_per_second);
   Result<bool> has_emptied_segment = false;
+  const TimePoint start_time = get_loop().get_time();
   Duration pause = options.compaction_period / kFirstPassDivisor;
   while (true) {
     co_await wait_for_next_pass(store,
                                 has_emptied_segment.value_or(false) ? options.poll_period : pause,
                                 options.poll_period);
-    pause = std::min(2 * pause, options.compaction_period);
+    const Duration uptime = get_loop().get_time() - start_time;
+    pause = std::min(uptime / kUptimePerPause, options.compaction_period);
     has_emptied_segment = co_await run_compaction_pass(
         store, throttle, get_loop().get_time() + options.compaction_period);
     if (!has_emptied_segment) {
