@@ -54,7 +54,9 @@ Balancer::Balancer(const ClusterMap& map, const Observation& observation,
   limit_request_weights(map, sets_);
   for (const ReplicaSet& set : sets_) {
     placement_.add_set(*set.members, compute_weight(set));
-    for (const NodeId node : set.pending_members) count_move(set, node);
+    for (const NodeId node : set.pending_members) {
+      if (std::ranges::count(set.copied_members, node) == 0) count_move(set, node);
+    }
     for (const NodeId node : *set.leaving) space_.remove_copy(node, set.byte_count);
   }
 }

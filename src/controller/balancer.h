@@ -27,6 +27,9 @@ struct ReplicaSet {
   std::vector<NodeId> pending_members;
   // The members that can catch up only through a snapshot.
   std::vector<NodeId> outdated_members;
+  // The members that have received the shard. Such a learner may wait for a second one, whose move
+  // it must not prevent by counting as a move itself.
+  std::vector<NodeId> copied_members;
 };
 
 // Adds, removes and replaces the replicas of shards. A shard grows or shrinks in one step, because

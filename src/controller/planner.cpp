@@ -162,6 +162,8 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
     set.pending_members = list_pending_voters(*shard, observation);
     for (const raft::FollowerStatus& follower : leader->group.followers) {
       if (follower.needs_snapshot) set.outdated_members.push_back(follower.member.node);
+      if (follower.is_reachable && follower.match_index >= leader->group.configuration_index)
+        set.copied_members.push_back(follower.member.node);
     }
   }
   Balancer balancer(map, observation, std::move(sets), choose_voter_count(map),

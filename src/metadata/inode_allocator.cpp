@@ -76,7 +76,8 @@ InodeId InodeAllocator::skip_reserved_numbers(storage::View& view) {
 Result<InodeId> InodeAllocator::advance_counter(storage::View& view) {
   const uint64_t first = load_inode_counter(view);
   const uint64_t end = first + ReserveInodesRequest::kCount;
-  if (compute_counter_limit(first) - first < kMinimumLagLimit || leader_.get_shard_id().value >> kInodeShardBits != 0) {
+  if (compute_counter_limit(first) - first < kMinimumLagLimit ||
+      leader_.get_shard_id().value >> kInodeShardBits != 0) {
     return make_error(ErrorCode::kNoSpace, "shard {} has no inode numbers left",
                       leader_.get_shard_id());
   }

@@ -85,13 +85,13 @@ class LostNodeTest : public ClusterTest {
     simulator_.get_network().partition_hosts(partitioned_hosts, other_hosts);
   }
   bool wait_for_five_voters_without(const std::vector<NodeId>& lost_nodes) {
-  return wait_for_status([&](const ClusterStatus& status) {
-    return std::ranges::all_of(status.shards, [&](const ShardHealth& shard) {
-      return shard.leader && shard.voters.size() == 5 &&
-             std::ranges::find_first_of(shard.voters, lost_nodes) == shard.voters.end();
+    return wait_for_status([&](const ClusterStatus& status) {
+      return std::ranges::all_of(status.shards, [&](const ShardHealth& shard) {
+        return shard.leader && shard.voters.size() == 5 &&
+               std::ranges::find_first_of(shard.voters, lost_nodes) == shard.voters.end();
+      });
     });
-});
-}
+  }
   void create_snapshot(const std::string& name) {
     ASSERT_TRUE(
         is_ok(simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), name))));
