@@ -14,6 +14,6 @@ shard contain it. A check for an existing row in `CreateInode` would add a store
 
 **Limits.** The survivor must lack fewer than 2^32 creates of that shard. If a second recovery discards the first one's skip, the two ranges overlap with a probability of about the number of issued ids over 2^31.
 
-**Cost.** Each recovery uses 2.3% of the shard's inode numbers, on average.
+**Cost.** Each recovery uses 2.3% of the shard's inode numbers, on average, and [fewer](bug-new-recoveries-exhaust-inode-numbers.md) once half are used.
 
 **Test.** `RecoveredIdentifierTest.InodeNumberOfADiscardedFileStaysStale` and `ChangeCountersExceedTheDiscardedOnes` failed before the fix. Both reports' scripts pass.

@@ -17,6 +17,17 @@ The recovering node also logs the position after which each shard continues, and
 **Cost.** `recover` takes 22 s longer. If all available voters of a shard were stopped for more than 20 s, two of three or three of five now wait for another voter,
 or for `recover`, as they do after a reboot. One voter that kept running prevents that.
 
+No fix avoids that cost. Two nodes that restart beside a silent third have the same disks, clocks and messages whether it is dead or has been recovered,
+because `recover` cannot write to them. They either wait in both cases, or serve a divergent tree in the second.
+
+**Lost nodes that reach the cluster again.** They could [outrank the survivor](bug-new-lost-voters-outrank-survivor.md) and [replace its map](bug-new-lost-map-replaces-recovered-map.md).
+The simulation showed two more faults, and each test failed without its fix.
+
+| Fault | Fix | `LostNodeTest` |
+|---|---|---|
+| Running lost nodes kept their tree unless they reached an original survivor. | A controller asks the nodes that do not report for their map, and yields to one of a later epoch. A replica that this map omits asks the listed replicas for the leader. | `RunningLostNodesFindTheRecoveredShardWithoutItsSurvivor` |
+| A lost leader told collectors that the chunks of newer files were unreferenced. | It gives no verdict on a chunk of a write epoch that it has not reached. | `RunningLostLeaderDeclaresNoChunkOfTheRecoveredShardUnreferenced` |
+
 **Remains.** Two cases cannot be fixed without breaking another promise. In each, take two runs that differ only in a `recover` on the unreachable survivor.
 The other nodes have the same disks, clocks and messages in both, so they act alike, and without the recovery they must serve.
 

@@ -1,4 +1,4 @@
-# Calls stalled while two groups of nodes shared only one node (partly fixed)
+# Calls stalled while two groups of nodes shared only one node
 
 **Found by** the simulation: `partition_with_bridge`, kept for 15 s, left calls pending for over 10 s. No answer was wrong.
 
@@ -8,7 +8,10 @@ A replica that leads again within 3 s of such a transfer now waits 1 minute befo
 
 **Cost.** A node that fails within 3 s of getting a leadership can get it back up to 1 minute later.
 
-**Second cause, open.** `ShardRouter::find_relay` tries only the shard's replicas if it reaches one, so it does not find a bridge that has no replica.
-`PartialConnectivityTest.KnownIssueNodeWithoutAReplicaRelaysBetweenTwoGroups` shows that. It passes if every node is tried as a relay. That was not kept: it opens connections
-across the cluster during each failover, and 40 nested publications in that partition still took over 20 s.
-With the first fix, 9 of about 500 seeds with only this fault still failed. They were not all traced, and there are probably further causes. The seeds inject this fault only within fault cycles.
+**Second cause, fixed.** `ShardRouter::find_relay` tried only the shard's replicas if it reached one, so it did not find a bridge that has no replica.
+After a search has failed for 1 s, it now also tries other nodes, a different one per replica and second. `PartialConnectivityTest.NodeWithoutAReplicaRelaysBetweenTwoGroups` failed before that.
+
+**Cost.** A shard without a leader for over 1 s makes its callers open connections to further nodes. The search for a single bridge takes longer in a larger cluster.
+
+With this fault kept for 15 s, none of 300 seeds had a stalled call. The seeds still inject it only within fault cycles, because it can cut an
+[NFS listing](bug-106-nfs-listing-two-names.md) off from two of its nodes.

@@ -11,3 +11,6 @@
 **Cost.** One more confirmation round for such a `stat`.
 
 **Test.** `ContentionTest.SplitDirectoryHasTheOldOrTheNewTimeDuringUtimens` failed before the fix. The report's script passes.
+
+**Regression.** The third independent test of the core found that continual `utimens` calls interrupted every attempt, so that `stat` blocked for 30 s. The second attempt now holds a shared lock on
+the inode, which delays those calls by one read. `RepeatedUtimensDoesNotStarveAStatOfASplitDirectory` failed without it, and that script passes.
