@@ -34,3 +34,9 @@ The second retest of file data found that the first of these fixes also gave a b
 
 The third retest found that a close during that unlock freed the baseline again, in 12 of 558 rounds on Linux 6.1. The unlock now keeps it.
 `PageBaselinesTest.CloseDuringAPartialUnlockKeepsItsPage` fails without that, and the script passes on both kernels.
+
+## The store beside an exclusive lock
+
+`KnownIssueOnlyAnExclusiveLockHidesTheStoreOfAnOutdatedValue` and `WriteBackKeepsTheRecordThatAnotherMountHasLocked` both write back an unlocked byte with its cached value, and need opposite results.
+The baseline stays, because the bug without it is worse: programs that lock every record lose synced ones. The remaining loss needs an unlocked store of the value that the mapping already shows, to a byte that
+another client has changed since the lock call.

@@ -33,4 +33,22 @@ and the four scripts pass. Such a read can still have zeros.
 **Still open.** `fuse_write_update_attr` sets the size after an append from the offset at the start of the call, whatever the daemon has done meanwhile.
 Beside a continuous appender, 0.1 to 0.3% of those reads still had zeros, instead of 31%. Holding the reads for the whole append stalled them for 16 s,
 because the append waits for their pages. `tests/known_bugs/stress/zeros_after_remote_truncation.py` shows it. After `umount -l` the mount cannot lower the size.
-The third retest saw zeros once in about 220,000 reads beside only opens. The cause is unknown.
+
+## Zeros and lost stores after the file had grown again
+
+**Found by** the third retest, once in 220,000 reads, and the third independent test of clients, in 3 of 2,679 reads on Linux 6.1.
+
+**Cause.** `fuse_change_attributes` lowers the size, and then calls `truncate_pagecache` without a lock. If the mount raised the size in between, that zeroed the rest of a
+valid page and discarded dirty ones. A short read that began after a raise had dropped the pages also left its padding below the new size.
+
+**Fix.** A raise waits for the daemon's own lowering `stat`. It waits for other callers that get a smaller size as for preempted readers. Such a short read cancels it.
+
+**Test.** `MountSizeOrderTest.PreemptedStatAfterARemoteTruncationDiscardsNoLaterStore` lost a synced store in 9 of 10 runs before the fix, and in none of 60 after it.
+`KernelFileSizeTest` covers the short read. Beside a writer that does not extend the file, 39 of 31,681 reads had zeros before, and none of 27,005 after.
+The report's script had 1 of 1,693, and now none of 1,675.
+
+**Still open.** The wait for another caller ends if that sleeps or has run for 1 ms, and needs a readable descriptor. A local extension does not wait.
+
+**Attempt for appends.** A build held short reads from an append's invalidation until its reply, and invalidated around their pages. Over 2% of the reads still had zeros, against 0.8% without it. A trace
+showed full replies whose page was zeroed afterwards: the lowering call waits for the held page, and the append's reply restores the size meanwhile. It was not kept.
+Release 0.3.0 has zeros in 66% of those reads.

@@ -13,3 +13,5 @@ bind mounts of the file kept the old node, and the second retest of file data sh
 than an error, so it was undone. `MountExpiredHolderTest.EarlierReaderSharesThePagesOfALaterOpen` fails with that attempt.
 
 **Test.** `MountExpiredHolderTest.KnownIssueStoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen` is expected to fail.
+
+The fix of bug 35 stays: this loss is reported to the program, and that bug replaced another client's synced data without an error.

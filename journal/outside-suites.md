@@ -60,4 +60,6 @@ With a12b62a and the next change to directory renames, on three nodes: pjdfstest
 without a mismatch. Three more made 4,510 on Linux 6.1.
 
 Two longer runs filled their tmpfs of 4 GiB and ended with `ENOSPC`. In one of them, two instances first saw an old size and zeros, as a failed buffered write causes
-before its error is reported. Their times were not recorded, so that explanation is not proved.
+before its error is reported. [A later run](bug-new-old-content-after-failed-write.md) reproduced both.
+
+fsx's option `-c` writes to `/proc/sys/vm/drop_caches`, which drops the caches of the whole machine.

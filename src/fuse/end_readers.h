@@ -9,7 +9,8 @@
 
 namespace reelfs::fuse {
 
-// The threads that may be in a read that reaches beyond the kernel's size of one file.
+// The threads that may be in a read that reaches beyond the kernel's size of one file, or in a call
+// that lowers it.
 class EndReaders {
  public:
   // The kernel sends a getattr before each such read. `thread_id` must be waiting for its reply.

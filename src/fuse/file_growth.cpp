@@ -9,6 +9,7 @@ namespace {
 
 // Ends the wait of a permission check whose own caller holds the inode lock.
 constexpr Duration kAppliedReplyTimeout = 5s;
+constexpr Duration kLoweringPollInterval = 200us;
 
 KernelFileSize* find_file_size(MountState& state, KernelNodeId id) {
   KernelNode* node = state.nodes.find_node(id);
@@ -33,6 +34,10 @@ Task<> store_file_size(MountState& state, KernelNodeId id, uint64_t size) {
   const SizeVersion version = find_file_size(state, id)->get_version();
   co_await retire_pages(state, id, kWholeFile);
   KernelFileSize* file_size = find_file_size(state, id);
+  while (file_size != nullptr && file_size->is_being_lowered()) {
+    co_await sleep_for(kLoweringPollInterval);
+    file_size = find_file_size(state, id);
+  }
   if (file_size == nullptr || file_size->has_shrunk_since(version) ||
       file_size->get_unapplied_reply()) {
     co_return;
@@ -84,6 +89,11 @@ Task<> announce_file_size(Request& request, std::optional<KernelNodeId> id, Attr
   id = observe_file_size(request, id, attributes);
   if (!id) co_return;
   if (state.nodes.get_node(*id).link_removal_count > 0) state.kernel.invalidate_attributes(*id);
+  // A caller that lowers the size zeroes the pages beyond it afterwards, so a raise must wait.
+  if (KernelFileSize& file_size = *find_file_size(state, *id);
+      file_size.has_unconfirmed_shrink() && file_size.has_readable_handle()) {
+    file_size.get_readers().add_thread(request.get_thread_id());
+  }
   if (find_file_size(state, *id)->get_size() == attributes.size) co_return;
   if (may_wait) {
     // Other calls send a getattr only for a permission check, some of them under the inode lock.

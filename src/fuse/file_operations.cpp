@@ -185,6 +185,7 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
       transfer->take_overlap();
     }
     CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(HandleId(file_info.fh)));
+    const uint64_t expected_size = get_file_size(request, node).get_newest_size();
     Result<Bytes> result = co_await open->file->read_at(
         offset, length, !is_cached && (file_info.flags & O_DIRECT) != 0);
     if (has_error(result, ErrorCode::kSessionExpired)) continue;
@@ -193,6 +194,7 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
     if (transfer->take_overlap()) continue;
     bool may_reply = true;
     if (data.size() < length) {
+      get_file_size(request, node).record_short_read(offset + data.size(), expected_size);
       transfer->set_waiting(true);
       if (transfer->take_lock_holder() || page_cache.is_truncating()) attempts.ignored_count = 0;
       may_reply = co_await prepare_short_reply(request, node, offset + data.size(), attempts);

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -45,9 +46,12 @@ class KernelFileSize {
     raise_size(end);
     if (file_size < end) observe_size(file_size);
   }
-  void record_short_read(uint64_t end) {
+  // `expected_size` is the result of get_newest_size at the start of the read.
+  void record_short_read(uint64_t end, uint64_t expected_size) {
+    if (end < expected_size && newest_size_ == expected_size) newest_size_ = end;
     lower_size(end);
-    if (end < store_size_) record_shrink();
+    // A raise that has already dropped the pages must not expose the padding of this read.
+    if (end < std::max(store_size_, expected_size)) record_shrink();
   }
   // Records the size of the newest attributes, which the kernel may be told from now on.
   void observe_size(uint64_t size) {
@@ -70,6 +74,7 @@ class KernelFileSize {
     store_size_ = 0;
   }
 
+  [[nodiscard]] uint64_t get_newest_size() const { return newest_size_; }
   // Returns `size`, or less if the file has been seen to shrink since it had that.
   [[nodiscard]] uint64_t limit_size(uint64_t size) const { return std::min(size, newest_size_); }
   [[nodiscard]] bool needs_raise(uint64_t size) const { return size_ < limit_size(size); }
@@ -124,6 +129,14 @@ class KernelFileSize {
     return verified_version_ < last_shrink_version_;
   }
 
+  // Counts the threads of the daemon whose stat can be lowering the size. After that they zero and
+  // discard the pages beyond it, whatever the size is by then.
+  std::shared_ptr<std::atomic<int>> obtain_lowering_count() {
+    if (!lowering_count_) lowering_count_ = std::make_shared<std::atomic<int>>();
+    return lowering_count_;
+  }
+  [[nodiscard]] bool is_being_lowered() const { return lowering_count_ && *lowering_count_ > 0; }
+
   [[nodiscard]] EndReaders& get_readers() { return readers_; }
 
   void add_readable_handle(HandleId id) { readable_handles_.insert(id); }
@@ -158,6 +171,7 @@ class KernelFileSize {
   std::shared_ptr<Notification> store_;
   uint64_t store_size_ = 0;
   std::unique_ptr<UnappliedReply> reply_;
+  std::shared_ptr<std::atomic<int>> lowering_count_;
   EndReaders readers_;
   absl::flat_hash_set<HandleId> readable_handles_;
 };

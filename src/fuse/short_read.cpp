@@ -18,7 +18,8 @@ constexpr size_t kMaximumIgnoredAttemptCount = 2;
 
 // Returns the kernel's size afterwards.
 std::optional<uint64_t> send_lowering_request(const OwnMount& mount, KernelNodeId id, uint64_t end,
-                                              size_t attempt_index) {
+                                              size_t attempt_index,
+                                              std::atomic<int>& lowering_count) {
   const FileDescriptor file = open_own_node(mount, id);
   // The lookup of the second path can wait for the lock of the root directory.
   const std::string path = file.is_open()
@@ -32,7 +33,10 @@ std::optional<uint64_t> send_lowering_request(const OwnMount& mount, KernelNodeI
     utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
   } else {
     struct stat attributes = {};
+    // The holder of the root directory's lock can wait for a raise.
+    if (file.is_open()) ++lowering_count;
     stat(path.c_str(), &attributes);
+    if (file.is_open()) --lowering_count;
   }
   return find_cached_size(path);
 }
@@ -43,8 +47,9 @@ Task<> lower_kernel_size(MountState& state, KernelNodeId id, uint64_t end, size_
                          Future<std::optional<uint64_t>> result) {
   const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
   const auto size = std::make_shared<std::optional<uint64_t>>();
-  const auto read_size = [mount, id, end, attempt_index, size] {
-    *size = send_lowering_request(mount, id, end, attempt_index);
+  const auto lowering_count = state.nodes.get_node(id).file_size.obtain_lowering_count();
+  const auto read_size = [mount, id, end, attempt_index, size, lowering_count] {
+    *size = send_lowering_request(mount, id, end, attempt_index, *lowering_count);
     return 0;
   };
   if (co_await state.kernel.call_own_mount(read_size) == 0) result.set_value(*size);
@@ -58,7 +63,6 @@ Task<bool> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
   // The read keeps the node.
   KernelNode& node = state.nodes.get_node(id);
   KernelFileSize& file_size = node.file_size;
-  file_size.record_short_read(end);
   const size_t attempt_index = attempts.total_count++;
   if (!file_size.has_unverified_shrink() || attempt_index >= kMaximumLoweringAttemptCount ||
       attempts.ignored_count >= kMaximumIgnoredAttemptCount) {

@@ -47,6 +47,30 @@ TEST_F(MountSizeOrderTest, ReplyToAStarvedSetattrDoesNotLowerTheSize) {
   }
 }
 
+// The caller of a getattr lowers the size first, and then discards and zeroes the pages beyond it.
+TEST_F(MountSizeOrderTest, PreemptedStatAfterARemoteTruncationDiscardsNoLaterStore) {
+  constexpr off_t kSize = off_t{64} << 20;
+  const FileDescriptor remote = open_file("b/file", O_RDWR | O_CREAT | O_DIRECT);
+  ASSERT_EQ(ftruncate(remote.get_value(), kSize), 0);
+  const FileDescriptor file = open_file("a/file");
+  ASSERT_EQ(read_range_text(file, 0, kSize).size(), kSize);
+  const SharedMapping mapping(file, 2);
+  ASSERT_EQ(ftruncate(remote.get_value(), 1), 0);
+  {
+    StarvedThreads starved_threads;
+    starved_threads.start_thread([&](const std::stop_token& /*stop*/) {
+      starved_threads.starve_current_thread();
+      read_descriptor_size(file, AT_STATX_FORCE_SYNC);
+    });
+    ASSERT_TRUE(wait_until([&] { return read_descriptor_size(file, AT_STATX_DONT_SYNC) == 1; }));
+    ASSERT_TRUE(write_file_text(remote, "xx"));
+    ASSERT_EQ(read_descriptor_size(file, AT_STATX_FORCE_SYNC), 2);
+    mapping.store_text(1, "S");
+  }
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_file_text(remote), "xS");
+}
+
 TEST_F(MountSizeOrderTest, RaiseForAReaderDoesNotFollowALocalTruncation) {
   const FileDescriptor file = open_file("a/file");
   const FileDescriptor remote = open_file("b/file", O_WRONLY | O_SYNC);

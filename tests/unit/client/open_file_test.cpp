@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/write_buffer.h"
 #include "runtime/wait_for_all.h"
@@ -195,6 +196,15 @@ CO_TEST_F(OpenFileTest, WriterDoesNotReadOldContentAfterItsBufferedWriteHasFaile
   state.write_error = ErrorCode::kNoSpace;
   CO_ASSERT_OK(co_await file->write_at(0, Bytes("new")));
   EXPECT_TRUE(has_error(co_await file->read_at(0, 3), ErrorCode::kNoSpace));
+}
+
+// The check is expected to fail, because the attributes have the committed size and no error.
+CO_TEST_F(OpenFileTest, KnownIssueSizeDoesNotShrinkBeforeAFailedWriteIsReported) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  co_await lose_buffered_write(state, *file);
+  CO_ASSERT_OK_AND_ASSIGN(const Attributes attributes,
+                          co_await session_->get_attributes(kFakeFile));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attributes.size, 4), "attributes.size");
 }
 
 CO_TEST_F(OpenFileTest, EachOfSeveralFailedDirectWritesReturnsTheError) {

@@ -96,6 +96,18 @@ TEST_F(NodeTableTest, RenameMovesTheDirectoryThatItsOwnLookupFound) {
   EXPECT_EQ(look_up_directory(first_parent_, "name", 21), other_node);
 }
 
+TEST(KernelFileSizeTest, ShortReadThatBeginsDuringARaiseCancelsIt) {
+  KernelFileSize file_size;
+  file_size.raise_size(10);
+  file_size.observe_size(20);
+  const SizeVersion raise_version = file_size.get_version();
+  file_size.record_short_read(10, /*expected_size=*/10);
+  EXPECT_FALSE(file_size.has_shrunk_since(raise_version));
+  file_size.record_short_read(10, /*expected_size=*/20);
+  EXPECT_TRUE(file_size.has_shrunk_since(raise_version));
+  EXPECT_FALSE(file_size.needs_raise(20));
+}
+
 TEST(PageCacheStateTest, KeepsPagesOnlyAfterACompleteRefreshToTheSameVersion) {
   PageCacheState cache;
   const auto keeps_pages = [&cache](uint64_t version) {
