@@ -52,3 +52,6 @@ The report's script had 1 of 1,693, and now none of 1,675.
 **Attempt for appends.** A build held short reads from an append's invalidation until its reply, and invalidated around their pages. Over 2% of the reads still had zeros, against 0.8% without it. A trace
 showed full replies whose page was zeroed afterwards: the lowering call waits for the held page, and the append's reply restores the size meanwhile. It was not kept.
 Release 0.3.0 has zeros in 66% of those reads.
+
+**The wait of 2 s.** It took 2 of 264,870 extending writes beside continuous truncations. In a trace, the reply to an earlier write still counted as unapplied, so the read counted no attempt as
+ignored and made all of them. An earlier reply to the read would only return its zeros sooner, so the wait stays.

@@ -16,3 +16,6 @@
 has an old one after another client's append.
 
 On Linux 7.3, libfuse's `passthrough_ll` example appends even for `pwritev2`. Linux 6.1 refuses the flag.
+
+**Attempt.** A build took a write for `RWF_NOAPPEND` if it began below the end of the previous one, and the mount had seen no shrink since. Beside opens with `O_TRUNC`, it wrote
+527 of 12,000 true appends at their offsets, because the kernel applies such an open without the inode lock, at any time after the reply. It was not kept.

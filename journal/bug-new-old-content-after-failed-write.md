@@ -8,7 +8,7 @@
 
 **Fix.** A read from the cluster returns that error on each descriptor that was writable at the time. In 24 more runs fsx reported no wrong data.
 
-**Test.** `OpenFileTest.WriterDoesNotReadOldContentAfterItsBufferedWriteHasFailed`.
+**Test.** `OpenFileTest.WriterDoesNotReadOldContentAfterItsBufferedWriteHasFailed` fails without the fix.
 
 **Cost.** A program must open the file again to read what was committed. A fault in the mapping of such a descriptor raises `SIGBUS`.
 

@@ -188,7 +188,8 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
     const uint64_t expected_size = get_file_size(request, node).get_newest_size();
     Result<Bytes> result = co_await open->file->read_at(
         offset, length, !is_cached && (file_info.flags & O_DIRECT) != 0);
-    if (has_error(result, ErrorCode::kSessionExpired)) continue;
+    // In a live session that error is a lost write, which every repetition would return at once.
+    if (has_error(result, ErrorCode::kSessionExpired) && open->session->has_ended()) continue;
     CO_ASSIGN_OR_RETURN(data, std::move(result));
     if (!transfer) break;
     if (transfer->take_overlap()) continue;

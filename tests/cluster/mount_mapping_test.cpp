@@ -263,6 +263,16 @@ TEST_F(MountExpiredHolderTest, KnownIssueStoreSucceedsWhileAnExpiredLockHolderHa
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
 }
 
+TEST_F(MountExpiredHolderTest, ReadInTheNextSessionReturnsTheErrorOfADiscardedStore) {
+  const FileDescriptor reader = open_reader_before_expiry();
+  const FileDescriptor file = open_file("a/file", O_RDWR | O_DIRECT);
+  const SharedMapping mapping(file, 3);
+  mapping.store_text(0, "new");
+  ASSERT_EQ(mapping.synchronize_pages(), EIO);
+  EXPECT_EQ(read_file_text(file), "Input/output error");
+  EXPECT_EQ(read_file_text(open_file("a/file", O_RDONLY)), "old");
+}
+
 TEST_F(MountExpiredHolderTest, EarlierReaderSharesThePagesOfALaterOpen) {
   const FileDescriptor reader = open_reader_before_expiry();
   local_ = open_file("a/file");
