@@ -117,7 +117,7 @@ class TemporaryNameTest : public MountSemanticsTest {
       sed '1i metadata_cache_mib = 0' cluster/client.toml >cluster/uncached.toml
       REELFS_DELAY_DIRECTORY=$top LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
         reelfs mount --config cluster/uncached.toml c
-      trap 'rm -f delay*; exec 3<&-; umount -l c' EXIT
+      trap 'rm -f delay-$reply_length delayed; exec 3<&-; umount -l c' EXIT
       exec 3<c/wip/shot
       mv b/wip/shot b/final
       touch delay-$reply_length
@@ -128,7 +128,7 @@ class TemporaryNameTest : public MountSemanticsTest {
         touch delay-$reply_length; rm delayed
       done
       wait $!
-      rm -f delay*
+      rm -f delay-$reply_length delayed
       path=$(grep -m 1 reelfs-moving paths) || exit 0
       mkdir -p "$path"/frames
       exit 1
