@@ -16,3 +16,6 @@ Waiting for its expiry at 120 s would exceed the mount timeout of systemd. Admit
 
 EXCHANGE_ID has only the host name (fs/nfs/nfs4proc.c:6442) and the boot time (:6324), so a reboot with another address and a second machine beside a silent one send the same requests.
 **NFS-Ganesha 4.3** with Linux 6.1 takes both for a reboot: a second running guest with the same name got the first one's exclusive lock.
+
+**A change of the home shard's leader** prolongs the wait, as a retest found: a mount took 112 s, where the first fix took 57 s. A new leader does not know the last renewal,
+and a shorter wait could end the locks of a running machine. `NfsLockState.KnownIssueLeaderChangeDoesNotProlongTheWaitAfterAReboot` expects the failure.

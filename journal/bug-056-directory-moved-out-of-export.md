@@ -17,3 +17,5 @@
 **Remains.** A file without a link directory stays accessible, and so does any file that a mount reached before the move.
 
 **NFS-Ganesha 4.3** with Linux 6.1 also stores a write to an open file that has left its export.
+
+**A suspected false `ESTALE`** needs two consecutive searches that each read a cycle. 20,000 simulated renames that swapped a directory with its parent, with reordered frames, gave none.

@@ -190,13 +190,13 @@ class Compound {
   Status check_position(Opcode opcode) const;
   Status check_reply_size(size_t added_size = 0) const;
   Task<Status> pin_resolution(Status status);
+  // Like find_covering_root, but fails with kNotDirectory if `directory` was removed.
+  Task<Result<InodeId>> find_export_root(InodeId directory);
   // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
   Task<Result<InodeId>> find_covering_root(FileHandle handle);
   // The same for the directory that has the links of the regular file `handle`. Returns nothing if
   // the export in the handle applies instead.
   Task<Result<std::optional<InodeId>>> find_link_root(FileHandle handle);
-  // True if each later operation only reads attributes, or requires an existing open.
-  [[nodiscard]] bool uses_only_open_files() const;
   Task<Result<SelectedFile>> resolve_regular_file(FileHandle handle);
 
   LaneServices& services_;

@@ -19,7 +19,26 @@ bool is_operation_of_open_file(const Operation& operation) {
                    {kGetAttributes, kCommit, kLock, kUnlock, kDowngradeOpen, kClose});
 }
 
+// Linux sends no state id for fchmod, futimens or fsetxattr.
+bool is_operation_of_writable_descriptor(const Operation& operation) {
+  using enum Opcode;
+  return is_operation_of_open_file(operation) ||
+         is_one_of(get_opcode(operation), {kSetAttributes, kAllocate, kDeallocate,
+                                           kSetExtendedAttribute, kRemoveExtendedAttribute});
+}
+
 }  // namespace
+
+Task<Result<InodeId>> Compound::find_export_root(InodeId directory) {
+  const auto find_ancestor = [this, directory] {
+    return services_.gateway.get_ancestor_finder().find_ancestor(
+        directory, [this](InodeId ancestor) { return exports_->is_export_root(ancestor); });
+  };
+  CO_ASSIGN_OR_RETURN(const std::optional<InodeId> root,
+                      co_await retry_transient_errors(find_ancestor));
+  if (!root || exports_->find_rules(*root) == nullptr) co_return make_error(NfsStatus::kStale);
+  co_return *root;
+}
 
 // An inode other than an existing directory is taken to be below the export root in its handle.
 Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
@@ -27,20 +46,12 @@ Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
   // Nothing moves inside an exported snapshot.
   if (is_snapshot_inode(handle.export_root) && exports_->find_rules(handle.export_root) != nullptr)
     co_return handle.export_root;
-  const auto find_export_root = [this](InodeId directory) {
-    return retry_transient_errors([this, directory] {
-      return services_.gateway.get_ancestor_finder().find_ancestor(
-          directory, [this](InodeId ancestor) { return exports_->is_export_root(ancestor); });
-    });
-  };
   auto root = co_await find_export_root(handle.type == FileType::kDirectory ? handle.inode
                                                                             : handle.export_root);
   if (has_error(root, ErrorCode::kNotDirectory))
     root = co_await find_export_root(handle.export_root);
-  if (!root && !has_error(root, ErrorCode::kNotDirectory)) co_return make_error(root.error());
-  if (!root || !*root || exports_->find_rules(**root) == nullptr)
-    co_return make_error(NfsStatus::kStale);
-  co_return **root;
+  if (has_error(root, ErrorCode::kNotDirectory)) co_return make_error(NfsStatus::kStale);
+  co_return root;
 }
 
 Task<Result<std::optional<InodeId>>> Compound::find_link_root(FileHandle handle) {
@@ -48,13 +59,18 @@ Task<Result<std::optional<InodeId>>> Compound::find_link_root(FileHandle handle)
     return call_shard(services_.router, get_home_shard(handle.inode),
                       home::ReadLinkDirectoryRequest{handle.inode});
   };
-  CO_ASSIGN_OR_RETURN(const InodeId directory, co_await read_directory());
-  if (directory == InodeId()) co_return std::nullopt;
-  const Result<InodeId> root = co_await find_covering_root({handle.export_root, directory});
-  if (root == handle.export_root || metadata::has_transient_error(root)) co_return root;
-  // The file may have left `directory` before that was moved.
-  CO_ASSIGN_OR_RETURN(const InodeId current_directory, co_await read_directory());
-  if (current_directory != directory) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(InodeId directory, co_await read_directory());
+  Result<InodeId> root;
+  for (InodeId previous_directory; directory != InodeId() && directory != previous_directory;) {
+    const InodeId previous_root = root.value_or(InodeId());
+    root = co_await find_export_root(directory);
+    if (root == handle.export_root || root == previous_root || metadata::has_transient_error(root))
+      co_return root;
+    // The file may have left `directory` before that was moved or removed.
+    previous_directory = directory;
+    CO_ASSIGN_OR_RETURN(directory, co_await read_directory());
+  }
+  if (directory == InodeId() || has_error(root, ErrorCode::kNotDirectory)) co_return std::nullopt;
   if (root) co_return root;
   CO_ASSIGN_OR_RETURN(const bool is_open,
                       co_await call_home(home::HasOpenRequest{get_client(), handle.inode}));
@@ -62,22 +78,26 @@ Task<Result<std::optional<InodeId>>> Compound::find_link_root(FileHandle handle)
   co_return root;
 }
 
-bool Compound::uses_only_open_files() const {
-  return std::all_of(call_.operations.begin() + index_ + 1, call_.operations.end(),
-                     is_operation_of_open_file);
-}
-
 // The export around the file applies. An open file also keeps the rights of its handle's export,
 // because the client discards its buffered data after a refused WRITE.
 Task<Result<SelectedFile>> Compound::resolve_regular_file(FileHandle handle) {
   Result<InodeId> root = co_await find_covering_root(handle);
   if (metadata::has_transient_error(root)) co_return make_error(root.error());
+  const auto later_operations = std::span(call_.operations).subspan(index_ + 1);
+  const bool is_handle_writable = root && !exports_->find_rules(*root)->is_read_only;
   const bool is_allowed_by_handle =
-      root && uses_only_open_files() &&
-      !(has_later_operation(Opcode::kWrite) && exports_->find_rules(*root)->is_read_only);
+      root && std::ranges::all_of(later_operations, is_operation_of_open_file) &&
+      (is_handle_writable || !has_later_operation(Opcode::kWrite));
   std::optional<InodeId> link_root;
   if (!is_allowed_by_handle) {
     CO_ASSIGN_OR_RETURN(link_root, co_await find_link_root(handle));
+  }
+  if (is_handle_writable && link_root && exports_->find_rules(*link_root)->is_read_only &&
+      std::ranges::all_of(later_operations, is_operation_of_writable_descriptor)) {
+    CO_ASSIGN_OR_RETURN(
+        const bool is_open_for_writing,
+        co_await call_home(home::HasOpenRequest{get_client(), handle.inode, kNfsShareWrite}));
+    if (is_open_for_writing) link_root.reset();
   }
   if (link_root) root = *link_root;
   CO_RETURN_IF_ERROR(root);

@@ -139,7 +139,11 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
                                                     const ExchangeIdRequest& request,
                                                     std::vector<SessionId>& ended_clients) {
   const auto find_on_host = [&](bool is_confirmed) {
-    return find_by_owner(view, request.owner, [&](SessionId /*id*/, const ClientRow& row) {
+    return find_by_owner(view, request.owner, [&](SessionId id, const ClientRow& row) {
+      // Two clones that wait for a third would end each other's records for ever.
+      if (!is_confirmed && clients_.at(id).has_waited_for_previous_boot &&
+          row.verifier != request.verifier)
+        return false;
       return row.last_created_session.has_value() == is_confirmed &&
              may_be_same_host(row.host, request.host);
     });

@@ -260,13 +260,14 @@ struct FindHeldInodesRequest {
   std::vector<HoldQuery> queries;
 };
 
-// Returns whether `client` has `inode` open. From feature version 3.
+// Returns whether `client` has `inode` open with any bit of `share_access`. From feature version 3.
 struct HasOpenRequest {
   static constexpr MethodId kMethod{528};
   using Response = bool;
 
   SessionId client;
   InodeId inode;
+  uint32_t share_access = kNfsShareBoth;
 };
 
 // Sent to the inode's shard. Returns InodeRow::link_directory, or InodeId() for a reclaimed inode.

@@ -243,7 +243,10 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
 
 Task<Result<bool>> OpenTable::handle_request(HasOpenRequest request) {
   return leader_.get_leadership().execute_step([request](storage::View& view) -> Result<bool> {
-    return view.get_value(make_states_key(request.inode, request.client)).has_value();
+    const auto states = view.get_row<FileStates>(make_states_key(request.inode, request.client));
+    return states && std::ranges::any_of(states->opens, [&](const OpenState& open) {
+             return (open.mode.access & request.share_access) != 0;
+           });
   });
 }
 

@@ -37,6 +37,21 @@ Result<EntryName> make_writable_entry(Compound& compound, std::string_view name)
   return entry;
 }
 
+// Like make_writable_entry. As in Linux, NFS4ERR_EXIST takes precedence over NFS4ERR_ROFS.
+Task<Result<EntryName>> make_new_entry(Compound& compound, std::string_view name) {
+  CO_ASSIGN_OR_RETURN(EntryName entry, make_writable_entry(compound, name));
+  Status refusal = compound.take_refusal();
+  if (has_nfs_status(refusal, NfsStatus::kReadOnly)) {
+    const std::optional<SelectedFile> directory = compound.current_file;
+    const Status lookup = co_await execute_operation(compound, LookupOperation{name});
+    compound.current_file = directory;
+    if (metadata::has_transient_error(lookup)) co_return make_error(lookup.error());
+    if (lookup) refusal = make_error(NfsStatus::kAlreadyExists);
+  }
+  compound.defer_refusal(std::move(refusal));
+  co_return entry;
+}
+
 // Returns the saved handle, which must be in the export of the current one.
 Result<FileHandle> get_source_handle(Compound& compound) {
   if (!compound.saved_file || !compound.current_file) return make_error(NfsStatus::kNoFileHandle);
@@ -113,7 +128,7 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
   CreateRequest request{
       .device_number = makedev(operation.device.major_number, operation.device.minor_number),
       .symlink_target = std::string(operation.symlink_target)};
-  CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.name));
+  CO_ASSIGN_OR_RETURN(request.entry, co_await make_new_entry(compound, operation.name));
   CO_ASSIGN_OR_RETURN(request.type, convert_created_type(operation.type));
   CO_ASSIGN_OR_RETURN(SetAttributesRequest changes,
                       co_await resolve_attribute_changes(compound, operation.attributes));
@@ -137,7 +152,7 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
 Task<Status> execute_operation(Compound& compound, const LinkOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileHandle source, get_source_handle(compound));
   LinkRequest request{.inode = source.inode};
-  CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.name));
+  CO_ASSIGN_OR_RETURN(request.entry, co_await make_new_entry(compound, operation.name));
   if (source.type == FileType::kDirectory) co_return make_error(NfsStatus::kIsDirectory);
   CO_RETURN_IF_ERROR(co_await change_entry(compound, std::move(request)));
   co_return Status();

@@ -71,6 +71,17 @@ class NfsExportChange : public NfsTest {
         .status;
   }
 
+  // Moves "frame" back and forth between two directories.
+  Task<Status> move_frame_repeatedly(int rename_count) {
+    EntryName source{shot_, "frame"};
+    EntryName destination{final_, "frame"};
+    for (int index = 0; index < rename_count; ++index) {
+      EXPECT_TRUE(is_ok(co_await session_.rename_entry({}, source, destination)));
+      std::swap(source, destination);
+    }
+    co_return Status();
+  }
+
   InodeId show_;
   InodeId final_;
   InodeId shot_;
@@ -419,6 +430,67 @@ TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, AccessOperation()).status, NfsStatus::kOk);
   farm_.close_file(frame);
   EXPECT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kStale);
+}
+
+TEST_F(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
+  native_.create_file(shot_, "frame");
+  const std::string frame = look_up_handle("show", "final", "shot", "frame");
+  for (const bool is_read_only : {true, false}) {
+    set_export("/show", !is_read_only);
+    set_export("/show/final", is_read_only);
+    const auto renames = native_.start_task(move_frame_repeatedly(200));
+    std::set<NfsStatus> statuses;
+    while (!renames.is_ready()) statuses.insert(write_file(frame));
+    EXPECT_EQ(statuses, std::set{is_read_only ? NfsStatus::kReadOnly : NfsStatus::kOk});
+  }
+}
+
+TEST_F(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
+  farm_.minor_version = kExtendedMinorVersion;
+  const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
+  const PutHandleOperation put_frame{frame.handle};
+  set_export("/show/final", /*is_read_only=*/true);
+  const std::string size = encode_xdr(uint64_t{4});
+  const std::string mode = encode_xdr(uint32_t{0600});
+  const SetAttributesOperation set_size{frame.state, {{Attribute::kSize}, size}};
+  const SetAttributesOperation set_mode{.attributes = {{Attribute::kMode}, mode}};
+  const AllocateOperation range{frame.state, 0, 10};
+  EXPECT_EQ(farm_.run_compound(put_frame, range).status, NfsStatus::kOk);
+  EXPECT_EQ(farm_.run_compound(put_frame, DeallocateOperation{range}).status, NfsStatus::kOk);
+  EXPECT_EQ(farm_.run_compound(put_frame, set_size).status, NfsStatus::kOk);
+  EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kOk);
+  farm_.close_file(frame);
+  const OpenOperation reopen{.share_access = kNfsShareRead, .claim = OpenOperation::Claim::kHandle};
+  ASSERT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kOk);
+  EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kReadOnly);
+}
+
+// The check is expected to fail, because a removed directory is in no export.
+TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
+  const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
+  set_export("/show/final", /*is_read_only=*/false);
+  remove_export("/show");
+  for (const EntryName& entry : {EntryName{shot_, "frame"}, EntryName{final_, "shot"}}) {
+    EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+    ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, entry, RemoveKind::kAny))));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kOk), "write_file");
+}
+
+TEST_F(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
+  const std::string final = look_up_handle("show", "final");
+  const std::string frame = open_frame(final).handle;
+  ASSERT_EQ(link_file(frame, final), NfsStatus::kOk);
+  set_export("/show", /*is_read_only=*/true);
+  const auto create_directory = [&](std::string_view name) {
+    const CreateOperation create{.type = ObjectType::kDirectory, .name = name};
+    return farm_.run_compound(PutHandleOperation{final}, create).status;
+  };
+  EXPECT_EQ(create_directory("shot"), NfsStatus::kAlreadyExists);
+  EXPECT_EQ(create_directory("new"), NfsStatus::kReadOnly);
+  EXPECT_EQ(link_file(frame, final), NfsStatus::kAlreadyExists);
+  rename_natively({show_, "final"}, {kRootInode, "final"});
+  EXPECT_EQ(create_directory("shot"), NfsStatus::kStale);
 }
 
 TEST_F(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {

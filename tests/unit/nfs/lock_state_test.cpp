@@ -171,9 +171,25 @@ TEST_F(NfsLockState, MachineWithTheSameNameAndAddressIsAnotherClientWhileTheFirs
         .status;
   };
   nfs_.on_delay = renew_first_lease;
+  const Duration start_time = simulator_.get_time();
   nfs_.start_session(2);
+  EXPECT_LE(simulator_.get_time() - start_time, kNfsLeaseDuration);
   expect_first_machine_keeps_lock(nfs_);
   EXPECT_EQ(renew_first_lease(), NfsStatus::kOk);
+}
+
+TEST_F(NfsLockState, WaitingCloneSurvivesTheMountOfAnother) {
+  const auto renewal = nfs_.make_call();
+  bool has_second_clone = false;
+  nfs_.on_delay = [&] {
+    if (!std::exchange(has_second_clone, true)) {
+      const ExchangeIdOperation exchange{.verifier = 3, .owner = nfs_.owner};
+      EXPECT_EQ(nfs_.send_call(nfs_.make_raw_call(exchange)).status, NfsStatus::kOk);
+    }
+    nfs_.send_call(renewal);
+  };
+  ASSERT_NO_FATAL_FAILURE(nfs_.start_session(2));
+  expect_first_machine_keeps_lock(nfs_);
 }
 
 // Linux renews its lease every 20 s, and may then be disconnected for 60 s.
@@ -188,6 +204,26 @@ TEST_F(NfsLockState, DisconnectedMachineKeepsItsLockBesideACloneAtItsAddress) {
   nfs_.start_session(2);
   EXPECT_EQ(renewal_status, NfsStatus::kOk);
   expect_first_machine_keeps_lock(nfs_);
+}
+
+// The check is expected to fail, because a new leader does not know the last renewal of a lease.
+TEST_F(NfsLockState, KnownIssueLeaderChangeDoesNotProlongTheWaitAfterAReboot) {
+  const auto client =
+      nfs_.send_call(nfs_.make_raw_call(ExchangeIdOperation{.verifier = 2, .owner = nfs_.owner}))
+          .get_result();
+  const NfsChannelAttributes channel{0, 8192, 8192, 4096, 16, 8};
+  const auto creation = nfs_.make_raw_call(
+      CreateSessionOperation{client.client, client.sequence, 0, channel, channel});
+  simulator_.run_for(20s);
+  ASSERT_EQ(nfs_.send_call(creation).status, NfsStatus::kDelay);
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+    cluster_.get_host(node).kill_process();
+    restart_dead_nodes();
+  }
+  ASSERT_EQ(nfs_.send_call(creation).status, NfsStatus::kDelay);
+  simulator_.run_for(66s);
+  const NfsStatus creation_status = nfs_.send_call(creation).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(creation_status, NfsStatus::kOk), "creation_status");
 }
 
 // The check is expected to fail: the server cannot distinguish this from a reboot.
