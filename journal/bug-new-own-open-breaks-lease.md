@@ -11,6 +11,6 @@
 **Test.** `MountOpenFilesTest.CallsThatCommitStoresKeepAWriteLease` fails at dadb3ca on Linux 6.1 and 7.3.
 
 **Cost.** After a pause of 0.1 s, a read of `/proc/locks` takes about 25 ms, and otherwise 0.3 ms. Lock calls, `rename`, `link` and seeks for holes pay that for a cached file
-whose only readable descriptor has `O_RDWR`.
+whose only readable descriptor has `O_RDWR`. In a Linux 6.1 guest, an isolated SQLite query took 55 ms, and 109 ms beside 10,000 locks of other file systems.
 
 **Limit.** `/proc/locks` omits a holder outside the daemon's PID namespace, and a lease that is set during the call.

@@ -153,6 +153,9 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
   if (allocation.zeroes_range && may_have_dirty_pages(request.get_state(), id)) {
     co_await request.get_state().file_notifier.invalidate_pages(id, span);
     CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), id));
+    // It zeroes a part of a page in place, and so can hide a store that has been written back.
+    if (span.begin != round_down_to_page(span.begin) || span.end != round_down_to_page(span.end))
+      node.page_cache.forget_refresh();
   }
   if (!allocation.keeps_size) {
     co_await retire_padding(request.get_state(), id, {node.file_size.get_size(), span.end});

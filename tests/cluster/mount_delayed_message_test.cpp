@@ -158,6 +158,26 @@ TEST_F(MountDelayedMessageTest, ShortReadDuringAnExtendingWriteReturnsItsContent
   completion.wait();
 }
 
+TEST_F(MountDelayedMessageTest, MountsAgreeAfterAStoreDuringAHolePunch) {
+  const SharedMapping mapping(local_, 1);
+  ASSERT_EQ(read_file_text(local_).size(), kOldSize);
+  // After a write the kernel sends no getxattr, whose reply would be the delayed one.
+  ASSERT_TRUE(write_file_text(local_, "x"));
+  const auto completion = start_delayed_call(0, [&] {
+    EXPECT_EQ(fallocate(local_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1), 0);
+  });
+  const auto store = std::async(std::launch::async, [&] {
+    mapping.store_text(0, "S");
+    EXPECT_EQ(sync_file_range(local_.get_value(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT), 0);
+  });
+  store.wait_for(1s);
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  store.wait();
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_range_text(open_file("a/file"), 0, 1), read_range_text(open_file("b/file"), 0, 1));
+}
+
 TEST_F(MountDelayedMessageTest, StatAndRenamesKeepAPinnedPage) {
   const auto use_file = [&] {
     EXPECT_EQ(std::filesystem::file_size(get_path("a/wip/frame")), kMappedPageSize);
