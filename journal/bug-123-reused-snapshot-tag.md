@@ -13,7 +13,7 @@ between a deletion and the reuse of its tag, and about 2,000 if few are kept. Th
 
 **Mounts.** A descriptor that was kept for all that time still named the later snapshot. A mount now asks the inode's shard for the tag's epoch before it creates or uses a node in a snapshot.
 When the epoch has changed, the earlier nodes of that tag stay stale, and lookups create new ones. An answer is used for 100 ms, in which 1,022 snapshots cannot be created.
-That costs one read per 100 ms and snapshot in use. `SnapshotEpochsTest` failed while the servers refused the request. A script with 2,046 snapshots on a real mount now passes.
-It takes two minutes and is not in the suite, so no test covers the mount's two calls of `SnapshotEpochs`.
+That costs one read per 100 ms and snapshot in use. `SnapshotEpochsTest` failed while the servers refused the request.
+`MountSnapshotTagTest.DescriptorDoesNotReadALaterSnapshot` reuses a tag on real mounts, and fails without the mount's two calls of `SnapshotEpochs`.
 
 **Limits.** Mounts of earlier releases do not ask. A single request that is delayed between the check and its execution for 1,022 snapshots is not covered.
