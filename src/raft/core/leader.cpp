@@ -268,7 +268,8 @@ void Leader::reconcile_members(std::map<NodeId, DiskId> current_disks, PeerFeatu
     record_coverage("raft.change_members");
     propose_configuration(*step.configuration);
   } else if (step.successor && !find_follower(*step.successor)->can_lead) {
-    resign_if_replaceable();
+    // An outgoing voter would transfer the leadership back.
+    resign_if_replaceable(log_.get_configuration().outgoing_voters);
   } else if (step.successor) {
     transfer_ = Transfer{*step.successor, log_.get_last_index()};
   }
@@ -290,8 +291,9 @@ Status Leader::start_transfer(std::optional<NodeId> node) {
   return {};
 }
 
-void Leader::resign_if_replaceable() {
+void Leader::resign_if_replaceable(const std::vector<Member>& excluded_voters) {
   for (const Progress& follower : followers_) {
+    if (std::ranges::count(excluded_voters, follower.member) > 0) continue;
     if (!transfer_ && follower.can_succeed_leader() && is_follower_current(follower)) {
       transfer_ = Transfer{follower.member, log_.get_last_index()};
     }

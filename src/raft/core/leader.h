@@ -71,7 +71,7 @@ class Leader {
   void reconcile_members(std::map<NodeId, DiskId> current_disks, PeerFeatures features);
   Status start_transfer(std::optional<NodeId> node);
   // Starts a transfer if another voter keeps up with the log. If every disk is slow, none does.
-  void resign_if_replaceable();
+  void resign_if_replaceable(const std::vector<Member>& excluded_voters = {});
 
  private:
   struct Transfer {

@@ -140,6 +140,19 @@ TEST(MembershipChangeTest, LearnerWhoseDiskHangsIsNotPromoted) {
   EXPECT_EQ(cluster.get_core(0).get_log().get_configuration().voters.size(), 3);
 }
 
+TEST(MembershipChangeTest, OutgoingVotersDoNotExchangeTheLeadership) {
+  CoreCluster cluster(5);
+  for (const size_t node : {2, 3, 4}) cluster.get_core(node).set_can_lead(false);
+  const Term term = cluster.get_core(0).get_term();
+  request_target_nodes(cluster, {2, 3, 4});
+  cluster.run_ticks(5 * kElectionTicks);
+  EXPECT_EQ(cluster.get_core(0).get_term(), term);
+  cluster.get_core(4).set_can_lead(true);
+  cluster.run_ticks(5 * kElectionTicks);
+  EXPECT_EQ(cluster.get_core(4).get_log().get_configuration().voters.size(), 3);
+  EXPECT_EQ(cluster.get_violation(), "");
+}
+
 // Returns the smallest number of voters that a joint quorum of `electing` shares with a quorum of
 // `committing`.
 int count_minimum_overlap(const Configuration& electing, size_t restored_disk_limit,
