@@ -10,6 +10,7 @@ namespace reelfs::metadata {
 namespace {
 
 constexpr uint64_t kDirectorySize = 4096;
+constexpr int kUnlockedReadAttemptCount = 2;
 
 // A directory as its home shard knows it.
 struct HomeState {
@@ -73,6 +74,22 @@ Task<Result<HomeState>> evaluate_home_state(LeaderContext& leader, InodeId inode
       [inode](storage::View& view) { return load_home_state(view, inode); }, &receipt);
 }
 
+// An intent that was added during the wait can precede a change that is already stored, so the link
+// count of an unsplit directory needs an instant without intents.
+Task<Result<HomeState>> evaluate_settled_home_state(LeaderContext& leader, InodeId inode,
+                                                    storage::StepReceipt& receipt) {
+  for (int attempt = 0; attempt < kUnlockedReadAttemptCount; ++attempt) {
+    Result<HomeState> state = co_await evaluate_home_state(leader, inode, receipt);
+    if (!state || state->row.layout_version != LayoutVersion() ||
+        !leader.get_locks().has_intent(make_counters_claim(inode)))
+      co_return state;
+  }
+  LockHolder lock(leader.get_locks(), leader.make_age());
+  CO_RETURN_IF_ERROR(co_await lock.acquire_locks({make_counters_claim(inode)},
+                                                 WaitPolicy::kWaitForAny, kLockTimeout));
+  co_return co_await evaluate_home_state(leader, inode, receipt);
+}
+
 }  // namespace
 
 std::optional<Attributes> load_attributes(LeaderContext& leader, storage::View& view,
@@ -117,7 +134,7 @@ DirectoryReader::DirectoryReader(LeaderContext& leader)
 
 Task<Result<Attributes>> DirectoryReader::read_complete_attributes(InodeId inode) {
   storage::StepReceipt receipt;
-  const Result<HomeState> state = co_await evaluate_home_state(leader_, inode, receipt);
+  const Result<HomeState> state = co_await evaluate_settled_home_state(leader_, inode, receipt);
   if (has_transient_error(state)) co_return make_error(state.error());
   if (state.has_value() && !state->active_shards.empty()) {
     co_return co_await fan_outs_.read_value(inode);

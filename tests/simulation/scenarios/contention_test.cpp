@@ -81,6 +81,29 @@ TEST_F(ContentionTest, RepeatedUtimensDoesNotStarveAStatOfASplitDirectory) {
   for (const auto& load : loads) EXPECT_TRUE(is_ok(wait_for_value(load)));
 }
 
+TEST_F(ContentionTest, LinkCountIncludesAMoveThatPrecedesACountedMkdir) {
+  const InodeId source = client_.create_directory(kRootInode, "source");
+  InodeId destination = source;
+  for (int index = 0; get_home_shard(destination) == get_home_shard(source); ++index)
+    destination = client_.create_directory(kRootInode, std::to_string(index));
+  for (const char* name : {"first", "second"}) client_.create_directory(source, name);
+  const auto move_directory = [&](const std::string& name) {
+    EXPECT_TRUE(
+        is_ok(client_.run_task(session_.rename_entry({}, {source, name}, {destination, name}))));
+  };
+  simulator_.run_for(1s);
+  simulator_.get_hooks().set_path_probability("metadata.delay_resolution", 1);
+  move_directory("first");
+  // Waits for the intent of the first move, and continues before that of the second is resolved.
+  const auto attributes = client_.start_task(session_.get_attributes(source));
+  simulator_.run_for(10ms);
+  move_directory("second");
+  client_.create_directory(source, "third");
+  ASSERT_FALSE(attributes.is_ready());
+  // The directory has had at most one subdirectory since the call.
+  EXPECT_LE(wait_for_value(attributes).value().link_count, 3);
+}
+
 TEST_F(ContentionTest, DirectoryMovesAcrossAtMost4096Levels) {
   InodeId parent = kRootInode;
   for (int level = 0; level < 4096; ++level) parent = client_.create_directory(parent, "level");
