@@ -16,7 +16,7 @@ class GatewayCaller {
     const NodeId first_node = last_answering_node_;
     for (size_t offset = 0; offset < node_count; ++offset) {
       const NodeId node((first_node.value + offset) % node_count);
-      response = co_await connection_.get_channel(node).call(request, kNodeCallTimeout);
+      response = co_await connection_.get_channel(node).call(request, kGatewayCallTimeout);
       if (!response && is_transient(response.error().code)) continue;
       last_answering_node_ = node;
       break;
@@ -25,6 +25,10 @@ class GatewayCaller {
   }
 
  private:
+  // A page of a snapshot's directory can require a scan of millions of later entries. A silent
+  // node, or one without a quorum, fails the call much sooner.
+  static constexpr Duration kGatewayCallTimeout = 10min;
+
   ClusterConnection& connection_;
   NodeId last_answering_node_;
 };

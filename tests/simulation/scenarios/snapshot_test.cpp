@@ -1,5 +1,8 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
+#include "admin/gateway_caller.h"
 #include "admin/row_scan.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshots.h"
@@ -198,6 +201,42 @@ TEST_F(SnapshotTest, EachKeepsItsTreeAndDeletingAllReturnsTheSpace) {
         [&](const storage::Row& /*row*/) { return ++history_row_count > 0; }))));
   }
   EXPECT_EQ(history_row_count, 0);
+}
+
+// The page of an empty directory ends only after all later entries have been scanned.
+TEST_F(SnapshotTest, DiffWaitsForTheListingOfADirectoryThatWasFilledLater) {
+  const InodeId directory = client_.create_directory(kRootInode, "frames");
+  ASSERT_TRUE(is_ok(create_snapshot("empty")));
+  for (int index = 0; index < 600; ++index) client_.create_file(directory, std::to_string(index));
+  const ReadDirectoryRequest request{
+      .directory = resolve_path("/.snapshot/empty/frames").value().inode, .entry_limit = 1};
+  // The gateway on the leader's node would need no round trips.
+  const NodeId leader =
+      cluster_.collect_status().value().shards[get_home_shard(directory).value].leader.value();
+  simulator_.get_network().partition_hosts({&simulator_.get_test_process().get_host()},
+                                           {&cluster_.get_host(leader)});
+  simulator_.get_network().set_conditions({.minimum_delay = 60ms, .maximum_delay = 60ms});
+  const Duration start_time = simulator_.get_time();
+  admin::GatewayCaller caller(cluster_.get_admin_connection());
+  EXPECT_TRUE(is_ok(simulator_.run_task(caller.call_gateway(request))));
+  EXPECT_GT(simulator_.get_time() - start_time, admin::kNodeCallTimeout);
+  simulator_.get_network().heal_partitions();
+}
+
+// The check is expected to fail: a snapshot keeps the rows of a file that awaits its reclamation.
+TEST_F(SnapshotTest, KnownIssueHoldsNoFileThatWasRemovedJustBeforeIt) {
+  client_.create_file(kRootInode, "cache");
+  ASSERT_TRUE(
+      is_ok(client_.run_task(write_and_truncate("/cache", 0, std::string(kLargestFileSize, 'x')))));
+  ASSERT_TRUE(is_ok(create_snapshot("first")));
+  ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {kRootInode, "cache"}))));
+  ASSERT_TRUE(is_ok(create_snapshot("second")));
+  simulator_.run_for(1min);
+  ASSERT_TRUE(is_ok(delete_snapshot("first")));
+  simulator_.run_for(2min);
+  const uint64_t chunk_count =
+      cluster_.collect_status().value().nodes.front().value().disk_usage.chunk_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
 }
 
 TEST_F(SnapshotTest, ModelFindsHistoryInTheWrongEpoch) {
