@@ -3,6 +3,7 @@
 #include "chunk/rewrite_request.h"
 #include "metadata/file/write_epochs.h"
 #include "metadata/leader_context.h"
+#include "raft/status.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -159,6 +160,11 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
         !should_force_path("file.encode_changing_window")) {
       return RewritePlan();
     }
+    // A forced recovery from an absent replica would discard the rewrite, but not the deletion of
+    // the old chunks. The window stays queued.
+    if (!std::ranges::all_of(leader_.get_leadership().get_group_status().followers,
+                             &raft::FollowerStatus::is_reachable))
+      return RewritePlan();
     epoch = load_write_epochs(view).current;
     return plan_or_dequeue(view, window.id);
   };

@@ -209,6 +209,32 @@ TEST_F(BackgroundEncoderTest, PowerLossAtAnyPointLosesNeitherDataNorWork) {
   expect_intact_files();
 }
 
+TEST_F(BackgroundEncoderTest, FileSurvivesARecoveryFromAReplicaThatWasStoppedAfterItsWrites) {
+  start_cluster(make_encoding_options(9));
+  std::vector<NodeId> lost_nodes = collect_status().map->find_shard(kRootShard)->replicas;
+  const NodeId survivor = lost_nodes.back();
+  lost_nodes.pop_back();
+  create_file("frame");
+  write_range(0, kFileSize);
+  simulator_.run_for(200ms);
+  cluster_->get_host(survivor).kill_process();
+  simulator_.run_for(1min);
+  for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
+  cluster_->start_node(survivor);
+  simulator_.run_for(admin::kLostNodeExpiryTime);
+  const auto plans = admin::plan_recovery(collect_status(), lost_nodes).value();
+  for (const admin::RecoveryPlan& plan : plans)
+    ASSERT_TRUE(
+        is_ok(simulator_.run_task(admin::recover_shard(cluster_->get_admin_connection(), plan))));
+  // Only metadata is lost.
+  for (const NodeId node : lost_nodes) cluster_->start_node(node);
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_coverage_count("file.window_encoded"), 1);
+  session_ = &client_->process.adopt_object(
+      run_client(client::Session::create_session(client_->client)).value());
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
 TEST_F(BackgroundEncoderTest, OldFilesAreScannedOnceWhenTheClusterHasGrown) {
   start_cluster(make_encoding_options(4));
   create_file("old");
