@@ -1,4 +1,6 @@
 // Large files end up as stripes, however they were written.
+#include <gtest/gtest-spi.h>
+
 #include "admin/maintenance.h"
 #include "admin/snapshots.h"
 #include "chunk/peers.h"
@@ -96,6 +98,31 @@ class BackgroundEncoderTest : public ClusterTest {
     }
     EXPECT_NEAR(sum_segment_bytes(), expected, 0.01 * expected);
     expect_intact_files();
+  }
+  // Writes a file, stops one replica of its shard, and recovers from that one a minute later.
+  Status read_file_after_recovery() {
+    const NodeId survivor = collect_status().map->find_shard(kRootShard)->replicas.back();
+    create_file("frame");
+    write_range(0, kFileSize);
+    simulator_.run_for(200ms);
+    cluster_->get_host(survivor).kill_process();
+    simulator_.run_for(1min);
+    std::vector<NodeId> lost_nodes = collect_status().map->find_shard(kRootShard)->replicas;
+    std::erase(lost_nodes, survivor);
+    for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
+    cluster_->start_node(survivor);
+    simulator_.run_for(admin::kLostNodeExpiryTime);
+    const auto plans = admin::plan_recovery(collect_status(), lost_nodes).value();
+    for (const admin::RecoveryPlan& plan : plans)
+      EXPECT_TRUE(
+          is_ok(simulator_.run_task(admin::recover_shard(cluster_->get_admin_connection(), plan))));
+    // Only metadata is lost.
+    for (const NodeId node : lost_nodes) cluster_->start_node(node);
+    simulator_.run_for(1min);
+    EXPECT_EQ(get_coverage_count("file.window_encoded"), 1);
+    session_ = &client_->process.adopt_object(
+        run_client(client::Session::create_session(client_->client)).value());
+    return run_client(read_published_files());
   }
 
   std::string path_;
@@ -211,28 +238,16 @@ TEST_F(BackgroundEncoderTest, PowerLossAtAnyPointLosesNeitherDataNorWork) {
 
 TEST_F(BackgroundEncoderTest, FileSurvivesARecoveryFromAReplicaThatWasStoppedAfterItsWrites) {
   start_cluster(make_encoding_options(9));
-  std::vector<NodeId> lost_nodes = collect_status().map->find_shard(kRootShard)->replicas;
-  const NodeId survivor = lost_nodes.back();
-  lost_nodes.pop_back();
-  create_file("frame");
-  write_range(0, kFileSize);
-  simulator_.run_for(200ms);
-  cluster_->get_host(survivor).kill_process();
-  simulator_.run_for(1min);
-  for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
-  cluster_->start_node(survivor);
-  simulator_.run_for(admin::kLostNodeExpiryTime);
-  const auto plans = admin::plan_recovery(collect_status(), lost_nodes).value();
-  for (const admin::RecoveryPlan& plan : plans)
-    ASSERT_TRUE(
-        is_ok(simulator_.run_task(admin::recover_shard(cluster_->get_admin_connection(), plan))));
-  // Only metadata is lost.
-  for (const NodeId node : lost_nodes) cluster_->start_node(node);
-  simulator_.run_for(1min);
-  EXPECT_EQ(get_coverage_count("file.window_encoded"), 1);
-  session_ = &client_->process.adopt_object(
-      run_client(client::Session::create_session(client_->client)).value());
-  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  EXPECT_TRUE(is_ok(read_file_after_recovery()));
+}
+
+// The check is expected to fail: the encoder continues once the stopped replica has been replaced.
+TEST_F(BackgroundEncoderTest, KnownIssueFileSurvivesARecoveryFromAReplacedReplica) {
+  simulation::ClusterOptions options = make_encoding_options(9);
+  options.node.controller.dead_node_timeout = 5s;
+  start_cluster(options);
+  const bool is_readable = read_file_after_recovery().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 TEST_F(BackgroundEncoderTest, OldFilesAreScannedOnceWhenTheClusterHasGrown) {
