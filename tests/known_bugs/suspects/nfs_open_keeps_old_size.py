@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With NFSv4.1, a process that opens a file keeps the size from another process's earlier OPEN, and overwrites synced bytes.
 
-The client sends no implementation id. A proxy delays both replies, and keeps their order. --control sends that id.
+The client sends no implementation id. A proxy delays both replies, and keeps their order. --control and CASE=with_id send that id.
 Usage: LINUX_GUEST_TOOL=... nfs_open_keeps_old_size.py REELFS_BINARY EMPTY_WORK_DIRECTORY [--control]
 """
 import os
@@ -23,7 +23,8 @@ def check_content(binary, work_directory, is_control):
     guest, path = cluster.start_guest(), cluster.mount_natively(0) + "/frame"
     proxy = DelayingProxy(cluster.addresses[0])
     write_durably(path, b"first version")
-    guest.run_shell(f"modprobe nfs send_implementation_id={int(is_control)}")
+    sends_id = is_control or os.environ.get("CASE") == "with_id"
+    guest.run_shell(f"modprobe nfs send_implementation_id={int(sends_id)}")
     guest.mount_nfs(BRIDGE_ADDRESS, options="actimeo=600,vers=4.1")
     reader = guest.start_process()
     reader.call_function(read_file, "/mnt/frame")
