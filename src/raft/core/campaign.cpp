@@ -175,7 +175,12 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
     send_after_sync(sender, response);
     return;
   }
-  send_message(sender, response);
+  // A joint election needs the vote of each pre-vote's elector, which a hung disk cannot store.
+  if (response.is_granted && !can_lead_) {
+    send_after_sync(sender, response);
+  } else {
+    send_message(sender, response);
+  }
   if (request.last_position < log_.get_last_position()) {
     expedite_campaign();
   } else if (response.is_granted) {

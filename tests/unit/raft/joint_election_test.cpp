@@ -238,6 +238,28 @@ TEST_F(FiveVoterTest, HungVoterThatKnowsACommittedEntryIsNotOutvoted) {
   EXPECT_FALSE(commit_within(cluster_, 2 * kAbsentVoterTicks));
 }
 
+// Nodes 0 to 2 hold the entry. After the power cut, none of them knows that it is committed.
+TEST(HungVoterTest, AcknowledgedEntrySurvivesAnyHungVoterBesideAnyRestoredDisk) {
+  for (size_t index = 0; index < 25; ++index) {
+    const size_t hung_node = index / 5;
+    const size_t restored_node = index % 5;
+    SCOPED_TRACE(fmt::format("hung_node={} restored_node={}", hung_node, restored_node));
+    CoreCluster cluster(5, 5, /*seed=*/1, /*restored_disk_limit=*/1);
+    const CoreCluster::Disk image = cluster.get_disk(restored_node);
+    cluster.connect_only({0, 1, 2});
+    const LogIndex entry_index = cluster.propose_entry(0, "acknowledged");
+    cluster.drain_events();
+    ASSERT_TRUE(cluster.is_committed("acknowledged"));
+    cluster.restore_disk(restored_node, image);
+    cut_power(cluster, {});
+    ASSERT_LT(cluster.get_core(hung_node).get_log().get_commit_index(), entry_index);
+    cluster.set_disk_stalled(hung_node, true);
+    cluster.get_core(hung_node).set_can_lead(false);
+    EXPECT_TRUE(commit_within(cluster, 2 * kAbsentVoterTicks));
+    EXPECT_EQ(cluster.get_violation(), "");
+  }
+}
+
 TEST_F(FiveVoterTest, NobodyIsVerifiedUntilEveryElectorHoldsTheFirstEntry) {
   cut_power(cluster_, {0});
   cluster_.get_core(4).set_can_lead(false);
