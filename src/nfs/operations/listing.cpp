@@ -56,13 +56,14 @@ std::optional<NodeId> find_backup_node(const ClusterMap& map, const std::vector<
   return backup;
 }
 
-// Uses the table of `node`. If that is unreachable, uses this node's own and returns false.
+// Uses the table of `node`. If that is unreachable, uses this node's own and returns false. A retry
+// also calls a node whose last call has failed, unless the controller lists it as silent.
 Task<bool> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key,
-                                 DirectoryCookie start_cookie, ReadDirectoryResponse& page) {
+                                 DirectoryCookie start_cookie, ReadDirectoryResponse& page, bool is_retry) {
   ShardRouter& router = services.router;
   const auto [client, directory, verifier] = key;
   if (node != router.get_own_node() && router.get_map().feature_version >= kFeatureVersion3 &&
-      router.is_lane_reachable(node, LaneIndex())) {
+      (router.is_lane_reachable(node, LaneIndex()) || (is_retry && !router.is_node_silent(node)))) {
     auto remaining =
         co_await router.call_node(node, LaneIndex(),
                                   FilterListingRequest{client, directory, verifier, start_cookie,
@@ -77,22 +78,38 @@ Task<bool> remove_repeated_links(LaneServices& services, NodeId node, ListingKey
   co_return node == router.get_own_node();
 }
 
-// Two of the listing's three nodes filter each page. Any two pages thus share a table, also if a
-// different node or link has failed for each.
-Task<> filter_at_quorum(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
-                        ReadDirectoryResponse& page) {
+// Filters a page at the listing's three nodes, and returns true if two have it, or the only one.
+// Any two such pages share a table, also if a different node or link has failed for each.
+Task<bool> filter_at_nodes(LaneServices& services, ListingKey key, DirectoryCookie start_cookie,
+                           ReadDirectoryResponse& page, bool is_retry) {
   constexpr size_t kFilterNodeCount = 3;
-  constexpr size_t kFilterQuorumSize = 2;
   std::optional<NodeId> node = get_first_node(key);
   if (services.router.get_map().find_node(*node) == nullptr) node = services.router.get_own_node();
   std::vector<NodeId> selected;
-  for (size_t success_count = 0; node && selected.size() < kFilterNodeCount;) {
-    if (co_await remove_repeated_links(services, *node, key, start_cookie, page) &&
-        ++success_count == kFilterQuorumSize)
-      break;
+  size_t success_count = 0;
+  while (node && selected.size() < kFilterNodeCount) {
+    if (co_await remove_repeated_links(services, *node, key, start_cookie, page, is_retry))
+      ++success_count;
     selected.push_back(*node);
     node = find_backup_node(services.router.get_map(), selected);
   }
+  co_return success_count > selected.size() / 2;
+}
+
+Task<Status> filter_page(Compound& compound, FileHandle directory, ListingKey key,
+                         DirectoryCookie start_cookie, ReadDirectoryResponse& page) {
+  LaneServices& services = compound.get_services();
+  if (co_await filter_at_nodes(services, key, start_cookie, page, /*is_retry=*/false) ||
+      compound.get_map().feature_version < kFeatureVersion3 || directory.is_pseudo_directory() ||
+      is_snapshot_directory(directory.inode)) {
+    co_return Status();
+  }
+  // Either two other nodes have failed, or this one was cut off after it had read the page. In that
+  // case another read waits or fails, so the client gets no page that only this node knows.
+  CO_RETURN_IF_ERROR(co_await compound.call_gateway(
+      ReadDirectoryRequest{compound.get_credentials(), directory.inode, start_cookie, 1}));
+  co_await filter_at_nodes(services, key, start_cookie, page, /*is_retry=*/true);
+  co_return Status();
 }
 
 Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle directory,
@@ -118,7 +135,7 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
     if (key && operation.cookie == 0) {
       compound.get_services().node.listings.remove_repeated_links(*key, start_cookie, page.entries);
     } else if (key) {
-      co_await filter_at_quorum(compound.get_services(), *key, start_cookie, page);
+      CO_RETURN_IF_ERROR(co_await filter_page(compound, directory, *key, start_cookie, page));
     }
     if (page.is_last_page || !page.entries.empty()) co_return page;
   }
@@ -180,7 +197,7 @@ Task<Status> execute_operation(Compound& compound, const ReadDirectoryOperation&
   }
   // Only the encoding shows whether the first page is also the last.
   if (!page.is_last_page && key && operation.cookie == 0)
-    co_await filter_at_quorum(compound.get_services(), *key, DirectoryCookie(), page);
+    CO_RETURN_IF_ERROR(co_await filter_page(compound, directory, *key, DirectoryCookie(), page));
   if (page.is_last_page && key)
     compound.get_services().node.listings.finish_listing(*key, DirectoryCookie(operation.cookie));
   co_return Status();

@@ -14,10 +14,14 @@ class NfsListing : public NfsTest {
   size_t count_entries_during_renames(bool resends_pages = false, size_t node_count = 1) {
     for (size_t index = 0; index < kFileCount; ++index)
       native_.create_file(kRootInode, fmt::format("frame{}", index));
+    return list_and_rename_entries(resends_pages, node_count);
+  }
+  size_t list_and_rename_entries(bool resends_pages, size_t node_count) {
     ReadDirectoryOperation request{.maximum_size = 256};
     size_t entry_count = 0;
     size_t page_count = 0;
     for (bool is_last_page = false; !is_last_page;) {
+      if (page_count == 2 && restarted_node_count_ > 0) restart_dead_nodes();
       for (size_t index = 0; page_count == 2 && index < restarted_node_count_; ++index) {
         cluster_.get_host(NodeId(index)).kill_process();
         restart_dead_nodes();
@@ -34,7 +38,8 @@ class NfsListing : public NfsTest {
       const auto reply = nfs_.send_call(call);
       for (const auto& entry : reply.get_result().entries) {
         rename_natively({kRootInode, std::string(entry.name)},
-                        {kRootInode, fmt::format("final{}", ++entry_count)});
+                        {kRootInode, fmt::format("final{}", ++rename_count_)});
+        ++entry_count;
         request.cookie = entry.cookie;
       }
       request.cookie_verifier = reply.get_result().cookie_verifier;
@@ -43,6 +48,17 @@ class NfsListing : public NfsTest {
     return entry_count;
   }
 
+  void cut_link_of_first_node(NodeId peer) {
+    simulator_.get_network().partition_hosts({&cluster_.get_host(NodeId(0))}, {&cluster_.get_host(peer)});
+  }
+  Task<> cut_second_link(NodeId peer, Duration delay, Duration duration) {
+    co_await sleep_for(delay);
+    cut_link_of_first_node(peer);
+    co_await sleep_for(duration);
+    simulator_.get_network().heal_partitions();
+  }
+
+  size_t rename_count_ = 0;
   size_t restarted_node_count_ = 0;
   bool starts_second_listing_ = false;
 };
@@ -65,20 +81,49 @@ TEST_F(NfsListing, RenamedEntryIsListedOnceAfterTheFirstNodeFails) {
   EXPECT_EQ(count_entries_during_renames(), kFileCount);
 }
 
-// The check is expected to fail, because both nodes have the listing's links only in memory.
-TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceAfterTwoNodesFail) {
+TEST_F(NfsListing, RenamedEntryIsListedOnceAfterASecondNodeReturnsAndTheFirstFails) {
+  cluster_.get_host(NodeId(1)).kill_process();
+  simulator_.run_for(5s);
+  restarted_node_count_ = 1;
+  EXPECT_EQ(count_entries_during_renames(), kFileCount);
+}
+
+TEST_F(NfsListing, RenamedEntryIsListedOnceAfterTwoNodesFail) {
   restarted_node_count_ = 2;
+  EXPECT_EQ(count_entries_during_renames(), kFileCount);
+}
+
+// The check is expected to fail, because the nodes have the listing's links only in memory.
+TEST_F(NfsListing, KnownIssueRenamedEntryIsListedOnceAfterThreeNodesFail) {
+  restarted_node_count_ = 3;
   const size_t entry_count = count_entries_during_renames();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, kFileCount), "entry_count");
 }
 
 TEST_F(NfsListing, RenamedEntryIsListedOnceWhileTheLinkBetweenTwoNodesIsCut) {
-  simulator_.get_network().partition_hosts({&cluster_.get_host(NodeId(0))},
-                                           {&cluster_.get_host(NodeId(1))});
+  cut_link_of_first_node(NodeId(1));
   simulator_.run_for(5s);
   EXPECT_EQ(count_entries_during_renames(/*resends_pages=*/false, cluster_.get_node_count()),
             kFileCount);
   simulator_.get_network().heal_partitions();
+}
+
+// Some delay falls between the read of the first page and its call to the other node.
+TEST_F(NfsListing, RenamedEntryIsListedOnceIfTheFirstNodeIsCutOffAtAnyTime) {
+  ASSERT_EQ(count_entries_during_renames(), kFileCount);
+  simulator_.get_network().set_conditions({.minimum_delay = 4ms, .maximum_delay = 5ms});
+  for (const Duration duration : {700ms, 5000ms}) {
+    for (Duration delay{}; delay < 60ms; delay += 2ms) {
+      cut_link_of_first_node(NodeId(1));
+      // Node 0 learns of the first cut during this listing.
+      EXPECT_EQ(list_and_rename_entries(/*resends_pages=*/false, 1), kFileCount);
+      const auto isolation = start_on_loop(native_.get_process().get_main_loop(),
+                                           cut_second_link(NodeId(2), delay, duration));
+      EXPECT_EQ(list_and_rename_entries(/*resends_pages=*/false, cluster_.get_node_count()), kFileCount)
+          << "delay_ms=" << delay / 1ms << " duration_ms=" << duration / 1ms;
+      simulator_.run_for(duration + 3s);
+    }
+  }
 }
 
 // The check is expected to fail: Linux sends the pages of both listings with the second verifier.
