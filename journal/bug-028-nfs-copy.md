@@ -9,3 +9,5 @@
 **Test.** `NfsRecordedOutcome.CopyIsLeftToTheClient` failed without the fix. `NfsMountTest` compares a copy by the kernel client.
 
 **Cost.** Copied data crosses the network to the client and back.
+
+**Script.** It drops the reply to a COPY that has run. If COPY is refused, a copy of it drops the reply to the WRITE that Linux sends instead. It shows the bug in 0.3.0 and passes now.

@@ -23,3 +23,5 @@ was overwritten, and a restriction of the former export discarded a write. Neith
 - An older file, or one with links in two directories, has no link directory and keeps its handle's export (`KnownIssueNewInnerExportAppliesToAFileWithLinksInTwoDirectories`).
 - A renamed inner export cannot be mounted at its old path (`KnownIssueRenamedInnerExportKeepsItsPath`). A mount sends the same LOOKUP as any path walk, so
   every user of the outer export would see a name that does not exist.
+
+The report's script still fails, and only for that mount.

@@ -8,3 +8,5 @@
 - **Second fix:** Native clients at the limit kept other nodes from connecting. A client's connection is now closed after its handshake from 5/8 on. `TlsNetworkTest.ClientsLeaveDescriptorsToTheConnectionsOfNodes` failed without that.
 - **Third fix:** The log and RocksDB ended the process if they themselves got `EMFILE` or `ENFILE`. The log now retries as on a full disk, and RocksDB's opens wait, except during startup. The disk counts as stalled meanwhile.
   `SegmentedLogTest.WriteWaitsForTheDescriptorOfANewSegment` and `MonitoredEnvironmentTest.FlushWaitsForADescriptor` failed without that.
+
+**Script.** It stopped when a node reset a connection before `connect` had returned. A copy continues the burst. It shows the bug in 0.3.0 and passes now.

@@ -7,3 +7,6 @@
   Groups with unrecoverable chunks are repaired last.
 - **Test:** `HandoverTest.AcceptedLossFailsReadsAndEndsWhenTheFilesAreDeleted`. It fails if the option is ignored, and if lost members are not replaced.
 - **Cost and limits:** without the option, reads still wait, because a replaced disk may return intact. Such a group blocks `safe-to-stop` until its lost files are deleted.
+
+**Script.** It expects `EIO` without the option, and so still fails. One copy runs `disk remove --accept-data-loss` before the reads, and requires `EIO`. Another omits the option,
+lets those reads wait, and requires the removal and `healthy`. Both fail in 0.3.0, which lacks the option, and pass now.

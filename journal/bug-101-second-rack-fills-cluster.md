@@ -6,3 +6,5 @@
 - **Fix:** `node add` refuses the first node of a rack if the capacity would fall by over 10%, unless `--new-rack` is given. Ignoring small racks was rejected, because it narrows the promise to survive a rack.
 - **Test:** `GroupPlannerTest.FirstNodeOfARackIsRefusedIfItLimitsTheCapacity`. It fails with the check disabled.
 - **Cost and limits:** the estimate assumes equal machines. With `--new-rack`, the capacity is still low until the rack is complete.
+
+**Script.** It stopped at the refusal. A copy accepts that one message, and still writes 90% of the earlier capacity. It shows the bug in 0.3.0 and passes now.

@@ -23,4 +23,4 @@ A first fix omitted the empty directory for every client. A retest showed that N
 
 The copy needs root, because [others could forge snapshots](bug-065-forged-snapshot-directory.md). It still fails if a snapshot is created between the two `mkdir` calls.
 
-The report's script was changed to use the new `rsync` options.
+The report's script has the former `rsync -aX`. With the documented options, it shows the other bugs in 0.3.0 and passes now.

@@ -14,3 +14,5 @@ call that overlapped a local `chmod` could succeed by the earlier mode. It also 
 
 **Still open.** A request of Linux 6.1 carries one group and, for such a caller, no thread id (`fuse_in_header`). The daemon needs the callers' PID
 namespace, or their groups in its name service. `PidNamespaceTest.GroupFromSetgroupsApplies` is an expected failure.
+
+A group that the caller has dropped still applies at the servers, so a file of mode 0604 with that group is refused (`KnownIssueDroppedGroupDoesNotApply`).

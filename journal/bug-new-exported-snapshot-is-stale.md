@@ -14,3 +14,6 @@
 `NfsExportChange.ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag` failed without that.
 
 **After its replacement,** `export add` kept the deleted snapshot, which the shards still served for a moment. The same retest found that. The command now reads the catalog (`ExportOfAReplacedSnapshotMovesToTheNewOne`).
+
+**On real processes,** a script deleted an exported snapshot and created 2,046 others, the last with its tag. In 0.3.0, Linux 6.1 got the last one's content through an open file, a path,
+a listing and a new mount. It now gets it through none of them.
