@@ -32,7 +32,7 @@ target_compile_definitions(cluster_test PRIVATE
 
 # Histories of real clients under faults. The second test shows that the check can fail.
 if(NOT REELFS_SANITIZERS)
-  set(check_promises ${CMAKE_SOURCE_DIR}/scripts/check-promises --nodes 3 --call-timeout 180)
+  set(check_promises ${CMAKE_SOURCE_DIR}/scripts/check-promises --nodes 3)
   add_test(NAME promises_hold COMMAND ${check_promises} --rate 1 ${CMAKE_CURRENT_BINARY_DIR})
   add_test(NAME promise_check_detects_rollback
     COMMAND ${check_promises} --rate 0 ${CMAKE_CURRENT_BINARY_DIR}/rollback restore_every_disk)

@@ -59,9 +59,18 @@ constexpr char kKillJobsScript[] = R"sh(
   kill -KILL "${killed_jobs[@]}"
   for signal in "${!readers[@]}"; do kill -$signal ${readers[$signal]}; done
   for job in "${readers[@]}"; do timeout 30 tail --pid=$job -s 0.1 -f /dev/null; done
+  # A job may exit during the outage only if its change never applies.
+  directories=(create rename unlink truncate append close lock)
+  unchanged_directories=()
+  for index in "${!directories[@]}"; do
+    kill -0 ${killed_jobs[index]} || unchanged_directories+=(${directories[index]})
+  done
   continue_servers
   for job in "${killed_jobs[@]}"; do timeout 30 tail --pid=$job -s 0.1 -f /dev/null; done
   wait $!
+  for name in "${unchanged_directories[@]}"; do
+    if [[ $name == create ]]; then test ! -e b/create/frame; else test "$(<b/$name/frame)" = old; fi
+  done
   test "$(<b/survivor/frame)" = once
   for name in create rename unlink truncate append; do echo successor >a/$name/frame; done
   flock b/lock/frame true
@@ -330,6 +339,8 @@ TEST_P(PidNamespaceTest, SupplementaryGroupsApply) {
     setpriv --reuid 1001 --regid 1001 --clear-groups bash -euxc '
       cat excluded
       if ls show || cat show/plate || touch final/frame; then exit 1; fi'
+    setpriv --reuid 1000 --regid 1000 --clear-groups bash -euxc '
+      if ls show || cat show/plate || touch final/frame; then exit 1; fi'
     test "$(grep -c -- --pid=host ../../a.log)" = 1
   )sh"));
 }
@@ -356,6 +367,14 @@ TEST_P(PidNamespaceTest, GroupFromSetgroupsApplies) {
   ASSERT_TRUE(run_script("install -d -m 770 -g 2009 mounts/a/show"));
   const Outcome outcome =
       run_script("setpriv --reuid 1001 --regid 1001 --groups 2009 touch mounts/a/show/frame");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Permission denied");
+}
+
+// The check is expected to fail, because the name service has the membership.
+TEST_P(PidNamespaceTest, KnownIssueDroppedGroupDoesNotApply) {
+  ASSERT_TRUE(run_script("install -m 604 -g 2001 /dev/null mounts/a/excluded"));
+  const Outcome outcome =
+      run_script("setpriv --reuid 1000 --regid 1000 --clear-groups cat mounts/a/excluded");
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Permission denied");
 }
 

@@ -135,10 +135,17 @@ TEST_F(MountBlockedJobTest, NoUnreadChangeAppliesAfterTheDaemonHasDied) {
 }
 
 TEST_F(MountBlockedJobTest, CoreSignalEndsABufferedReadOfAProcessWithThreads) {
-  EXPECT_TRUE(run_beside_blocked_job("sysread(F, $data, 1); sleep", R"sh(
-    kill -QUIT $job_pid
-    timeout 60 tail --pid=$job_pid -s 0.1 -f /dev/null
-  )sh"));
+  // Each job must exit while the node is paused. Other load can delay a job, so the limit of 3 s
+  // applies to the minimum of up to five.
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    ASSERT_TRUE(run_beside_blocked_job("sysread(F, $data, 1); sleep", R"sh(
+      kill -QUIT $job_pid
+      if timeout 3 tail --pid=$job_pid -s 0.1 -f /dev/null; then touch exited-in-time; fi
+      timeout 57 tail --pid=$job_pid -s 0.1 -f /dev/null
+    )sh"));
+    if (std::filesystem::exists(get_path("exited-in-time"))) return;
+  }
+  FAIL() << "no job exited within 3 s of SIGQUIT";
 }
 
 TEST_F(MountKnownRaceTest, AppendDoesNotWaitForAnUninspectableReader) {

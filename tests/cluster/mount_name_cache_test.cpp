@@ -256,6 +256,27 @@ TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesOfACachedNameSucceeds) {
   }
 }
 
+// The local rename of a file or directory starts up to 2 ms after the remote one.
+TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesSucceedsAtAnyDelay) {
+  constexpr int kRenameCount = 120;
+  ASSERT_TRUE(
+      run_script("cd b/1; mkdir claim{0..119}; touch claim{0..59}/job; mkdir claim{60..119}/job"));
+  const auto get_source = [](const char* mount, int index) {
+    return fmt::format("{}/1/claim{}/job", mount, index);
+  };
+  const auto claim_job = [&](const char* mount, int index) {
+    const std::string source = get_path(get_source(mount, index));
+    return get_error_number(rename(source.c_str(), (source + "-claimed").c_str()));
+  };
+  for (int index = 0; index < kRenameCount; ++index) {
+    ASSERT_TRUE(wait_until_cached(get_source("a", index)));
+    auto remote_result = std::async(std::launch::async, claim_job, "b", index);
+    usleep(index % 20 * 100);
+    const int local_result = claim_job("a", index);
+    EXPECT_EQ(local_result + remote_result.get(), ENOENT) << "index=" << index;
+  }
+}
+
 TEST_F(MountNameCacheTest, DescriptorFromAFileHandleSendsARequestPerStat) {
   ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
   const FileDescriptor root = open_file("a", O_RDONLY);

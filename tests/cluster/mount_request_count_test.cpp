@@ -31,7 +31,40 @@ class MountRequestCountTest : public CountedMountFixture {
                                   get_node(2).http_address, command),
                       fmt::format("requests per run: {}.", expected_count));
   }
+
+  // Repeats `call`, which gets a new path, until it sends at most `expected_count` FUSE requests.
+  void expect_fuse_requests(uint64_t expected_count,
+                            absl::FunctionRef<void(const std::string&)> call) {
+    // The mean is rounded, because the counter can lag behind by one reply.
+    constexpr uint64_t kCallCount = 8;
+    uint64_t request_count = UINT64_MAX;
+    for (int attempt = 0; attempt < 400 && request_count > expected_count; ++attempt) {
+      const uint64_t reply_count = count_replies([&] {
+        for (uint64_t index = 0; index < kCallCount; ++index)
+          call(get_path(fmt::format("a/1/2/3/4/5/6/7/8/{}", ++path_count_)));
+      });
+      request_count = (reply_count + kCallCount / 2) / kCallCount;
+    }
+    EXPECT_EQ(request_count, expected_count);
+  }
+
+ private:
+  int path_count_ = 0;
 };
+
+TEST_F(MountRequestCountTest, StatPublishAndSymlinkSendNoRedundantFuseRequest) {
+  ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
+  expect_fuse_requests(19, [&](const std::string& /*path*/) {
+    read_mode(AT_FDCWD, get_path("a/1/2/3/4/5/6/7/8/file"));
+  });
+  expect_fuse_requests(63, [](const std::string& path) {
+    const std::string temporary_path = path + ".tmp";
+    EXPECT_TRUE(write_file_text(
+        FileDescriptor(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)), "frame"));
+    EXPECT_EQ(rename(temporary_path.c_str(), path.c_str()), 0);
+  });
+  expect_fuse_requests(20, [](const std::string& path) { EXPECT_EQ(symlink("file", path.c_str()), 0); });
+}
 
 TEST_F(MountRequestCountTest, WarmStatSendsNoRequestToTheServers) {
   EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));

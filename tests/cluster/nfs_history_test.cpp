@@ -58,7 +58,7 @@ TEST_F(NfsHistoryTest, HistoryIsLinearizableWhileNodesAreKilledAndPaused) {
   EXPECT_THAT(
       run_on_loop(
           loop,
-          [&] { return checker::check_history(active.get_history(), {.call_timeout = 2min}); }),
+          [&] { return checker::check_history(active.get_history(), {.call_timeout = 30s}); }),
       testing::IsEmpty());
   run_on_loop(loop, [&] { recording.reset(); });
   process->stop_threads();

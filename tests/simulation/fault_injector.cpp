@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "admin/maintenance.h"
+#include "checker/availability_check.h"
+#include "checker/check_history.h"
 #include "controller/voter_count.h"
 #include "simulation/data_disk_faults.h"
 #include "simulation/topology_faults.h"
@@ -88,6 +90,25 @@ Status FaultInjector::run_fault_cycle() {
   RETURN_IF_ERROR(heal_faults());
   recorder_.finish_faults();
   return {};
+}
+
+Status FaultInjector::wait_for_pending_calls(Duration minimum_age) {
+  const checker::History& history = recorder_.get_history();
+  const Duration latest_start_time = recorder_.get_time() - minimum_age;
+  const auto is_awaited = [&](const checker::Operation& operation) {
+    return !operation.outcome && operation.time.start <= latest_start_time &&
+           checker::has_call_timeout(operation);
+  };
+  while (true) {
+    const auto pending = std::ranges::find_if(history.operations, is_awaited);
+    if (pending == history.operations.end()) return {};
+    checker::Operation operation = *pending;
+    operation.time.end = recorder_.get_time();
+    if (checker::find_slow_call(history, {&operation}, checker::CheckOptions().call_timeout))
+      return {};
+    simulator_.run_for(200ms);
+    RETURN_IF_ERROR(restart_dead_nodes());
+  }
 }
 
 Status FaultInjector::run_lasting_fault(Duration duration) {

@@ -21,6 +21,9 @@ class FaultInjector {
 
   // Injects up to three overlapping faults, waits, and heals them.
   Status run_fault_cycle();
+  // Lets the calls that have been pending for `minimum_age` return or exceed their timeout, which a
+  // further fault cycle would restart.
+  Status wait_for_pending_calls(Duration minimum_age);
   // Injects one fault that must not block calls, keeps it for `duration`, and heals it.
   Status run_lasting_fault(Duration duration);
   // Also cancels the drains that faults have started, and waits for the scrub after a corruption.

@@ -38,6 +38,8 @@ constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
 // With a seed that is a multiple of this, an administrator creates and deletes snapshots.
 constexpr uint64_t kSnapshotSeedPeriod = 3;
+// With a seed that is a multiple of this, the calls of a fault cycle return before the next cycle.
+constexpr uint64_t kSeparateCycleSeedPeriod = 5;
 
 Task<Status> read_final_state(checker::Workload& workload, Worker& worker) {
   co_await workload.read_final_state(worker);
@@ -244,6 +246,8 @@ class Scenario {
     if (random_.generate_bool(0.2)) RETURN_IF_ERROR(injector.change_membership());
     for (size_t count = random_.generate_between(2, 6); count > 0; --count) {
       RETURN_IF_ERROR(injector.run_fault_cycle());
+      RETURN_IF_ERROR(injector.wait_for_pending_calls(
+          options_.seed % kSeparateCycleSeedPeriod == 0 ? 0s : checker::CheckOptions().call_timeout));
     }
     if (random_.generate_bool(0.2))
       RETURN_IF_ERROR(injector.run_lasting_fault(kLastingFaultDuration));

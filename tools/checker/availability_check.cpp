@@ -47,11 +47,15 @@ std::optional<std::string> find_wrong_space_error(const History& history,
   return std::nullopt;
 }
 
+bool has_call_timeout(const Operation& operation) {
+  const auto* lock = std::get_if<LockCall>(&operation.call);
+  return (lock == nullptr || !lock->is_blocking) && operation.client != kSnapshotClient;
+}
+
 std::optional<std::string> find_slow_call(const History& history, const OperationList& operations,
                                           Duration call_timeout) {
   for (const Operation* operation : operations) {
-    const auto* lock = std::get_if<LockCall>(&operation->call);
-    if ((lock != nullptr && lock->is_blocking) || operation->client == kSnapshotClient) continue;
+    if (!has_call_timeout(*operation)) continue;
     const auto* fetch = std::get_if<FetchCall>(&operation->call);
     const Duration limit = call_timeout + (fetch == nullptr ? Duration() : fetch->hold_time);
     if (operation->time.end - operation->time.start <= limit) continue;

@@ -138,6 +138,7 @@ Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_
   auto& delayed_directories = delays_only_size ? delayed_size_splits_ : splitting_directories_;
   splitting_directories_.erase(directory);
   if (status.has_value()) co_return;
+  if (has_error(status, ErrorCode::kConflict)) record_coverage("metadata.split_conflict");
   delayed_directories.insert(directory);
   co_await sleep_for(choose_retry_delay(status.error().code));
   delayed_directories.erase(directory);

@@ -106,14 +106,17 @@ class FileSystemTest : public SimulatedTest {
   // Creates files in `directory` until it has split. Returns their names.
   std::multiset<std::string> split_directory(InodeId directory) {
     const uint64_t split_count = get_coverage("metadata.directory_split");
+    const uint64_t conflict_count = get_coverage("metadata.split_conflict");
     std::multiset<std::string> names;
     for (uint32_t index = 0; index < kSplitThreshold; ++index) {
       client_.create_file(directory, *names.insert(fmt::format("filler{}", index)));
     }
     const auto has_split = [&] { return get_coverage("metadata.directory_split") > split_count; };
     // A split that has lost a conflict is repeated at the next change.
-    if (!simulator_.run_until(has_split, 5s))
+    if (!simulator_.run_until(has_split, 5s)) {
+      EXPECT_GT(get_coverage("metadata.split_conflict"), conflict_count);
       client_.create_file(directory, *names.insert("filler"));
+    }
     EXPECT_TRUE(simulator_.run_until(has_split, 5s));
     return names;
   }

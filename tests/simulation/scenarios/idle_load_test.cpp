@@ -116,9 +116,11 @@ TEST_F(IdleLoadTest, EndOfSessionCostsEachShardAtMostTwoEntries) {
     simulator_.run_for(1s);
   }
   simulator_.run_for(40s);
-  // Each of four shards logs one fence and one purge per session, and may have one more periodic
-  // entry.
-  EXPECT_LE(count_log_entries() - initial_count, idle_count + 4 * (2 * kSessionCount + 1));
+  // Each of four shards logs one fence and one purge per session, and may have one periodic entry
+  // more or fewer.
+  const uint64_t entry_count = count_log_entries() - initial_count;
+  EXPECT_GE(entry_count, idle_count + 4 * (2 * kSessionCount - 1));
+  EXPECT_LE(entry_count, idle_count + 4 * (2 * kSessionCount + 1));
 }
 
 TEST_F(IdleLoadTest, UnlinkedOpenFileCausesFewPollsAndIsReclaimedAfterItsClose) {

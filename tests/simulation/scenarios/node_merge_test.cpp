@@ -144,6 +144,12 @@ TEST_P(UninterruptedMergeTest, StoredChunksStayInPlace) {
     ASSERT_NO_FATAL_FAILURE(finish_merge(node, list_after_last_merge));
   }
   EXPECT_EQ(actual, expected);
+  // A move that has started since then may have added a segment.
+  for (size_t index = 0; index < expected.size(); ++index) {
+    EXPECT_THAT(list_segments(
+                  cluster_->get_data_disk(NodeId(index % machine_count_), index / machine_count_)),
+              testing::IsSupersetOf(expected[index]));
+  }
   expect_merged_cluster();
 }
 

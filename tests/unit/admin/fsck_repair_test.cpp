@@ -282,8 +282,7 @@ TEST_F(FsckRepairTest, ReleasesTheLockOfAnEndedSession) {
       run_client(client::Session::create_session(client_->client)).value());
   const SessionId session = ended_session.get_id();
   call_shard(get_home_shard(session), CloseSessionRequest{session});
-  // A shard that the session never used logs and purges it after a minute.
-  simulator_.run_for(70s);
+  simulator_.run_for(30s);
   const ShardId shard = get_home_shard(file_);
   const metadata::Key locks_key(metadata::Table::kFileLocks, file_.value);
   store_row_on_all_replicas(shard, locks_key,
