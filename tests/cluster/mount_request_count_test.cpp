@@ -60,10 +60,12 @@ TEST_F(MountRequestCountTest, StatPublishAndSymlinkSendNoRedundantFuseRequest) {
   expect_fuse_requests(63, [](const std::string& path) {
     const std::string temporary_path = path + ".tmp";
     EXPECT_TRUE(write_file_text(
-        FileDescriptor(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)), "frame"));
+        FileDescriptor(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)),
+        "frame"));
     EXPECT_EQ(rename(temporary_path.c_str(), path.c_str()), 0);
   });
-  expect_fuse_requests(20, [](const std::string& path) { EXPECT_EQ(symlink("file", path.c_str()), 0); });
+  expect_fuse_requests(
+      20, [](const std::string& path) { EXPECT_EQ(symlink("file", path.c_str()), 0); });
 }
 
 TEST_F(MountRequestCountTest, WarmStatSendsNoRequestToTheServers) {

@@ -246,8 +246,9 @@ class Scenario {
     if (random_.generate_bool(0.2)) RETURN_IF_ERROR(injector.change_membership());
     for (size_t count = random_.generate_between(2, 6); count > 0; --count) {
       RETURN_IF_ERROR(injector.run_fault_cycle());
-      RETURN_IF_ERROR(injector.wait_for_pending_calls(
-          options_.seed % kSeparateCycleSeedPeriod == 0 ? 0s : checker::CheckOptions().call_timeout));
+      RETURN_IF_ERROR(injector.wait_for_pending_calls(options_.seed % kSeparateCycleSeedPeriod == 0
+                                                          ? 0s
+                                                          : checker::CheckOptions().call_timeout));
     }
     if (random_.generate_bool(0.2))
       RETURN_IF_ERROR(injector.run_lasting_fault(kLastingFaultDuration));

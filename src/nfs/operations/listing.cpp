@@ -59,7 +59,8 @@ std::optional<NodeId> find_backup_node(const ClusterMap& map, const std::vector<
 // Uses the table of `node`. If that is unreachable, uses this node's own and returns false. A retry
 // also calls a node whose last call has failed, unless the controller lists it as silent.
 Task<bool> remove_repeated_links(LaneServices& services, NodeId node, ListingKey key,
-                                 DirectoryCookie start_cookie, ReadDirectoryResponse& page, bool is_retry) {
+                                 DirectoryCookie start_cookie, ReadDirectoryResponse& page,
+                                 bool is_retry) {
   ShardRouter& router = services.router;
   const auto [client, directory, verifier] = key;
   if (node != router.get_own_node() && router.get_map().feature_version >= kFeatureVersion3 &&

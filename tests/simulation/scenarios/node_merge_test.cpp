@@ -146,9 +146,9 @@ TEST_P(UninterruptedMergeTest, StoredChunksStayInPlace) {
   EXPECT_EQ(actual, expected);
   // A move that has started since then may have added a segment.
   for (size_t index = 0; index < expected.size(); ++index) {
-    EXPECT_THAT(list_segments(
-                  cluster_->get_data_disk(NodeId(index % machine_count_), index / machine_count_)),
-              testing::IsSupersetOf(expected[index]));
+    EXPECT_THAT(list_segments(cluster_->get_data_disk(NodeId(index % machine_count_),
+                                                      index / machine_count_)),
+                testing::IsSupersetOf(expected[index]));
   }
   expect_merged_cluster();
 }

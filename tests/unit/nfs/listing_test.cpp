@@ -49,7 +49,8 @@ class NfsListing : public NfsTest {
   }
 
   void cut_link_of_first_node(NodeId peer) {
-    simulator_.get_network().partition_hosts({&cluster_.get_host(NodeId(0))}, {&cluster_.get_host(peer)});
+    simulator_.get_network().partition_hosts({&cluster_.get_host(NodeId(0))},
+                                             {&cluster_.get_host(peer)});
   }
   Task<> cut_second_link(NodeId peer, Duration delay, Duration duration) {
     co_await sleep_for(delay);
@@ -119,7 +120,8 @@ TEST_F(NfsListing, RenamedEntryIsListedOnceIfTheFirstNodeIsCutOffAtAnyTime) {
       EXPECT_EQ(list_and_rename_entries(/*resends_pages=*/false, 1), kFileCount);
       const auto isolation = start_on_loop(native_.get_process().get_main_loop(),
                                            cut_second_link(NodeId(2), delay, duration));
-      EXPECT_EQ(list_and_rename_entries(/*resends_pages=*/false, cluster_.get_node_count()), kFileCount)
+      EXPECT_EQ(list_and_rename_entries(/*resends_pages=*/false, cluster_.get_node_count()),
+                kFileCount)
           << "delay_ms=" << delay / 1ms << " duration_ms=" << duration / 1ms;
       simulator_.run_for(duration + 3s);
     }
