@@ -94,8 +94,13 @@ Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
   if (has_error(data, ErrorCode::kNotFound) &&
       !is_group_member(map_holder_.get_map(), request.chunk.group,
                        StorageTarget{own_node_, request.disk})) {
-    co_return make_error(ErrorCode::kUnavailable, "node {} is not a member of chunk group {}",
-                         own_node_, request.chunk.group);
+    const bool is_leaving =
+        std::ranges::count(list_holder_targets(map_holder_.get_map(), request.chunk.group),
+                           StorageTarget{own_node_, request.disk}) > 0;
+    co_return make_error(
+        {ErrorCode::kUnavailable,
+         fmt::format("node {} is not a member of chunk group {}", own_node_, request.chunk.group),
+         is_leaving ? ReadChunkRequest::kLeavingMemberDetail : 0});
   }
   co_return data;
 }

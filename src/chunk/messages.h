@@ -58,6 +58,9 @@ struct GetWriteProgressRequest {
 struct ReadChunkRequest {
   static constexpr MethodId kMethod{201};
   using Response = Bytes;
+  // The Error::detail of kUnavailable if a leaving member lacks the chunk. Its successor, which the
+  // caller may not know, can have it.
+  static constexpr uint64_t kLeavingMemberDetail = 1;
 
   ChunkReference chunk;
   uint32_t offset = 0;

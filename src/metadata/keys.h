@@ -40,6 +40,7 @@ enum class Table : uint8_t {
   kReleasedChunk = 40,       // as kChunkUse: ChunkReference
   kChangedWindow = 44,       // inode, window index: uint64_t
   kEncoderState = 45,        // none: EncoderState
+  kTruncatedInlineRow = 46,  // inode: rpc::Empty
   kSessionCounter = 64,      // none: uint64_t
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet

@@ -10,6 +10,8 @@ constexpr Duration kMaximumSummaryAge = 1250ms;
 // The age of the disk measurements behind a summary of 0 bytes when it arrives.
 constexpr Duration kMaximumMeasurementAge = 1500ms;
 constexpr Duration kSummaryPollInterval = 50ms;
+// The copies precede the return of the space, and the smallest reserve must hold all of them.
+constexpr uint64_t kFreedBytesPerCopiedByte = 256;
 static_assert(kMaximumMeasurementAge + kMaximumSummaryAge < kDefaultShardTimeout);
 
 bool is_summary_overdue(const ShardRouter& router) {
@@ -39,8 +41,12 @@ Status check_space_for_history(const LeaderContext& leader, storage::View& view,
 
 bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode) {
   const Result<InodeRow> row = load_inode(view, inode);
-  return row && row->allocated_bytes > uint64_t{2} * row->inline_size &&
-         leader.get_history().is_modified_after_snapshots(view, inode, *row);
+  if (!row) return false;
+  uint64_t copied_bytes = row->inline_size;
+  if (row->has_extended_attributes)
+    copied_bytes += view.get_value(make_extended_attributes_key(inode)).value_or(Bytes()).size();
+  return leader.get_history().count_bytes_added_after_snapshots(view, inode, *row) >
+         kFreedBytesPerCopiedByte * copied_bytes;
 }
 
 bool has_space_shortage(const LeaderContext& leader) {

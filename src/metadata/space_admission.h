@@ -20,8 +20,8 @@ Status check_available_space(const LeaderContext& leader, uint64_t byte_count = 
 // The same for a change of the row `key`, which adds data only if a snapshot keeps its value.
 Status check_space_for_history(const LeaderContext& leader, storage::View& view, const Key& key);
 
-// True if `inode` is mostly in chunks, and was modified after the last snapshot that has it. Before
-// feature version 3, those chunks can only be freed together with a copy of its large rows.
+// True if `inode` has grown by far more than its large rows after the last snapshot that has it.
+// Before feature version 3, those chunks can only be freed together with a copy of its large rows.
 [[nodiscard]] bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode);
 
 // The requests that check_available_space may refuse.

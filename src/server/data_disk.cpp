@@ -25,7 +25,7 @@ constexpr DiskLatencies kHardDiskLatencies{.read = 60ms, .write = 250ms};
 // does not repair corruption.
 void handle_index_error(const NodeContext& context, const Error& error) {
   const std::string message =
-      fmt::format("a write to the chunk index of the data disks failed: {}", describe_error(error));
+      fmt::format("the chunk index of the data disks failed: {}", describe_error(error));
   if (error.code == ErrorCode::kIoError) context.process.exit_with_error(message);
   if (error.code == ErrorCode::kCorruptData)
     context.get_disk_monitor().record_permanent_error(message);

@@ -54,9 +54,9 @@ class DataDisk {
   // One period for which a disk is open. Blocking calls may use it at any later time.
   struct Attachment {
     Attachment(std::shared_ptr<Disk> locked_disk, storage::KeyValueStore& node_store, DiskId id,
-               storage::PrefixedStore::ErrorHandler on_write_error)
+               storage::PrefixedStore::ErrorHandler on_error)
         : disk(std::move(locked_disk)),
-          index(node_store, make_index_prefix(id), std::move(on_write_error)) {}
+          index(node_store, make_index_prefix(id), std::move(on_error)) {}
 
     std::shared_ptr<Disk> disk;
     storage::PrefixedStore index;

@@ -61,13 +61,20 @@ class PrefixedStore::Batch final : public KeyValueBatch {
   std::unique_ptr<KeyValueBatch> batch_;
 };
 
+template <typename T>
+Result<T> PrefixedStore::check_read(Result<T> result) const {
+  if (refuses_writes_) return make_error(ErrorCode::kUnavailable, "the store is closed");
+  if (has_error(result, ErrorCode::kCorruptData) && on_error_) on_error_(result.error());
+  return result;
+}
+
 Result<std::optional<Bytes>> PrefixedStore::get_value(std::string_view key, ReadMode mode) {
-  return store_.get_value(prepend_prefix(prefix_, key), mode);
+  return check_read(store_.get_value(prepend_prefix(prefix_, key), mode));
 }
 
 Result<ScanPage> PrefixedStore::scan_rows(const ScanRequest& request, ReadMode mode) {
-  return scan_behind_prefix(
-      prefix_, request, [&](const ScanRequest& range) { return store_.scan_rows(range, mode); });
+  const auto scan_range = [&](const ScanRequest& range) { return store_.scan_rows(range, mode); };
+  return check_read(scan_behind_prefix(prefix_, request, scan_range));
 }
 
 std::shared_ptr<KeyValueSnapshot> PrefixedStore::create_snapshot() {
@@ -92,7 +99,7 @@ Status PrefixedStore::erase_all_rows() {
 }
 
 Status PrefixedStore::report_write_error(Status status) {
-  if (!status && on_write_error_) on_write_error_(status.error());
+  if (!status && on_error_) on_error_(status.error());
   return status;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "storage/key_value_store.h"
@@ -12,9 +13,10 @@ class PrefixedStore final : public KeyValueStore {
  public:
   using ErrorHandler = std::function<void(const Error&)>;
 
-  // `on_write_error` runs on the thread of each commit or flush that fails.
-  PrefixedStore(KeyValueStore& store, std::string prefix, ErrorHandler on_write_error = {})
-      : store_(store), prefix_(std::move(prefix)), on_write_error_(std::move(on_write_error)) {}
+  // `on_error` runs on the thread of each commit or flush that fails, and of each read that
+  // finds corruption.
+  PrefixedStore(KeyValueStore& store, std::string prefix, ErrorHandler on_error = {})
+      : store_(store), prefix_(std::move(prefix)), on_error_(std::move(on_error)) {}
 
   Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) override;
   Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override;
@@ -25,6 +27,7 @@ class PrefixedStore final : public KeyValueStore {
 
   Status erase_all_rows();
   // No batch commits after this has returned.
+  // Reads fail too, because another object may change the rows.
   void refuse_writes();
 
  private:
@@ -32,12 +35,14 @@ class PrefixedStore final : public KeyValueStore {
 
   // Returns `status`.
   Status report_write_error(Status status);
+  template <typename T>
+  Result<T> check_read(Result<T> result) const;
 
   KeyValueStore& store_;
   const std::string prefix_;
-  const ErrorHandler on_write_error_;
+  const ErrorHandler on_error_;
   std::mutex commit_mutex_;
-  bool refuses_writes_ = false;
+  std::atomic<bool> refuses_writes_ = false;
 };
 
 }  // namespace reelfs::storage

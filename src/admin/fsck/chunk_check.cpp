@@ -6,6 +6,7 @@
 #include "admin/fsck/checks.h"
 #include "chunk/erasure/stripe.h"
 #include "chunk/inspection.h"
+#include "chunk/store/segment_format.h"
 #include "metadata/file/content_rows.h"
 #include "metadata/snapshot/history.h"
 
@@ -48,8 +49,14 @@ std::optional<Finding> check_copies(const ChunkUse& use,
     details += fmt::format("; {} on node {}", kStateNames.at(static_cast<size_t>(state)), node);
   }
   if (is_damaged) {
-    const bool is_lost = std::ranges::count(copies, true, &chunk::CopyReport::may_exist) <
-                         (is_stripe ? use.chunk.data_fragment_count : 1);
+    const ptrdiff_t required_count = is_stripe ? use.chunk.data_fragment_count : 1;
+    const auto possible_count = std::ranges::count(copies, true, &chunk::CopyReport::may_exist);
+    // A read combines corrupt parts whose damage is in different blocks.
+    const auto corrupt_count =
+        std::ranges::count(copies, chunk::CopyState::kCorrupt, &chunk::CopyReport::state);
+    const bool may_combine = use.chunk.size > required_count * chunk::kBlockSize &&
+                             possible_count + corrupt_count > required_count;
+    const bool is_lost = possible_count < required_count && !may_combine;
     return Finding{
         is_lost ? DamageKind::kUnreadableChunk : DamageKind::kDegradedChunk,
         fmt::format("chunk {:016x} of inode {}, near offset {}, in group {}{}", use.chunk.id.nonce,

@@ -28,6 +28,8 @@ struct HolderReader::Read {
   uint32_t length;
   size_t part_count;
   ReadAnswers& answers;
+  // Of the map from which the sources were listed.
+  MapVersion map_version;
   size_t outstanding_count = 0;
   size_t hedge_count = 0;
   WaitList progress;
@@ -91,7 +93,7 @@ Task<> HolderReader::read_parts(std::vector<StoredChunk> sources, uint32_t offse
     return get_target_state(peers_.get_map(), source.target) == NodeState::kRemoved;
   });
   order_sources(sources);
-  Read read{offset, length, part_count, answers};
+  Read read{offset, length, part_count, answers, peers_.get_map().version};
   TaskScope calls;
   for (const StoredChunk& source : sources) {
     while (!read.is_complete() && read.has_enough_calls() &&
@@ -133,7 +135,14 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
       answers.parts.emplace(get_fragment_index(source.chunk.group).value_or(0), std::move(*data));
     }
   } else if (!data && is_transient(data.error().code)) {
-    (is_dispensable(source) ? answers.missing_sources : answers.silent_sources).push_back(source);
+    const bool is_successor_asked =
+        has_error(data, ErrorCode::kUnavailable) &&
+        data.error().detail == ReadChunkRequest::kLeavingMemberDetail &&
+        peers_.get_map().version == read.map_version &&
+        !is_group_member(peers_.get_map(), source.chunk.group, source.target);
+    (is_successor_asked || is_dispensable(source) ? answers.missing_sources
+                                                  : answers.silent_sources)
+        .push_back(source);
     answers.silence_cause = std::move(data.error());
   } else if (has_error(data, ErrorCode::kNotFound)) {
     answers.missing_sources.push_back(source);

@@ -46,10 +46,12 @@ Task<bool> punch_sparse_segments(ChunkStore& store, std::vector<SegmentId> segme
   co_return store.get_available_bytes() > initial_bytes;
 }
 
-// Stops at `deadline` or on a full disk, so that emptied segments are removed while others remain
-// to be compacted. Returns whether space was freed or a segment emptied.
+// Stops at `deadline` or once its copies have taken a quarter of the available space, so that
+// emptied segments are removed while others remain to be compacted. Returns whether space was freed
+// or a segment emptied.
 Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentId> segments, co_await store.reclaim_segments());
+  const uint64_t minimum_available_bytes = store.get_available_bytes() / 4 * 3;
   bool has_emptied_segment = false;
   for (const SegmentId segment : segments) {
     const Status status = co_await evacuate_segment(store, throttle, segment);
@@ -59,7 +61,7 @@ Task<Result<bool>> run_compaction_pass(ChunkStore& store, Throttle& throttle, Ti
       co_return has_emptied_segment || co_await punch_sparse_segments(store, segments, deadline);
     }
     if (get_loop().get_time() >= deadline ||
-        (has_emptied_segment && store.get_available_bytes() == 0)) {
+        (has_emptied_segment && store.get_available_bytes() <= minimum_available_bytes)) {
       break;
     }
   }

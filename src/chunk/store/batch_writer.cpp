@@ -166,8 +166,10 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
     }
   }
   if (Status status = index_.add_batch(segment.id, batch, is_relocation); !status) {
-    // Without a working index no segment is removed, so retries would fill the disk.
-    static_cast<void>(segment.file->set_size(segment.size));
+    // Without a working index no segment is removed, so retries would fill the disk. A closed index
+    // has no retries, and the reopened disk may have replayed the batch.
+    if (!has_error(status, ErrorCode::kUnavailable))
+      static_cast<void>(segment.file->set_size(segment.size));
     return status;
   }
   segment.size = batch.end_offset;

@@ -56,13 +56,16 @@ void ContentEditor::store_inline_data(const Bytes& data) {
   }
   row_.allocated_bytes += data.size() - row_.inline_size;
   row_.inline_size = static_cast<uint32_t>(data.size());
-  row_.has_truncated_inline_row = false;
+  if (std::exchange(row_.has_truncated_inline_row, false))
+    view_.erase_row(Key(Table::kTruncatedInlineRow, inode_.value));
 }
 
 void ContentEditor::hide_inline_data(uint32_t size) {
   row_.allocated_bytes -= row_.inline_size - size;
   row_.inline_size = size;
   row_.has_truncated_inline_row = true;
+  view_.put_row(Key(Table::kTruncatedInlineRow, inode_.value), rpc::Empty());
+  outcome_.has_hidden_inline_data = true;
 }
 
 void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,

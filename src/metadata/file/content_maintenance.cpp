@@ -3,7 +3,9 @@
 #include "metadata/file/range_reader.h"
 #include "metadata/file/write_epochs.h"
 #include "metadata/leader_context.h"
+#include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -12,6 +14,7 @@ constexpr size_t kConcurrentErasureCount = 64;
 constexpr size_t kMaximumQueuedCompactionCount = 1024;
 constexpr size_t kMaximumTailMoveCount = 1024;
 constexpr Duration kCompactionRetryDelay = 200ms;
+constexpr Duration kTrimRetryDelay = 10s;
 
 struct CompactionPlan {
   RangeLayout source;
@@ -28,6 +31,10 @@ void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
   if (outcome.has_started_erasure) {
     has_erasures_ = true;
     erasure_waiter_.notify_all();
+  }
+  if (outcome.has_hidden_inline_data) {
+    has_truncated_rows_ = true;
+    truncation_waiter_.notify_all();
   }
   if (outcome.due_tail && moving_tails_.size() < kMaximumTailMoveCount &&
       moving_tails_.insert(*outcome.due_tail).second) {
@@ -83,6 +90,46 @@ Task<Status> ContentMaintenance::continue_erasure(InodeId inode) {
   handle_outcome(outcome);
   progress_waiters_.notify_all();
   co_return Status();
+}
+
+Task<Status> ContentMaintenance::trim_inline_rows() {
+  const Key table(Table::kTruncatedInlineRow);
+  std::string cursor(table);
+  const auto list_rows = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
+    return view.scan_rows(cursor, table.get_prefix_end(), kConcurrentErasureCount);
+  };
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto rows,
+                        co_await leader_.get_leadership().evaluate_step(list_rows));
+    if (rows.empty()) {
+      while (!std::exchange(has_truncated_rows_, false)) co_await truncation_waiter_.wait();
+      co_await sleep_for(kTrimRetryDelay);
+      cursor = std::string(table);
+      continue;
+    }
+    cursor = storage::get_successor_key(rows.back().key);
+    std::vector<Task<Result<bool>>> trims;
+    trims.reserve(rows.size());
+    for (const storage::Row& row : rows)
+      trims.push_back(trim_inline_row(InodeId(Key::parse_integer(row.key, 0))));
+    for (const Result<bool>& is_trimmed : co_await wait_for_all(std::move(trims)))
+      has_truncated_rows_ |= !is_trimmed.value_or(false);
+    // A step on cached rows does not return to the event loop.
+    co_await sleep_for(Duration());
+  }
+}
+
+Task<Result<bool>> ContentMaintenance::trim_inline_row(InodeId inode) {
+  const auto trim_row = [&](storage::View& view) -> Result<bool> {
+    Result<InodeRow> row = load_inode(view, inode);
+    if (!row || !row->has_truncated_inline_row) return true;
+    if (!check_space_for_history(leader_, view, make_inline_key(inode))) return false;
+    EditOutcome outcome;
+    ContentEditor(view, inode, *row, leader_.get_options().files, outcome).trim_inline_row();
+    view.put_row(make_inode_key(inode), *row);
+    return true;
+  };
+  co_return co_await leader_.get_leadership().execute_step(trim_row);
 }
 
 Task<> ContentMaintenance::run_compaction(BlockId block) {

@@ -25,6 +25,8 @@ class ContentMaintenance {
 
   // Runs for the whole term, and begins with the erasures that earlier leaders left.
   Task<Status> run_erasures();
+  // Runs for the whole term. Trims each truncated inline row once that needs no copy, or has space.
+  Task<Status> trim_inline_rows();
   // Called after the edit is committed, or was blocked.
   void handle_outcome(const EditOutcome& outcome);
   // Returns kIoError if the edit is blocked by a compaction whose source data is lost.
@@ -36,6 +38,8 @@ class ContentMaintenance {
   static constexpr size_t kCompactionConcurrency = 4;
 
   Task<Status> continue_erasure(InodeId inode);
+  // Returns false if the row must wait for space.
+  Task<Result<bool>> trim_inline_row(InodeId inode);
   Task<> run_compaction(BlockId block);
   // Returns false if the block needs no compaction, and kCorruptData if its data is lost.
   Task<Result<bool>> compact_window(BlockId block);
@@ -47,6 +51,8 @@ class ContentMaintenance {
   ReleaseAuditor& auditor_;
   bool has_erasures_ = true;
   WaitList erasure_waiter_;
+  bool has_truncated_rows_ = false;
+  WaitList truncation_waiter_;
   // The blocks that are queued or being compacted. A dropped one is queued by its next write.
   std::set<BlockId> compacting_blocks_;
   // Those of them whose last attempt found that no node has the data.

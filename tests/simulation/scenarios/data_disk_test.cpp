@@ -102,6 +102,12 @@ TEST_F(DataDiskTest, StatusReadsTheLabelFromTheDevice) {
   EXPECT_EQ(collect_status().health, admin::Health::kDegraded);
 }
 
+TEST_F(DataDiskTest, CorruptIndexIsReportedAsAFailingDataDirectory) {
+  get_host().get_data_disk().set_read_error(ErrorCode::kCorruptData, "rows.index");
+  EXPECT_FALSE(cluster_->run_fsck().is_clean());
+  expect_status_text("the disk of node 1 .* is failing: the chunk index");
+}
+
 TEST_F(DataDiskTest, FailedSyncReopensOnlyTheDiskAndRepeatedFailuresCloseIt) {
   const std::vector<Term> terms = list_terms();
   while (simulator_.get_hooks().get_coverage_count("server.data_disk_closed") < 3) {

@@ -147,6 +147,29 @@ TEST_F(HandoverTest, AcceptedLossFailsReadsAndEndsWhenTheFilesAreDeleted) {
   EXPECT_TRUE(is_ok(admin::check_safe_to_stop(collect_status(), NodeId(3))));
 }
 
+TEST_F(HandoverTest, ReadsOfLostStripesFailDuringAHandover) {
+  start_with_stripes(make_disk_options(8, 1, 60min));
+  for (const uint32_t node : {0, 1, 2}) {
+    get_host(node).kill_process();
+    for (const std::string& path : get_disk(node).list_file_paths()) {
+      if (!path.ends_with(".segment")) continue;
+      ASSERT_TRUE(is_ok(get_disk(node).remove_file(path)));
+    }
+    cluster_->start_node(NodeId(node));
+  }
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
+  simulator_.run_for(1min);
+  ASSERT_GT(count_held_groups(get_first_disk(0)), 0);
+  const Future<Status> read =
+      start_on_loop(client_->process.get_main_loop(), read_published_files());
+  ASSERT_TRUE(simulator_.run_task(read.wait_for(1min)));
+  const Status status = simulator_.run_task(read.get_value());
+  ASSERT_FALSE(status);
+  EXPECT_EQ(convert_to_errno(status.error().code), EIO);
+  EXPECT_THAT(status.error().message, testing::Not(testing::HasSubstr("wrong content")));
+}
+
 TEST_F(HandoverTest, HungDiskThatDiffersInManyGroupsIsRebuilt) {
   ClusterOptions options = make_disk_options(7, 1, 90s);
   options.specification.chunk_groups_per_node = 4;
@@ -240,6 +263,20 @@ TEST_F(HandoverTest, FsckDoesNotReportAnUnfinishedRebuildAsUnreadable) {
   EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 0);
 }
 
+TEST_F(HandoverTest, FsckDoesNotReportDamageInDifferentBlocksAsUnreadable) {
+  start_with_files(make_disk_options(3, 1, 60min), 0);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  for (const uint32_t node : {0, 1, 2}) {
+    for (const std::string& path : get_disk(node).list_file_paths()) {
+      if (path.ends_with(".segment")) get_disk(node).corrupt_byte(path, 1000 + 100'000 * node);
+    }
+    // A full disk cannot repair its copy.
+    get_disk(node).set_capacity(get_disk(node).get_used_bytes());
+  }
+  EXPECT_EQ(count_findings(admin::DamageKind::kDegradedChunk), 1);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
 TEST_F(HandoverTest, FsckReportsUnreadableChunksOnlyOnceTheirDisksAreRemoved) {
   start_with_stripes(make_disk_options(7, 1, 60min));
   for (const uint32_t node : {0, 1, 2}) replace_disk(node);
@@ -260,23 +297,32 @@ TEST_F(HandoverTest, FsckReportsUnreadableChunksOnlyOnceTheirDisksAreRemoved) {
 }
 
 TEST_F(HandoverTest, FormerMemberDoesNotSendTheChunksThatASuccessorFetches) {
-  ClusterOptions options = make_disk_options(3, 2, 5min);
+  ClusterOptions options = make_disk_options(5, 1, 1min);
   options.node.chunks.maintenance.compaction_period = 60min;
+  options.node.chunks.maintenance.poll_period = 100ms;
   start_with_files(options, 100);
-  // The drained disk keeps the groups that it shares with an absent one.
-  for (const size_t index : {0, 1}) cluster_->get_data_disk(NodeId(1), index).set_offline(true);
+  // The drained disk keeps the chunks of the groups that it shares with the absent node.
+  get_host(1).kill_process();
+  simulator_.run_for(5s);
   ASSERT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kDraining)));
   simulator_.run_for(30s);
   ASSERT_EQ(count_held_groups(get_first_disk(0)), 0);
-  for (const size_t index : {0, 1}) {
-    cluster_->get_data_disk(NodeId(1), index).set_offline(false);
-    cluster_->replace_data_disk(NodeId(1), index);
-  }
-  simulator_.run_for(1min);
-  expect_recovery();
-  const chunk::ChunkUsage usage = collect_status().nodes[1].value().sum_disk_usage();
-  EXPECT_LT(usage.segment_bytes, usage.live_bytes + 2 * kChunkedFileSize);
+  const auto count_garbage_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const uint32_t node : {2, 3, 4}) {
+      const chunk::ChunkUsage usage = collect_status().nodes[node].value().sum_disk_usage();
+      byte_count += usage.segment_bytes - usage.live_bytes;
+    }
+    return byte_count;
+  };
+  const uint64_t initial_garbage_bytes = count_garbage_bytes();
+  // The slow writes make the two transfers of a chunk overlap.
+  for (const uint32_t node : {2, 3, 4}) get_disk(node).set_latency(100ms);
+  simulator_.run_for(2min);
+  ASSERT_EQ(count_held_groups(get_first_disk(1)), 0);
+  EXPECT_LT(count_garbage_bytes(), initial_garbage_bytes + kChunkedFileSize);
   EXPECT_TRUE(is_ok(set_disk_state(get_first_disk(0), NodeState::kRemoved)));
+  expect_intact_files();
 }
 
 TEST_F(HandoverTest, DeadNodeIsRebuiltAcrossBrokenLinks) {

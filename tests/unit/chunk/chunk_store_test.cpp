@@ -6,6 +6,7 @@
 #include "chunk/erasure/fragment_format.h"
 #include "chunk/store/index_keys.h"
 #include "runtime/wait_for_all.h"
+#include "storage/prefixed_store.h"
 #include "storage/simulated_store.h"
 #include "support/simulated_test.h"
 #include "unit/chunk/chunk_test_support.h"
@@ -395,6 +396,26 @@ TEST_F(ChunkStoreTest, RebuiltIndexOmitsThePunchedStartOfASegment) {
   start_store();
   EXPECT_EQ(store_->get_usage().chunk_count, kept_chunks.size());
   expect_intact(kept_chunks);
+}
+
+TEST_F(ChunkStoreTest, LateWriteOfAClosedStoreKeepsTheBatchThatItsSuccessorHasReplayed) {
+  SimulatedProcess& process = *host_.get_process();
+  SimulatedDisk& disk = host_.get_disk("/disk");
+  const auto open_store = [&](storage::PrefixedStore& index) {
+    store_ = &process.adopt_object(
+        ChunkStore::open_data_disk_store(process, disk, index, options_).value());
+  };
+  auto& closed_index = process.create_object<storage::PrefixedStore>(*index_store_, "\xfd");
+  open_store(closed_index);
+  write_chunks(1, 9000);
+  disk.call_before_next_sync([&] {
+    closed_index.refuse_writes();
+    open_store(process.create_object<storage::PrefixedStore>(*index_store_, "\xfd"));
+  });
+  const ChunkReference chunk = make_chunk(9000);
+  EXPECT_FALSE(run_task(write_content(chunk)));
+  ASSERT_EQ(store_->get_usage().chunk_count, 2);
+  expect_intact({chunk});
 }
 
 TEST_F(ChunkStoreTest, RecoveryDiscardsNothingWhileAllReadsFail) {

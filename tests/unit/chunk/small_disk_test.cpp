@@ -78,7 +78,7 @@ class SmallSimulatedDiskTest : public ChunkClusterTest {
  protected:
   // Fills a disk with chunks of one block, and deletes a third. Returns whether a third of the
   // deleted space returns.
-  bool does_space_return() {
+  bool does_space_return(Duration idle_time = {}) {
     options_.store = {};
     options_.maintenance.abandoned_write_delay = 60min;
     start_cluster(3);
@@ -95,6 +95,7 @@ class SmallSimulatedDiskTest : public ChunkClusterTest {
         EXPECT_TRUE(shard_->commit_chunk(chunk));
       }
     }
+    simulator_.run_for(idle_time);
     EXPECT_TRUE(run_on_node(0, store.delete_chunks(deleted_chunks)));
     const uint64_t chunk_count = store.get_usage().chunk_count;
     simulator_.run_for(1min);
@@ -105,6 +106,30 @@ class SmallSimulatedDiskTest : public ChunkClusterTest {
 
 TEST_F(SmallSimulatedDiskTest, DeletedSpaceOfSingleBlockChunksReturns) {
   EXPECT_TRUE(does_space_return());
+}
+
+TEST_F(SmallSimulatedDiskTest, CompactionDoesNotTakeAllAvailableSpace) {
+  options_.store = {};
+  options_.maintenance.abandoned_write_delay = 60min;
+  start_cluster(3);
+  get_disk(0).set_capacity(uint64_t{32} << 20);
+  ChunkStore& store = *nodes_[0]->store;
+  std::vector<ChunkReference> deleted_chunks;
+  for (uint64_t nonce = 0; store.get_available_bytes() > uint64_t{3} << 20; ++nonce) {
+    const ChunkReference chunk{.id = {kRootInode, shard_->get_epoch(), nonce}, .size = kBlockSize};
+    ASSERT_TRUE(run_on_node(0, store.write_chunk(chunk, generate_content(nonce, kBlockSize))));
+    if (nonce % 3 == 0) deleted_chunks.push_back(chunk);
+  }
+  const uint64_t initial_bytes = store.get_available_bytes();
+  ASSERT_TRUE(run_on_node(0, store.delete_chunks(deleted_chunks)));
+  EXPECT_FALSE(
+      simulator_.run_until([&] { return store.get_available_bytes() < initial_bytes / 3; }, 1min));
+  EXPECT_GT(store.get_available_bytes(), initial_bytes);
+}
+
+TEST_F(SmallSimulatedDiskTest, FullDiskIsCompactedSoonAfterALargeDeletion) {
+  options_.maintenance.compaction_period = 45min;
+  EXPECT_TRUE(does_space_return(/*idle_time=*/10min));
 }
 
 }  // namespace

@@ -154,13 +154,13 @@ class FullClusterSnapshotTest : public FullDiskTest {
       byte_count += group.byte_count;
     return byte_count;
   }
-  void fill_cluster_with_file() {
+  void fill_cluster_with_file(uint64_t block_count = 100) {
     for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
     {
       const auto file =
           run_client(session_->open_file({}, inode_, {.access_mask = kAccessWrite})).value();
-      // More blocks than one step erases.
-      for (uint64_t index = 0; index < 100; ++index) {
+      // By default, more blocks than one step erases.
+      for (uint64_t index = 0; index < block_count; ++index) {
         const Bytes data(std::string(kChunkedFileSize, 'x'));
         ASSERT_TRUE(is_ok(run_client(file->write_at(1000 + (index << 22), data))));
       }
@@ -235,9 +235,18 @@ TEST_F(FullClusterUpgradeTest, RemovalFreesTheChunksThatNoSnapshotHas) {
 TEST_F(FullClusterUpgradeTest, RemovalCopiesNoContentIfASnapshotHasTheChunks) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file());
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
+  ASSERT_TRUE(
+      is_ok(run_client(session_->set_attributes({.inode = inode_, .size = uint64_t{1} << 30}))));
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
   simulator_.run_for(1min);
   EXPECT_EQ(count_rows(copied_contents_), 0);
+}
+
+TEST_F(FullClusterUpgradeTest, KnownIssueRemovalFreesTheChunksOfAFileThatHasGrownLittle) {
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file(/*block_count=*/10));
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_chunk_bytes(), 0), "count_chunk_bytes");
 }
 
 TEST_F(FullClusterUpgradeTest, TruncationFreesTheChunksThatNoSnapshotHas) {
@@ -260,6 +269,16 @@ TEST_F(FullClusterSnapshotTest, TruncationFreesChunksAndCopiesNoContent) {
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
   simulator_.run_for(1min);
   EXPECT_EQ(count_rows(contents_), 0);
+}
+
+TEST_F(FullClusterSnapshotTest, TruncatedContentIsFreedWithTheSnapshot) {
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 0}))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(copied_contents_), 0);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(contents_), 0);
+  EXPECT_EQ(count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)), 0);
 }
 
 TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
