@@ -10,5 +10,8 @@ The inode is stale from then on; a retest noticed that a delayed NFS open could 
 **Test.** `FullClusterSnapshotTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without the fix. The report's script passes.
 
 **During an upgrade** the removal still freed nothing, which a retest showed and release 0.3.0 does not have. Older nodes cannot read the stale mark.
-Before feature version 3, an inode is therefore reclaimed whole, with the copy, if it is mostly in chunks and was modified after the last snapshot that has it.
-Files that a snapshot has unchanged still wait, so a mass deletion copies little. `FullClusterUpgradeTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without that.
+Before feature version 3, an inode is therefore reclaimed whole, with the copy, if it has grown by 256 times the copy since the last snapshot that has it.
+`FullClusterUpgradeTest.RemovalFreesTheChunksThatNoSnapshotHas` failed without that.
+A first version accepted any modified file; an independent retest used up every reserve with it. Its script now passes.
+
+**Open.** Files that grew less or were overwritten in place still wait for the upgrade or for space (`FullClusterUpgradeTest.KnownIssueRemoval*`).

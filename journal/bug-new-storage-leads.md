@@ -1,17 +1,22 @@
-# Leads in storage that remain unreproduced
+# Leads in storage
 
-The independent tests of redundancy, stress and the operator's tools listed these from reading. None was run.
+The independent tests of redundancy, stress and the operator's tools listed these. The first three were only read.
 
-| Lead | Result of reading the code again |
+| Lead | Result |
 |---|---|
 | The encoder scans only if the number of unsafe groups grows | Still so. One group must recover in the same map in which another becomes unsafe. `status` names that group's spread. |
-| A hung read of a disk's label blocks the only thread of its path | Still so. The disk's replacement at that path is not noticed until the read returns or the node restarts. |
 | `fsck` omits the chunks of open, unlinked files | Still so, because they may be collected during the check. |
 | A `fallocate` larger than the available space waits while the controller is down | Still so. It gets no wrong answer. |
+| One random seed got `ENOSPC` with two silent nodes and a full one | Open, and not traced. A new controller leader counts no space for nodes that have never reported to it. |
 
-Not examined: background steps above 12 MiB, unlimited extents from hole punches, and the memory of row scans.
+Not examined: background steps above 12 MiB, unlimited extents from hole punches, the memory of row scans, and a cluster that once stayed at 100% after a disk's replacement.
 
-Two scripted tests failed in a build whose status request ran one more work item per data disk, which changes the random schedule. Neither cause was traced:
+`--gtest_random_seed=N` runs a simulated test under another schedule. The scripted storage tests ran under 25 or more:
 
-- `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` got `ENOSPC` ("the cluster has 0 bytes available").
-- `HandoverTest.HealthyClusterSurvivesARackAfterAnotherHasReturned` restored three copies after the rack had returned, where it expects none.
+| Test | Failed | Cause |
+|---|---|---|
+| `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` | 12 of 31 | [Two bugs](bug-new-rebuild-wastes-space.md). In the 2 that still fail, three of five disks are within 4 MiB of full at the last writes. |
+| `RepairRulesTest.GroupsWithTheFewestSurvivorsAreRepairedFirst` | 9 of 31 | A disk kept copying a group that had become less urgent than its batch, and is now interrupted. The test also used priorities from before such a change. With both corrected, 21 of 21 pass; with only the test, 7 of 31 fail. |
+| `FaultyDiskTest.UnreadableChunksAreNotRepairedRepeatedly` | 12 of 25 | Its bound omitted the chunks that were deleted after their repair. |
+| `HandoverTest.HealthyClusterSurvivesARackAfterAnotherHasReturned` | 3 of 151 | In the traced run, an ordinary rebalancing move followed the rack's return. |
+| `GarbageTest.DeletionQueueOfASnapshotSurvivesAPowerCut` | 1 of 25 | The planted bug left no garbage. |

@@ -7,5 +7,6 @@
   [may free chunks](bug-new-removal-frees-nothing-in-full-cluster.md). The history checker no longer allows `ENOSPC` for truncations.
 - **Tests:** `FullClusterSnapshotTest.TruncationFreesChunksAndCopiesNoContent`, `WriteAfterATruncationShowsNoTruncatedBytes` and `FullClusterUpgradeTest.TruncationFreesTheChunksThatNoSnapshotHas` failed without the fix.
   Random seeds force the new path.
-- **Cost:** up to 64 KiB stay allocated until the file's inline data is next written, or the file is removed.
-- **Open:** before feature version 3, a truncation that would free nothing is still refused (`FullClusterUpgradeTest.KnownIssue*`).
+- **Second fix:** an independent retest showed that the hidden bytes kept a cluster full. Table 46 now queues such rows, and the leader trims them once that needs no copy or has space
+  (`FullClusterSnapshotTest.TruncatedContentIsFreedWithTheSnapshot`). The retest's script passes.
+- **Open:** before feature version 3, a truncation that would free little is still refused (`FullClusterUpgradeTest.KnownIssue*`).
