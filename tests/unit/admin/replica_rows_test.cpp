@@ -100,6 +100,18 @@ TEST_F(ReplicaRowsTest, RecoveryIssuesNoNumberAgainWhenFewRemain) {
   EXPECT_GE(first->value, discarded_ranges.back().value + metadata::ReserveInodesRequest::kCount);
 }
 
+// The check is expected to fail: a file's inode is always on the shard of its first entry.
+TEST_F(ReplicaRowsTest, KnownIssueCreateSucceedsAfterAShardHasUsedItsInodeNumbers) {
+  simulator_.run_for(1min);
+  store_row_on_all_replicas(kRootShard, metadata::Key(metadata::Table::kInodeCounter),
+                            encode_value(uint64_t{1} << kInodeCounterBits));
+  cluster_->get_host(get_root_leader()).kill_process();
+  const bool is_exhausted =
+      has_error(run_client(session_->create_entry({.entry = {kRootInode, "frame"}, .mode = 0644})),
+                ErrorCode::kNoSpace);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_exhausted), "is_exhausted");
+}
+
 // A leader that fails while it shortens the orphan pages leaves some inodes on two of them.
 TEST_F(ReplicaRowsTest, OpenFileOnTwoOrphanPagesIsNotReclaimed) {
   struct CycleRow {

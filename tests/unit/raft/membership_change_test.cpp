@@ -140,6 +140,19 @@ TEST(MembershipChangeTest, LearnerWhoseDiskHangsIsNotPromoted) {
   EXPECT_EQ(cluster.get_core(0).get_log().get_configuration().voters.size(), 3);
 }
 
+// The check is expected to fail: node 5 replaces node 3 of another rack, instead of node 4.
+TEST(MembershipChangeTest, KnownIssueRackMayFailAfterAVoterRestartedDuringOverlappingMoves) {
+  CoreCluster cluster(5, 7, /*seed=*/1, /*restored_disk_limit=*/1);
+  for (const size_t node : {3, 6}) cluster.stop_node(node);
+  request_target_nodes(cluster, {0, 1, 2, 5, 6});
+  cluster.run_ticks(5 * kElectionTicks);
+  for (const size_t node : {2, 4, 5}) cluster.stop_node(node);
+  for (const size_t node : {3, 6}) cluster.start_node(node);
+  cluster.run_ticks(10 * kElectionTicks);
+  const bool has_leader = cluster.find_leader().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+}
+
 TEST(MembershipChangeTest, OutgoingVotersDoNotExchangeTheLeadership) {
   CoreCluster cluster(5);
   for (const size_t node : {2, 3, 4}) cluster.get_core(node).set_can_lead(false);
