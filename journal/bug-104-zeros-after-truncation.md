@@ -43,11 +43,12 @@ valid page and discarded dirty ones. A short read that began after a raise had d
 
 **Fix.** A raise waits for the daemon's own lowering `stat`. It waits for other callers that get a smaller size as for preempted readers. Such a short read cancels it.
 
-**Test.** `MountSizeOrderTest.PreemptedStatAfterARemoteTruncationDiscardsNoLaterStore` lost a synced store in 9 of 10 runs before the fix, and in none of 60 after it.
+**Test.** `MountPreemptedStatTest.PreemptedStatAfterARemoteTruncationDiscardsNoLaterStore` lost a synced store in 9 of 10 runs before the fix, and in none of 60 after it.
 `KernelFileSizeTest` covers the short read. Beside a writer that does not extend the file, 39 of 31,681 reads had zeros before, and none of 27,005 after.
 The report's script had 1 of 1,693, and now none of 1,675.
 
 **Still open.** The wait for another caller ends if that sleeps or has run for 1 ms, and needs a readable descriptor. A local extension does not wait.
+`KnownIssuePreemptedStatDiscardsNoStoreAfterALocalExtension` lost the store in 10 of 10 runs.
 
 **Attempt for appends.** A build held short reads from an append's invalidation until its reply, and invalidated around their pages. Over 2% of the reads still had zeros, against 0.8% without it. A trace
 showed full replies whose page was zeroed afterwards: the lowering call waits for the held page, and the append's reply restores the size meanwhile. It was not kept.

@@ -8,7 +8,7 @@
 
 **Fix.** `stat` reports one page as allocated instead. `rename`, `link` and seeks call `sync_file_range` on a descriptor of the daemon.
 
-**Test.** `MountDelayedMessageTest.StatAndRenamesKeepAPinnedPage` failed before the fix. The script passes with both triggers.
+**Test.** `MountPinnedPageTest.StatAndRenamesKeepAPinnedPage` failed before the fix. The script passes with both triggers.
 
 **Cost.** Those calls start a thread if the file has an `O_RDWR` descriptor and cached pages: `SEEK_DATA` fell from 1,100 to 500 per second at a load of 50.
 

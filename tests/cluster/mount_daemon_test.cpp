@@ -4,10 +4,12 @@
 
 #include <csignal>
 #include <fstream>
+#include <functional>
 #include <future>
 
 #include "cluster/counted_mount_fixture.h"
 #include "cluster/guest_mount_fixture.h"
+#include "cluster/mount_open_files_fixture.h"
 #include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
@@ -37,24 +39,35 @@ bool send_signal_during_invalidation(pid_t daemon_id, int signal_number) {
   return is_sent;
 }
 
-class KilledDaemonTest : public MountSemanticsTest, public testing::WithParamInterface<int> {};
+class KilledDaemonTest : public MountSemanticsTest, public testing::WithParamInterface<int> {
+ protected:
+  // Mounts at "killed", and kills that daemon while `call` waits for an invalidation.
+  void kill_daemon_during(const std::function<void()>& call) {
+    ASSERT_TRUE(run_script(R"sh(
+      mkdir killed
+      ulimit -c 0
+      REELFS_DELAY_DIRECTORY=$PWD LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
+        setsid reelfs mount --config cluster/client.toml --foreground killed >killed.log 2>&1 &
+      echo $! >killed.pid
+      until mountpoint -q killed && grep -qsx "PPid:.$!" /proc/[0-9]*/status; do
+        kill -0 $!
+        sleep 0.05
+      done
+      printf content >b/file
+    )sh"));
+    const auto caller = std::async(std::launch::async, call);
+    pid_t daemon_id = 0;
+    ASSERT_TRUE(std::ifstream(get_path("killed.pid")) >> daemon_id);
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    EXPECT_TRUE(wait_until([&] { return send_signal_during_invalidation(daemon_id, GetParam()); }));
+    EXPECT_EQ(caller.wait_for(30s), std::future_status::ready);
+    EXPECT_EQ(umount2(get_path("killed").c_str(), MNT_FORCE | MNT_DETACH), 0);
+  }
+};
 
+// The reply to the read, of 16 + 7 bytes, is withheld. The lock's invalidation waits for that page.
 TEST_P(KilledDaemonTest, CallsFailAlthoughAnInvalidationWasWaiting) {
-  ASSERT_TRUE(run_script(R"sh(
-    mkdir killed
-    ulimit -c 0
-    REELFS_DELAY_DIRECTORY=$PWD LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
-      setsid reelfs mount --config cluster/client.toml --foreground killed >killed.log 2>&1 &
-    echo $! >killed.pid
-    until mountpoint -q killed && grep -qsx "PPid:.$!" /proc/[0-9]*/status; do
-      kill -0 $!
-      sleep 0.05
-    done
-    printf content >b/file
-  )sh"));
-  // The reply to the read, of 16 + 7 bytes, is withheld. The lock's invalidation waits for that
-  // page.
-  auto caller = std::async(std::launch::async, [&] {
+  kill_daemon_during([&] {
     const FileDescriptor file = open_file("killed/file", O_RDONLY);
     EXPECT_TRUE(open_file("delay-23").is_open());
     const std::jthread reader([&] { EXPECT_NE(read_file_text(file), "content"); });
@@ -62,11 +75,18 @@ TEST_P(KilledDaemonTest, CallsFailAlthoughAnInvalidationWasWaiting) {
     EXPECT_TRUE(write_file_text(open_file("b/file", O_WRONLY | O_SYNC), "changed"));
     EXPECT_NE(lock_range(file, F_SETLK, F_RDLCK), 0);
   });
-  pid_t daemon_id = 0;
-  ASSERT_TRUE(std::ifstream(get_path("killed.pid")) >> daemon_id);
-  EXPECT_TRUE(wait_until([&] { return send_signal_during_invalidation(daemon_id, GetParam()); }));
-  EXPECT_EQ(caller.wait_for(30s), std::future_status::ready);
-  EXPECT_EQ(umount2(get_path("killed").c_str(), MNT_FORCE | MNT_DETACH), 0);
+}
+
+// The open's invalidation writes the dirty page back, and that reply, of 16 + 8 bytes, is withheld.
+TEST_P(KilledDaemonTest, CallsFailAlthoughAnInvalidationWasWaitingForAWriteBack) {
+  kill_daemon_during([&] {
+    const FileDescriptor file = open_file("killed/file");
+    const SharedMapping mapping(file, 1);
+    EXPECT_TRUE(open_file("delay-24").is_open());
+    mapping.store_text(0, "S");
+    EXPECT_TRUE(write_file_text(open_file("b/file", O_WRONLY | O_SYNC), "changed"));
+    EXPECT_FALSE(open_file("killed/file", O_RDONLY).is_open());
+  });
 }
 
 // SIGSYS dumps core, as a crash does, and has no handler.

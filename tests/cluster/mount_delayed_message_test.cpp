@@ -59,10 +59,13 @@ class MountDelayedMessageTest : public MountSemanticsTest {
 
   // Makes `call` while a direct read of "new" has pinned a mapped page. Returns the page's
   // committed content.
-  std::string read_into_mapping_during(const std::function<void()>& call) const {
-    EXPECT_TRUE(run_script("printf new >b/source; mkdir b/wip; truncate -s 4096 b/wip/frame"));
+  std::string read_into_mapping_during(const std::function<void()>& call,
+                                       size_t file_size = kMappedPageSize) const {
+    EXPECT_TRUE(run_script(
+        fmt::format("printf new >b/source; mkdir b/wip; truncate -s {} b/wip/frame", file_size)));
     const FileDescriptor source = open_file("a/source", O_RDONLY | O_DIRECT);
     const SharedMapping mapping(open_file("a/wip/frame"), 3);
+    // The reply that fills the page can have the length of the delayed one.
     EXPECT_STREQ(mapping.get_data(), "");
     const auto completion = start_delayed_call(
         3, [&] { EXPECT_EQ(read(source.get_value(), mapping.get_data(), 3), 3); });
@@ -178,16 +181,21 @@ TEST_F(MountDelayedMessageTest, MountsAgreeAfterAStoreDuringAHolePunch) {
   EXPECT_EQ(read_range_text(open_file("a/file"), 0, 1), read_range_text(open_file("b/file"), 0, 1));
 }
 
-TEST_F(MountDelayedMessageTest, StatAndRenamesKeepAPinnedPage) {
+class MountPinnedPageTest : public MountDelayedMessageTest,
+                            public testing::WithParamInterface<size_t> {};
+
+TEST_P(MountPinnedPageTest, StatAndRenamesKeepAPinnedPage) {
   const auto use_file = [&] {
-    EXPECT_EQ(std::filesystem::file_size(get_path("a/wip/frame")), kMappedPageSize);
+    EXPECT_EQ(std::filesystem::file_size(get_path("a/wip/frame")), GetParam());
     for (const std::string path : {"a/wip", "a/wip/frame"}) {
       std::filesystem::rename(get_path(path), get_path("a/renamed"));
       std::filesystem::rename(get_path("a/renamed"), get_path(path));
     }
   };
-  EXPECT_EQ(read_into_mapping_during(use_file), "new");
+  EXPECT_EQ(read_into_mapping_during(use_file, GetParam()), "new");
 }
+
+INSTANTIATE_TEST_SUITE_P(FileSizes, MountPinnedPageTest, testing::Values(3, kMappedPageSize));
 
 TEST_F(MountDelayedMessageTest, OpensAndLockCallsAfterLocalChangesKeepAPinnedPage) {
   const auto use_file = [&] {

@@ -50,7 +50,8 @@ class MountConcurrentStoreTest : public MountMappingTest {
  protected:
   // Stores "S" at offset 0 and starts its write-back, while the request of
   // `change_file` waits for the stopped node. Returns the committed content.
-  std::string store_during_change(const std::function<bool()>& change_file, bool refills_page) {
+  std::string store_during_change(const std::function<bool()>& change_file, bool refills_page,
+                                  bool calls_unlock = false) {
     const SharedMapping mapping(local_, 1);
     // The open fetches the content, so a read through `reader` needs no node.
     const FileDescriptor reader = open_file("a/file", O_RDONLY);
@@ -64,6 +65,10 @@ class MountConcurrentStoreTest : public MountMappingTest {
     EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
     auto is_changed = std::async(std::launch::async, change_file);
     is_changed.wait_for(std::chrono::milliseconds(200));
+    auto lock_result = std::async(std::launch::async, [&] {
+      return calls_unlock ? lock_range(local_, F_OFD_SETLK, F_UNLCK) : 0;
+    });
+    lock_result.wait_for(std::chrono::milliseconds(200));
     if (refills_page) drop_pages(appender);
     auto store = std::async(std::launch::async, [&] {
       fill_page();
@@ -73,6 +78,7 @@ class MountConcurrentStoreTest : public MountMappingTest {
     store.wait_for(std::chrono::milliseconds(200));
     EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
     EXPECT_TRUE(is_changed.get());
+    EXPECT_EQ(lock_result.get(), 0);
     store.get();
     EXPECT_EQ(mapping.synchronize_pages(), 0);
     return read_file_text(remote_);
@@ -222,6 +228,14 @@ TEST_F(MountConcurrentStoreTest, StoreDuringASynchronousWriteDoesNotRevertIt) {
   EXPECT_EQ(
       store_during_change([&] { return write_file_text(writer, "new", 1); }, /*refills_page=*/true),
       "Snew");
+}
+
+TEST_F(MountConcurrentStoreTest, StoreDuringASynchronousWriteAndALockCallDoesNotRevertTheWrite) {
+  create_file(".old");
+  const FileDescriptor writer = open_file("a/file", O_RDWR | O_SYNC);
+  EXPECT_EQ(store_during_change([&] { return write_file_text(writer, "new", 1); },
+                                /*refills_page=*/true, /*calls_unlock=*/true),
+            "Snew");
 }
 
 TEST_F(MountConcurrentStoreTest, StoreAfterAVisibleWriteSurvivesItsCommit) {

@@ -195,11 +195,16 @@ TEST_F(MountOlderKernelTest, OpenFilesOfAMountWorkOnAnOlderKernel) {
 }
 
 TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
-  run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 4);
+  run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 5);
 }
 
 TEST_F(MountOlderKernelTest, LockCallsKeepPagesAndWaitForNoOtherFile) {
   run_guest_tests("*.OpensAndLockCallsAfterLocal*:*.ReadsAtTheBackgroundLimitDoNotDelayALock*", 2);
+}
+
+// On Linux 7.3, these tests pass without the watchdog.
+TEST_F(MountOlderKernelTest, WatchdogEndsTheCallsOfAKilledDaemon) {
+  run_guest_tests("*KilledDaemonTest.*WriteBack/0:*KilledDaemonTest.*Waiting/1", 2);
 }
 
 TEST_F(MountOlderKernelTest, LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent) {

@@ -1,4 +1,5 @@
 // The order of the changes to the kernel's size and pages of one file.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -48,27 +49,42 @@ TEST_F(MountSizeOrderTest, ReplyToAStarvedSetattrDoesNotLowerTheSize) {
 }
 
 // The caller of a getattr lowers the size first, and then discards and zeroes the pages beyond it.
-TEST_F(MountSizeOrderTest, PreemptedStatAfterARemoteTruncationDiscardsNoLaterStore) {
-  constexpr off_t kSize = off_t{64} << 20;
-  const FileDescriptor remote = open_file("b/file", O_RDWR | O_CREAT | O_DIRECT);
-  ASSERT_EQ(ftruncate(remote.get_value(), kSize), 0);
-  const FileDescriptor file = open_file("a/file");
-  ASSERT_EQ(read_range_text(file, 0, kSize).size(), kSize);
-  const SharedMapping mapping(file, 2);
-  ASSERT_EQ(ftruncate(remote.get_value(), 1), 0);
-  {
-    StarvedThreads starved_threads;
-    starved_threads.start_thread([&](const std::stop_token& /*stop*/) {
-      starved_threads.starve_current_thread();
-      read_descriptor_size(file, AT_STATX_FORCE_SYNC);
-    });
-    ASSERT_TRUE(wait_until([&] { return read_descriptor_size(file, AT_STATX_DONT_SYNC) == 1; }));
-    ASSERT_TRUE(write_file_text(remote, "xx"));
-    ASSERT_EQ(read_descriptor_size(file, AT_STATX_FORCE_SYNC), 2);
-    mapping.store_text(1, "S");
+class MountPreemptedStatTest : public MountOpenFilesTest {
+ protected:
+  // Extends the file to "xx" in between, and stores "S" at offset 1. Returns the committed content.
+  std::string store_during_preempted_stat(bool is_extension_local) {
+    constexpr off_t kSize = off_t{64} << 20;
+    const FileDescriptor remote = open_file("b/file", O_RDWR | O_CREAT | O_DIRECT);
+    EXPECT_EQ(ftruncate(remote.get_value(), kSize), 0);
+    const FileDescriptor file = open_file("a/file");
+    EXPECT_EQ(read_range_text(file, 0, kSize).size(), kSize);
+    const SharedMapping mapping(file, 2);
+    EXPECT_EQ(ftruncate(remote.get_value(), 1), 0);
+    {
+      StarvedThreads starved_threads;
+      starved_threads.start_thread([&](const std::stop_token& /*stop*/) {
+        starved_threads.starve_current_thread();
+        read_descriptor_size(file, AT_STATX_FORCE_SYNC);
+      });
+      EXPECT_TRUE(wait_until([&] { return read_descriptor_size(file, AT_STATX_DONT_SYNC) == 1; }));
+      EXPECT_TRUE(write_file_text(is_extension_local ? file : remote, "xx"));
+      EXPECT_EQ(read_descriptor_size(file, AT_STATX_FORCE_SYNC), 2);
+      mapping.store_text(1, "S");
+    }
+    EXPECT_EQ(mapping.synchronize_pages(), 0);
+    return read_file_text(remote);
   }
-  ASSERT_EQ(mapping.synchronize_pages(), 0);
-  EXPECT_EQ(read_file_text(remote), "xS");
+};
+
+TEST_F(MountPreemptedStatTest, PreemptedStatAfterARemoteTruncationDiscardsNoLaterStore) {
+  EXPECT_EQ(store_during_preempted_stat(/*is_extension_local=*/false), "xS");
+}
+
+// The check is expected to fail, because a local extension does not wait for the stat.
+TEST_F(MountPreemptedStatTest, KnownIssuePreemptedStatDiscardsNoStoreAfterALocalExtension) {
+  const std::string content = store_during_preempted_stat(/*is_extension_local=*/true);
+  if (content == "xS") GTEST_SKIP() << "the race did not occur";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "xS"), "content");
 }
 
 TEST_F(MountSizeOrderTest, RaiseForAReaderDoesNotFollowALocalTruncation) {

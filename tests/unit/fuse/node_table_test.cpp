@@ -126,5 +126,17 @@ TEST(PageCacheStateTest, KeepsPagesOnlyAfterACompleteRefreshToTheSameVersion) {
   EXPECT_FALSE(keeps_pages(6));
 }
 
+TEST(PageCacheStateTest, LateCompletionOfASupersededRefreshKeepsNoPages) {
+  for (const client::BaseVersion version : {client::BaseVersion(5), client::BaseVersion(6)}) {
+    PageCacheState cache;
+    const Future<bool> superseded_completion;
+    cache.record_refresh(client::BaseVersion(5), superseded_completion);
+    cache.record_refresh(version, Future<bool>());
+    superseded_completion.set_value(true);
+    EXPECT_FALSE(cache.find_refresh(client::BaseVersion(5)).value_or(Future<bool>()).is_ready());
+    EXPECT_FALSE(cache.find_refresh(version).value_or(superseded_completion).is_ready());
+  }
+}
+
 }  // namespace
 }  // namespace reelfs::fuse
