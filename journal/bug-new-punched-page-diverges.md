@@ -6,10 +6,9 @@
 
 **Cause.** The kernel zeroes a part of a page after the reply, when the store can have been written back. Opens no longer dropped the pages after the mount's own changes.
 
-**Fix.** After such a punch of a file that can be mapped for writing, the next open or lock drops the pages.
+**Fix.** After such a punch, each open or lock drops the pages, up to the first one after the kernel has applied the reply.
 
-**Test.** `MountDelayedMessageTest.MountsAgreeAfterAStoreDuringAHolePunch` failed before the fix.
+**Test.** `MountHolePunchTest.MountsAgreeAfterAStoreDuringAHolePunch` failed before the fix. With an open before the zeroing it also fails at 4db9d9f, which drops the pages only once.
+In the report's script on Linux 7.3, the mounts differed after 14 of 12,997 rounds at 8e0ee5c, and after none of 45,238 at 4db9d9f.
 
-**Cost.** That open or lock loses [direct I/O into a mapping](bug-new-pinned-pages-dropped.md).
-
-**Limit.** An open between the reply and the kernel's zeroing drops the pages too early.
+**Cost.** Such an open or lock loses [direct I/O into a mapping](bug-new-pinned-pages-dropped.md).

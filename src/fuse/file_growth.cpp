@@ -180,6 +180,12 @@ void watch_unapplied_reply(MountState& state, KernelNodeId id) {
   }
 }
 
+Future<bool> watch_reply(Request& request, KernelNodeId id) {
+  const UnappliedReply reply{.thread_id = request.get_thread_id()};
+  request.get_state().requests.spawn_task(confirm_applied_reply(request.get_state(), id, reply));
+  return reply.application;
+}
+
 Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size) {
   while (KernelFileSize* file_size = find_file_size(state, id)) {
     if (!file_size->needs_raise(size) || file_size->get_unapplied_reply()) break;

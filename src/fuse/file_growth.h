@@ -31,6 +31,10 @@ void record_size_reply(Request& request, KernelNodeId id, uint64_t size, bool ho
 // Starts to find out when the kernel has applied the node's last such reply.
 void watch_unapplied_reply(MountState& state, KernelNodeId id);
 
+// Must directly precede the reply to a holder of the inode lock. The result becomes ready after the
+// kernel has applied that reply.
+Future<bool> watch_reply(Request& request, KernelNodeId id);
+
 // Raises the kernel's size of the node `id` to `size`, or to that of the file if it shrinks
 // meanwhile. Stops at a reply that the kernel has not applied.
 Task<> raise_kernel_file_size(MountState& state, KernelNodeId id, uint64_t size);

@@ -97,6 +97,7 @@ class PageCacheState {
 
   // After `completion`, the pages have `version` and the later changes of this mount.
   void record_refresh(client::BaseVersion version, Future<bool> completion) {
+    if (page_change_ && !page_change_->is_ready()) return;
     refreshed_version_ = version;
     refresh_ = std::move(completion);
   }
@@ -106,6 +107,11 @@ class PageCacheState {
   }
   // After a failed change, the pages may differ from every version on the server.
   void forget_refresh() { refresh_.reset(); }
+  // Also ignores each refresh that starts before the `completion` of a change to the pages.
+  void forget_refreshes_until(Future<bool> completion) {
+    forget_refresh();
+    page_change_ = std::move(completion);
+  }
 
   void record_invalidation(Future<bool> completion) {
     forget_complete_invalidations();
@@ -201,6 +207,7 @@ class PageCacheState {
 
   client::BaseVersion refreshed_version_;
   std::optional<Future<bool>> refresh_;
+  std::optional<Future<bool>> page_change_;
   std::vector<Future<bool>> invalidations_;
   bool has_kernel_invalidation_ = false;
   bool may_have_pages_ = false;

@@ -153,15 +153,17 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
   if (allocation.zeroes_range && may_have_dirty_pages(request.get_state(), id)) {
     co_await request.get_state().file_notifier.invalidate_pages(id, span);
     CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), id));
-    // It zeroes a part of a page in place, and so can hide a store that has been written back.
-    if (span.begin != round_down_to_page(span.begin) || span.end != round_down_to_page(span.end))
-      node.page_cache.forget_refresh();
   }
   if (!allocation.keeps_size) {
     co_await retire_padding(request.get_state(), id, {node.file_size.get_size(), span.end});
     node.file_size.record_extension(span.end, open->file->get_known_size());
   }
   if (allocation.zeroes_range) node.page_cache.get_baselines().record_content(span, {});
+  // The kernel zeroes a partial page in place, and so can hide a store that has been written back.
+  if (allocation.zeroes_range &&
+      (span.begin != round_down_to_page(span.begin) || span.end != round_down_to_page(span.end))) {
+    node.page_cache.forget_refreshes_until(watch_reply(request, id));
+  }
   std::move(on_failure).Cancel();
   co_return Status();
 }

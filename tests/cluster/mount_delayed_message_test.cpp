@@ -161,7 +161,11 @@ TEST_F(MountDelayedMessageTest, ShortReadDuringAnExtendingWriteReturnsItsContent
   completion.wait();
 }
 
-TEST_F(MountDelayedMessageTest, MountsAgreeAfterAStoreDuringAHolePunch) {
+// The parameter is true if an open precedes the store.
+class MountHolePunchTest : public MountDelayedMessageTest,
+                           public testing::WithParamInterface<bool> {};
+
+TEST_P(MountHolePunchTest, MountsAgreeAfterAStoreDuringAHolePunch) {
   const SharedMapping mapping(local_, 1);
   ASSERT_EQ(read_file_text(local_).size(), kOldSize);
   // After a write the kernel sends no getxattr, whose reply would be the delayed one.
@@ -170,6 +174,7 @@ TEST_F(MountDelayedMessageTest, MountsAgreeAfterAStoreDuringAHolePunch) {
     EXPECT_EQ(fallocate(local_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1), 0);
   });
   const auto store = std::async(std::launch::async, [&] {
+    if (GetParam()) EXPECT_TRUE(open_file("a/file", O_RDONLY).is_open());
     mapping.store_text(0, "S");
     EXPECT_EQ(sync_file_range(local_.get_value(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT), 0);
   });
@@ -180,6 +185,8 @@ TEST_F(MountDelayedMessageTest, MountsAgreeAfterAStoreDuringAHolePunch) {
   ASSERT_EQ(mapping.synchronize_pages(), 0);
   EXPECT_EQ(read_range_text(open_file("a/file"), 0, 1), read_range_text(open_file("b/file"), 0, 1));
 }
+
+INSTANTIATE_TEST_SUITE_P(ConcurrentOpen, MountHolePunchTest, testing::Bool());
 
 class MountPinnedPageTest : public MountDelayedMessageTest,
                             public testing::WithParamInterface<size_t> {};
