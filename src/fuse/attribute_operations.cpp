@@ -70,6 +70,10 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
       request.reply_with_attributes(node, attributes);
       co_return Status();
     }
+    if (const auto attributes = find_root_attributes_for_daemon(request, node)) {
+      request.reply_with_attributes(node, *attributes);
+      co_return Status();
+    }
     CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, node, ""));
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await read_directory_attributes(request, node));

@@ -65,6 +65,23 @@ Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNode
   co_return attributes;
 }
 
+std::optional<Attributes> find_root_attributes_for_daemon(Request& request, KernelNodeId node) {
+  MountState& state = request.get_state();
+  const pid_t thread_id = request.get_thread_id();
+  if (node != kRootNode || !is_own_thread(thread_id) ||
+      state.relocator.is_walking_thread(thread_id))
+    return std::nullopt;
+  // Older permissions would undo a refresh of PermissionRefresher.
+  const auto permissions = state.nodes.get_node(node).permissions.get_last_permissions();
+  if (!permissions || (request.get_primary_credentials().user != kRootUser &&
+                       !is_world_searchable(permissions->mode))) {
+    return std::nullopt;
+  }
+  Attributes attributes = state.nodes.get_directory(node).attributes;
+  set_permissions(attributes, *permissions);
+  return attributes;
+}
+
 Task<Result<Attributes>> refresh_known_attributes(Request& request, KernelNodeId node) {
   const Future<Attributes> attributes;
   TaskScope scope;

@@ -14,6 +14,10 @@ Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNode
 // Returns attributes of the directory `node` that are current as far as the caller can use them.
 Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeId node);
 
+// The daemon passes the root to reach an open file, which must not need the root's shard. Returns
+// the last known attributes if `request` is that permission check, and they grant it.
+std::optional<Attributes> find_root_attributes_for_daemon(Request& request, KernelNodeId node);
+
 // Like read_directory_permissions, but a removed directory keeps its last permissions. In a rename
 // of DirectoryRelocator it fails after a timeout.
 Task<Result<Attributes>> refresh_known_attributes(Request& request, KernelNodeId node);

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <optional>
 
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
+
+constexpr bool is_world_searchable(uint16_t mode) {
+  constexpr uint16_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  return (mode & kSearchBits) == kSearchBits;
+}
 
 // Counts the changes of a node's permissions that the mount has seen.
 using PermissionVersion = StrongId<struct PermissionVersionTag, uint32_t>;
@@ -19,6 +26,7 @@ class KernelPermissions {
     if (permissions_.value_or(permissions) != permissions) version_ = version_.get_next();
     permissions_ = permissions;
   }
+  [[nodiscard]] std::optional<Permissions> get_last_permissions() const { return permissions_; }
   [[nodiscard]] PermissionVersion get_version() const { return version_; }
   [[nodiscard]] bool needs_refresh() const { return refreshed_version_ != version_; }
   // `version` is from the start of the refresh.

@@ -62,11 +62,9 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
 }
 
 Task<Status> check_squashed_search(Request& request, const SystemCall& call, Attributes directory) {
-  constexpr uint16_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
   const pid_t thread_id = request.get_thread_id();
-  if (!is_caller_squashed(request) || (directory.mode & kSearchBits) == kSearchBits ||
-      !call.is_known() || is_own_thread(thread_id) ||
-      !KernelStack(read_kernel_stack(thread_id)).is_search_check()) {
+  if (!is_caller_squashed(request) || is_world_searchable(directory.mode) || !call.is_known() ||
+      is_own_thread(thread_id) || !KernelStack(read_kernel_stack(thread_id)).is_search_check()) {
     co_return Status();
   }
   co_return co_await check_squashed_rights(request, directory, kAccessExecute);

@@ -4,10 +4,12 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <thread>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "cluster/mount_open_files_fixture.h"
 #include "cluster/starved_threads.h"
@@ -275,6 +277,42 @@ TEST_F(MountUnavailableFilesTest, BlockedReadAheadsDoNotDelayTheLockOrRenameOfAW
       timeout -s KILL 30 mv a/source a/destination
     } <>a/source/small
   )sh"));
+}
+
+class MountUnavailableRootTest : public MountSemanticsTest {
+ protected:
+  // Node 0 has the only replica of the root's shard, and no other shard.
+  void SetUp() override {
+    ASSERT_TRUE(run_script(
+        "reelfs cluster start --directory cluster --nodes 4 --replicas 1 --shards-per-node 1"));
+    ASSERT_TRUE(mount_through_node(1, "a"));
+    ASSERT_TRUE(mount_through_node(1, "b"));
+  }
+};
+
+TEST_F(MountUnavailableRootTest, LockCallDoesNotNeedTheShardOfTheRoot) {
+  std::string path;
+  FileDescriptor file;
+  for (int index = 0;; ++index) {
+    ASSERT_LT(index, 100);
+    std::filesystem::create_directory(get_path(fmt::format("a/{}", index)));
+    path = fmt::format("{}/file", index);
+    file = open_file("a/" + path);
+    struct stat attributes = {};
+    ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+    if (get_home_shard(InodeId(attributes.st_ino)) != get_home_shard(kRootInode)) break;
+  }
+  ASSERT_TRUE(write_file_text(file, "x"));
+  ASSERT_EQ(lock_range(file, F_SETLK, F_RDLCK), 0);
+  // The next lock call must also refresh the kernel's size.
+  ASSERT_TRUE(write_file_text(open_file("b/" + path), "x", 1));
+  // This recalls the leases of the root.
+  ASSERT_EQ(chmod(get_path("b").c_str(), 0775), 0);
+  ASSERT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+  auto result = std::async(std::launch::async, [&] { return lock_range(file, F_SETLK, F_WRLCK); });
+  EXPECT_EQ(result.wait_for(30s), std::future_status::ready);
+  EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
+  EXPECT_EQ(result.get(), 0);
 }
 
 // The kernel ignores the reply to a getattr if it has applied another one meanwhile.
