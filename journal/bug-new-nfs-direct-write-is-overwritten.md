@@ -1,4 +1,4 @@
-# A delayed NFS reply lowers the size after a direct write (partly fixed)
+# A delayed NFS reply lowers the size after a direct write (open)
 
 **Found** while checking the type of the change attribute against the source of Linux 6.1. 0.3.0 has it too.
 
@@ -17,14 +17,9 @@ With the unordered type it lost none of those, but 7 of 311 rounds of the other 
 Two more attempts failed. Replacing older attributes with those of the last direct write still lost 1 to 5%, because Linux applies replies in any order.
 Omitting the change attribute after every direct write left old pages in a second mount of that machine.
 
-**Fix.** Linux treats a reply without that attribute as unordered. GETATTR omits it while the client's direct write is running or is the last change, and belongs to its only open of the file.
-Linux drops its pages after a direct write by itself (fs/nfs/direct.c:693). This applies to Linux 5.14 and later, if it has mounted under feature version 3.
+A fourth attempt, d156a68, omitted that attribute only while a direct write of the client's only open was running or was the last change. None of 14,154 rounds lost data.
+It was undone, because an independent retest found worse: Linux then also discards a newer reply that a write has overtaken. Beside a direct writer, without a fault and with `actimeo=0`,
+a locked append overwrote another machine's synced record in 159 to 173 of 200 rounds. Half of the `fstat` calls had an old mode, extended attributes stayed stale, and each cached read sent a GETATTR.
+The original loss also remained after a lock, a rename or a remote `chmod`.
 
-**Tests.** `NfsDirectWrite.ChangeAttributeIsOmittedUntilTheClose` and `LaterChangesAreReported` failed without the fix. `tests/known_bugs/suspects/nfs_direct_write_is_overwritten.py` now passes.
-With NFSv4.1 and 4.2, none of 14,154 rounds lost data, and none of 1,079 of the other case.
-
-**Cost** (not measured). Such a GETATTR also asks the home shard, and Linux sends more of them. As beside a buffered writer, Linux keeps its cached extended attributes
-if its own write follows another machine's change.
-
-**Remains** if another user or mount of that machine has the file open, or if the delayed reply is a listing or reports a change other than a direct write through this node.
-The script's case `second_user` expects the failure.
+**Test.** `tests/known_bugs/suspects/nfs_direct_write_is_overwritten.py` expects the failure.

@@ -3,7 +3,6 @@
 #include <atomic>
 
 #include "nfs/back_channels.h"
-#include "nfs/direct_write_table.h"
 #include "nfs/group_resolver.h"
 #include "nfs/listing_table.h"
 #include "nfs/mutation_timeouts.h"
@@ -29,7 +28,6 @@ struct NodeServices {
   BackChannelDirectory back_channels;
   SlotEpochDirectory slot_epochs;
   RaisedTimeouts raised_timeouts;
-  DirectWriteTable direct_writes;
   // The bytes of the large requests and replies that are in memory.
   std::atomic<size_t> transfer_memory = 0;
 };

@@ -41,7 +41,7 @@ void register_handlers(MetadataService& service) {
                           CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
                           PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
-                          FindHeldInodesRequest, HasOpenRequest, IsOnlyOpenRequest>(service);
+                          FindHeldInodesRequest, HasOpenRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&pin_result);

@@ -270,16 +270,6 @@ struct HasOpenRequest {
   uint32_t share_access = kNfsShareBoth;
 };
 
-// Returns whether `state`, with any sequence, belongs to the only open that `client` has of its
-// file. From feature version 3.
-struct IsOnlyOpenRequest {
-  static constexpr MethodId kMethod{531};
-  using Response = bool;
-
-  SessionId client;
-  NfsStateId state;
-};
-
 // Sent to the inode's shard. Returns InodeRow::link_directory, or InodeId() for a reclaimed inode.
 // From feature version 3.
 struct ReadLinkDirectoryRequest {

@@ -250,13 +250,4 @@ Task<Result<bool>> OpenTable::handle_request(HasOpenRequest request) {
   });
 }
 
-Task<Result<bool>> OpenTable::handle_request(IsOnlyOpenRequest request) {
-  request.state.sequence = 0;
-  return leader_.get_leadership().execute_step([request](storage::View& view) -> Result<bool> {
-    const auto states =
-        view.get_row<FileStates>(make_states_key(request.state.inode, request.client));
-    return states && states->opens.size() == 1 && states->get_share_access(request.state);
-  });
-}
-
 }  // namespace reelfs::metadata::nfs

@@ -26,20 +26,6 @@ Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, Xdr
   co_return Status();
 }
 
-// True if the client's own direct write is the last change of the current file. Linux drops the
-// pages after such a write, so only a second mount, which has its own open, needs to learn of it.
-Task<Result<bool>> should_omit_change_attribute(Compound& compound) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
-  DirectWriteTable& direct_writes = compound.get_services().node.direct_writes;
-  const SessionId client = compound.get_client();
-  const std::optional<NfsStateId> state = direct_writes.find_write_state(client, attributes);
-  if (!state) co_return false;
-  CO_ASSIGN_OR_RETURN(const bool is_only_open,
-                      co_await compound.call_home(home::IsOnlyOpenRequest{client, *state}));
-  if (!is_only_open) direct_writes.erase_write_state(client, *state);
-  co_return is_only_open;
-}
-
 // Fails with `failure` unless the equality of `list` and the current values is `expects_equal`.
 Task<Status> compare_attributes(Compound& compound, const AttributeList& list, bool expects_equal,
                                 NfsStatus failure) {
@@ -158,15 +144,8 @@ Task<Status> execute_operation(Compound& compound, const GetAttributesOperation&
   const bool has_intermediate_change = compound.follows_content_change() &&
                                        !operation.attributes.has_attribute(Attribute::kType) &&
                                        compound.get_map().feature_version >= kFeatureVersion3;
-  // Without the change attribute, Linux ignores a reply that a write has overtaken.
-  Bitmap requested = operation.attributes;
-  if (compound.get_session().accepts_change_type() && !compound.follows_content_change() &&
-      compound.get_current_regular_file()) {
-    CO_ASSIGN_OR_RETURN(const bool omits_change, co_await should_omit_change_attribute(compound));
-    if (omits_change) requested = requested & ~Bitmap{Attribute::kChange};
-  }
-  co_return co_await encode_current_attributes(compound, requested, compound.get_output(),
-                                               has_intermediate_change);
+  return encode_current_attributes(compound, operation.attributes, compound.get_output(),
+                                   has_intermediate_change);
 }
 
 Task<Status> execute_operation(Compound& compound, const SetAttributesOperation& operation) {

@@ -84,16 +84,9 @@ Task<Status> execute_operation(Compound& compound, const WriteOperation& operati
   const auto length = static_cast<uint32_t>(request.data.size());
   CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));
   request.id = compound.make_request_id(Step::kExecute);
-  DirectWriteTable& direct_writes = compound.get_services().node.direct_writes;
-  const bool is_direct = request.token && compound.get_session().accepts_change_type() &&
-                         !compound.has_later_operation(Opcode::kGetAttributes);
-  const auto direct_write =
-      is_direct ? direct_writes.start_write(compound.get_client(), operation.state) : nullptr;
   CO_ASSIGN_OR_RETURN(const WriteResponse response,
                       co_await compound.call_gateway(std::move(request)));
   compound.current_file->attributes = response.attributes;
-  if (direct_write)
-    direct_writes.record_change_counter(*direct_write, response.attributes.change_counter);
   compound.get_output().write_values(
       WriteOperation::Response{length, Stability::kFileSync, compound.get_map().cluster_id.value});
   co_return Status();

@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-"""The reply to a stat between two direct writes lowers the size, so a buffered append overwrites the second.
+"""With NFSv4.2, the reply to a stat between two direct writes lowers the size, so a buffered append overwrites the second.
 
 A proxy delays that reply, as a second connection can. --control delivers it before the second write.
-With CASE=second_user, another user has the file open.
 Usage: LINUX_GUEST_TOOL=... nfs_direct_write_is_overwritten.py REELFS_BINARY EMPTY_WORK_DIRECTORY [--control]
 """
 import os
 
 from delaying_proxy import DelayingProxy
-from harness import BRIDGE_ADDRESS, Cluster, read_file, run_scenario, switch_user, write_durably
+from harness import BRIDGE_ADDRESS, Cluster, read_file, run_scenario, write_durably
 
 
 def check_content(binary, work_directory, is_control):
@@ -17,11 +16,6 @@ def check_content(binary, work_directory, is_control):
     proxy = DelayingProxy(cluster.addresses[0])
     write_durably(path, b"")
     guest.mount_nfs(BRIDGE_ADDRESS)
-    if os.environ.get("CASE") == "second_user":
-        os.chmod(path, 0o644)
-        reader = guest.start_process()
-        reader.call_function(switch_user, 1000)
-        reader.call_function(os.open, "/mnt/ledger", os.O_RDONLY)
     writer = guest.start_process()
     direct, buffered = (writer.call_function(os.open, "/mnt/ledger", os.O_WRONLY | flag) for flag in (os.O_DIRECT, os.O_APPEND))
     writer.call_function(os.write, direct, b"AAAA")

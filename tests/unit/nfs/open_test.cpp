@@ -118,57 +118,5 @@ TEST_F(NfsOpen, OnlyRecentLinuxGetsTheChangeTypeWithMinorVersionOne) {
   }
 }
 
-// A Linux client has written "frame" without a GETATTR in the same compound.
-class NfsDirectWrite : public NfsTest {
- protected:
-  void SetUp() override {
-    nfs_.implementation = {"kernel.org", "Linux 6.1.0"};
-    NfsTest::SetUp();
-    file_ = nfs_.open_file("frame");
-    ASSERT_TRUE(has_change_attribute());
-    nfs_.write_file(file_, 0, "tile");
-  }
-
-  template <typename... Operations>
-  bool has_change_attribute(const Operations&... operations) {
-    const auto reply =
-        nfs_.run_compound(PutHandleOperation{file_.handle}, operations...,
-                          GetAttributesOperation{{Attribute::kChange, Attribute::kSize}});
-    EXPECT_TRUE(reply.get_result().attributes.has_attribute(Attribute::kSize));
-    return reply.get_result().attributes.has_attribute(Attribute::kChange);
-  }
-
-  OpenedFile file_;
-};
-
-TEST_F(NfsDirectWrite, ChangeAttributeIsOmittedUntilTheClose) {
-  EXPECT_FALSE(has_change_attribute());
-  file_ = nfs_.open_file("frame");
-  EXPECT_FALSE(has_change_attribute());
-  nfs_.close_file(file_);
-  file_ = nfs_.open_file("frame");
-  EXPECT_TRUE(has_change_attribute());
-}
-
-TEST_F(NfsDirectWrite, LaterChangesAreReported) {
-  EXPECT_TRUE(has_change_attribute(WriteOperation{.state = file_.state, .data = "buffered"}));
-  EXPECT_TRUE(has_change_attribute());
-  nfs_.write_file(file_, 0, "tile");
-  EXPECT_FALSE(has_change_attribute());
-  NfsClient other(cluster_, "127.0.0.10");
-  other.implementation = nfs_.implementation;
-  other.start_session();
-  other.write_file(other.open_file("frame"), 0, "remote");
-  EXPECT_TRUE(has_change_attribute());
-}
-
-TEST_F(NfsDirectWrite, OpenOfASecondMountGetsTheChangeAttribute) {
-  OpenOperation open{.share_access = kNfsShareRead, .claim = OpenOperation::Claim::kHandle};
-  open.owner.name = "second mount";
-  EXPECT_TRUE(has_change_attribute(open));
-  nfs_.write_file(file_, 0, "next");
-  EXPECT_TRUE(has_change_attribute());
-}
-
 }  // namespace
 }  // namespace reelfs::nfs
