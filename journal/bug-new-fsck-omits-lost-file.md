@@ -6,6 +6,8 @@
 
 **Cause** (from reading). `check_copies` assumes that corrupt copies can be combined, because their reports name no blocks.
 
-**Fix.** None was tried.
+**Fix.** None.
 
 **Test.** `tests/known_bugs/storage/fsck_omits_lost_file.py` expects the failure.
+
+**Attempt.** Asking the holders for their readable blocks passed the script. It needs a new request, and was not merged for lack of a retest.

@@ -9,4 +9,4 @@ took every disk to 0 bytes, in one run each. Calls timed out, also after a resta
 
 **Fix.** None was tried. A call of `check_available_space` in `trim_inline_row` would cover only the deletion of a snapshot.
 
-**Test.** None.
+**Test.** `tests/known_bugs/storage/shrinking_exhausts_reserve.py` with `ACTION=truncate` or `punch`. CI does not run it.
