@@ -6,4 +6,4 @@
 - **Fix:** `unreadable_chunk` requires that too few parts are intact or on disks that may return, including leaving members. The others are `degraded_chunk`. The runbook and `status` name the finding.
 - **Tests:** `HandoverTest.FsckDoesNotReportAnUnfinishedRebuildAsUnreadable` and `FsckReportsUnreadableChunksOnlyOnceTheirDisksAreRemoved` failed without the fix.
 - **Second fix:** an independent retest found that reads combine copies that are corrupt in different blocks. Such a chunk is `degraded_chunk` (`FsckDoesNotReportDamageInDifferentBlocksAsUnreadable`).
-- **Cost:** scripts must know the new finding. If all copies of a chunk of several blocks are corrupt, only a read shows whether it is lost.
+- **Cost:** scripts must know the new finding. The second fix caused [another bug](bug-new-fsck-omits-lost-file.md).

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/peers.h"
+#include "chunk/store/segment_format.h"
 #include "chunk/validation.h"
 #include "runtime/test_hooks.h"
 
@@ -42,6 +43,8 @@ ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::list_chunks);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::confirm_copy);
   register_service_method(endpoint, PeerRole::kAdministrator, this, &ChunkService::verify_chunks);
+  register_service_method(endpoint, PeerRole::kAdministrator, this,
+                          &ChunkService::list_readable_blocks);
   register_service_method(endpoint, PeerRole::kAdministrator, this, &ChunkService::get_usage);
 }
 
@@ -174,6 +177,20 @@ Task<Result<std::vector<CopyState>>> ChunkService::verify_chunks(VerifyChunksReq
     if (!is_scrubbed[index]) states[index] = co_await store->verify_chunk(request.chunks[index]);
   }
   co_return states;
+}
+
+Task<Result<std::vector<uint32_t>>> ChunkService::list_readable_blocks(
+    ListReadableBlocksRequest request) {
+  CO_RETURN_IF_ERROR(check_chunk_size(request.chunk.size, get_stored_size_limit(request.chunk)));
+  std::vector<uint32_t> block_indexes;
+  for (uint32_t offset = 0; offset < request.chunk.size; offset += kBlockSize) {
+    CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+    const uint32_t length = std::min(kBlockSize, request.chunk.size - offset);
+    const Result<Bytes> data = co_await store->read_chunk(request.chunk, offset, length);
+    if (!data && is_transient(data.error().code)) co_return make_error(data.error());
+    if (data) block_indexes.push_back(offset / kBlockSize);
+  }
+  co_return block_indexes;
 }
 
 Task<Result<ChunkUsage>> ChunkService::get_usage(GetChunkUsageRequest request) {

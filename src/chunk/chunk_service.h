@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "chunk/block_query.h"
 #include "chunk/chunk_store_set.h"
 #include "chunk/client/chunk_reader.h"
 #include "chunk/messages.h"
@@ -28,6 +29,7 @@ class ChunkService {
   Task<Result<BucketComparison>> compare_bucket(CompareBucketRequest request);
   Task<Result<std::vector<ChunkReference>>> list_chunks(ListChunksRequest request);
   Task<Result<std::vector<CopyState>>> verify_chunks(VerifyChunksRequest request);
+  Task<Result<std::vector<uint32_t>>> list_readable_blocks(ListReadableBlocksRequest request);
   Task<Result<ChunkUsage>> get_usage(GetChunkUsageRequest request);
   Task<Result<bool>> confirm_copy(ConfirmCopyRequest request);
   Task<Result<rpc::Empty>> restore_chunk(RestoreChunkRequest request);

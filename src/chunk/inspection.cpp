@@ -6,7 +6,9 @@
 #include <set>
 #include <span>
 
+#include "chunk/block_query.h"
 #include "chunk/peers.h"
+#include "chunk/store/segment_format.h"
 #include "runtime/concurrency_limit.h"
 #include "runtime/test_hooks.h"
 #include "topology/repair_priority.h"
@@ -154,6 +156,27 @@ Task<> verify_copies(rpc::Endpoint& endpoint, const ClusterMap& map, Duration ti
   co_await wait_for_all(std::move(calls));
 }
 
+// Returns the indexes of the blocks that no holder of `part`, a replicated chunk or a fragment, can
+// read. Returns none if a holder does not answer.
+Task<std::set<uint32_t>> find_unreadable_blocks(rpc::Endpoint& endpoint, const ClusterMap& map,
+                                                ChunkReference part) {
+  std::set<uint32_t> block_indexes;
+  for (uint64_t offset = 0; offset < part.size; offset += kBlockSize)
+    block_indexes.insert(static_cast<uint32_t>(offset / kBlockSize));
+  std::vector<StorageTarget> holders = list_holder_targets(map, part.group);
+  // A leaving member is asked first, because it deletes its part once the successor has it.
+  std::ranges::reverse(holders);
+  for (const StorageTarget holder : holders) {
+    if (get_target_state(map, holder) == NodeState::kRemoved) continue;
+    const ListReadableBlocksRequest request{part, holder.disk};
+    const auto readable_indexes = co_await call_with_one_retry(
+        get_maintenance_channel(endpoint, map, holder.node), request, kDefaultInspectionTimeout);
+    if (!readable_indexes) co_return std::set<uint32_t>();
+    for (const uint32_t index : *readable_indexes) block_indexes.erase(index);
+  }
+  co_return block_indexes;
+}
+
 }  // namespace
 
 Task<std::vector<DegradedGroup>> find_degraded_groups(rpc::Endpoint& endpoint, ClusterMap map,
@@ -274,6 +297,32 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
     report->may_exist |= may_have_part(predecessor_report);
   }
   co_return reports;
+}
+
+Task<bool> has_lost_block(rpc::Endpoint& endpoint, std::shared_ptr<const ClusterMap> map,
+                          std::vector<ChunkSlice> slices, std::vector<CopyReport> reports) {
+  if (map->feature_version < kFeatureVersion3) co_return false;
+  const ChunkReference chunk = slices.front().chunk;
+  // One element per fragment, or one for all copies.
+  std::vector<std::set<uint32_t>> unreadable_blocks(is_stripe(chunk) ? reports.size() : 1);
+  const std::vector<StoredChunk> parts = list_stored_chunks(*map, chunk);
+  for (size_t index = 0; index < unreadable_blocks.size(); ++index) {
+    if (reports.at(index).may_exist) continue;
+    unreadable_blocks[index] =
+        co_await find_unreadable_blocks(endpoint, *map, parts.at(index).chunk);
+  }
+  const ptrdiff_t required_count = is_stripe(chunk) ? chunk.data_fragment_count : 1;
+  for (const ChunkSlice& slice : slices) {
+    for (const auto& [part, offset, length] : list_stored_slices(slice)) {
+      const FragmentIndex part_index = get_fragment_index(part.group).value_or(0);
+      for (const uint32_t index : unreadable_blocks.at(part_index)) {
+        if (index < offset / kBlockSize || index * kBlockSize >= offset + length) continue;
+        const auto has_block = [&](const auto& indexes) { return !indexes.contains(index); };
+        if (std::ranges::count_if(unreadable_blocks, has_block) < required_count) co_return true;
+      }
+    }
+  }
+  co_return false;
 }
 
 }  // namespace reelfs::chunk

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "chunk/erasure/stripe.h"
 #include "chunk/messages.h"
 #include "rpc/endpoint.h"
 #include "topology/cluster_map.h"
@@ -54,5 +55,11 @@ struct CopyReport {
 Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(
     rpc::Endpoint& endpoint, ClusterMap map, std::vector<ChunkReference> chunks,
     Duration timeout = kDefaultInspectionTimeout, Duration maximum_scrub_age = {});
+
+// Returns true if too few holders can read some block of `slices`. These are one or more slices of
+// one chunk, and `reports` is its result of verify_chunk_copies. A holder that does not answer is
+// assumed to have every block.
+Task<bool> has_lost_block(rpc::Endpoint& endpoint, std::shared_ptr<const ClusterMap> map,
+                          std::vector<ChunkSlice> slices, std::vector<CopyReport> reports);
 
 }  // namespace reelfs::chunk

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <array>
+#include <map>
 #include <ranges>
-#include <set>
 
 #include "admin/fsck/checks.h"
 #include "chunk/erasure/stripe.h"
@@ -25,12 +25,29 @@ struct ChunkUse {
   chunk::ChunkReference chunk;
   // No later snapshot reads the block row.
   SnapshotEpoch epoch;
+  // The ranges of `chunk` to which the block row refers.
+  std::vector<chunk::ChunkSlice> slices;
   // Set for a suspect.
   Finding finding;
 };
 
+// Returns nullopt if the result depends on which blocks are corrupt.
+std::optional<bool> is_chunk_lost(const ChunkUse& use,
+                                  const std::vector<chunk::CopyReport>& copies) {
+  const ptrdiff_t required_count = chunk::is_stripe(use.chunk) ? use.chunk.data_fragment_count : 1;
+  const auto possible_count = std::ranges::count(copies, true, &chunk::CopyReport::may_exist);
+  if (possible_count >= required_count) return false;
+  // A read combines corrupt parts whose damage is in different blocks.
+  const auto corrupt_count =
+      std::ranges::count(copies, chunk::CopyState::kCorrupt, &chunk::CopyReport::state);
+  const bool may_combine = use.chunk.size > required_count * chunk::kBlockSize &&
+                           possible_count + corrupt_count > required_count;
+  if (may_combine) return std::nullopt;
+  return true;
+}
+
 std::optional<Finding> check_copies(const ChunkUse& use,
-                                    const std::vector<chunk::CopyReport>& copies) {
+                                    const std::vector<chunk::CopyReport>& copies, bool is_lost) {
   constexpr std::array kStateNames = {"intact", "missing", "corrupt", "unreachable"};
   bool is_damaged = copies.empty();
   std::optional<NodeId> unreachable_node;
@@ -49,14 +66,6 @@ std::optional<Finding> check_copies(const ChunkUse& use,
     details += fmt::format("; {} on node {}", kStateNames.at(static_cast<size_t>(state)), node);
   }
   if (is_damaged) {
-    const ptrdiff_t required_count = is_stripe ? use.chunk.data_fragment_count : 1;
-    const auto possible_count = std::ranges::count(copies, true, &chunk::CopyReport::may_exist);
-    // A read combines corrupt parts whose damage is in different blocks.
-    const auto corrupt_count =
-        std::ranges::count(copies, chunk::CopyState::kCorrupt, &chunk::CopyReport::state);
-    const bool may_combine = use.chunk.size > required_count * chunk::kBlockSize &&
-                             possible_count + corrupt_count > required_count;
-    const bool is_lost = possible_count < required_count && !may_combine;
     return Finding{
         is_lost ? DamageKind::kUnreadableChunk : DamageKind::kDegradedChunk,
         fmt::format("chunk {:016x} of inode {}, near offset {}, in group {}{}", use.chunk.id.nonce,
@@ -105,8 +114,8 @@ class ChunkCheck {
  private:
   Task<> check_page(std::vector<storage::Row> rows) {
     std::vector<ChunkUse> uses;
-    // The versions of a block share most chunks. The newest one stands for all of them.
-    std::set<std::pair<std::string, uint64_t>> known_uses;
+    // The versions of a block share most chunks. The newest one has the slices of all of them.
+    std::map<std::pair<std::string, uint64_t>, size_t> use_indexes;
     for (storage::Row& row : std::views::reverse(rows)) {
       SnapshotEpoch epoch = kLiveEpoch;
       if (row.key.starts_with(std::string_view(metadata::Key(metadata::Table::kHistory)))) {
@@ -118,8 +127,14 @@ class ChunkCheck {
       const ExtentList extents =
           context_.decode_row<ExtentList>(shard_, row, 2).value_or(ExtentList());
       for (const chunk::ChunkReference& chunk : metadata::file::list_chunks(extents)) {
-        if (known_uses.emplace(row.key, chunk.id.nonce).second)
-          uses.push_back({row.key, chunk, epoch});
+        const auto [entry, is_new] =
+            use_indexes.try_emplace({row.key, chunk.id.nonce}, uses.size());
+        if (is_new) uses.push_back({row.key, chunk, epoch});
+        ChunkUse& use = uses[entry->second];
+        for (const metadata::file::Extent& extent : extents) {
+          if (extent.chunk == use.chunk)
+            use.slices.push_back({use.chunk, extent.chunk_offset, extent.length});
+        }
       }
     }
     context_.get_report().chunk_count += uses.size();
@@ -135,7 +150,13 @@ class ChunkCheck {
         connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks),
         chunk::kDefaultInspectionTimeout, context_.get_options().maximum_scrub_age);
     for (size_t index = 0; index < uses.size(); ++index) {
-      std::optional<Finding> finding = check_copies(uses[index], reports[index]);
+      std::optional<bool> is_lost = is_chunk_lost(uses[index], reports[index]);
+      if (!is_lost) {
+        is_lost = co_await chunk::has_lost_block(connection.get_router().get_endpoint(),
+                                                 connection.share_map(), uses[index].slices,
+                                                 reports[index]);
+      }
+      std::optional<Finding> finding = check_copies(uses[index], reports[index], *is_lost);
       if (!finding) continue;
       if (suspects_.size() == kMaximumSuspectChunkCount) {
         is_truncated_ = true;

@@ -1,5 +1,6 @@
 // Handovers, drains and the reported health under failures that overlap.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
@@ -275,6 +276,88 @@ TEST_F(HandoverTest, FsckDoesNotReportDamageInDifferentBlocksAsUnreadable) {
   }
   EXPECT_EQ(count_findings(admin::DamageKind::kDegradedChunk), 1);
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
+class CorruptBlockTest : public HandoverTest {
+ protected:
+  void corrupt_segments(uint32_t node, uint64_t offset) {
+    for (const std::string& path : get_disk(node).list_file_paths()) {
+      if (path.ends_with(".segment")) get_disk(node).corrupt_byte(path, offset);
+    }
+    // A full disk cannot repair its copy.
+    get_disk(node).set_capacity(get_disk(node).get_used_bytes());
+  }
+  void start_with_large_stripe() {
+    start_with_files(make_disk_options(7, 1, 60min), 0);
+    ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 1'000'000))));
+    simulator_.run_for(50s);
+    ASSERT_EQ(get_coverage("chunk.stripe_written"), 1);
+  }
+  void truncate_file(uint64_t size) {
+    const InodeId inode = run_client(client::resolve_path(*session_, {}, "/frame")).value().inode;
+    EXPECT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode, .size = size}))));
+    published_files_.at("/frame").resize(size);
+  }
+  void expect_finding(bool is_readable) {
+    EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), is_readable ? 0 : 1);
+    EXPECT_EQ(count_findings(admin::DamageKind::kDegradedChunk), is_readable ? 1 : 0);
+    EXPECT_EQ(run_client(read_published_files()).has_value(), is_readable);
+  }
+};
+
+TEST_F(CorruptBlockTest, FsckReportsCopiesWithTheSameCorruptBlockAsUnreadable) {
+  start_with_files(make_disk_options(3, 1, 60min), 0);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  for (const uint32_t node : {0, 1, 2}) corrupt_segments(node, 290'000);
+  expect_finding(/*is_readable=*/false);
+}
+
+TEST_F(CorruptBlockTest, FsckReportsACorruptBlockBeyondTheFileSizeAsDegraded) {
+  start_with_files(make_disk_options(3, 1, 60min), 0);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  truncate_file(256 << 10);
+  for (const uint32_t node : {0, 1, 2}) corrupt_segments(node, 290'000);
+  expect_finding(/*is_readable=*/true);
+}
+
+TEST_F(CorruptBlockTest, FsckReportsACorruptBlockOfAnOlderSnapshotAsUnreadable) {
+  start_with_files(make_disk_options(3, 1, 60min), 0);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  published_files_["/.snapshot/older/frame"] = published_files_.at("/frame");
+  for (const auto& [name, size] : {std::pair("older", 256 << 10), std::pair("newer", 0)}) {
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::change_cluster_map(
+        cluster_->get_admin_connection(), controller::CreateSnapshotRequest{name}))));
+    truncate_file(size);
+  }
+  for (const uint32_t node : {0, 1, 2}) corrupt_segments(node, 290'000);
+  expect_finding(/*is_readable=*/false);
+}
+
+TEST_F(CorruptBlockTest, KnownIssueFsckComparesBlocksDuringAnUpgrade) {
+  ClusterOptions options = make_disk_options(3, 1, 60min);
+  options.specification.feature_version = kFeatureVersion2;
+  start_cluster(options);
+  // A node that never starts keeps the feature version from rising.
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(admin::add_node(cluster_->get_admin_connection(), "absent:7000", ""))));
+  simulator_.run_for(5s);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  for (const uint32_t node : {0, 1, 2}) corrupt_segments(node, 290'000);
+  ASSERT_FALSE(run_client(read_published_files()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 1),
+                          "count_findings");
+}
+
+TEST_F(CorruptBlockTest, FsckReportsFragmentsWithTheSameCorruptBlockAsUnreadable) {
+  ASSERT_NO_FATAL_FAILURE(start_with_large_stripe());
+  for (const uint32_t node : {0, 1, 2, 3}) corrupt_segments(node, 100'000);
+  expect_finding(/*is_readable=*/false);
+}
+
+TEST_F(CorruptBlockTest, FsckReportsFragmentsWithDifferentCorruptBlocksAsDegraded) {
+  ASSERT_NO_FATAL_FAILURE(start_with_large_stripe());
+  for (const uint32_t node : {0, 1, 2, 3}) corrupt_segments(node, 10'000 + 90'000 * (node % 2));
+  expect_finding(/*is_readable=*/true);
 }
 
 TEST_F(HandoverTest, FsckReportsUnreadableChunksOnlyOnceTheirDisksAreRemoved) {
