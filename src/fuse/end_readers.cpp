@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <string>
 
@@ -11,6 +12,10 @@
 
 namespace reelfs::fuse {
 namespace {
+
+constexpr size_t kMinimumPruningSize = 8;
+
+bool has_exited(pid_t thread_id) { return getpgid(thread_id) < 0; }
 
 std::optional<uint64_t> count_completed_reads(pid_t thread_id) {
   // Before Linux 5.7 the file needs a mutex that execve holds while it reads the program.
@@ -27,13 +32,17 @@ std::optional<uint64_t> count_completed_reads(pid_t thread_id) {
 }  // namespace
 
 void EndReaders::add_thread(pid_t thread_id) {
+  if (read_counts_.size() >= std::max(2 * live_thread_count_, kMinimumPruningSize)) {
+    absl::erase_if(read_counts_, [](const auto& entry) { return has_exited(entry.first); });
+    live_thread_count_ = read_counts_.size();
+  }
   read_counts_[thread_id] = count_completed_reads(thread_id);
 }
 
 EndReaders EndReaders::select_finished_threads() const {
   EndReaders finished;
   for (const auto& [thread_id, read_count] : read_counts_) {
-    if (getpgid(thread_id) < 0 || (read_count && count_completed_reads(thread_id) > read_count)) {
+    if (has_exited(thread_id) || (read_count && count_completed_reads(thread_id) > read_count)) {
       finished.read_counts_.emplace(thread_id, read_count);
     }
   }

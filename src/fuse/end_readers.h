@@ -14,6 +14,7 @@ namespace reelfs::fuse {
 class EndReaders {
  public:
   // The kernel sends a getattr before each such read. `thread_id` must be waiting for its reply.
+  // Removes the exited threads whenever the number of threads has doubled.
   void add_thread(pid_t thread_id);
   // Returns the threads that have exited, or have returned from a read since they were added. It
   // can wait for a reply of this mount, so the event loop must not call it.
@@ -27,6 +28,8 @@ class EndReaders {
  private:
   // How many reads each thread had completed, if /proc shows that.
   absl::flat_hash_map<pid_t, std::optional<uint64_t>> read_counts_;
+  // The size of `read_counts_` when add_thread had last removed the exited threads.
+  size_t live_thread_count_ = 0;
 };
 
 }  // namespace reelfs::fuse
