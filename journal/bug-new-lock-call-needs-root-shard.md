@@ -11,4 +11,7 @@ A lock call after a remote change of the size waited in release 0.3.0 too.
 
 **Test.** `MountUnavailableRootTest.LockCallDoesNotNeedTheShardOfTheRoot` fails at 4db9d9f.
 
-**Limit.** A daemon without root still waits if the root's mode lacks a search bit, because an outdated refusal would fail the call.
+**Second fix.** A daemon without root still waited unless the root had all three search bits, even if its user owned the root. The mount now checks the rights of that user.
+`LockCallOfAnUnprivilegedOwnerDoesNotNeedTheShardOfTheRoot` failed without that.
+
+**Limit.** The daemon still asks the shard if the last permissions deny its user the search, because an outdated refusal would fail the call. That user cannot open any path of the mount.

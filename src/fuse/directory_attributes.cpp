@@ -73,8 +73,8 @@ std::optional<Attributes> find_root_attributes_for_daemon(Request& request, Kern
     return std::nullopt;
   // Older permissions would undo a refresh of PermissionRefresher.
   const auto permissions = state.nodes.get_node(node).permissions.get_last_permissions();
-  if (!permissions || (request.get_primary_credentials().user != kRootUser &&
-                       !is_world_searchable(permissions->mode))) {
+  if (!permissions || !check_access(request.read_credentials(), *permissions, FileType::kDirectory,
+                                    kAccessExecute)) {
     return std::nullopt;
   }
   Attributes attributes = state.nodes.get_directory(node).attributes;

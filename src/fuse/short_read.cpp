@@ -55,6 +55,13 @@ Task<> lower_kernel_size(MountState& state, KernelNodeId id, uint64_t end, size_
   if (co_await state.kernel.call_own_mount(read_size) == 0) result.set_value(*size);
 }
 
+// Waits for the root's shard if the kernel's permission check of the root needs it.
+Task<bool> can_open_without_lookup(MountState& state, KernelNodeId id) {
+  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
+  const auto open_file = [mount, id] { return open_own_node(mount, id).is_open() ? 0 : EPERM; };
+  co_return co_await state.kernel.call_own_mount(open_file) == 0;
+}
+
 }  // namespace
 
 Task<bool> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
@@ -71,7 +78,8 @@ Task<bool> prepare_short_reply(Request& request, KernelNodeId id, uint64_t end,
   const Duration timeout = kFirstLoweringTimeout * (1 << attempt_index);
   // lower_kernel_size needs these, and an outage must not use up the attempts.
   static_cast<void>(co_await request.get_session()->refresh_root_squashing());
-  static_cast<void>(co_await request.get_session()->get_attributes(kRootInode));
+  if (!co_await can_open_without_lookup(state, id))
+    static_cast<void>(co_await request.get_session()->get_attributes(kRootInode));
   static_cast<void>(co_await request.get_session()->get_attributes(node.inode));
 
   watch_unapplied_reply(state, id);

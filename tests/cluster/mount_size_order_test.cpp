@@ -287,32 +287,110 @@ class MountUnavailableRootTest : public MountSemanticsTest {
         "reelfs cluster start --directory cluster --nodes 4 --replicas 1 --shards-per-node 1"));
     ASSERT_TRUE(mount_through_node(1, "a"));
     ASSERT_TRUE(mount_through_node(1, "b"));
+    create_file();
   }
+
+  // Creates the empty file `path_` on another shard than the root's.
+  void create_file() {
+    for (int index = 0;; ++index) {
+      ASSERT_LT(index, 100);
+      std::filesystem::create_directory(get_path(fmt::format("a/{}", index)));
+      path_ = fmt::format("{}/file", index);
+      const FileDescriptor file = open_file("a/" + path_);
+      struct stat attributes = {};
+      ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+      if (get_home_shard(InodeId(attributes.st_ino)) != get_home_shard(kRootInode)) return;
+    }
+  }
+
+  // Returns true if `call` returns within `timeout` while the root's shard is paused.
+  bool returns_during_outage(Duration timeout, const std::function<void()>& call) {
+    // This recalls the leases of the root.
+    EXPECT_EQ(chmod(get_path("b").c_str(), 0775), 0);
+    EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+    const auto result = std::async(std::launch::async, call);
+    const bool has_returned = result.wait_for(timeout) == std::future_status::ready;
+    EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
+    return has_returned;
+  }
+
+  // Returns true if the read returns within `timeout`.
+  bool read_truncated_file_during_outage(Duration timeout) {
+    EXPECT_EQ(truncate(get_path("b/" + path_).c_str(), 2 * kMappedPageSize), 0);
+    const FileDescriptor file = open_file("a/" + path_, O_RDONLY);
+    EXPECT_EQ(truncate(get_path("b/" + path_).c_str(), kMappedPageSize), 0);
+    EXPECT_TRUE(write_file_text(open_file("b/" + path_), "y", kMappedPageSize));
+    return returns_during_outage(
+        timeout, [&] { EXPECT_EQ(read_range_text(file, kMappedPageSize, 10), "y"); });
+  }
+
+  std::string path_;
 };
 
 TEST_F(MountUnavailableRootTest, LockCallDoesNotNeedTheShardOfTheRoot) {
-  std::string path;
-  FileDescriptor file;
-  for (int index = 0;; ++index) {
-    ASSERT_LT(index, 100);
-    std::filesystem::create_directory(get_path(fmt::format("a/{}", index)));
-    path = fmt::format("{}/file", index);
-    file = open_file("a/" + path);
-    struct stat attributes = {};
-    ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
-    if (get_home_shard(InodeId(attributes.st_ino)) != get_home_shard(kRootInode)) break;
-  }
+  const FileDescriptor file = open_file("a/" + path_);
   ASSERT_TRUE(write_file_text(file, "x"));
   ASSERT_EQ(lock_range(file, F_SETLK, F_RDLCK), 0);
   // The next lock call must also refresh the kernel's size.
-  ASSERT_TRUE(write_file_text(open_file("b/" + path), "x", 1));
-  // This recalls the leases of the root.
-  ASSERT_EQ(chmod(get_path("b").c_str(), 0775), 0);
+  ASSERT_TRUE(write_file_text(open_file("b/" + path_), "x", 1));
+  EXPECT_TRUE(
+      returns_during_outage(30s, [&] { EXPECT_EQ(lock_range(file, F_SETLK, F_WRLCK), 0); }));
+}
+
+TEST_F(MountUnavailableRootTest, LockCallOfAnUnprivilegedOwnerDoesNotNeedTheShardOfTheRoot) {
+  std::ofstream(get_path("script")) << R"sh(
+    path=$1 node_pid=$2
+    chown 65534 b b/$path; chmod 700 b
+    mount -t tmpfs -o uid=65534 tmpfs /mnt
+    reelfs issue-credentials --directory cluster --name worker --output-directory worker
+    cp worker/* "$(command -v reelfs)" /mnt; mkdir /mnt/user; chown 65534 /mnt/*
+    mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+    run_as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups env -C /mnt "$@"; }
+    run_as_user ./reelfs mount --config client.toml --server $3 --foreground user &>user.log &
+    trap 'kill -CONT $node_pid; umount -lc /mnt/user' EXIT
+    until grep -q " /mnt/user " /proc/mounts; do kill -0 $!; sleep 0.1; done
+    coproc run_as_user bash -ec "exec 5<>user/$path; flock -s 5; echo; read; flock -x 5; echo; read"
+    read -u ${COPROC[0]}
+    echo >>b/$path
+    touch b
+    kill -STOP $node_pid
+    echo >&${COPROC[1]}
+    read -t 30 -u ${COPROC[0]}
+  )sh";
+  EXPECT_TRUE(run_script(fmt::format("unshare --mount bash -eux script {} {} {}", path_,
+                                     get_node(0).pid, get_node(1).address)));
+}
+
+TEST_F(MountUnavailableRootTest, KnownIssueLockCallDoesNotWaitForAMkdirInTheRoot) {
+  const FileDescriptor file = open_file("a/" + path_);
+  ASSERT_EQ(lock_range(file, F_SETLK, F_RDLCK), 0);
+  ASSERT_TRUE(write_file_text(open_file("b/" + path_), "x"));
+  // With a lease of the root, mkdir passes the permission checks and takes the inode lock.
+  struct stat attributes = {};
+  ASSERT_EQ(stat(get_path("a").c_str(), &attributes), 0);
   ASSERT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
+  const std::jthread creator([&] { EXPECT_EQ(mkdir(get_path("a/new").c_str(), 0755), 0); });
+  std::this_thread::sleep_for(300ms);
   auto result = std::async(std::launch::async, [&] { return lock_range(file, F_SETLK, F_WRLCK); });
-  EXPECT_EQ(result.wait_for(30s), std::future_status::ready);
+  const std::future_status status = result.wait_for(2s);
   EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
   EXPECT_EQ(result.get(), 0);
+  if (status == std::future_status::ready) GTEST_SKIP() << "mkdir did not hold the inode lock";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, std::future_status::ready), "status");
+}
+
+TEST_F(MountUnavailableRootTest, ReadOfATruncatedFileDoesNotNeedTheShardOfTheRoot) {
+  EXPECT_TRUE(read_truncated_file_during_outage(30s));
+}
+
+TEST_F(MountUnavailableRootTest, KnownIssueReadWithoutFileHandlesDoesNotNeedTheShardOfTheRoot) {
+  ASSERT_TRUE(
+      run_script("umount a; setpriv --bounding-set -dac_read_search reelfs mount a --config "
+                 "cluster/client.toml --server " +
+                 get_node(1).address));
+  const bool has_returned = read_truncated_file_during_outage(3s);
+  if (has_returned) GTEST_SKIP() << "the mount has leased the root again before the outage";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
 }
 
 // The kernel ignores the reply to a getattr if it has applied another one meanwhile.
