@@ -160,6 +160,24 @@ TEST_F(ChunkMaintenanceTest, OnlyCopyOnLeavingMemberIsReadableAndKeepsTheMoveUnf
   expect_readable(2, chunks);
 }
 
+TEST_F(ChunkMaintenanceTest, ReaderThatMissedASecondHandoverDoesNotCountAChunkAsMissing) {
+  start_cluster(4);
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    group.members = {NodeId(1)};
+    group.leaving_members = {NodeId(0)};
+  }
+  publish_map();
+  for (ChunkGroupInfo& group : map_.chunk_groups) {
+    group.members = {NodeId(2)};
+    group.leaving_members = {NodeId(0), NodeId(1)};
+  }
+  publish_map(/*stale_node=*/3);
+  const std::vector<ChunkReference> chunks = commit_chunks(2, 1);
+  EXPECT_TRUE(has_error(read_content(3, chunks.front()), ErrorCode::kUnavailable));
+  publish_map();
+  expect_readable(3, chunks);
+}
+
 TEST_F(ChunkMaintenanceTest, FormerMemberHandsOverAndKeepsItsCopyWhileAMemberIsDead) {
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
