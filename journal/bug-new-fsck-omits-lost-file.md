@@ -9,7 +9,9 @@
 **Fix.** For such a chunk, `fsck` asks the holders for their readable blocks (method 217), since its role cannot read data. The chunk is lost if too few can read a block
 to which an extent refers. A holder that does not answer counts as intact.
 
-**Tests.** The two `CorruptBlockTest` cases that end in `AsUnreadable` failed without the fix. The other two check that readable chunks stay degraded.
-`tests/known_bugs/storage/fsck_omits_lost_file.py` is the reproduction on real processes.
+**Tests.** The `CorruptBlockTest` cases that end in `AsUnreadable` failed without the fix. Those that end in `AsDegraded` check readable chunks.
+They replace `fsck_omits_lost_file.py`, which failed on real processes at bc4610e and passed with the fix.
 
-**Cost.** Each check reads such a chunk's corrupt parts a second time. The request needs feature version 3, so the bug remains during an upgrade.
+**First attempt.** It checked only the extents of the newest snapshot that has the chunk, and missed a block that only an older one uses.
+
+**Cost.** Each check reads such a chunk's corrupt parts a second time. The request needs feature version 3, so the bug remains during an upgrade (`KnownIssueFsckComparesBlocksDuringAnUpgrade`).
