@@ -13,4 +13,4 @@
 **Cost.** New data of that shard stays in three copies, and on flash, until the member returns or is replaced. Overwritten parts of chunks stay allocated as long.
 
 **Remains.** A survivor that had already been replaced (`KnownIssueFileSurvivesARecoveryFromAReplacedReplica`). Protecting it would keep every old chunk for as long as a dead node may return.
-By reading, also the rewrites in progress when the survivor failed, and the compaction of a fragmented block.
+Rewrites in progress, hung disks and compactions were [fixed later](bug-new-recover-from-hung-replica.md).

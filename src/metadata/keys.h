@@ -38,6 +38,7 @@ enum class Table : uint8_t {
   kLockedInode = 38,         // session, inode: rpc::Empty
   kExtendedAttributes = 39,  // inode: ExtendedAttributeMap
   kReleasedChunk = 40,       // as kChunkUse: ChunkReference
+  kReplacedChunk = 41,       // as kChunkUse: ChunkReference
   kChangedWindow = 44,       // inode, window index: uint64_t
   kEncoderState = 45,        // none: EncoderState
   kTruncatedInlineRow = 46,  // inode: rpc::Empty

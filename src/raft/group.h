@@ -21,6 +21,8 @@ class Group {
   [[nodiscard]] virtual bool is_leader() const = 0;
   [[nodiscard]] virtual std::optional<NodeId> get_leader_hint() const = 0;
   [[nodiscard]] virtual GroupStatus get_status() const = 0;
+  // True if this replica leads, and it and all other voters have durably stored the entry `index`.
+  [[nodiscard]] virtual bool is_durable_on_all_voters(LogIndex index) const = 0;
 
   // Appends an entry and returns its index. Requires is_leader() and a `payload` of at most
   // kMaximumPayloadSize. Indexes increase, with gaps for Raft's own entries. The entry is written

@@ -43,6 +43,23 @@ Task<Status> Leadership::confirm_step(StepReceipt receipt) {
   co_return Status();
 }
 
+Task<Status> Leadership::wait_for_all_voters() {
+  constexpr Duration kTimeout = 2s;
+  constexpr Duration kPollPeriod = 10ms;
+  const std::shared_ptr<Leadership> self = shared_from_this();
+  if (!is_active()) co_return make_inactive_error();
+  const LogIndex index = group_->get_status().last_position.index;
+  const TimePoint deadline = get_loop().get_time() + kTimeout;
+  while (!group_->is_durable_on_all_voters(index)) {
+    if (get_loop().get_time() >= deadline)
+      co_return make_error(ErrorCode::kTimeout, "a voter of shard {} lacks log index {}", shard_,
+                           index);
+    co_await sleep_for(kPollPeriod);
+    if (!is_active()) co_return make_inactive_error();
+  }
+  co_return Status();
+}
+
 void Leadership::advance_commit_index(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
   while (!commit_waiters_.empty() && commit_waiters_.begin()->index <= commit_index_) {

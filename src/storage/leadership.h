@@ -64,6 +64,8 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   // ReadIndex round that starts after this call has confirmed the leadership. After kNotLeader the
   // writes may or may not commit.
   Task<Status> confirm_step(StepReceipt receipt);
+  // Waits until every voter has durably stored all earlier steps. Fails with kTimeout after 2 s.
+  Task<Status> wait_for_all_voters();
 
   // evaluate_step followed by confirm_step: a linearizable operation. A transient error of `body`
   // is returned without confirmation; any other error is confirmed like a value.

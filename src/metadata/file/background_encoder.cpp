@@ -160,8 +160,7 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
         !should_force_path("file.encode_changing_window")) {
       return RewritePlan();
     }
-    // A forced recovery from an absent replica would discard the rewrite, but not the deletion of
-    // the old chunks. The window stays queued.
+    // The old chunks would be kept for the absent replica. The window stays queued.
     if (!std::ranges::all_of(leader_.get_leadership().get_group_status().followers,
                              &raft::FollowerStatus::is_reachable))
       return RewritePlan();
@@ -171,6 +170,8 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
   CO_ASSIGN_OR_RETURN(const RewritePlan plan,
                       co_await leader_.get_leadership().evaluate_step(plan_conversion));
   if (plan.source.empty() || could_fill_cluster(inode, plan)) co_return Status();
+  // Limits the chunks that are kept for a reachable voter with a hung disk.
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().wait_for_all_voters());
   CO_ASSIGN_OR_RETURN(const std::vector<chunk::ChunkReference> chunks,
                       co_await rewrite_data(inode, epoch, plan));
 
@@ -180,7 +181,7 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
     Result<InodeRow> row = load_inode(view, inode);
     if (row && is_chunk_committable(load_write_epochs(view), chunks.front().id)) {
       ContentEditor(view, inode, *row, leader_.get_options().files, outcome)
-          .commit_rewrite(plan.source, chunks);
+          .commit_rewrite(plan.source, chunks, leader_.get_router().get_map().feature_version);
     }
     plan_or_dequeue(view, window.id);
     return {};

@@ -69,7 +69,7 @@ void ContentEditor::hide_inline_data(uint32_t size) {
 }
 
 void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
-                                const ExtentList& new_extents) {
+                                const ExtentList& new_extents, bool retains_old_chunks) {
   if (old_extents == new_extents) return;
   const Key key = make_block_key(inode_, index);
   if (new_extents.empty()) {
@@ -91,8 +91,13 @@ void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
   for (const chunk::ChunkReference& chunk : old_chunks) {
     if (std::ranges::binary_search(new_chunks, chunk)) continue;
     view_.erase_row(make_chunk_use_key(chunk.id, index));
-    view_.put_row(make_chunk_use_key(chunk.id, index, Table::kReleasedChunk), chunk);
-    outcome_.released_chunks.push_back(chunk);
+    if (retains_old_chunks) {
+      view_.put_row(make_chunk_use_key(chunk.id, index, Table::kReplacedChunk), chunk);
+      outcome_.has_replaced_chunks = true;
+    } else {
+      view_.put_row(make_chunk_use_key(chunk.id, index, Table::kReleasedChunk), chunk);
+      outcome_.released_chunks.push_back(chunk);
+    }
   }
   for (const chunk::ChunkReference& chunk : new_chunks) {
     if (std::ranges::binary_search(old_chunks, chunk)) continue;
@@ -298,24 +303,26 @@ void ContentEditor::continue_erasure() {
   erase_scanned_blocks(rows);
 }
 
-void ContentEditor::commit_compaction(const ExtentList& source, const Extent& compacted) {
+void ContentEditor::commit_compaction(const ExtentList& source, const Extent& compacted,
+                                      FeatureVersion feature_version) {
   const uint64_t index = compacted.offset / kBlockSize;
   const std::optional<Extent> usable = compacted.clip_to({row_.inline_size, row_.size});
   const ExtentList old_extents = reader_.load_block(index);
   if (!usable || old_extents.empty()) return;
   ExtentList new_extents = old_extents;
   apply_compaction(new_extents, source, *usable);
-  store_block(index, old_extents, new_extents);
+  store_block(index, old_extents, new_extents, feature_version >= kFeatureVersion3);
 }
 
 void ContentEditor::commit_rewrite(const ExtentList& source,
-                                   const std::vector<chunk::ChunkReference>& chunks) {
+                                   const std::vector<chunk::ChunkReference>& chunks,
+                                   FeatureVersion feature_version) {
   const BlockRange blocks = get_covering_blocks({source.front().offset, source.back().get_end()});
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
     const ExtentList old_extents = reader_.load_block(index);
     ExtentList new_extents = old_extents;
     apply_rewrite(new_extents, source, chunks);
-    store_block(index, old_extents, new_extents);
+    store_block(index, old_extents, new_extents, feature_version >= kFeatureVersion3);
   }
 }
 

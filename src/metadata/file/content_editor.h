@@ -4,6 +4,7 @@
 
 #include "metadata/file/content_rows.h"
 #include "metadata/file/options.h"
+#include "topology/feature_version.h"
 
 namespace reelfs::metadata::file {
 
@@ -20,6 +21,7 @@ struct EditOutcome {
   std::vector<BlockId> fragmented_blocks;
   // The file whose tail should move to a chunk.
   std::optional<InodeId> due_tail;
+  bool has_replaced_chunks = false;
   bool has_started_erasure = false;
   bool has_hidden_inline_data = false;
   // The edit failed with kConflict, and can succeed after an erasure or a compaction has advanced.
@@ -58,9 +60,11 @@ class ContentEditor {
   // Erases the next blocks of the pending erasure.
   void continue_erasure();
   // See apply_compaction.
-  void commit_compaction(const ExtentList& source, const Extent& compacted);
+  void commit_compaction(const ExtentList& source, const Extent& compacted,
+                         FeatureVersion feature_version);
   // See apply_rewrite. It leaves `row` unchanged.
-  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks);
+  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks,
+                      FeatureVersion feature_version);
 
  private:
   Status block_edit();
@@ -68,7 +72,9 @@ class ContentEditor {
   // Removes `range` from the tail, or fills it with zeros if it is in the middle.
   void erase_from_tail(ByteRange range);
   void store_inline_data(const Bytes& data);
-  void store_block(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents);
+  // For `retains_old_chunks`, see ReplacedChunkReleaser.
+  void store_block(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents,
+                   bool retains_old_chunks = false);
   // Queues the block's window for the background encoder, unless it cannot need a rewrite.
   void queue_window(uint64_t index, const ExtentList& old_extents, const ExtentList& new_extents);
   void erase_within_block(uint64_t index, ByteRange range);

@@ -28,6 +28,7 @@ void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
     chunk_client_.send_garbage_hints(outcome.released_chunks);
     auditor_.schedule_audit();
   }
+  if (outcome.has_replaced_chunks) releaser_.schedule_scan();
   if (outcome.has_started_erasure) {
     has_erasures_ = true;
     erasure_waiter_.notify_all();
@@ -183,7 +184,8 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
     if (!is_chunk_committable(load_write_epochs(view), chunk.id)) return {};
     ASSIGN_OR_RETURN(InodeRow row, load_inode(view, block.inode));
     ContentEditor(view, block.inode, row, options, outcome)
-        .commit_compaction(source, {range.begin, chunk.size, 0, chunk});
+        .commit_compaction(source, {range.begin, chunk.size, 0, chunk},
+                           leader_.get_router().get_map().feature_version);
     view.put_row(make_inode_key(block.inode), row);
     return {};
   };

@@ -5,6 +5,7 @@
 #include "chunk/chunk_client.h"
 #include "metadata/file/content_editor.h"
 #include "metadata/file/release_auditor.h"
+#include "metadata/file/replaced_chunk_releaser.h"
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -20,8 +21,8 @@ namespace reelfs::metadata::file {
 class ContentMaintenance {
  public:
   ContentMaintenance(LeaderContext& leader, chunk::ChunkClient& chunk_client,
-                     ReleaseAuditor& auditor)
-      : leader_(leader), chunk_client_(chunk_client), auditor_(auditor) {}
+                     ReleaseAuditor& auditor, ReplacedChunkReleaser& releaser)
+      : leader_(leader), chunk_client_(chunk_client), auditor_(auditor), releaser_(releaser) {}
 
   // Runs for the whole term, and begins with the erasures that earlier leaders left.
   Task<Status> run_erasures();
@@ -49,6 +50,7 @@ class ContentMaintenance {
   LeaderContext& leader_;
   chunk::ChunkClient& chunk_client_;
   ReleaseAuditor& auditor_;
+  ReplacedChunkReleaser& releaser_;
   bool has_erasures_ = true;
   WaitList erasure_waiter_;
   bool has_truncated_rows_ = false;

@@ -8,6 +8,7 @@ Task<Status> LeaderState::recover_state() {
   leader_.spawn_task(maintenance_.run_erasures());
   leader_.spawn_task(maintenance_.trim_inline_rows());
   leader_.spawn_task(auditor_.run_audits());
+  leader_.spawn_task(releaser_.run_scans());
   leader_.spawn_task(encoder_.run_rounds());
   co_return Status();
 }

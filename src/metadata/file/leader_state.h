@@ -29,7 +29,8 @@ class LeaderState {
       : leader_(leader),
         classifier_(leader),
         auditor_(leader, classifier_),
-        maintenance_(leader, chunk_client, auditor_),
+        releaser_(leader, chunk_client, auditor_),
+        maintenance_(leader, chunk_client, auditor_, releaser_),
         encoder_(leader, chunk_client.get_options(), maintenance_) {}
 
   Task<Status> recover_state();
@@ -47,6 +48,7 @@ class LeaderState {
   LeaderContext& leader_;
   ChunkClassifier classifier_;
   ReleaseAuditor auditor_;
+  ReplacedChunkReleaser releaser_;
   ContentMaintenance maintenance_;
   BackgroundEncoder encoder_;
   std::array<LockSignal, 64> lock_signals_;

@@ -53,7 +53,9 @@ Task<Status> ReleaseAuditor::audit_page(const std::vector<storage::Row>& rows) {
     stored_indexes.push_back(index);
     query.chunks.push_back(chunks[index].id);
   }
-  // The adjacent block or a snapshot may still use the chunk, and adds a row when it releases it.
+  // The adjacent block, a snapshot or Table::kReplacedChunk may still have the chunk, and adds a
+  // row when it releases it.
+  const Semaphore::Permit permit = co_await verdict_mutex_.acquire();
   const uint64_t snapshot_version = leader_.get_snapshot_state_version();
   CO_ASSIGN_OR_RETURN(const auto verdicts, co_await classifier_.classify_chunks(query));
   for (size_t position = 0; position < verdicts.size(); ++position) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "metadata/file/write_epochs.h"
+#include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "storage/view.h"
 
@@ -22,6 +23,8 @@ class ReleaseAuditor {
   // Runs for the whole term, and begins with the rows that earlier leaders left.
   Task<Status> run_audits();
   void schedule_audit() { is_audit_due_ = true; }
+  // Held from a verdict until its row is erased, which would also erase a release in between.
+  Semaphore& get_verdict_mutex() { return verdict_mutex_; }
 
  private:
   Task<Status> audit_rows();
@@ -30,6 +33,7 @@ class ReleaseAuditor {
   LeaderContext& leader_;
   ChunkClassifier& classifier_;
   bool is_audit_due_ = true;
+  Semaphore verdict_mutex_{1};
 };
 
 }  // namespace reelfs::metadata::file

@@ -14,9 +14,10 @@ using chunk::ChunkVerdict;
 // A step restarts after each row that is not cached, so steps that read many rows are kept short.
 constexpr size_t kChunksPerStep = 8;
 
-bool has_chunk_use(storage::View& view, const chunk::ChunkId& chunk) {
-  return view.get_value(make_chunk_use_key(chunk, 0)) ||
-         view.get_value(make_chunk_use_key(chunk, 1));
+bool has_chunk_use(storage::View& view, const chunk::ChunkId& chunk,
+                   Table table = Table::kChunkUse) {
+  return view.get_value(make_chunk_use_key(chunk, 0, table)) ||
+         view.get_value(make_chunk_use_key(chunk, 1, table));
 }
 
 ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
@@ -25,7 +26,8 @@ ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
   if (chunk.epoch > epochs.current && !has_chunk_use(view, chunk)) return ChunkVerdict::kUndecided;
   // Inode numbers are never reused, so no commit to a reclaimed inode can succeed.
   if (!view.get_value(make_inode_key(chunk.inode))) return ChunkVerdict::kUnreferenced;
-  if (has_chunk_use(view, chunk)) return ChunkVerdict::kReferenced;
+  if (has_chunk_use(view, chunk) || has_chunk_use(view, chunk, Table::kReplacedChunk))
+    return ChunkVerdict::kReferenced;
   return chunk.epoch < epochs.minimum ? ChunkVerdict::kUnreferenced : ChunkVerdict::kUndecided;
 }
 

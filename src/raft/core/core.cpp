@@ -228,6 +228,13 @@ void Core::handle_removal_notice(const RemovalNotice& notice) {
   removal_ = notice.committed_position;
 }
 
+bool Core::is_durable_on_all_voters(LogIndex index) const {
+  return leader_ && log_.get_durable_index() >= index &&
+         std::ranges::all_of(leader_->get_followers(), [&](const Progress& follower) {
+           return !follower.is_voter || follower.match_index >= index;
+         });
+}
+
 GroupStatus Core::get_status() const {
   GroupStatus status{.self = self_,
                      .role = role_,

@@ -80,6 +80,7 @@ class Core {
   [[nodiscard]] std::optional<LogPosition> get_removal() const { return removal_; }
   // Leaves GroupStatus::shard and applied_index to the driver.
   [[nodiscard]] GroupStatus get_status() const;
+  [[nodiscard]] bool is_durable_on_all_voters(LogIndex index) const;
 
  private:
   struct HeldMessage {

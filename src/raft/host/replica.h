@@ -38,6 +38,9 @@ class Replica final : public Group {
   [[nodiscard]] bool is_leader() const override { return leadership_term_.has_value(); }
   [[nodiscard]] std::optional<NodeId> get_leader_hint() const override;
   [[nodiscard]] GroupStatus get_status() const override;
+  [[nodiscard]] bool is_durable_on_all_voters(LogIndex index) const override {
+    return core_.is_durable_on_all_voters(index);
+  }
   LogIndex propose_entry(Bytes payload) override;
   [[nodiscard]] bool is_congested() const override;
   Task<Status> confirm_leadership() override;

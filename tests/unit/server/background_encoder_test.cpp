@@ -1,6 +1,8 @@
 // Large files end up as stripes, however they were written.
 #include <gtest/gtest-spi.h>
 
+#include <cmath>
+
 #include "admin/maintenance.h"
 #include "admin/snapshots.h"
 #include "chunk/peers.h"
@@ -28,13 +30,13 @@ class BackgroundEncoderTest : public ClusterTest {
     return options;
   }
 
-  void fill_most_of_the_disks() {
-    for (uint32_t node = 0; node < 5; ++node) {
+  void fill_most_of_the_disks(uint64_t used_bytes = uint64_t{8} << 30,
+                              uint64_t capacity = uint64_t{10} << 30) {
+    for (uint32_t node = 0; node < cluster_->get_node_count(); ++node) {
       SimulatedDisk& disk = cluster_->get_host(NodeId(node)).get_data_disk();
-      ASSERT_TRUE(is_ok(disk.open_file("filler", OpenMode::kCreateIfMissing)
-                            .value()
-                            ->set_size(uint64_t{8} << 30)));
-      disk.set_capacity(uint64_t{10} << 30);
+      ASSERT_TRUE(is_ok(
+          disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(used_bytes)));
+      disk.set_capacity(capacity);
     }
     simulator_.run_for(5s);
   }
@@ -107,6 +109,12 @@ class BackgroundEncoderTest : public ClusterTest {
     simulator_.run_for(200ms);
     cluster_->get_host(survivor).kill_process();
     simulator_.run_for(1min);
+    recover_from_replica(survivor);
+    EXPECT_EQ(get_coverage_count("file.window_encoded"), 1);
+    return run_client(read_published_files());
+  }
+  // Requires that `survivor` is stopped.
+  void recover_from_replica(NodeId survivor) {
     std::vector<NodeId> lost_nodes = collect_status().map->find_shard(kRootShard)->replicas;
     std::erase(lost_nodes, survivor);
     for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
@@ -119,10 +127,35 @@ class BackgroundEncoderTest : public ClusterTest {
     // Only metadata is lost.
     for (const NodeId node : lost_nodes) cluster_->start_node(node);
     simulator_.run_for(1min);
-    EXPECT_EQ(get_coverage_count("file.window_encoded"), 1);
     session_ = &client_->process.adopt_object(
         run_client(client::Session::create_session(client_->client)).value());
-    return run_client(read_published_files());
+  }
+  NodeId find_root_leader() { return collect_status().shards.front().leader.value(); }
+  NodeId find_root_follower() {
+    std::vector<NodeId> voters = collect_status().map->find_shard(kRootShard)->replicas;
+    std::erase(voters, find_root_leader());
+    return voters.back();
+  }
+  // Writes a file and stops a follower, which it returns. An append then causes a compaction.
+  NodeId compact_file_without_follower(size_t node_count = 3) {
+    simulation::ClusterOptions options = make_options(node_count);
+    options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
+    options.node.metadata.files.inline_limit = 0;
+    start_cluster(options);
+    create_file("log");
+    write_range(0, kFileSize);
+    simulator_.run_for(200ms);
+    const NodeId follower = find_root_follower();
+    cluster_->get_host(follower).kill_process();
+    write_range(kFileSize, kFileSize + kWriteSize);
+    simulator_.run_for(1min);
+    EXPECT_EQ(get_coverage_count("file.block_compacted"), 1);
+    return follower;
+  }
+  double count_stored_file_versions() {
+    const uint64_t byte_count =
+        collect_status().nodes[find_root_leader().value].value().disk_usage.live_bytes;
+    return std::round(static_cast<double>(byte_count) / kFileSize);
   }
 
   std::string path_;
@@ -239,6 +272,65 @@ TEST_F(BackgroundEncoderTest, PowerLossAtAnyPointLosesNeitherDataNorWork) {
 TEST_F(BackgroundEncoderTest, FileSurvivesARecoveryFromAReplicaThatWasStoppedAfterItsWrites) {
   start_cluster(make_encoding_options(9));
   EXPECT_TRUE(is_ok(read_file_after_recovery()));
+}
+
+TEST_F(BackgroundEncoderTest, FilesSurviveARecoveryFromAReplicaWithAHungDisk) {
+  constexpr size_t kFileCount = 8;
+  simulation::ClusterOptions options = make_encoding_options(9);
+  options.node.metadata.files.encoding_delay = 10s;
+  start_cluster(options);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    create_file(fmt::format("frame-{}", index));
+    write_range(0, 3 * kWriteSize);
+  }
+  simulator_.run_for(200ms);
+  const NodeId survivor = find_root_follower();
+  simulator_.get_hooks().set_path_probability("chunk.delay_rewrite", 1);
+  run_until_next("chunk.rewrite_started");
+  SimulatedHost& host = cluster_->get_host(survivor);
+  host.set_disk_stalled(true);
+  simulator_.run_for(1min);
+  EXPECT_GT(get_coverage_count("file.window_encoded"), 0);
+  EXPECT_LT(get_coverage_count("file.window_encoded"), kFileCount);
+  host.cut_power();
+  host.set_disk_stalled(false);
+  recover_from_replica(survivor);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
+TEST_F(BackgroundEncoderTest, CompactedDataSurvivesALeaderChangeAndARecovery) {
+  const NodeId survivor = compact_file_without_follower(9);
+  const NodeId leader = find_root_leader();
+  cluster_->get_host(leader).kill_process();
+  cluster_->start_node(leader);
+  simulator_.run_for(30s);
+  recover_from_replica(survivor);
+  // The recovery has discarded the append.
+  published_files_[path_].resize(kFileSize);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
+TEST_F(BackgroundEncoderTest, ReplacedChunksAreFreedWhenTheVoterReturns) {
+  const NodeId follower = compact_file_without_follower();
+  EXPECT_EQ(count_stored_file_versions(), 2);
+  cluster_->start_node(follower);
+  simulator_.run_for(40s);
+  EXPECT_EQ(count_stored_file_versions(), 1);
+}
+
+TEST_F(BackgroundEncoderTest, ReplacedChunksOfARemovedFileAreFreedWithoutTheVoter) {
+  compact_file_without_follower();
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "log"}))));
+  ASSERT_TRUE(is_ok(run_client(session_->close_session())));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_stored_file_versions(), 0);
+}
+
+TEST_F(BackgroundEncoderTest, ReplacedChunksAreFreedInAnAlmostFullClusterWithoutTheVoter) {
+  compact_file_without_follower();
+  fill_most_of_the_disks(uint64_t{97} << 30, uint64_t{100} << 30);
+  simulator_.run_for(40s);
+  EXPECT_EQ(count_stored_file_versions(), 1);
 }
 
 // The check is expected to fail: the encoder continues once the stopped replica has been replaced.

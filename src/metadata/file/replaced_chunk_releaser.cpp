@@ -1,0 +1,97 @@
+#include "metadata/file/replaced_chunk_releaser.h"
+
+#include "metadata/file/content_rows.h"
+#include "metadata/leader_context.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::metadata::file {
+namespace {
+
+constexpr size_t kReplacedPageRowCount = 1024;
+constexpr Duration kReplacedScanPause = 1s;
+constexpr Duration kRetainedInodePause = 5ms;
+// Writes need compactions, so those continue while a voter is absent. Their old chunks are kept
+// only while this part of the cluster is available.
+constexpr uint64_t kRetentionReserveDivisor = 20;
+
+InodeId parse_row_inode(const storage::Row& row) { return InodeId(Key::parse_integer(row.key, 0)); }
+
+}  // namespace
+
+void ReplacedChunkReleaser::schedule_scan() {
+  is_scan_due_ = true;
+  scan_waiter_.notify_all();
+}
+
+Task<Status> ReplacedChunkReleaser::run_scans() {
+  while (true) {
+    while (!std::exchange(is_scan_due_, false)) co_await scan_waiter_.wait();
+    CO_RETURN_IF_ERROR(co_await scan_rows());
+    co_await sleep_for(kReplacedScanPause);
+  }
+}
+
+Task<Status> ReplacedChunkReleaser::scan_rows() {
+  const Key table(Table::kReplacedChunk);
+  std::string cursor(table);
+  const auto scan_page = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
+    return view.scan_rows(cursor, table.get_prefix_end(), kReplacedPageRowCount);
+  };
+  bool has_lagging_voter = false;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto rows, co_await leader_.get_leadership().evaluate_step(scan_page));
+    if (rows.empty()) co_return Status();
+    if (!has_lagging_voter && !co_await leader_.get_leadership().wait_for_all_voters())
+      has_lagging_voter = true;
+    if (has_lagging_voter && !is_cluster_almost_full()) {
+      const InodeId inode = parse_row_inode(rows.front());
+      CO_ASSIGN_OR_RETURN(const bool is_retained, co_await has_blocks(inode));
+      if (is_retained) {
+        is_scan_due_ = true;
+        cursor = Key(Table::kReplacedChunk, inode.value).get_prefix_end();
+        co_await sleep_for(kRetainedInodePause);
+        continue;
+      }
+      std::erase_if(rows, [&](const storage::Row& row) { return parse_row_inode(row) != inode; });
+    }
+    cursor = storage::get_successor_key(rows.back().key);
+    CO_RETURN_IF_ERROR(co_await release_chunks(rows));
+  }
+}
+
+bool ReplacedChunkReleaser::is_cluster_almost_full() const {
+  const ShardRouter& router = leader_.get_router();
+  const std::optional<uint64_t> available_bytes = router.get_available_bytes();
+  return available_bytes ? *available_bytes <= router.get_total_bytes() / kRetentionReserveDivisor
+                         : leader_.get_leadership().is_low_on_space();
+}
+
+Task<Result<bool>> ReplacedChunkReleaser::has_blocks(InodeId inode) {
+  return leader_.get_leadership().evaluate_step([inode](storage::View& view) -> Result<bool> {
+    const auto row = view.get_row<InodeRow>(make_inode_key(inode));
+    return row && row->block_count > 0;
+  });
+}
+
+Task<Status> ReplacedChunkReleaser::release_chunks(const std::vector<storage::Row>& rows) {
+  std::vector<chunk::ChunkReference> chunks;
+  const auto move_rows = [&](storage::View& view) -> Status {
+    chunks.clear();
+    for (const storage::Row& row : rows) {
+      chunks.push_back(storage::decode_row<chunk::ChunkReference>(row.value));
+      view.erase_row(row.key);
+      view.put_row(
+          Key(Table::kReleasedChunk, parse_row_inode(row).value, Key::parse_integer(row.key, 1)),
+          chunks.back());
+    }
+    return {};
+  };
+  const Semaphore::Permit permit = co_await auditor_.get_verdict_mutex().acquire();
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(move_rows));
+  record_coverage("file.replaced_chunks_released");
+  chunk_client_.send_garbage_hints(chunks);
+  auditor_.schedule_audit();
+  co_return Status();
+}
+
+}  // namespace reelfs::metadata::file
