@@ -15,3 +15,4 @@ A lock call after a remote change of the size waited in release 0.3.0 too.
 `LockCallOfAnUnprivilegedOwnerDoesNotNeedTheShardOfTheRoot` failed without that.
 
 **Limit.** The daemon still asks the shard if the last permissions deny its user the search, because an outdated refusal would fail the call. That user cannot open any path of the mount.
+`KnownIssueLockCallWithoutSearchPermissionDoesNotNeedTheRoot` expects the wait.

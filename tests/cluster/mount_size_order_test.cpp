@@ -324,6 +324,36 @@ class MountUnavailableRootTest : public MountSemanticsTest {
         timeout, [&] { EXPECT_EQ(read_range_text(file, kMappedPageSize, 10), "y"); });
   }
 
+  // Locks the file after a remote append, on a mount whose unprivileged user owns the root.
+  Outcome lock_as_user_during_outage(mode_t root_mode, int timeout_seconds) {
+    std::ofstream(get_path("script")) << R"sh(
+      path=$1 node_pid=$2 address=$3 root_mode=$4 timeout_seconds=$5
+      chown 65534 b b/$path; chmod 700 b
+      mount -t tmpfs -o uid=65534 tmpfs /mnt
+      reelfs issue-credentials --directory cluster --name worker --output-directory worker
+      cp worker/* "$(command -v reelfs)" /mnt; mkdir /mnt/user; chown 65534 /mnt/*
+      mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+      run_as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups env -C /mnt "$@"; }
+      run_as_user ./reelfs mount --config client.toml --server $address \
+        --foreground user &>user.log &
+      trap 'kill -CONT $node_pid; umount -lc /mnt/user' EXIT
+      until grep -q " /mnt/user " /proc/mounts; do kill -0 $!; sleep 0.1; done
+      coproc run_as_user bash -ec \
+        "exec 5<>user/$path; flock -s 5; echo; read; flock -x 5; echo; read"
+      read -u ${COPROC[0]}
+      echo >>b/$path
+      chmod $root_mode b; run_as_user stat user
+      # This recalls the leases of the root.
+      touch b
+      kill -STOP $node_pid
+      echo >&${COPROC[1]}
+      read -t $timeout_seconds -u ${COPROC[0]}
+    )sh";
+    return run_script(fmt::format("unshare --mount bash -eux script {} {} {} {:o} {}", path_,
+                                  get_node(0).pid, get_node(1).address, root_mode,
+                                  timeout_seconds));
+  }
+
   std::string path_;
 };
 
@@ -338,27 +368,14 @@ TEST_F(MountUnavailableRootTest, LockCallDoesNotNeedTheShardOfTheRoot) {
 }
 
 TEST_F(MountUnavailableRootTest, LockCallOfAnUnprivilegedOwnerDoesNotNeedTheShardOfTheRoot) {
-  std::ofstream(get_path("script")) << R"sh(
-    path=$1 node_pid=$2
-    chown 65534 b b/$path; chmod 700 b
-    mount -t tmpfs -o uid=65534 tmpfs /mnt
-    reelfs issue-credentials --directory cluster --name worker --output-directory worker
-    cp worker/* "$(command -v reelfs)" /mnt; mkdir /mnt/user; chown 65534 /mnt/*
-    mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
-    run_as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups env -C /mnt "$@"; }
-    run_as_user ./reelfs mount --config client.toml --server $3 --foreground user &>user.log &
-    trap 'kill -CONT $node_pid; umount -lc /mnt/user' EXIT
-    until grep -q " /mnt/user " /proc/mounts; do kill -0 $!; sleep 0.1; done
-    coproc run_as_user bash -ec "exec 5<>user/$path; flock -s 5; echo; read; flock -x 5; echo; read"
-    read -u ${COPROC[0]}
-    echo >>b/$path
-    touch b
-    kill -STOP $node_pid
-    echo >&${COPROC[1]}
-    read -t 30 -u ${COPROC[0]}
-  )sh";
-  EXPECT_TRUE(run_script(fmt::format("unshare --mount bash -eux script {} {} {}", path_,
-                                     get_node(0).pid, get_node(1).address)));
+  EXPECT_TRUE(lock_as_user_during_outage(/*root_mode=*/0700, /*timeout_seconds=*/30));
+}
+
+TEST_F(MountUnavailableRootTest, KnownIssueLockCallWithoutSearchPermissionDoesNotNeedTheRoot) {
+  const Outcome outcome = lock_as_user_during_outage(/*root_mode=*/0600, /*timeout_seconds=*/2);
+  if (outcome) GTEST_SKIP() << "the mount has leased the root again before the outage";
+  // The exit code of `read -t` after its timeout.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "got 142");
 }
 
 TEST_F(MountUnavailableRootTest, KnownIssueLockCallDoesNotWaitForAMkdirInTheRoot) {
