@@ -1,5 +1,4 @@
-// Races for the kernel's size and pages of a file, forced by the delay of one message of the
-// daemon.
+// Races for the kernel's names, sizes and pages, forced by the delay of one message of the daemon.
 #include <gtest/gtest-spi.h>
 #include <linux/fuse.h>
 #include <sys/stat.h>
@@ -74,6 +73,21 @@ class MountDelayedMessageTest : public MountSemanticsTest {
     completion.wait();
     EXPECT_EQ(mapping.synchronize_pages(), 0);
     return read_file_text(open_file("b/wip/frame")).substr(0, 3);
+  }
+
+  // Runs `remote_script` in "b" between the kernel's lookups of "source" and "destination" in "a".
+  // Returns the errno of the rename.
+  [[nodiscard]] int rename_during_script(unsigned flags, const std::string& remote_script) const {
+    const FileDescriptor root = open_file("a", O_PATH);
+    int error_number = 0;
+    const auto completion = start_delayed_call(sizeof(fuse_entry_out), [&] {
+      error_number = get_error_number(
+          renameat2(root.get_value(), "source", root.get_value(), "destination", flags));
+    });
+    EXPECT_TRUE(run_script("cd b; " + remote_script));
+    std::filesystem::remove(get_path("delayed"));
+    completion.wait();
+    return error_number;
   }
 
   FileDescriptor local_;
@@ -234,6 +248,48 @@ TEST_F(MountDelayedMessageTest, KnownIssueLockCallAfterARemoteWriteKeepsAPinnedP
     EXPECT_EQ(lock_range(open_file("a/wip/frame"), F_SETLK, F_RDLCK), 0);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
+}
+
+TEST_F(MountDelayedMessageTest, RenameIsNotRefusedByEntriesOfDifferentInstants) {
+  struct Race {
+    const char* setup_script;
+    unsigned flags;
+    const char* remote_script;
+    int expected_error = ENOENT;
+  };
+  for (const Race& race : std::initializer_list<Race>{
+           {"touch b/source", RENAME_NOREPLACE, "mv source destination"},
+           {"mkdir b/source", RENAME_NOREPLACE, "mv source destination"},
+           {"touch b/source", RENAME_NOREPLACE, "rm source; touch destination"},
+           {"ln -s x a/destination; mv b/destination b/other; touch b/source", RENAME_NOREPLACE,
+            "rm source; mv other destination"},
+           {"mkdir b/source", 0, "rmdir source; touch destination"},
+           {"touch b/source; mkdir a/destination; mv b/destination b/other", 0,
+            "rm source; mv other destination"},
+           {"mkdir b/source", 0, "rmdir source; touch source destination", 0},
+           {"touch b/source", RENAME_NOREPLACE, "ln source destination", EEXIST}}) {
+    ASSERT_TRUE(run_script(fmt::format("rm -rf a/source a/destination; {}", race.setup_script)));
+    EXPECT_EQ(rename_during_script(race.flags, race.remote_script), race.expected_error)
+        << race.setup_script << "; " << race.remote_script;
+  }
+}
+
+TEST_F(MountDelayedMessageTest, RenameOfARemovedSourceKeepsThePathOfAnOpenDestination) {
+  ASSERT_TRUE(run_script("mkdir b/source b/destination"));
+  const FileDescriptor directory = open_file("a/destination", O_RDONLY);
+  EXPECT_EQ(rename_during_script(RENAME_NOREPLACE, "rmdir source"), EEXIST);
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get_value()))
+                .filename(),
+            "destination");
+}
+
+// The check is expected to fail, because only an error that drops the dentry prevents the EEXIST.
+TEST_F(MountDelayedMessageTest, KnownIssueRenameIsNotRefusedByAnOpenFileThatReturnsToItsName) {
+  const FileDescriptor file = open_file("a/destination");
+  ASSERT_TRUE(run_script("mv b/destination b/other; touch b/source"));
+  const int error_number =
+      rename_during_script(RENAME_NOREPLACE, "rm source; mv other destination");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, ENOENT), "error_number");
 }
 
 }  // namespace
