@@ -59,7 +59,10 @@ class DomainSpace {
                          : std::min<uint64_t>(map.replica_count, node_bytes.size());
     outer_limit_ = (member_count_ + domains_.size() - 1) / domains_.size();
     inner_limit_ = (member_count_ + inner_domain_count - 1) / inner_domain_count;
-    if (!code) return;
+    if (!code) {
+      raise_copy_limits();
+      return;
+    }
     data_member_count_ = code->data_count;
     if (domains_.size() > 1) outer_limit_ = code->parity_count;
     inner_limit_ = std::min<uint64_t>(inner_limit_, code->parity_count / (map.replica_count - 1));
@@ -89,6 +92,23 @@ class DomainSpace {
 
  private:
   using InnerDomains = std::map<uint32_t, std::vector<uint64_t>>;
+
+  // A domain with too few nodes for its share of the copies leaves the rest to the others.
+  void raise_copy_limits() {
+    while (count_placeable_copies(member_count_) < member_count_) ++inner_limit_;
+    while (count_placeable_copies(outer_limit_) < member_count_) ++outer_limit_;
+  }
+
+  [[nodiscard]] uint64_t count_placeable_copies(uint64_t outer_limit) const {
+    uint64_t copy_count = 0;
+    for (const auto& [outer_domain, inner_domains] : domains_) {
+      uint64_t domain_copy_count = 0;
+      for (const auto& [inner_domain, nodes] : inner_domains)
+        domain_copy_count += std::min<uint64_t>(nodes.size(), inner_limit_);
+      copy_count += std::min(domain_copy_count, outer_limit);
+    }
+    return copy_count;
+  }
 
   // Returns the most bytes that fit for each member index.
   [[nodiscard]] uint64_t find_member_bytes() const {

@@ -78,5 +78,22 @@ TEST_F(CapacityTest, DomainHoldsSeveralCopiesOnlyIfThereAreTooFewDomains) {
   EXPECT_EQ(get_capacity().available_bytes, kTerabyte);
 }
 
+TEST_F(CapacityTest, FiveCopiesFitUnequalRacks) {
+  map_.replica_count = 5;
+  for (const char* domain : {"a/1", "a/2", "a/3", "b/4", "b/5"}) add_nodes(domain, {6});
+  map_.nodes[4].state = NodeState::kDead;
+  EXPECT_EQ(get_capacity().total_bytes, 20 * kTerabyte);
+  EXPECT_EQ(get_capacity().available_bytes, 6 * kTerabyte);
+  add_nodes("a/6", {2});
+  EXPECT_EQ(get_capacity().available_bytes, 2 * kTerabyte);
+}
+
+TEST_F(CapacityTest, FiveCopiesFitUnequalMachines) {
+  map_.replica_count = 5;
+  add_nodes("a/1", {6, 6, 6, 6});
+  add_nodes("a/2", {2});
+  EXPECT_EQ(get_capacity().available_bytes, 2 * kTerabyte);
+}
+
 }  // namespace
 }  // namespace reelfs::controller
