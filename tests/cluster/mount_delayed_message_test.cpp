@@ -292,5 +292,22 @@ TEST_F(MountDelayedMessageTest, KnownIssueRenameIsNotRefusedByAnOpenFileThatRetu
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, ENOENT), "error_number");
 }
 
+// The check is expected to fail, because the mount confirms the ancestors before the path walk.
+TEST_F(MountDelayedMessageTest, KnownIssueRenameIsNotRefusedByAFormerAncestor) {
+  ASSERT_TRUE(run_script("mkdir -p b/ancestor/parent/source"));
+  const FileDescriptor root = open_file("a", O_PATH);
+  const FileDescriptor parent = open_file("a/ancestor/parent", O_PATH);
+  int error_number = 0;
+  const auto completion = start_delayed_call(sizeof(fuse_attr_out), [&] {
+    error_number =
+        get_error_number(renameat(parent.get_value(), "source", root.get_value(), "destination"));
+  });
+  EXPECT_TRUE(run_script("cd b; mv ancestor/parent parent; mv ancestor destination"));
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  if (error_number == 0) GTEST_SKIP() << "the mount has followed the move before the lookups";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test

@@ -1,4 +1,6 @@
 // Directories with several partitions.
+#include <gtest/gtest-spi.h>
+
 #include "client/directory_reader.h"
 #include "metadata/damage.h"
 #include "runtime/wait_for_all.h"
@@ -22,6 +24,26 @@ class SplitTest : public FileSystemTest {
       EXPECT_TRUE(is_ok(co_await session_.create_entry({.entry = entry, .type = type})));
       EXPECT_TRUE(is_ok(co_await session_.remove_entry({}, entry, kind)));
     }
+  }
+
+  // Makes concurrent changes in a partition whose entry count is strictly between the bounds.
+  void load_partition(uint32_t lower_bound, uint32_t upper_bound) {
+    const DirectoryLayout layout = client_.send_copy(GetDirectoryLayoutRequest{directory_}).value();
+    std::map<ShardId, std::vector<std::string>> names_by_shard;
+    const auto entries = client_.run_task(client::list_directory(session_, {}, directory_)).value();
+    for (const DirectoryEntry& entry : entries) {
+      names_by_shard[find_owner(layout, get_hash_after(entry.cookie))].push_back(entry.name);
+    }
+    const auto partition = std::ranges::find_if(names_by_shard, [&](const auto& names) {
+      return names.second.size() > lower_bound && names.second.size() < upper_bound;
+    });
+    ASSERT_NE(partition, names_by_shard.end());
+    std::vector<Task<>> tasks;
+    for (const std::string& name : std::span(partition->second).first(8)) {
+      ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, name}))));
+      tasks.push_back(create_and_remove_entry({directory_, name}, 100));
+    }
+    client_.run_task(wait_for_all(std::move(tasks)));
   }
 
   InodeId directory_ = client_.create_directory(kRootInode, "shot");
@@ -128,23 +150,17 @@ TEST_F(SplitTest, PartitionAboveTheEntryThresholdSplitsForLoad) {
   for (uint32_t index = 0; index < 20 * kSplitThreshold; ++index) {
     client_.create_file(directory_, fmt::format("frame{}", index));
   }
-  const DirectoryLayout layout = client_.send_copy(GetDirectoryLayoutRequest{directory_}).value();
-  std::map<ShardId, std::vector<std::string>> names_by_shard;
-  const auto entries = client_.run_task(client::list_directory(session_, {}, directory_)).value();
-  for (const DirectoryEntry& entry : entries) {
-    names_by_shard[find_owner(layout, get_hash_after(entry.cookie))].push_back(entry.name);
-  }
-  const auto partition = std::ranges::find_if(names_by_shard, [](const auto& names) {
-    return names.second.size() > kSplitThreshold + 8 && names.second.size() < 4 * kSplitThreshold;
-  });
-  ASSERT_NE(partition, names_by_shard.end());
-  std::vector<Task<>> tasks;
-  for (const std::string& name : std::span(partition->second).first(8)) {
-    ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, name}))));
-    tasks.push_back(create_and_remove_entry({directory_, name}, 100));
-  }
-  client_.run_task(wait_for_all(std::move(tasks)));
+  ASSERT_NO_FATAL_FAILURE(load_partition(kSplitThreshold + 8, 4 * kSplitThreshold));
   EXPECT_GT(get_coverage("metadata.partition_split"), 0);
+}
+
+// The check is expected to fail, because a split is one transaction of bounded size.
+TEST_F(SplitTest, KnownIssuePartitionAboveFourTimesTheEntryThresholdSplitsForLoad) {
+  for (uint32_t index = 0; index < 37 * kSplitThreshold; ++index) {
+    client_.create_file(directory_, fmt::format("frame{}", index));
+  }
+  ASSERT_NO_FATAL_FAILURE(load_partition(4 * kSplitThreshold + 8, UINT32_MAX));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_coverage("metadata.partition_split"), 0), "split");
 }
 
 // The first scan of a split reads the entries to move, and the second those to erase.

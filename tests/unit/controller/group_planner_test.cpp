@@ -2,6 +2,7 @@
 #include "controller/group_planner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "chunk/chunk_reference.h"
@@ -302,6 +303,26 @@ TEST_F(GroupPlannerTest, FullDiskKeepsItsMembersWhileCompactionCanFreeItsSpace) 
   GroupPlanner(map_, observation.list_statuses(), options_.maximum_moves_per_node)
       .move_members_off_full_disks();
   EXPECT_EQ(count_encoded_memberships().at(kFirstDisk), member_count);
+}
+
+// The last check is expected to fail, because the source's space returns only with compaction.
+TEST_F(GroupPlannerTest, KnownIssueMoveOffAFullDiskLeavesSpaceForWrites) {
+  create_cluster(12, 3, 2);
+  fill_groups(kDiskBytes / 200);
+  const Observation observation = observe_cluster();
+  for (const size_t node : {0, 3, 6, 9}) {
+    for (DataDiskStatus& disk : statuses_[node].data_disks) disk.usage.available_bytes = 0;
+  }
+  uint64_t& destination_bytes = statuses_[0].data_disks[1].usage.available_bytes;
+  destination_bytes = member_bytes_ + 1;
+  ASSERT_GT(compute_capacity(map_, observation.list_statuses()).available_bytes, 0);
+  const StorageTarget destination{NodeId(0), DiskIndex(2)};
+  const int member_count = count_encoded_memberships().at(destination);
+  GroupPlanner(map_, observation.list_statuses(), options_.maximum_moves_per_node)
+      .move_members_off_full_disks();
+  destination_bytes -= (count_encoded_memberships().at(destination) - member_count) * member_bytes_;
+  const ClusterCapacity capacity = compute_capacity(map_, observation.list_statuses());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(capacity.available_bytes, 0), "available_bytes");
 }
 
 TEST_F(GroupPlannerTest, RepairDoesNotFillASmallDiskWhileOthersHaveSpace) {
