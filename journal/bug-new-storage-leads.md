@@ -15,8 +15,8 @@ Not examined: background steps above 12 MiB, unlimited extents from hole punches
 
 | Test | Failed | Cause |
 |---|---|---|
-| `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` | 12 of 31 | [Two bugs](bug-new-rebuild-wastes-space.md). In the 2 that still fail, three of five disks are within 4 MiB of full at the last writes. |
+| `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` | 12 of 31 | [Two bugs](bug-new-rebuild-wastes-space.md). The 2 that still failed were not traced; [later ones were](bug-new-move-fills-last-disk.md). |
 | `RepairRulesTest.GroupsWithTheFewestSurvivorsAreRepairedFirst` | 9 of 31 | A disk kept copying a group that had become less urgent than its batch, and is now interrupted. The test also used priorities from before such a change. With both corrected, 21 of 21 pass; with only the test, 7 of 31 fail. |
 | `FaultyDiskTest.UnreadableChunksAreNotRepairedRepeatedly` | 12 of 25 | Its bound omitted the chunks that were deleted after their repair. |
-| `HandoverTest.HealthyClusterSurvivesARackAfterAnotherHasReturned` | 3 of 151 | In the traced run, an ordinary rebalancing move followed the rack's return. |
+| `HandoverTest.HealthyClusterSurvivesARackAfterAnotherHasReturned` | 3 of 151 | At bc4610e, 6 of 451 fail, and only in their count of copied chunks. In each, the returned disks rejoined with their fragments, and rebalancing then moved one member between two disks that had stayed up. That is intended, and the test is unchanged. |
 | `GarbageTest.DeletionQueueOfASnapshotSurvivesAPowerCut` | 1 of 25 | The planted bug left no garbage. |
