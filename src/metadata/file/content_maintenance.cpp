@@ -124,6 +124,8 @@ Task<Result<bool>> ContentMaintenance::trim_inline_row(InodeId inode) {
   const auto trim_row = [&](storage::View& view) -> Result<bool> {
     Result<InodeRow> row = load_inode(view, inode);
     if (!row || !row->has_truncated_inline_row) return true;
+    // The remaining bytes are written again before the old row is freed.
+    if (row->inline_size > 0 && !check_available_space(leader_)) return false;
     if (!check_space_for_history(leader_, view, make_inline_key(inode))) return false;
     EditOutcome outcome;
     ContentEditor(view, inode, *row, leader_.get_options().files, outcome).trim_inline_row();
