@@ -281,6 +281,35 @@ TEST_F(FullClusterSnapshotTest, TruncatedContentIsFreedWithTheSnapshot) {
   EXPECT_EQ(count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)), 0);
 }
 
+TEST_F(FullClusterSnapshotTest, TruncatedInlineRowIsRewrittenOnlyWithAvailableSpace) {
+  const metadata::Key truncated_rows(metadata::Table::kTruncatedInlineRow);
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
+  published_files_.at("/frame").resize(900);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(1min);
+  ASSERT_EQ(get_available_bytes(), 0);
+  EXPECT_EQ(count_rows(truncated_rows), 1);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(truncated_rows), 0);
+  expect_intact_files();
+}
+
+TEST_F(FullClusterSnapshotTest, KnownIssueTruncationToNonzeroSizeFreesInlineData) {
+  const metadata::Key truncated_rows(metadata::Table::kTruncatedInlineRow);
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 1}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  simulator_.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rows(truncated_rows), 0), "count_rows");
+
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(contents_), 0);
+  EXPECT_EQ(count_rows(truncated_rows), 0);
+}
+
 TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
   std::string& content = published_files_.at("/frame");
   published_files_["/.snapshot/before/frame"] = content;
